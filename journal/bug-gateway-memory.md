@@ -18,7 +18,7 @@
 
 **Tests.** The first ten of `scenarios/memory.rs`.
 
-**Cost.** One more copy of each write of up to 64 KiB, which was measured only with the other fixes. [Together](../docs/reference/performance.md#what-the-fixes-of-020-cost) they take 6% more processor time in the main job. A tenant has about 8,000 requests in flight at a gateway, and no longer 131,000.
+**Cost.** One more copy of each write of up to 64 KiB, which was measured only with the other fixes. [Together](earlier-figures.md#what-the-fixes-of-020-cost) they take 6% more processor time in the main job. A tenant has about 8,000 requests in flight at a gateway, and no longer 131,000.
 A request that an owner turns away is sent again whole, after a question to the controller.
 
 **An independent review** added the tests of the refused write, the half-read write and the outbox's buffers, and saw each fail without its fix.

@@ -67,7 +67,7 @@ A torn commit has no receipt, so a plain blackout needs no operator.
 **The tests.** `one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes`, and `a_copy_is_not_intact_whichever_sector_of_its_last_acknowledged_append_has_rotted`.
 
 **The cost.** An append waits for two durable writes to flash in a row, and flash takes up to one more page for each commit. The next commit does not wait for the receipt.
-[On a real disk](../docs/reference/performance.md#what-the-fixes-of-020-cost), with the other fixes, a lone write takes 0.81 ms instead of 0.57, and one volume at depth 64 takes 16% fewer small writes.
+[On a real disk](earlier-figures.md#what-the-fixes-of-020-cost), with the other fixes, a lone write takes 0.81 ms instead of 0.57, and one volume at depth 64 takes 16% fewer small writes.
 The cache is one page smaller, so it starts empty after the upgrade. Receipts begin at `weir upgrade finish`, since they are marked by [the secret](bug-forged-frames.md).
 
 **What was rejected.** No evidence within one write can do, because a tear may leave any sector as garbage. A receipt that nobody waits for leaves open just the moment of the power cut. A confirming

@@ -70,7 +70,7 @@ or a liar's slots would pass for its own.
 **Cost.** Each extent takes 32 bytes more of a controller's memory. With credentials there are also:
 
 - 18 bytes in each record and 16 in each owner's table, and about 9 more for a squeezed extent.
-- An HMAC-SHA256, a copy and a second checksum for each slot that a gateway reads or writes. With the other fixes of that time, it [cost](../docs/reference/performance.md#with-credentials) 11% of large reads, and perhaps 14% of small requests.
+- An HMAC-SHA256, a copy and a second checksum for each slot that a gateway reads or writes. With the other fixes of that time, it [cost](earlier-figures.md#with-credentials) 11% of large reads, and perhaps 14% of small requests.
 - A replay reads whole slots from the first to the last partial block of each 2 MiB, so a takeover after many unaligned writes is slower.
 - A repair moves 3 pieces instead of 2 with three copies, and 6 instead of 5 under 4+2. The bound and the pace count that. A move reads k + 1 pieces instead of one.
 - An extent whose pieces disagree is not repaired until [a gateway has found the false one](bug-false-piece-believed.md), even if the cause is a fault and not a lie.

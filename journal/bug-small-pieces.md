@@ -12,7 +12,7 @@ The controller knows the tables' size from the node's. It cannot know of pieces 
 **The tests.** `a_cell_whose_spindles_can_list_no_more_pieces_refuses_writes`, `a_cell_that_is_full_of_small_pieces_says_so_takes_overwrites_and_can_rebuild_a_node`, and those in `node/src/catalog/space.rs`.
 The first two make their small extents by a setting.
 
-**The cost.** Each check of the headroom is made twice, which was measured only [with the other fixes](../docs/reference/performance.md#what-the-fixes-of-020-cost). A cell whose pieces are mostly small reports less than large writes could fill. Version 9 adds the node's report to the heartbeat, and until then only the controller's count applies.
+**The cost.** Each check of the headroom is made twice, which was measured only [with the other fixes](earlier-figures.md#what-the-fixes-of-020-cost). A cell whose pieces are mostly small reports less than large writes could fill. Version 9 adds the node's report to the heartbeat, and until then only the controller's count applies.
 
 **What was rejected.** Charging every piece at least an entry's worth of bytes is simpler, but takes room from cells whose tables are far from full, and hides from the cleaner what a round frees.
 

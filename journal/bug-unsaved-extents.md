@@ -22,7 +22,7 @@ It also found that the number followed the domains that happened to answer. With
 (`disks_that_went_back_serve_no_old_data_if_all_other_nodes_were_out_of_reach_at_the_last_write`, `disks_that_went_back_serve_no_old_data_of_three_copies_if_only_four_nodes_were_within_reach`). The number is now at least the domains that are neither lost nor in maintenance,
 less the failures that the policy survives, up to 3, or 5 with 3 copies.
 
-**Cost.** Each extent, and each change of writer, waits for one sync on up to three nodes, or five with 3 copies, and three more are asked. A busy log opens its extents in advance. The time was measured only [with the other fixes](../docs/reference/performance.md#what-the-fixes-of-020-cost).
+**Cost.** Each extent, and each change of writer, waits for one sync on up to three nodes, or five with 3 copies, and three more are asked. A busy log opens its extents in advance. The time was measured only [with the other fixes](earlier-figures.md#what-the-fixes-of-020-cost).
 A controller that reaches gateways and no nodes gives out no extent. If a node freezes that a quorum needs, a new extent may wait 1.5 s, until it is no longer counted.
 Beyond the policy's tolerance writes now wait where they used to go on: with 2 copies while only two of four or more domains are at hand, and with 3 copies while only three of six are, or fewer than five of seven or more.
 That lasts until nodes are back or forgotten, and status names them. [Their loss does not end it](bug-late-witnesses.md#nodes-that-had-been-declared-lost). Whatever else needs a new extent waits too, such as a takeover that must write the log's end again.

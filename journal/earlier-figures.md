@@ -1,8 +1,171 @@
 # The figures of earlier builds
 
 Each round's measurements were once kept in the documents, where they hid what is true now.
-These are the runs of the main job, of the comparisons with Ceph and the baseline, and of other loads, up to 4debd44.
-Most are from nodes that the page cache served, so they cannot be compared with [today's figures](../docs/reference/performance.md).
+These are the runs of the main job, of the comparisons with Ceph and the baseline, and of other loads, up to b1368389.
+Those from before 4debd44 are from nodes that the page cache served, so they cannot be compared with [today's figures](../docs/reference/performance.md).
+
+Where the sections before that of 4debd44 name no other build, they are of 531475d, on 32-core VMs. They are noisy, and most are from one run. No run had a wrong answer.
+
+## After the fast path
+
+These are from a quiet VM with 32 cores of an AMD EPYC and files on tmpfs. The build is b1368389, with recorders chosen by their flash. [The journal](fast-path.md) has what each change gave.
+
+**`scenario peak --under /dev/shm` fails.** It loses a largest node of 64 at 300,000 op/s. This is **one run**, in which the load itself ran 3 ms late at p99.
+
+| Op/s | Cores | µs for an operation | Memory | Reads over 10 ms: before, from the kill, afterwards | Read p50 | Write p99 | Longest stall | Whole again / bound |
+|---|---|---|---|---|---|---|---|---|
+| 299,905 | 23.0 | **77**, against a goal of 60 | 5,920 MiB | **2.8, 19, 5.3%** | 1.6 ms | **430 ms** | 377 ms | 11 / 16 s |
+
+Over TCP alone, for 7 s and with no failure, 0.46% of reads were slow at 200,000 op/s, and 3.2% at 300,000. Offered 450,000, the cluster carried 327,000.
+
+The next table has the loads of `peers/compare`, cut to 2 to 4 s, with two runs of each build. The older build is 032b43ee, from before the fast path. It ran on another VM of the same kind, so the ratios are rough.
+These loads are skewed, so most reads come from a gateway's memory.
+
+| | 032b43ee | b1368389 | Ratio | Goal |
+|---|---|---|---|---|
+| 4 KiB with 70% reads, op/s | 389,000, 384,000 | 463,000, 447,000 | **1.2** | 1.5 |
+| µs of gateways and nodes for each | 40.9, 41.1 | 32.2, 32.7 | **1.3** | 1.7 |
+| One read at a time, p50, ms | 0.12, 0.12 | 0.042, 0.053 | 2.5 | 1.25 |
+| One write at a time, p50, ms | 0.194, 0.198 | 0.107, 0.126 | 1.7 | 1.25 |
+| One volume, op/s | 78,100, 75,800 | 106,000, 110,000 | **1.4** | 2 |
+
+A read that goes to a node still takes 0.12 ms. Requests of 1 MiB were no faster when they were last measured, at bcf406b0: about 2,000 MiB/s read, and 1,000 written.
+A third run of the older build, the first on its VM, was far slower and is left out.
+
+## The main job at 531475d
+
+A largest node is killed and wiped under load. The target is under 1% of reads over 10 ms in each window, and a write p99 under 20 ms. The disks are throttled, and the VM ran nothing else.
+
+| Scenario | Files on | Op/s | Cores | Reads over 10 ms: before, from the kill, afterwards | Read p50 | Write p99 | Longest stall | Whole again / bound | |
+|---|---|---|---|---|---|---|---|---|---|
+| `quarter-peak` | tmpfs | 75,039 | 14.1 | 0.43, 0.77, 0.59% | 0.8 ms | 4.1 ms | 128 ms | 32 / 44 s | passed |
+| The same, with a snapshot of every volume at peak | tmpfs | 75,039 | 14.2 | 0.47, 0.89, 0.61% | 0.8 ms | 4.0 ms | 112 ms | 29 / 39 s | passed |
+| `peak` at half its rate | tmpfs | 149,958 | 21.1 | 0.47, 0.64, 0.46% | 2.5 ms | 8.8 ms | 88 ms | 10 / 14 s | passed |
+| The same with 2 copies and 4+1 | tmpfs | 149,956 | 20.3 | 0.34, 0.40, 0.35% | 1.8 ms | 5.2 ms | 66 ms | 7 / 11 s | passed |
+| `peak` at three quarters | tmpfs | 224,907 | 24.5 | 0.86, **1.74**, **2.30%** | 3.6 ms | **23 ms** | 234 ms | 10 / 15 s | **failed** |
+| `long-rebuild` | a real disk | 24,002 | 5.6 | 0.50, **3.06%** | 1.2 ms | **126 ms** | **1,138 ms** | 53 / 76 s | **failed** |
+
+On a busy machine, `quarter-peak` [failed twice](slow-reads.md#the-checks) on nearly the same build. At de0390f4, `long-rebuild` on a real disk had 0.62% from the kill and a write p99 of 12 ms, and [failed only on a stall of 244 ms](crowds.md#the-outside-checks), where 200 are allowed.
+
+## What the fixes of 0.2.0 cost
+
+**On a real disk, a lone write takes about 40% longer, and one volume takes 16% fewer small writes.** The likely cause is that an append now waits for [two durable writes in a row](bug-guessed-log-end.md#wide-rot-in-a-nodes-very-last-commit), but the fixes were only measured together.
+A small commit now takes [one durable step](one-durable-step.md), and a lone write takes 30% longer than in 6ad5a2e: 0.71 ms against 0.54.
+
+6ad5a2e at version 8 and a newer build at version 9 ran in turn, three times each, on quiet VMs with 32 cores of an AMD EPYC. The figures are medians and ranges. No run had a wrong answer.
+
+### On a real disk
+
+Each run had a new cluster of twelve unthrottled nodes, with 2 GiB each, of which 5% was flash. Eight gateways served eight full volumes of 256 MiB, with 3 copies. Requests are of 4 KiB unless the row says otherwise.
+All the nodes shared one virtual disk with ext4, under Linux 6.18, on which a direct, synced write of 4 KiB took 0.13 to 0.15 ms. Expect flash that syncs more slowly to lose more time.
+
+| | 6ad5a2e | 92c8b7b | Change |
+|---|---|---|---|
+| One write at a time, p50 | 0.57 ms (0.50 to 0.58) | 0.81 ms (0.74 to 0.92) | **+42%** |
+| The same, p99 | 1.17 ms (1.06 to 1.50) | 1.49 ms (1.36 to 1.63) | +27%, but the ranges overlap |
+| Writes to one volume at depth 64, op/s | 26,200 (24,800 to 28,600) | 22,000 (19,900 to 22,900) | **-16%** |
+| Writes to all eight at depth 256, op/s | 33,500 (31,300 to 39,400) | 31,300 (29,100 to 33,900) | -6%, but the ranges overlap |
+| The same with 70% reads, op/s | 73,700 (70,000 to 79,800) | 65,400 (63,000 to 65,500) | **-11%** |
+| Sequential writes of 1 MiB to one volume at depth 8, MiB/s | 313 (309 to 341) | 331 (327 to 338) | +6%, but the ranges overlap |
+
+The cluster is that of `peers/compare`. After `nbdload fill`, the judge's load generator ran these in order:
+
+    run="nbdload run --targets TARGETS --state STATE --seed 1"
+    skewed="--skew 0.99 --granule 4k --warmup 1"
+    one="--threads 1 --volume-skew 30"
+    $run $skewed $one --read-percent 0 --depth 1 --seconds 6
+    $run $skewed $one --read-percent 0 --depth 64 --seconds 6
+    $run $skewed --read-percent 0 --depth 256 --seconds 8
+    $run $skewed --depth 256 --seconds 8
+    $run $one --read-percent 0 --depth 8 --sizes 1m --scan-percent 100 --seconds 4
+
+### In the main job
+
+This is `scenario quarter-peak --under /dev/shm`, while a largest node is lost at 75,000 op/s. Here and in the next table the newer build is 1ad35823, which has nearly all the fixes.
+Its three runs passed. Of 6ad5a2e's, one missed the limit on slow reads while the hypervisor took much of the VM's time.
+
+| | Cores | Read p99 | Write p99 | Longest stall | Whole again |
+|---|---|---|---|---|---|
+| 6ad5a2e | 14.1 (13.9 to 14.2) | 5.8 ms (4.7 to 10.5) | 4.9 ms (3.8 to 13.1) | 121 ms (100 to 247) | 26 s (24 to 37) |
+| 1ad35823 | **15.1** (15.0 to 15.1) | 5.0 ms (4.8 to 5.6) | 5.2 ms (5.1 to 5.6) | 135 ms (91 to 164) | 26 s (26 to 26) |
+
+So the fixes cost 7% more processor time there. The other ranges overlap, though a quieter comparison with 92c8b7b showed a quarter more write latency at p99 (4.5 ms against 3.6).
+
+### On tmpfs
+
+This is `peers/compare --against` 6ad5a2e, with 3 copies and without credentials.
+
+| | 6ad5a2e | 1ad35823 | Change |
+|---|---|---|---|
+| 4 KiB with 70% reads, op/s | 333,000 (306,000 to 361,000) | 316,000 (305,000 to 362,000) | -5%, but the ranges overlap |
+| The same for each core | 22,300 (19,400 to 22,800) | 21,100 (18,400 to 22,800) | -5%, but the ranges overlap |
+| Read p99 at 100,000 op/s | 1.02 ms (0.96 to 1.17) | 1.07 ms (0.93 to 1.58) | +6%, but the ranges overlap |
+| One read at a time | 0.132 ms (0.130 to 0.144) | 0.142 ms (0.134 to 0.148) | +8%, but the ranges overlap |
+| One write at a time | 0.188 ms (0.176 to 0.202) | 0.202 ms (0.198 to 0.232) | +7%, but the ranges overlap |
+| One volume, op/s | 80,600 (77,400 to 81,800) | 70,600 (66,800 to 72,600) | **-12%** |
+| One volume, reads of 1 MiB, MiB/s | 1,690 (1,640 to 1,740) | 1,480 (1,390 to 1,610) | **-12%** |
+| One volume, writes of 1 MiB, MiB/s | 1,080 (1,030 to 1,090) | 1,040 (1,010 to 1,130) | -4%, but the ranges overlap |
+
+### With credentials
+
+Gateways now [sign every slot](bug-rogue-node.md#a-nodes-false-bytes-were-believed). 1567e63, from before that, and 0acc6b7, which has many other fixes too, ran in turn, three times each, on such a VM.
+Each run had six unthrottled nodes on tmpfs, TLS, one gateway, and four volumes of 64 MiB under `weir bench`.
+
+| | 1567e63 | 0acc6b7 | Change |
+|---|---|---|---|
+| 4 KiB at depth 32, with 70% reads, op/s | 162,000 (140,000 to 176,000) | 140,000 (134,000 to 150,000) | -14%, but the ranges overlap |
+| Reads of 1 MiB at depth 4, MiB/s | 2,410 (2,295 to 2,605) | 2,151 (2,046 to 2,189) | **-11%** |
+
+The fixes after 1ad35823 have not been measured, nor those after 92c8b7b on a real disk. Nor have the other loads of 531475d been run again.
+What they cost in availability is among the [known issues](../docs/reference/known-issues.md), and in each bug's [journal entry](README.md#bugs).
+
+## Other checks at 531475d
+
+| Check | Machine | Figures | |
+|---|---|---|---|
+| `one-gateway`, unthrottled | quiet | 150,014 op/s on 16.2 cores, with a read p99 of 1.9 ms | passed |
+| `neighbours` | quiet | Beside floods, quiet volumes have a read p99 of 4.3 ms and a write p99 of 6.5 ms | passed |
+| `replay` of `vm`, `vm --shift 1`, `workstation` and `build-server` | busy | 0.78, 0.81, 0.71 and 0.16 times the slow reads of an LRU cache | passed |
+| `restart` | busy | A read p99 of 11.5 ms through a rolling restart, and of 7.9 ms after a crash | passed |
+| `overwrite` and `encode-race`, on a real disk | busy | 11,491 and 25,894 op/s | passed |
+| `garbage-and-loss` | quiet | 9,965 op/s and a stall of 216 ms, but a write p99 of **631 ms**. [The spindles that are left are full](garbage-allowance.md#why-garbage-and-loss-still-fails) | **failed** |
+| `thousand` | busy, on 16 cores | A read p99 of 17 ms, while the load itself ran late | **failed** |
+| `thousand`, on 65e08e0 | less busy, on 32 cores | A read p99 of 4.6 ms at 49,946 op/s | passed |
+
+[What snapshots and clones cost](snapshot-runs.md) was measured apart.
+
+## Against 5a1a03f
+
+That was the last build whose nodes used the page cache. `peers/compare --against` ran the two in turn on a quiet VM, with twelve unthrottled nodes on tmpfs. The ratios are of the medians, and above 1 is better.
+
+| | 5a1a03f | 531475d | Ratio | Goal |
+|---|---|---|---|---|
+| Op/s | 341,000, 333,500, 336,400 | 383,200, 357,900, 373,800 | 1.11 | 1 |
+| Op/s for each core | 22,190, 21,940, 22,010 | 24,320, 23,310, 23,910 | **1.09** | 1.3 |
+| Read p99 at 100,000 op/s, ms | 2.4, 3.1, 3.3 | 0.9, 1.9, 0.9 | 3.5 | 2 |
+| One read, ms | 0.119, 0.110, 0.111 | 0.115, 0.119, 0.120 | 0.93 | 1, to within a tenth |
+| One write, ms | 0.166, 0.160, 0.156 | 0.172, 0.186, 0.164 | 0.93 | 1, to within a tenth |
+| One volume, op/s | 71,400, 74,600, 72,200 | 83,100, 73,900, 80,100 | 1.11 | 1 |
+| Sequential read, MiB/s | 1,737, 1,687, 1,946 | 1,850, 1,711, 1,695 | **0.98** | 1.3 |
+| Sequential write, MiB/s | 935, 917, 956 | 1,148, 1,169, 1,131 | **1.23** | 1.8 |
+
+[The journal](cache-misses.md) has the profile, and what to try next.
+
+## 65e08e0 against Ceph
+
+`peers/compare` ran Ceph and 65e08e0 in turn on the same kind of cluster, on a VM that also ran simulator seeds at low priority. Ceph is reached through `qemu-nbd`.
+
+| | Ceph | Weir | Ratio | Goal |
+|---|---|---|---|---|
+| Op/s | 21,200, 25,400, 27,300 | 418,700, 443,800, 401,400 | 16.5 | 10 |
+| Op/s for each core | 1,260, 1,390, 1,480 | 66,260, 33,560, 31,420 | 24 | 15 |
+| One read, ms | 0.78, 0.62, 0.65 | 0.075, 0.099, 0.096 | 6.8 | 4 |
+| One write, ms | 2.69, 1.82, 1.84 | 0.109, 0.128, 0.156 | 14.4 | 8 |
+| One volume, op/s | 14,700, 14,700, 14,200 | 118,800, 102,900, 76,200 | 7.0 | 6 |
+| Sequential read, MiB/s | 2,467, 2,448, 2,256 | 2,370, 1,987, 1,938 | **0.81** | 1.2 |
+| Sequential write, MiB/s | 905, 577, 478 | 1,950, 1,686, 1,804 | 3.1 | 2 |
+
+We cannot explain Weir's first figure for each core, and the other two are a third above those of the quiet VM. Trust the 24,000 of the table before this one.
 
 ## Just after the node was rebuilt for direct I/O
 
