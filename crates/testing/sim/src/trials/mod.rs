@@ -1,11 +1,13 @@
 //! Measurements in simulated time. A scenario runs each at a small size, and an example or a benchmark at a larger one.
 
+mod aged;
 mod boot;
 mod late;
 mod plain_disk;
 mod rebuild;
 mod retention;
 
+pub use aged::{AgedSecond, AgedTrial};
 pub use boot::{BootFigures, BootTrial};
 pub use late::{LateFigures, LateTrial, Lateness, Waits};
 pub use rebuild::{RebuildFigures, RebuildTrial};

@@ -8,13 +8,14 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
-use weir_nbd::Client;
+use weir_nbd::{Client, ClientError};
 use weir_wire::admin::GrowVolume;
-use weir_wire::snapshots::{CreateSnapshots, Creation};
+use weir_wire::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots};
 
 use crate::{Cluster, Machine};
 
 const BULK_BLOCKS: u32 = 256;
+const WAIT_FOR_ENCODING: Duration = Duration::from_secs(60);
 
 pub struct PlainDisk(Client);
 
@@ -26,7 +27,7 @@ fn offset_of(block: u32) -> u64 {
     u64::from(block) * BLOCK_BYTES as u64
 }
 
-fn in_bulk(blocks: u32) -> impl Iterator<Item = Range<u32>> {
+pub fn in_bulk(blocks: u32) -> impl Iterator<Item = Range<u32>> {
     (0..blocks).step_by(BULK_BLOCKS as usize).map(move |first| first..blocks.min(first + BULK_BLOCKS))
 }
 
@@ -36,27 +37,64 @@ impl PlainDisk {
         Self(cluster.wait("a handshake", Client::connect(&host, &address, name)).expect("the export exists"))
     }
 
-    /// Creates a volume, and writes version 0 of all its blocks in order.
-    pub fn filled(cluster: &Cluster, name: &str, blocks: u32, policy: Policy) -> Self {
+    pub fn empty(cluster: &Cluster, name: &str, blocks: u32, policy: Policy) -> Self {
         cluster.create_volume(name, 1, policy, false);
         cluster
             .ask(&GrowVolume { name: name.into(), size_bytes: offset_of(blocks), seen: Default::default() })
             .expect("it exists");
-        let disk = Self::open(cluster, name, 0);
+        Self::open(cluster, name, 0)
+    }
+
+    /// Creates a volume, and writes version 0 of all its blocks in order.
+    pub fn filled(cluster: &Cluster, name: &str, blocks: u32, policy: Policy) -> Self {
+        let disk = Self::empty(cluster, name, blocks, policy);
         cluster.world.block_on(stream::iter(in_bulk(blocks)).for_each(|blocks| disk.write(blocks, 0)));
         disk
     }
 
+    /// Writes version 0 of all blocks, in a cell that has room for them only as fast as it encodes them.
+    pub async fn fill_patiently(&self, cluster: &Cluster, blocks: u32) {
+        let host = cluster.world.host();
+        for blocks in in_bulk(blocks) {
+            let deadline = host.now() + WAIT_FOR_ENCODING;
+            while let Err(error) = self.try_write(blocks.clone(), |_| 0).await {
+                assert!(host.now() < deadline, "the cell is full: {error}");
+                host.sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+
+    async fn try_write(
+        &self,
+        blocks: Range<u32>,
+        version_of: impl Fn(u32) -> u32,
+    ) -> Result<(), ClientError> {
+        let data = Vec::from_iter(blocks.clone().map(|block| contents(block, version_of(block))));
+        self.0.write(offset_of(blocks.start), Bytes::from(data.concat())).await
+    }
+
     pub async fn write(&self, blocks: Range<u32>, version: u32) {
-        let data: Bytes =
-            blocks.clone().map(|block| contents(block, version)).collect::<Vec<_>>().concat().into();
-        self.0.write(offset_of(blocks.start), data).await.expect("there is room");
+        self.write_each(blocks, |_| version).await;
+    }
+
+    pub async fn write_each(&self, blocks: Range<u32>, version_of: impl Fn(u32) -> u32) {
+        self.try_write(blocks, version_of).await.expect("there is room");
+    }
+
+    /// Returns the version of each block, having checked that it is whole and in its place.
+    pub async fn read_versions(&self, blocks: Range<u32>) -> Vec<u32> {
+        let read = self.0.read(offset_of(blocks.start), (blocks.len() * BLOCK_BYTES) as u32).await;
+        let version_in = |(block, data): (u32, &[u8])| {
+            let version = u32::from_le_bytes(*data.first_chunk().expect("it is a block"));
+            assert!(data == contents(block, version), "block {block} is wrong");
+            version
+        };
+        blocks.zip(read.expect("it can be read").chunks(BLOCK_BYTES)).map(version_in).collect()
     }
 
     pub async fn verify(&self, blocks: Range<u32>, version_of: impl Fn(u32) -> u32) {
-        let read = self.0.read(offset_of(blocks.start), (blocks.len() * BLOCK_BYTES) as u32).await;
-        for (block, data) in blocks.zip(read.expect("it can be read").chunks(BLOCK_BYTES)) {
-            assert!(data == contents(block, version_of(block)), "block {block} is wrong");
+        for (block, version) in blocks.clone().zip(self.read_versions(blocks).await) {
+            assert_eq!(version, version_of(block), "block {block} has the wrong version");
         }
     }
 
@@ -79,4 +117,9 @@ pub fn take_snapshot(cluster: &Cluster, name: &str) {
     while cluster.ask(&create).expect("there is room") == Creation::Pending {
         cluster.world.run_for(Duration::from_millis(20));
     }
+}
+
+pub fn delete_snapshot(cluster: &Cluster, name: String) {
+    let found = cluster.ask(&FindSnapshots { names: vec![name] }).expect("it exists");
+    cluster.ask(&DeleteSnapshots { snapshots: vec![found[0].info.id], force: true }).expect("it is forced");
 }

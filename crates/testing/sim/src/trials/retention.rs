@@ -10,9 +10,8 @@ use rand::seq::SliceRandom;
 use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Policy, Scheme};
-use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots};
 
-use super::plain_disk::{PlainDisk, take_snapshot};
+use super::plain_disk::{PlainDisk, delete_snapshot, take_snapshot};
 use crate::{Cluster, Shape};
 
 const WRITES_AT_ONCE: usize = 32;
@@ -105,9 +104,4 @@ impl RetentionTrial {
 
 fn distinct_blocks<'a>(snapshots: impl Iterator<Item = &'a Vec<u32>>) -> f64 {
     snapshots.flat_map(|versions| versions.iter().enumerate()).collect::<BTreeSet<_>>().len() as f64
-}
-
-fn delete_snapshot(cluster: &Cluster, name: String) {
-    let found = cluster.ask(&FindSnapshots { names: vec![name] }).expect("it exists");
-    cluster.ask(&DeleteSnapshots { snapshots: vec![found[0].info.id], force: true }).expect("it is forced");
 }

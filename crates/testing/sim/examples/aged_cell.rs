@@ -1,0 +1,64 @@
+//! The main job in a cell's third year: 80% full and overwritten, with requests of mixed sizes, a backup and a lost node.
+//!
+//! It prints what happened in each ten seconds, and fails unless the load's last two fifths kept to the limits of the main
+//! job. It takes about five minutes and 22 GiB. `--help` lists the sizes, skews and fills that can be changed.
+//!
+//!     cargo run --release -p weir-sim --example aged_cell
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::Parser;
+use weir_sim::{AgedSecond, AgedTrial};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SECONDS_IN_A_LINE: usize = 10;
+const MOST_READ_P99_MS: f64 = 10.0;
+const MOST_WRITE_P99_MS: f64 = 20.0;
+const LONGEST_WAIT_MS: f64 = 1000.0;
+
+/// Returns the p99 and the longest of some latencies, in milliseconds.
+fn tail_of(seconds: &[AgedSecond], latencies: fn(&AgedSecond) -> &Vec<Duration>) -> [f64; 2] {
+    let mut all = Vec::from_iter(seconds.iter().flat_map(latencies));
+    all.sort_unstable();
+    [all.get(all.len() * 99 / 100), all.last()].map(|it| it.map_or(0.0, |it| it.as_secs_f64() * 1e3))
+}
+
+fn print_line(first: usize, before: &AgedSecond, seconds: &[AgedSecond]) {
+    let (status, count) = (&seconds[seconds.len() - 1].status, seconds.len() as u64);
+    let (counted, rate) =
+        (status.counters.since(before.status.counters), |bytes: u64| bytes / count / 1_000_000);
+    let busy = seconds.iter().flat_map(|it| &it.status.nodes).map(|node| node.load.spindle_busy_share);
+    println!(
+        "{first:6} {:8.1} {:9.1} {:8} {:7} {:7} {:6} {:8} {:7} {:8} {:4.0}%",
+        tail_of(seconds, |it| &it.reads)[0],
+        tail_of(seconds, |it| &it.writes)[0],
+        counted.client_writes / count,
+        rate(counted.client_written_bytes),
+        rate(counted.cleaned_bytes),
+        rate(seconds.iter().map(|it| it.backed_up_bytes).sum()),
+        rate(counted.slow_written_bytes),
+        status.space.values().next_back().map_or(0, |space| space.garbage_bytes >> 20),
+        status.degraded_bytes >> 20,
+        100.0 * busy.clone().sum::<f32>() / busy.count() as f32,
+    );
+}
+
+fn main() -> ExitCode {
+    let seconds = AgedTrial::parse().run();
+    println!("       p99, ms                     MB/s                            MiB");
+    println!("second     read     write writes/s written cleaned backup spindles garbage degraded  busy");
+    for (nth, line) in seconds[1..].chunks(SECONDS_IN_A_LINE).enumerate() {
+        print_line(nth * SECONDS_IN_A_LINE + 1, &seconds[nth * SECONDS_IN_A_LINE], line);
+    }
+    let measured = &seconds[seconds.len() * 3 / 5..];
+    let ([read, longest_read], [write, longest_write]) =
+        (tail_of(measured, |it| &it.reads), tail_of(measured, |it| &it.writes));
+    let longest = longest_read.max(longest_write);
+    let has_passed = read < MOST_READ_P99_MS && write < MOST_WRITE_P99_MS && longest < LONGEST_WAIT_MS;
+    let verdict = if has_passed { "passed" } else { "FAILED" };
+    println!("{verdict}: read p99 {read:.1} ms, write p99 {write:.1} ms, longest wait {longest:.0} ms");
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
