@@ -81,6 +81,15 @@ impl Cache {
         }
     }
 
+    pub fn credit_for_written(&self) -> u32 {
+        self.credit_for_written
+    }
+
+    /// A cache that replaces another goes on with that one's credit, and gets no first credit of its own.
+    pub fn inherit_credit(&mut self, slots: u32) {
+        self.credit_for_written = slots.min(self.slots);
+    }
+
     pub fn cached_slots(&self) -> u32 {
         self.slots - self.index.free_slots()
     }

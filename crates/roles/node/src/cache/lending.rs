@@ -32,6 +32,7 @@ impl FlashCache {
             self.shards.borrow().iter().map(|it| it.0.clone()).find(|it| it.region.identity == device);
         if let Some(shard) = shard {
             shard.is_retired.set(true);
+            self.left_credit.borrow_mut().insert(device, shard.cache.borrow().credit_for_written());
             shard.unwritten.take().into_iter().for_each(|(run, _)| shard.fill(&[run], run.first, None));
             // If the device leaves the cache meanwhile, nobody is left to end the write.
             let is_in_use = || self.shards.borrow().iter().any(|it| Rc::ptr_eq(&it.0, &shard));

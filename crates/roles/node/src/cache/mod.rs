@@ -42,6 +42,8 @@ pub struct FlashCache {
     /// The bytes at the end of each device's region that hold the metadata. A device has no shard until that is known.
     lent_bytes: RefCell<BTreeMap<u64, u64>>,
     lent_more: Signal,
+    /// What each shard that has been retired for that leaves to its successor.
+    left_credit: RefCell<BTreeMap<u64, u32>>,
     journaled: RefCell<JournaledHeat>,
     pub benefit: RefCell<Benefit>,
     bulk_budget: RefCell<BulkBudget>,
@@ -59,6 +61,7 @@ impl FlashCache {
             shards: RefCell::default(),
             lent_bytes: RefCell::default(),
             lent_more: Signal::default(),
+            left_credit: RefCell::default(),
             journaled: RefCell::default(),
             benefit: RefCell::default(),
             bulk_budget: RefCell::default(),
@@ -95,7 +98,9 @@ impl FlashCache {
         shards.retain(|(shard, _)| regions.iter().any(|(region, _)| shard.is_on(region)));
         for (region, lent_bytes) in regions {
             if !shards.iter().any(|(shard, _)| shard.is_on(&region)) {
+                let credit = self.left_credit.borrow_mut().remove(&region.identity);
                 let shard = Shard::new(&self.host, region, lent_bytes);
+                credit.into_iter().for_each(|slots| shard.cache.borrow_mut().inherit_credit(slots));
                 shards.push((shard.clone(), self.host.spawn_scoped(shard.run(store.clone()))));
             }
         }

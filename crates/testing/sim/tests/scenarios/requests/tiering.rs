@@ -175,3 +175,15 @@ fn a_hot_block_whose_node_has_come_back_empty_is_decoded_once_and_not_for_every_
     let decodes = cluster.status().counters.decoded_reads;
     assert!(decodes <= 1, "{decodes} decodes");
 }
+
+#[test]
+fn blocks_that_nobody_reads_take_little_flash_however_often_the_metadata_beside_the_cache_grows() {
+    const BLOCKS: u32 = 48 << 8;
+    let shape = Shape { max_extent_slots: 16, flash_bytes: 128 << 20, ..Shape::of_mebibytes(&[256; 4]) };
+    let cluster = Cluster::new(1, shape);
+    let guest = cluster.attach(&replicated(&cluster, 3, BLOCKS), 0);
+    (0..BLOCKS).step_by(16).for_each(|block| guest.write(block..block + 16));
+    cluster.world.run_for(15 * SECOND);
+    let cached = cluster.status().nodes.iter().map(|node| node.load.cached_bytes >> 20).max().unwrap();
+    assert!((1..=8).contains(&cached), "{cached} MiB");
+}
