@@ -39,22 +39,17 @@ pub fn counters(store: &Store, cache: &FlashCache) -> Counters {
 impl CounterSample {
     pub fn of(node: &Node, store: &Store) -> Self {
         let devices: Vec<_> = store.disk_infos().into_iter().filter_map(|disk| disk.device).collect();
-        let mean_busy = |tier| {
-            let devices = devices.iter().filter(|device| device.config().tier == tier);
-            let busy: Duration = devices.clone().map(|device| device.stats().busy).sum();
-            busy.checked_div(devices.count() as u32).unwrap_or_default()
-        };
         Self {
             at: node.host.now(),
             counters: counters(store, &node.cache),
-            flash_busy: mean_busy(Tier::Flash),
+            flash_busy: store.mean_busy_time(Tier::Flash),
             flash_bytes: devices
                 .iter()
                 .filter(|device| device.config().tier == Tier::Flash)
                 .map(Device::size_bytes)
                 .sum(),
             cluster_version: store.metadata_versions().cluster_version,
-            spindle_busy: mean_busy(Tier::Slow),
+            spindle_busy: store.mean_busy_time(Tier::Slow),
         }
     }
 

@@ -100,6 +100,8 @@ pub struct Backlog {
     /// The pieces that have enough slots for a full destage in the write buffer. If they waited, those slots
     /// would have to be read back from flash.
     buffered_steps: Vec<PieceId>,
+    /// While this is so, pieces that are ready wait for more slots and share their syncs, unless the journal is half full.
+    pub are_spindles_busy: bool,
     pub write_buffer: WriteBuffer,
 }
 
@@ -288,7 +290,9 @@ impl Backlog {
 
     /// How many slots the journal gathers before it destages pieces that are ready.
     fn delayed_slots(&self) -> u32 {
-        self.nominal_slots.saturating_sub(ESSENTIAL_SLOTS) / 2
+        let for_busy_spindles =
+            if self.are_spindles_busy { self.nominal_slots as f32 * LOW_FILL } else { 0.0 };
+        (self.nominal_slots.saturating_sub(ESSENTIAL_SLOTS) / 2).max(for_busy_spindles as u32)
     }
 
     fn has_more_waiting_than(&self, fill: f32) -> bool {
@@ -365,7 +369,23 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::FlashGeometry;
+    use crate::format::{FlashGeometry, SpindleGeometry};
+
+    #[test]
+    fn a_piece_that_is_ready_waits_for_busy_spindles_until_the_journal_is_half_full() {
+        let (spindle, mut space) = (DeviceId(1), Space::default());
+        space.add_spindle(spindle, SpindleGeometry::of(64 << 20).unwrap());
+        space.set_access(spindle, Access::Full);
+        let is_due = |are_spindles_busy, slots| {
+            let mut backlog = Backlog { are_spindles_busy, ..Backlog::new(1000) };
+            let first = Address::at(FlashGeometry::JOURNAL_OFFSET);
+            (0..slots)
+                .for_each(|index| backlog.add(PieceId(1), spindle, index, first.after(index), Instant(0)));
+            backlog.update_readiness(PieceId(1), true);
+            !backlog.take_due(slots as f32 / 1000.0, &space, Instant(0)).is_empty()
+        };
+        assert_eq!([is_due(false, 300), is_due(true, 300), is_due(true, 510)], [true, false, true]);
+    }
 
     #[test]
     fn long_runs_are_cut_out_and_short_ones_stay_together() {
