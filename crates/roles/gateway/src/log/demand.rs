@@ -107,9 +107,9 @@ impl<C: Copies> Demand<'_, C> {
         self.for_writes(0)
     }
 
-    /// A busy log always has its next extent open, and on other nodes. That is its *escape*.
+    /// A busy log or a stream always has its next extent open, and on other nodes. That is its *escape*.
     fn wants_escape(&self) -> bool {
-        self.rate.is_busy() && self.has_ample_room()
+        self.rate.wants_escape(self.now, self.most_slots) && self.has_ample_room()
     }
 
     fn has_ample_room(&self) -> bool {

@@ -128,6 +128,11 @@ impl Log {
         self.written_at.set(self.host.now());
     }
 
+    /// Notes that the next append holds so many small writes.
+    pub fn note_group(&self, writes: usize) {
+        self.rate.borrow_mut().note_group(writes);
+    }
+
     pub fn applied(&self) -> Location {
         self.applied.get()
     }
@@ -145,6 +150,15 @@ impl Log {
     /// Returns how many slots the log would take in `period`, at its recent rate.
     pub fn slots_in(&self, period: Duration) -> u32 {
         self.rate.borrow().slots_in(self.host.now(), period)
+    }
+
+    pub fn is_stream(&self) -> bool {
+        self.rate.borrow().is_stream(self.host.now())
+    }
+
+    /// Says how much the log may keep open, if the cell is crowded.
+    pub fn set_affordable_slots(&self, slots: Option<u32>) {
+        self.rate.borrow_mut().set_affordable_slots(slots);
     }
 
     /// Returns how long it is since a client last submitted a record.

@@ -65,6 +65,10 @@ impl<C: Copies> OpenExtent<C> {
         }
     }
 
+    pub fn sent(&self) -> u32 {
+        self.sent
+    }
+
     pub fn acknowledged(&self) -> u32 {
         self.acknowledged
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, MaybeDone, maybe_done};
 use weir_host::{Host, Instant, Sleep};
+use weir_wire::control::ExtentState;
 
 use super::demand::Request;
 use crate::extents::{Extents, OpenError, Placed};
@@ -27,6 +28,7 @@ type Answer = LocalBoxFuture<'static, Result<Placed, OpenError>>;
 struct Opening {
     answer: MaybeDone<Answer>,
     asked_at: Instant,
+    wished_slots: u32,
     /// The room that it is expected to bring.
     slots: u32,
     /// The opening has not taken its extent's number yet, so a later opening would get a lower one.
@@ -44,6 +46,8 @@ pub struct Openings {
     /// These are in the order of their extents' numbers.
     pending: VecDeque<Opening>,
     last_took: Duration,
+    /// The size of the last extent, if the controller made it smaller than it was asked for. It will do so again.
+    cut_down_to: Option<u32>,
     /// This fires when the oldest opening becomes slow.
     timer: Option<Sleep>,
 }
@@ -89,13 +93,15 @@ impl Openings {
         let Request { delay, purpose, slots, waiting_slots, avoid, apart_from, is_set_aside } = request;
         let open =
             async move { extents.open(purpose, slots, waiting_slots, avoid, apart_from).await }.boxed_local();
-        let (is_delayed, slots) = (!delay.is_zero(), if is_set_aside { 0 } else { slots });
+        let likely_slots = self.cut_down_to.map_or(slots, |most| slots.min(most.max(waiting_slots)));
+        let is_delayed = !delay.is_zero();
         let answer = if is_delayed { host.sleep(delay).then(|()| open).boxed_local() } else { open };
         let asked_at = host.now() + delay;
         self.pending.push_back(Opening {
             answer: maybe_done(answer),
             asked_at,
-            slots,
+            wished_slots: slots,
+            slots: if is_set_aside { 0 } else { likely_slots },
             is_delayed,
             is_set_aside,
         });
@@ -107,7 +113,12 @@ impl Openings {
         self.timer.take_if(|timer| timer.poll_unpin(cx).is_ready());
         self.pending.iter_mut().for_each(|opening| _ = opening.answer.poll_unpin(cx));
         let answer = Pin::new(&mut self.pending.front_mut()?.answer).take_output()?;
-        let Opening { asked_at, is_set_aside, .. } = self.pending.pop_front()?;
+        let Opening { asked_at, wished_slots, is_set_aside, .. } = self.pending.pop_front()?;
+        if let Ok(Placed { extent, .. }) = &answer
+            && let ExtentState::Open { capacity_slots, .. } = extent.state
+        {
+            self.cut_down_to = Some(capacity_slots).filter(|&slots| slots < wished_slots);
+        }
         (self.last_took, self.timer) = (now - asked_at, None);
         Some(Answered { answer, is_set_aside })
     }

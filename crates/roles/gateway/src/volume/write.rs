@@ -143,8 +143,13 @@ impl Volume {
         need: Need,
         caller: &Rc<dyn Caller>,
     ) -> Result<(), AppendError> {
+        let is_stream = self.log.is_stream();
         let heat_of = |(block, slot)| match Record::of(slot, self.ownership.info.id) {
-            Some(Record::Block(_)) => heat_to_write(self.reader.heat_of(block), &blocks),
+            Some(Record::Block(_)) => match heat_to_write(self.reader.heat_of(block), &blocks) {
+                // Flash is all that limits a stream, and could cache only a small part of it anyway.
+                Heat::BULK if is_stream => Heat::COLD,
+                heat => heat,
+            },
             // A part of a block is served from memory, so its slot is never read.
             _ => Heat::COLD,
         };

@@ -110,6 +110,7 @@ impl Volume {
                     };
                     let mut heat = Vec::with_capacity(slots.len() / SLOT_BYTES);
                     heat.extend(writes.iter().flat_map(heat_of));
+                    self.log.note_group(writes.len());
                     if let Err(error) = self.log.append(slots, heat, need, Some(caller.clone())).await {
                         fail_last(writes, error);
                     }

@@ -10,8 +10,9 @@ use rustc_hash::FxHashMap;
 use weir_core::PieceId;
 use weir_core::slot;
 
-/// This is about 16 MiB. Large runs keep the buffers that they arrived in, and small ones are copied.
-const MAX_SLOTS: u32 = 4096;
+/// This is about 64 MiB, which holds the pieces of a stream until their spindles have taken them. Large runs keep the
+/// buffers that they arrived in, and small ones are copied.
+const MAX_SLOTS: u32 = 16_384;
 
 /// Consecutive salted slots of a piece.
 struct BufferedRun {
@@ -128,7 +129,7 @@ mod tests {
 
     #[test]
     fn the_oldest_runs_make_room() {
-        let buffer = holding([0..1000, 1000..4000, 4000..4100]);
-        assert_eq!((found(&buffer, 0..5000), buffer.slots), (vec![1000..4000, 4000..4100], 3100));
+        let buffer = holding([0..4000, 4000..16_000, 16_000..16_400]);
+        assert_eq!((found(&buffer, 0..20_000), buffer.slots), (vec![4000..16_000, 16_000..16_400], 12_400));
     }
 }

@@ -12,7 +12,6 @@ use weir_core::{ExtentNumber, NodeId};
 use weir_host::{Instant, Sleep};
 use weir_wire::control::{Grade, Purpose, WriteAdmission};
 
-use super::Log;
 use super::cut::{CutConditions, Goal, Next, NoRoom};
 use super::demand::{Demand, Request};
 use super::open_extent::OpenExtent;
@@ -22,6 +21,7 @@ use super::queue::{Need, Queue};
 use super::remainder::Remainder;
 use super::replicas::{Answers, Replicas};
 use super::state::{Acknowledgement, LogState, Sent};
+use super::{Log, WINDOW_SLOTS};
 use crate::cell::Nodes;
 use crate::error::IoError;
 use crate::extents::{Extents, OpenError};
@@ -234,13 +234,24 @@ impl Writer {
         self.events.push(Event::Cut(Remainder::new(self.ownership.clone(), self.log.clone(), cut, below)));
     }
 
+    /// Returns how much an extent should take while the log is a stream. That is little more than the window, so appends are
+    /// mostly under way to two sets of nodes, and each piece fits in its node's write buffer. But it is more than the
+    /// cleaner would merge. `journal/one-stream.md` has the figures.
+    fn stream_extent_slots(&self, now: Instant) -> Option<u32> {
+        let slots = || WINDOW_SLOTS.max(self.ownership.cell.space().small_extent_slots) / 2 * 3;
+        self.log.rate.borrow().is_stream(now).then(slots)
+    }
+
     fn close_unwanted_extents(&mut self, now: Instant) {
         let (cell, named) = (&self.ownership.cell, self.log.to_close.take());
         // The room in a reservation may be all that keeps others waiting.
         let is_room_short =
             self.ownership.write_admission() == WriteAdmission::Overwrites || cell.space().under_pressure;
+        // A large extent may have been opened before the log became a stream.
+        let most_slots = self.stream_extent_slots(now).filter(|_| self.state.has_way_round(&[]));
         self.state.close_where(|extent| {
-            extent.is_unhealthy(&cell.nodes, cell.space().small_extent_slots, now)
+            most_slots.is_some_and(|most| extent.sent() >= most)
+                || extent.is_unhealthy(&cell.nodes, cell.space().small_extent_slots, now)
                 || named.contains(&extent.number)
                 || (extent.is_set_aside && !self.log.cut.is_under_way())
                 || (is_room_short && extent.is_idle_reservation(now))
@@ -308,7 +319,10 @@ impl Writer {
             rate: &self.log.rate.borrow(),
             write_admission: self.ownership.write_admission(),
             is_under_pressure: self.ownership.cell.space().under_pressure,
-            most_slots: self.ownership.max_extent_slots(),
+            most_slots: self
+                .ownership
+                .max_extent_slots()
+                .min(self.stream_extent_slots(now).unwrap_or(u32::MAX)),
             now,
         })
     }

@@ -1,5 +1,6 @@
-//! Reads that are read ahead of, and writes that take long to arrive, keep their order.
+//! Reads that are read ahead of, and writes that take long to arrive, keep their order. A stream of writes is spread.
 
+use futures::{StreamExt, stream};
 use weir_core::{Policy, Stripe};
 use weir_sim::{Cluster, Outcome, Shape};
 
@@ -64,4 +65,28 @@ fn a_write_that_is_still_being_received_does_not_land_on_that_of_a_new_connectio
     cluster.world.run_for(SECOND);
     assert_eq!(first_bytes(), acknowledged);
     new.verify(0..48);
+}
+
+#[test]
+fn a_stream_of_writes_moves_from_node_to_node_and_passes_through_their_flash_only_once() {
+    const MEBIBYTES: u64 = 640;
+    let sizes = Shape::of_mebibytes(&[16_384; 7]);
+    let cluster =
+        Cluster::new(1, Shape { max_extent_slots: 65_536, spindles: 6, flash_bytes: 1 << 30, ..sizes });
+    replicated(&cluster, 3, MEBIBYTES as u32 * 256);
+    let (client, data_of) = (plain_client(&cluster, 0, "disk"), |nth| vec![nth as u8 | 1; 1 << 20]);
+    let write = async |nth: u64| client.write(nth << 20, data_of(nth).into()).await.unwrap();
+    cluster.wait("a stream", stream::iter(0..MEBIBYTES).for_each_concurrent(16, write));
+    let extents = cluster.extents();
+    cluster.world.run_for(5 * SECOND);
+    let flash = (0..7).flat_map(|node| cluster.disks_of(node)).filter(|disk| disk.path.contains("flash"));
+    let read_back = flash.map(|disk| disk.read_bytes).sum::<u64>() >> 20;
+    assert!(read_back < MEBIBYTES, "{read_back} MiB of three copies were read back");
+
+    let mut last = extents.windows(2).rev().take(12);
+    assert!(last.all(|pair| pair[0].nodes.iter().all(|node| !pair[1].nodes.contains(node))), "{extents:?}");
+    assert!(extents.len() > 16, "{extents:?}");
+    for nth in (0..MEBIBYTES).step_by(7) {
+        assert!(cluster.wait("a read", client.read(nth << 20, 1 << 20)).unwrap() == data_of(nth));
+    }
 }

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
+use futures::{StreamExt, stream};
 use rand::Rng;
 use weir_core::slot::BLOCK_BYTES;
+use weir_nbd::Client;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Guest, Outcome, Shape};
+use weir_world::Latency;
 
-use crate::{MILLISECOND, SECOND, copies, replicated};
+use crate::{MILLISECOND, SECOND, copies, plain_client, replicated};
 
 const BLOCKS: u32 = 256;
 
@@ -180,4 +183,49 @@ fn a_volume_that_outruns_its_cleaner_in_a_full_cell_does_not_stall_its_neighbour
     assert_eq!([stalls(&of_hog), stalls(&of_neighbour)], [0, 0]);
     assert!(of_hog.len() as u32 * 16 > BLOCKS, "the hog was starved");
     hog.verify(0..BLOCKS);
+}
+
+#[test]
+fn hot_volumes_with_small_extents_do_not_fall_behind_a_slow_store_when_a_loss_crowds_the_cell() {
+    const HOT_BLOCKS: u32 = 2048;
+    const WRITES_PER_SECOND: u32 = 3600;
+    let sizes = [192, 192, 192, 128, 128, 128, 64, 64];
+    let shape =
+        Shape { max_extent_slots: 256, flash_bytes: 32 << 20, spindles: 6, ..Shape::of_mebibytes(&sizes) };
+    let cluster = Cluster::new(1, shape);
+    let filled = |name: String, blocks: u32| {
+        cluster.create_volume(&name, blocks, copies(3), false);
+        let client = plain_client(&cluster, 0, &name);
+        cluster.wait("a write", client.write(0, vec![1; blocks as usize * BLOCK_BYTES].into())).unwrap();
+        client
+    };
+    (0..130).for_each(|nth| drop(filled(format!("cold{nth}"), 256)));
+    let hot = [0, 1].map(|nth| filled(format!("hot{nth}"), HOT_BLOCKS));
+    cluster
+        .world
+        .adjust(|conditions| conditions.network_latency = Latency::between(MILLISECOND, MILLISECOND));
+    cluster.stores[0].set_faults(|faults| faults.delay = 35 * MILLISECOND);
+
+    let host = cluster.world.host();
+    let longest_wait_in = |seconds: u32| {
+        let start = host.now();
+        let write = async |client: &Client, nth: u32| {
+            let due = start + SECOND * nth / WRITES_PER_SECOND;
+            host.sleep_until(due).await;
+            let block = (host.rng().random::<f64>().powi(2) * 600.0) as u64;
+            client.write(block * BLOCK_BYTES as u64, vec![2; BLOCK_BYTES].into()).await.unwrap();
+            host.now() - due
+        };
+        let writer = |client| {
+            let waits = stream::iter(0..seconds * WRITES_PER_SECOND).map(move |nth| write(client, nth));
+            waits.buffer_unordered(128).fold(Duration::ZERO, async |longest, wait| longest.max(wait))
+        };
+        cluster.world.block_on(join_all(hot.iter().map(writer))).into_iter().max().unwrap()
+    };
+    let waited = longest_wait_in(2);
+    assert!(waited < SECOND, "{waited:?}");
+    cluster.destroy(0);
+    let waited = longest_wait_in(12);
+    assert!(waited < 2 * SECOND, "{waited:?}");
+    assert_eq!(cluster.status().degraded_bytes, 0);
 }
