@@ -416,7 +416,8 @@ pub struct Space {
     pub is_overfilled: Added<9, bool>,
     /// The stripes of these policies are not written, so cleaning one turns what is live in it into copies.
     pub useless_stripes: Added<9, StripedPolicies>,
-    /// This rises from 0, where room begins to be tight, to 1, where all writes wait for the cleaners.
+    /// This rises from 0, where room begins to be tight, to 1, where all writes wait for the cleaners. From a half on,
+    /// the room is nearly gone.
     pub crowding: Added<10, f32>,
 }
 

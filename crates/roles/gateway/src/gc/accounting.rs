@@ -124,8 +124,10 @@ impl Accounting {
     fn candidate(&self, entry: &Entry, live_bytes: u64, now: Instant) -> Candidate {
         let is_replicated = matches!(entry.scheme, Scheme::Copies(_));
         let (policy, space) = (self.ownership.limits.policy(), self.ownership.cell.space());
-        let becomes_copies =
-            !is_replicated && space.useless_stripes.get().is_some_and(|it| it.contains(policy));
+        let is_stripe_useless = space.useless_stripes.get().is_some_and(|it| it.contains(policy));
+        let becomes_copies = !is_replicated && is_stripe_useless;
+        let stripe =
+            policy.stripe().filter(|_| is_replicated && !is_stripe_useless && space.crowding() > 0.0);
         // The room between a checkpoint's pages looks dead, and cleaning would only write it again. So it would the
         // summaries, of which a round stores two if its pages have filled the map's cache.
         let page_slots = entry.record_slots().saturating_sub(2 * self.summary.get().0);
@@ -137,6 +139,8 @@ impl Accounting {
             live_bytes,
             expansion: entry.scheme.expansion(),
             moved_expansion: if becomes_copies { policy.copies().into() } else { entry.scheme.expansion() },
+            saving_by_stripe: stripe
+                .map_or(0.0, |it| entry.scheme.expansion() - Scheme::Stripe(it).expansion()),
             age: now - entry.written_at,
             awaits_encoding: policy.stripe().is_some() && is_replicated && !is_as_written,
         }

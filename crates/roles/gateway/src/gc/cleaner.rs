@@ -316,7 +316,7 @@ impl Cleaner {
     /// Waits for the scheduler's permit to move so many slots. Returns `None` if a cut is waiting.
     pub(super) async fn wait_for_permit(&self, slots: u32) -> Result<Option<Permit<'_>>, IoError> {
         let checkpointer = &self.checkpointer;
-        let cost = if slots > RUN_SLOTS / 2 { 2 } else { 1 };
+        let cost = cost_of_output(slots);
         let mut permit = pin!(self.scheduler.admit(scheduler::Class::Cleaning, cost, self.urgency()));
         loop {
             let is_due = pin!(checkpointer.wakeup.until(|| checkpointer.is_due()));
@@ -548,6 +548,11 @@ impl Round<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns how many of the scheduler's units it takes to fill an extent with so many slots.
+pub(super) fn cost_of_output(slots: u32) -> u32 {
+    if slots > RUN_SLOTS / 2 { 2 } else { 1 }
 }
 
 /// Returns whether any part of the work has done something. No part is dropped when another fails, since it may be in

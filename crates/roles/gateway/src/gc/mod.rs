@@ -35,7 +35,8 @@ pub use cutter::Cutter;
 pub use pace::WritePace;
 pub use signing::sign;
 pub use squeezer::Squeezer;
-use victims::{Candidate, GcParams};
+use victims::{Candidate, GcParams, GcStats};
+use weir_core::Scheme;
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Instant;
 
@@ -55,6 +56,11 @@ const ALLOWANCE_AT_REST: f64 = 0.08;
 /// However much room there is, a volume keeps no more garbage than its live data and what it writes in this long.
 /// More would save little cleaning, and leave more for a repair to copy.
 const KEEP_WRITES_FOR: Duration = Duration::from_secs(10);
+/// In a crowded cell, a log's open extents may take this part of the room that its volume has for garbage.
+const SHARE_FOR_OPEN_EXTENTS: f64 = 0.2;
+/// From this crowding on, a round's outputs take no more than this part of that room, so that they leave some to the writers.
+const OUTPUTS_COULD_STOP_WRITES_FROM: f32 = 0.7;
+const SHARE_FOR_OUTPUTS: f64 = 0.15;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 /// Measuring goes through all of a volume's extents, so one with very many is measured less often, unless room is
 /// short.
@@ -152,7 +158,7 @@ impl Collector {
                 Step::Failed => AFTER_A_FAILURE,
                 Step::NothingDue => {
                     self.has_nothing_due.set(true);
-                    self.write_pace.set_overrun(0.0);
+                    self.write_pace.set_overrun(0.0, 0.0);
                     wakeup.woken().await;
                     BETWEEN_LOOKS
                 }
@@ -216,9 +222,28 @@ impl Collector {
             small_slots: space.small_extent_slots,
             most_slots: cell.settings().max_extent_slots,
             is_room_short: space.under_pressure,
-            // A large group takes two units.
-            startable_groups: self.scheduler.free_capacity(Class::Cleaning) / 2,
+            startable_groups: self.startable_groups(live),
         }
+    }
+
+    fn startable_groups(&self, live: f64) -> usize {
+        let (cell, policy) = (&self.ownership.cell, self.ownership.limits.policy());
+        let slots = cell.settings().max_extent_slots;
+        let by_memory =
+            self.scheduler.free_capacity(Class::Cleaning) / cleaner::cost_of_output(slots) as usize;
+        if cell.space().crowding() < OUTPUTS_COULD_STOP_WRITES_FROM {
+            return by_memory;
+        }
+        let scheme = policy.stripe().map_or(Scheme::Copies(policy.copies()), Scheme::Stripe);
+        let output_bytes = f64::from(slots) * BLOCK_BYTES as f64 * scheme.expansion();
+        by_memory.min((SHARE_FOR_OUTPUTS * self.share_of_allowance() * live / output_bytes) as usize)
+    }
+
+    /// An open extent takes its full size in copies, and garbage cannot have that room.
+    fn affordable_open_slots(&self, stats: GcStats) -> Option<u32> {
+        let raw_slot_bytes = BLOCK_BYTES as f64 * f64::from(self.ownership.limits.policy().copies());
+        let raw_bytes = SHARE_FOR_OPEN_EXTENTS * self.share_of_allowance() * stats.live;
+        (self.ownership.cell.space().crowding() > 0.0).then_some((raw_bytes / raw_slot_bytes) as u32)
     }
 
     async fn take_a_step(&self) -> Result<Step, IoError> {
@@ -232,7 +257,7 @@ impl Collector {
         let (mut candidates, stats) = self.accounting.measure();
         self.next_look_at.set(host.now() + BETWEEN_LOOKS_PER_EXTENT * candidates.len() as u32);
         let (params, overrun) = (self.params(stats.live), stats.overrun(self.share_of_allowance()));
-        self.write_pace.set_overrun(overrun);
+        self.log.set_affordable_slots(self.affordable_open_slots(stats));
 
         candidates.retain(|extent| !self.cleaner.is_put_off(extent));
         if space.is_overfilled.get() == Some(&true) {
@@ -240,6 +265,8 @@ impl Collector {
         }
         let mut victims = victims::choose(&candidates, stats, params);
         drop(candidates);
+        self.write_pace
+            .set_overrun(overrun, stats.after_cleaning(&victims).overrun(self.share_of_allowance()));
         if victims.is_empty() && self.cleaner.forget_failures() {
             return Ok(Step::Done);
         }

@@ -30,6 +30,7 @@ const DYING_SHARE: f64 = 0.3;
 const LEAST_SHARE: f64 = 0.015;
 /// The cell's allowance fills four fifths of its spare room, so this many times the allowance fills all of it.
 const OVERRUN: f64 = 1.25;
+const MOST_OVERRUN: f64 = 6.0;
 
 /// A sealed extent that could be cleaned.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +42,9 @@ pub struct Candidate {
     pub expansion: f64,
     /// What its live slots take once they have been moved. It is more for a stripe that would become copies.
     pub moved_expansion: f64,
+    /// By how much the expansion of its live slots falls, if it is copies that a crowded cell would have moved into a stripe.
+    /// That is no garbage, since encoding would gain it too, but it spares the spindles the encoding.
+    pub saving_by_stripe: f64,
     pub age: Duration,
     /// The extent is replicated, and its volume's cold data should be striped. It is false if cleaning it first would gain nothing.
     pub awaits_encoding: bool,
@@ -79,7 +83,8 @@ impl Candidate {
 
     /// Returns the space gained for each byte moved, weighted by how long it is likely to stay gained.
     fn cost_benefit(&self) -> f64 {
-        self.raw_garbage() / f64::from(self.live_slots()) * (self.age.as_secs_f64() + 0.01).sqrt()
+        let gain_per_slot = self.raw_garbage() / f64::from(self.live_slots()) + self.saving_by_stripe * BLOCK;
+        gain_per_slot * (self.age.as_secs_f64() + 0.01).sqrt()
     }
 }
 
@@ -115,9 +120,16 @@ impl GcStats {
     }
 
     /// Returns how far the cleaner has fallen behind. That is 0 within the `allowance`, and 1 once the garbage takes
-    /// room which the cell keeps for a loss.
+    /// all of the volume's part of the spare room.
     pub fn overrun(&self, allowance: f64) -> f64 {
-        (self.excess(allowance) / ((OVERRUN - 1.0) * allowance * self.live).max(1.0)).clamp(0.0, 1.0)
+        (self.excess(allowance) / ((OVERRUN - 1.0) * allowance * self.live).max(1.0)).clamp(0.0, MOST_OVERRUN)
+    }
+
+    pub fn after_cleaning(self, victims: &[Group]) -> Self {
+        Self {
+            scattered: self.scattered - victims.iter().flatten().map(Candidate::raw_garbage).sum::<f64>(),
+            ..self
+        }
     }
 
     pub fn reclaimable(&self) -> u64 {
@@ -260,6 +272,7 @@ mod tests {
             live_bytes: live_slots * BLOCK_BYTES as u64,
             expansion: 3.0,
             moved_expansion: 3.0,
+            saving_by_stripe: 0.0,
             age: Duration::from_secs(age),
             awaits_encoding: false,
         };
@@ -288,6 +301,24 @@ mod tests {
     }
 
     #[test]
+    fn copies_that_would_become_a_stripe_go_before_a_stripe_with_as_much_garbage() {
+        let stripe = Candidate {
+            number: ExtentNumber(1),
+            slots: 1000,
+            live_bytes: 800 * BLOCK_BYTES as u64,
+            expansion: 1.5,
+            moved_expansion: 1.5,
+            saving_by_stripe: 0.0,
+            age: Duration::from_secs(20),
+            awaits_encoding: false,
+        };
+        let copies =
+            Candidate { expansion: 3.0, moved_expansion: 3.0, age: Duration::from_secs(2), ..stripe };
+        assert!(copies.cost_benefit() < stripe.cost_benefit());
+        assert!(Candidate { saving_by_stripe: 1.5, ..copies }.cost_benefit() > stripe.cost_benefit());
+    }
+
+    #[test]
     fn old_and_young_survivors_go_into_different_extents() {
         let extents = [(1800, 100), (800, 10), (1900, 100), (850, 10)];
         assert_eq!(chosen(4096, &extents, 0.1, false), [[1, 3], [0, 2]]);
@@ -302,8 +333,8 @@ mod tests {
     }
 
     #[test]
-    fn the_overrun_rises_from_the_allowance_to_a_quarter_above_it() {
+    fn the_overrun_rises_by_one_for_each_quarter_above_the_allowance() {
         let with = |scattered| GcStats { live: 800.0, scattered, ..GcStats::default() }.overrun(0.5);
-        assert_eq!([300.0, 400.0, 450.0, 550.0].map(with), [0.0, 0.0, 0.5, 1.0]);
+        assert_eq!([300.0, 400.0, 450.0, 550.0, 900.0].map(with), [0.0, 0.0, 0.5, 1.5, 5.0]);
     }
 }

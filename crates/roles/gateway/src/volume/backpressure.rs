@@ -118,8 +118,7 @@ impl Volume {
     }
 
     fn outruns_cleaner(&self) -> bool {
-        self.collector.write_pace.is_over_its_share()
-            && self.ownership.cell.space().crowding() > 0.0
+        self.collector.write_pace.is_needed(self.ownership.cell.space().crowding())
             && self.ownership.takes_requests()
     }
 

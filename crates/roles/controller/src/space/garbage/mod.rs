@@ -27,6 +27,9 @@ pub use shares::WriteHistory;
 
 /// How often the allowance is divided among the volumes anew.
 const DIVIDE_EVERY: Duration = Duration::from_secs(1);
+/// A cell's *last room* is this share of what is tight, divided by the number of volumes, since their bursts even out.
+const LAST_SHARE: f32 = 1.7;
+const LEAST_AND_MOST_LAST_SHARE: (f32, f32) = (0.08, 0.9);
 
 #[derive(Default)]
 pub struct GarbagePlan {
@@ -56,12 +59,16 @@ impl SpaceAccounts {
         self.garbage.shares.weight_of(volumes[volume].write_history())
     }
 
-    /// Returns how far the free room has fallen from where it is tight, which is 0, to where writes wait, which is 1.
+    /// Returns how far the free room has fallen from where it is tight, which is 0, to where writes wait, which is 1. It is
+    /// a half where only the last room is left.
     pub(super) fn crowding(&self, volumes: &Volumes) -> f32 {
+        let (least, most) = LEAST_AND_MOST_LAST_SHARE;
+        let last = (LAST_SHARE / volumes.heads().max(1) as f32).clamp(least, most);
         let of_level = |copies| {
             let level = self.level(copies);
-            let taken_bytes = level.tight_bytes().saturating_sub(level.free_bytes.max(level.gc_bytes));
-            taken_bytes as f32 / (level.tight_bytes() - level.gc_bytes).max(1) as f32
+            let room_bytes = level.free_for_overwrites().saturating_sub(level.gc_bytes);
+            let room = (room_bytes as f32 / (level.tight_bytes() - level.gc_bytes).max(1) as f32).min(1.0);
+            if room < last { 1.0 - room / last / 2.0 } else { (1.0 - room) / (1.0 - last) / 2.0 }
         };
         volumes.copies_in_use().map(of_level).fold(0.0, f32::max)
     }
@@ -88,7 +95,8 @@ impl SpaceAccounts {
                 is_short_of_room = true;
                 kept_bytes += suspect_bytes;
             }
-            let reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes(volumes));
+            let reachable_bytes =
+                raw(level.free_for_overwrites()).saturating_add(self.returning_bytes(volumes));
             let tolerated_losses = usize::from(copies) - 1;
             let mut capacities = level.capacity_after_losses[..tolerated_losses].iter().rev();
             rooms.push(SpareRoom {
