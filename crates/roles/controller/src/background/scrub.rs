@@ -1,5 +1,5 @@
 //! Looks for damage: nodes verify their pieces' checksums, and stripes are checked for parity that disagrees.
-//! Copies that still lack signatures are compared.
+//! Copies that still lack signatures are compared, and so are those of signed extents that have been squeezed.
 //!
 //! A background scrub goes round for ever at a pace that covers everything in [`BACKGROUND_PERIOD`]. Each term
 //! starts it at a random place, so frequent failovers leave no part out. A pass is asked for, and runs at full speed.
@@ -211,7 +211,7 @@ impl Scrubbing {
                 pass.parity_checks += 1;
             } else if old.is_some_and(|(_, extent)| is_sealed_stripe(extent)) {
                 pass.left_out_stripes += 1;
-            } else if let Some((&id, _)) = old.filter(|(_, extent)| lacks_signatures(cx, extent)) {
+            } else if let Some((&id, _)) = old.filter(|(_, extent)| are_copies_compared(cx, extent)) {
                 self.examinations.want(id);
                 pass.disputed.push(id);
             }
@@ -269,7 +269,7 @@ impl Scrubbing {
             cx.send_all(
                 next.and_then(|(&id, extent)| parity_check(cx.now, nodes, jobs, repairs, id, extent, None)),
             );
-            let is_to_compare = |extent| !is_sealed_stripe(extent) && lacks_signatures(cx, extent);
+            let is_to_compare = |extent| !is_sealed_stripe(extent) && are_copies_compared(cx, extent);
             if let Some((&id, _)) = next.filter(|(_, extent)| is_to_compare(extent)) {
                 self.examinations.want(id);
             }
@@ -403,6 +403,11 @@ impl Scrubbing {
 
 fn is_sealed_stripe(extent: &Extent) -> bool {
     matches!(extent.layout.scheme(), Scheme::Stripe(_)) && !is_open(extent)
+}
+
+/// A false slot in a signed copy is found when it is read. A bitmap is seldom read, and without it the whole extent is lost.
+fn are_copies_compared(cx: &Context, extent: &Extent) -> bool {
+    lacks_signatures(cx, extent) || (extent.squeezed_from.is_some() && extent.key.get().is_some())
 }
 
 fn parity_check(
