@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_host::Instant;
 
 /// The share of the spare room that garbage may fill. The rest absorbs bursts of writes.
-const GARBAGE_SHARE: f64 = 0.8;
+pub(super) const GARBAGE_SHARE: f64 = 0.8;
 /// A loss that has not happened never brings the allowance below this, since cleaning would cost too much.
 const LEAST_PLANNED_ALLOWANCE: f64 = 0.25;
 /// No volume has a use for more. The limit keeps a nearly empty cell's allowance from taking long to fall.
