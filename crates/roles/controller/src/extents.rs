@@ -5,7 +5,7 @@ use std::ops::{Bound, Deref};
 
 use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Incarnation, NodeId, Scheme, VolumeId, slot};
 use weir_wire::admin::{ExtentReport, ListExtents};
-use weir_wire::control::{Extent, ExtentState, Origin};
+use weir_wire::control::{Extent, ExtentState};
 use weir_wire::log_end::SPARE;
 
 use crate::membership::Membership;
@@ -17,7 +17,6 @@ pub struct Extents {
     open: BTreeSet<ExtentId>,
     raw_bytes: u64,
     open_raw_bytes: u64,
-    open_output_bytes: u64,
     by_scheme: BTreeMap<Scheme, SchemeTotals>,
 }
 
@@ -102,11 +101,6 @@ impl Extents {
         self.open_raw_bytes
     }
 
-    /// Returns the raw bytes of the extents that cleaners are filling.
-    pub fn open_output_bytes(&self) -> u64 {
-        self.open_output_bytes
-    }
-
     /// Returns the schemes of at least `width` pieces that some extents have.
     pub fn schemes_from_width(&self, width: usize) -> impl Iterator<Item = (Scheme, SchemeTotals)> {
         let all = self.by_scheme.iter().map(|(&scheme, &totals)| (scheme, totals));
@@ -144,7 +138,6 @@ impl Extents {
         change(&mut totals.piece_bytes, piece_bytes(extent));
         if is_open(extent) {
             change(&mut self.open_raw_bytes, raw_bytes);
-            change(&mut self.open_output_bytes, if extent.origin == Origin::Cleaner { raw_bytes } else { 0 });
         }
     }
 

@@ -259,7 +259,6 @@ impl SpaceAccounts {
         copies: u8,
     ) -> Level {
         let mut level = *self.level(copies);
-        level.output_bytes = extents.open_output_bytes() / u64::from(copies);
         level.conversion_bytes = backlog.conversion_bytes / u64::from(copies);
         let deficit_bytes = self.deficit_bytes;
         let is_harmed = deficit_bytes > 0 || backlog.degraded_bytes > 0;

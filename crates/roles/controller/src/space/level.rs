@@ -25,7 +25,6 @@ use weir_wire::control::{Open, WriteAdmission};
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A volume may hold this much garbage that is too little to clean or to report.
 const GC_FLOOR_SLOTS: u32 = 16;
-const FEWEST_RESERVED_EXTENTS: u64 = 4;
 
 /// The state of the cell for one number of copies. Bytes are those of one copy.
 #[derive(Clone, Copy, Debug)]
@@ -37,8 +36,6 @@ pub struct Level {
     pub(super) bare_room_bytes: Option<u64>,
     pub growth_bytes: u64,
     pub gc_bytes: u64,
-    /// The room that cleaners are filling just now.
-    pub(super) output_bytes: u64,
     /// The size of a largest extent.
     pub(super) extent_bytes: u64,
     /// The room for the checkpoint of the volume that is [asking](Self::for_opening) for an extent, if it has said.
@@ -81,7 +78,6 @@ impl Default for Level {
             bare_room_bytes: None,
             growth_bytes: 0,
             gc_bytes: 0,
-            output_bytes: 0,
             extent_bytes: 0,
             asked_checkpoint_bytes: 0,
             conversion_bytes: 0,
@@ -130,13 +126,6 @@ impl Level {
     /// Returns the same for a cell whose headroom is broken.
     pub(super) fn bare_checkpoint_bytes(&self) -> u64 {
         (self.extent_bytes / 4).max(self.asked_checkpoint_bytes.min(self.extent_bytes * 3 / 4))
-    }
-
-    /// The GC reserve is there for the cleaners' outputs, so overwrites need not leave it free beside them. They
-    /// always leave the last reserve, and room for a few more outputs.
-    pub(super) fn free_for_overwrites(&self) -> u64 {
-        let kept_bytes = self.last_bytes().max(FEWEST_RESERVED_EXTENTS * self.extent_bytes);
-        self.free_bytes + self.output_bytes.min(self.gc_bytes.saturating_sub(kept_bytes))
     }
 
     pub(super) fn can_clean(&self, live_slots: u32) -> bool {
@@ -210,6 +199,6 @@ impl Level {
     }
 
     pub(super) fn is_under_pressure(&self) -> bool {
-        self.free_for_overwrites() <= self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
+        self.free_bytes <= self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
     }
 }

@@ -99,7 +99,7 @@ impl SpaceAccounts {
         let is_quiet = open.slots <= SMALL_WISH_SLOTS && open.waiting_slots <= QUIET_WAITING_SLOTS;
         let floor_bytes = level.gc_bytes - if is_quiet { level.gc_bytes / 8 } else { 0 };
         match level.write_admission {
-            _ if level.free_for_overwrites() <= floor_bytes => Grade::Trims,
+            _ if level.free_bytes <= floor_bytes => Grade::Trims,
             WriteAdmission::Everything => Grade::NewBlocks,
             _ if self.may_draw_on_reservation(volumes, open.volume) => Grade::NewBlocks,
             WriteAdmission::Overwrites => Grade::Overwrites,

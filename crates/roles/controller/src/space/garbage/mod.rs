@@ -76,7 +76,7 @@ impl SpaceAccounts {
             (LAST_SHARE / volumes.heads().max(1) as f32).max(most * self.garbage.overload).clamp(least, most);
         let of_level = |copies| {
             let level = self.level(copies);
-            let room_bytes = level.free_for_overwrites().saturating_sub(level.gc_bytes);
+            let room_bytes = level.free_bytes.saturating_sub(level.gc_bytes);
             let room = (room_bytes as f32 / (level.tight_bytes() - level.gc_bytes).max(1) as f32).min(1.0);
             if room < last { 1.0 - room / last / 2.0 } else { (1.0 - room) / (1.0 - last) / 2.0 }
         };
@@ -105,8 +105,7 @@ impl SpaceAccounts {
                 is_short_of_room = true;
                 kept_bytes += suspect_bytes;
             }
-            let reachable_bytes =
-                raw(level.free_for_overwrites()).saturating_add(self.returning_bytes(volumes));
+            let reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes(volumes));
             let tolerated_losses = usize::from(copies) - 1;
             let mut capacities = level.capacity_after_losses[..tolerated_losses].iter().rev();
             let spare_bytes = reachable_bytes.saturating_sub(kept_bytes);
