@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use clap::Parser;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use rand::Rng;
 use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
 use weir_sim::Machine::Gateway;
-use weir_sim::{Cluster, Guest, Outcome, Shape};
+use weir_sim::{AgedTrial, Cluster, Guest, Outcome, Shape};
 use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, copies, plain_client, replicated};
@@ -228,4 +229,14 @@ fn hot_volumes_with_small_extents_do_not_fall_behind_a_slow_store_when_a_loss_cr
     let waited = longest_wait_in(12);
     assert!(waited < 2 * SECOND, "{waited:?}");
     assert_eq!(cluster.status().degraded_bytes, 0);
+}
+
+#[test]
+fn an_aged_cell_answers_rightly_while_it_is_cleaned_backed_up_and_rebuilt() {
+    let size = "--nodes 10 --node-mib 64 --flash-mib 16 --volumes 8 --full-percent 70";
+    let load = "--reads 300 --writes 300 --seconds 45 --backup-from 10 --loss-at 15";
+    let seconds = AgedTrial::parse_from(format!("aged_cell {size} {load}").split(' ')).run();
+    let last = &seconds[seconds.len() - 1].status;
+    assert!(last.counters.cleaned_bytes > 0 && last.counters.pieces_rebuilt > 0, "{last:?}");
+    assert!(seconds.iter().map(|second| second.backed_up_bytes).sum::<u64>() > 64 << 20);
 }
