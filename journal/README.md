@@ -26,6 +26,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [snapshot-runs](snapshot-runs.md): what snapshots and clones cost on real processes
 - [cleaning](cleaning.md): getting back the space of overwritten blocks
 - [cleaning-when-full](cleaning-when-full.md): many extents at once, long runs, and pacing the writers
+- [nearly-full-cells](nearly-full-cells.md): where the last room goes, and hot volumes behind a slow store
 - [layout](layout.md): putting a scattered volume back in order
 - [garbage-allowance](garbage-allowance.md): how much garbage a cell can afford, and which volumes get it
 - [gateway-threads](gateway-threads.md): shards under one session, and moving a volume with its clients
@@ -40,7 +41,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [neighbours](neighbours.md): sharing a cluster fairly, and saying where a slow request's time went
 - [floods](floods.md): sharing a gateway's network and threads, by holding floods to a rate
 - [hand-over](hand-over.md): an owner that is asked for its volume while it recovers it, and stalls after a partition
-- [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy
+- [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy, and spreading a stream of writes
 - [fast-tls](fast-tls.md): a cheaper signature, TLS on other threads, TLS 1.2, and what bounds one volume
 - [large-requests](large-requests.md): long reads and writes on a fragmented volume
 

@@ -72,7 +72,9 @@ Every cleaner was then slow, and every writer was held to the least pace. The al
 These runs had the first rule for the pace. The bold row cleans fastest, but has the least room for garbage. We think that groups which waited for their turn held up the checkpoint that frees the others' victims.
 A round now has no more groups than can start at once. With that and the later pace, the scenario as written carried 1,291, with a longest stall of 1.3 s, and cleaned 160 MB/s.
 
-## Why `full-cell` still fails
+## Why `full-cell` still failed
+
+[A later entry](nearly-full-cells.md) goes on from here, and changes when the pace begins.
 
 The long stalls are gone, but it carries only 72% of its rate, against 66% before. Beside its live data and headroom the cell has 880 MiB, of which 140 are the reserve.
 The other 740 must hold the garbage, the open extents of sixteen logs in three copies, and the cleaners' outputs. So garbage is 5 to 8% of the live data, and the cleaner moves 5 to 7 bytes for each that is written.

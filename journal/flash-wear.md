@@ -37,8 +37,10 @@ The first spare rounds passed the scenario on a busy machine, at 3.46. That was 
 ## The scenario
 
 The second row's build ran three times on a quiet 32-core VM. It took 4.68 to 4.82 bytes for each at 4 KiB, and **3.67 to 3.68 at 17 KiB, which misses the limit.** Write p50 was 3.2 to 3.5 ms, and p99 5 to 13.
-The simulated node has no map pages, no copy of the metadata and an even load, and we have not found which of those makes the difference.
-The first row is the answer to that run. It gains 0.08 in the simulator, where 0.18 are needed, and has not been run on a quiet machine.
+The first row is the answer to that run. On eight cores of its own it took 4.85 and 3.49, in one run, which passes by a hair.
+
+**The copy of the metadata made the difference,** though not by its own writes. In a whole simulated cell, 0.23 of 3.60 were unread blocks going into the cache, with no read to pay for them.
+Whenever that copy grew, the cache was replaced by a smaller one, which began with a first credit of its own. It now inherits what is left. Letting commits for records wait for the gathering gained 0.03 there.
 
 ## Who must not wait
 

@@ -53,15 +53,7 @@ That is the best case: the volume rests for a minute before the scan, in an empt
 - The list of scattered leaves and the credit are not stored. A new owner learns of a leaf only when it is written or scanned, and a scan of a snapshot tells its volume nothing.
 - An arranged block gets its heat from the gateway's read counts, and not from the nodes, since that would take a call for every source extent. One that only a node knew to be hot misses flash once.
 - The runs that status shows are estimated from the size of the map's pages. An exact count would have to be kept in the summary.
+- Sorting a snapshot's extents when they are squeezed or encoded was not built. Both keep each slot's number, so it needs a stored permutation, which is a change of format.
+  Reading further ahead [cannot replace it](one-stream.md), since the window would have to grow with the volume.
 
-## One stream's writes: not built
-
-`one-stream.py` asks for 500 MiB/s. A log appends to one extent at a time, so every byte passes through the same three flash devices, and the stand-in for one moves 477 MiB/s.
-The goal is therefore beyond this log, however well it is tuned.
-
-It gets half of that, because an extent also lies on one spindle of each node, which drains at under 172 MiB/s. The node's write buffer of 16 MiB overflows, and destaging reads the rest back
-from the same flash. In one run on a very busy machine, clients wrote 1.4 GB, and flash took 5.3 GB of writes and 2.9 GB of reads, with about 7 of 84 spindles busy.
-
-- **Up to about 400 MiB/s, computed:** a node puts off the destages that need reading back while a fast append is under way and its journal is under half full. They then run after the log has moved to other nodes.
-- **Beyond one device:** the log writes two extents on different nodes at once. A takeover must then find the end of both, and know the order between them. That changes the rule for the log's end, and needs a model first.
-  Long writes could instead bypass the log as the cleaner's outputs do, with a short record that names their slots. That also saves flash wear, but each write then waits for spindles.
+One stream's writes are in [their own entry](one-stream.md#one-stream-of-writes).

@@ -34,3 +34,28 @@ No windows for limited volumes gave 3.4 ms and 235 MB/s, so we chose that. We di
 
 **A volume that has been overwritten in 16 KiB writes** is read at 210 MiB/s instead of 56, for 151 ms of a spindle for each MiB instead of 271. That was before the cleaner put blocks back in order.
 Read-ahead cannot do much better: the blocks of any 96 MiB lie all over the volume's 2.6 GB, and one pass over those takes 14 s of a spindle, or 150 ms for each MiB. It would take 260 MiB ahead to reach 55 ms, and more for a larger volume.
+
+## One stream of writes
+
+Sixteen writes of 1 MiB at a time got 230 to 270 MiB/s, and now get 545 and 549, in two runs on eight cores of their own. One stand-in flash device moves 477.
+
+**We had thought that this needed a new rule for the log's end,** or writes that bypass the log. It does not. A log has always gone on in its next extent while the last
+still had appends under way, and a takeover finds the end of each. It only happened once in a gigabyte. With a window of W and extents of E, a log can reach E / (E - W) times the speed of one device.
+
+These are MiB/s in the simulator, on seven nodes with twelve spindles each, one seed. Each row adds to the one before.
+
+| | MiB/s | Flash reads for each byte | Flash writes |
+|---|---|---|---|
+| Before | 270 | 2.39 | 3.31 |
+| A write buffer of 64 MiB and not 16 | 335 | 0.87 | 3.41 |
+| Extents of 32 MiB, each on other nodes than the last | 385 | 0.02 | 3.51 |
+| A new extent starts in the bulk lane | 475 | 0.03 | 3.45 |
+| A stream's unread blocks are not cached | 550 | 0.10 | 3.04 |
+| **Extents of 24 MiB** | 620 | 0.03 | 3.04 |
+| Extents of 20 MiB | 685 | 0.02 | 3.04 |
+
+Extents of 32 MiB without the larger buffer gave 305. The third row gained less than the formula says, and a trace showed why: the end of a write began the next extent in the urgent lane,
+which then paused until all that was before it had been acknowledged.
+
+**The price is more extents:** 44,000 for each TiB that is streamed. So a stream's extents are half as large again as those that the cleaner would merge, which grow with the number of extents.
+By computation a fleet of 750,000 extents gives streams 140 MiB, and so about 450 MiB/s. A stream also has only one extent in hand, so it waits for a controller's failover.

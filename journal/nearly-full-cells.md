@@ -1,0 +1,62 @@
+# The last room of a full cell
+
+`full-cell` offers 1,800 writes a second to eight spindles that are 95% full, and [1,291 were carried](cleaning-when-full.md). In the simulator all are now carried, with the spindles 94% busy.
+Its limit on latency is not met, and real processes on a busy machine carry far less.
+
+Simulated figures are one seed of `aged_cell --nodes 8 --full-percent 95 --volumes 16 --reads 0 --writes 1800`, over 60 to 100 s, with no backup and no loss.
+
+## The floor
+
+A model of one volume, with instant cleaning and the stand-in's seeks, agreed with the simulator: 5.9 bytes moved for each that is written, and 7.6 spindles.
+We tried 486 combinations of the size of the log's extents, the weight of age, and the rules for grouping victims. **The best needs 6.6 of the 8 spindles,** and dozens lie within 3% of it.
+So the goal is within the hardware, but by a sixth at most, and only while garbage has nearly all of the spare room. Two thirds of the time goes on seeks, because pieces here are under 2 MiB.
+Extents of twice the size would need 6.0, but every reserve is measured in largest extents. At true size pieces are a hundred times as large.
+
+## What each change gained
+
+| Change | Evidence |
+|---|---|
+| A log in a crowded cell keeps open a fifth of its volume's room for garbage, and no escape | Copies took 430 to 490 MiB, and now 170 to 200 |
+| A node with busy spindles destages only from half a journal on | Without it, about 1,630 writes a second. Syncs for destaging fell from 66 to 21 a second |
+| Copies rank as victims by what a stripe would save too, so they are never encoded | Without it, about 1,690. Encoding them at once gave 1,550 |
+| The pace begins only in the last room, unless the cell is overloaded | With the old pace, about 1,680, and a write p99 of 23 s. With the new one 1,800 and 0.9 s. With none, 1,800 and 4 ms |
+| Garbage leaves room for six extents, and near the floor a round fills fewer | Six of six seeds of the test of a fast writer have no long wait. Without the limit on a round, two of six had none |
+
+The second and third rows were measured while overwrites could borrow from the reserve, which is described below. The fourth was measured before the rule for overloads and the last row.
+
+| Tried, and not kept | Result |
+|---|---|
+| Topping groups up with worse victims, also under pressure | 6% less moved, in smaller outputs, and the spindles as busy |
+| Volumes that are little behind give way to those that are far behind | The pace still held the hottest |
+| Garbage may fill 86% of the spare room, and not 80% | The same |
+| A shorter burst for the pace | No fewer long waits for the fast writer |
+| Busy logs open ahead under pressure too | Five times the refusals, and no gain |
+
+## Borrowing from the reserve
+
+The GC reserve is there for the cleaners' outputs, and yet those counted against it. The commit "Give garbage more of a full cell's room, and slow writers only when they need it" let overwrites use as much of it as outputs held.
+**The simulator then passed,** with a write p99 of 3.4 ms. But real processes on a machine with a load of 70 fell behind, reached the floor, and stayed there at 880 writes a second.
+Cleaners read their victims and were then refused an output, so they read twice as much as they moved. In three runs side by side at a load of 150 to 200, only the one that borrowed did so from the start.
+"Keep overwrites out of the GC reserve again" took it out. It might be safe if a cleaner opened its output before it read.
+
+For the same reason the pace's band widens to nearly all of the tight room once writers have waited for 3 s, and narrows again over 30 s.
+
+## Hot volumes behind a slow store
+
+On sixteen machines, volumes with 3,600 writes a second fell to a third of that once a loss had crowded the cell, and stayed there. We suspected the pace, or that pressure stops a log from opening ahead.
+**It was neither.** In the simulator, with a store that takes 35 ms, it happened with no pressure at all. Among many volumes the controller grants extents of 64 slots, so such a log needs 56 a second, and must ask for several at once.
+
+- Only a busy log did that, and a group of writes counted as one. After a stall the groups were full, so the log no longer seemed busy, and opened one extent at a time.
+- A log expected each opening to bring what it had asked for, which was four times what it got.
+
+| Longest wait in each 5 s of load after the loss | |
+|---|---|
+| Groups count as one write | 12 to 17 s |
+| Openings are expected whole | Up to 20 s |
+| **Both mended** | 0.14 to 0.67 s |
+
+A later build had one wait of 2.2 s there, so the test has an eighth less data. With an eighth more, waits were 4 s, because the hot volumes' garbage of one round trip to the cleaner and back was more than all its spare room.
+
+## `one-large-volume`
+
+It carries its rate. On eight cores of its own its write p99 was 37 ms against a limit of 20, while the load generator ran 5 ms late. We have not found the cause.
