@@ -30,9 +30,9 @@ struct Script<'a> {
 enum Unit<'a> {
     Enable,
     Command { opcode: u8, namespace: u8, words: [u32; 4], bytes: u32, data: Option<&'a [u8]> },
-    Write { sector: u64, sectors: u8, is_in_capsule: bool },
+    Write { sector: u8, sectors: u8, is_in_capsule: bool },
     Raw([u8; 64], &'a [u8]),
-    Data { transfer: u8, offset: u16, bytes: u16 },
+    Data { transfer: u8, first_sector: u8, sectors: u8 },
 }
 
 impl Unit<'_> {
@@ -47,15 +47,19 @@ impl Unit<'_> {
                 (command, data.unwrap_or_default().into())
             }
             Self::Write { sector, sectors, is_in_capsule } => {
+                let sectors = sectors % 4;
                 let bytes = 512 * (u32::from(sectors) + 1);
-                let command = Command::new(1, 1).with_words(10, sector).with_word(12, sectors.into());
+                let command = Command::new(1, 1).with_words(10, sector.into()).with_word(12, sectors.into());
                 (
                     command.with_data(bytes, is_in_capsule),
                     vec![1; if is_in_capsule { bytes as usize } else { 0 }],
                 )
             }
             Self::Raw(command, data) => (Command(command), data.into()),
-            Self::Data { transfer, offset, bytes } => {
+            // Its numbers are small, so that it often fits a write.
+            Self::Data { transfer, first_sector, sectors } => {
+                let (transfer, [offset, bytes]) =
+                    (transfer % 2, [first_sector % 3, sectors % 5].map(|it| 512 * u16::from(it)));
                 let header = [u32::from(transfer) << 16, offset.into(), bytes.into()].map(u32::to_le_bytes);
                 return (Kind::HostData, header.concat(), vec![1; bytes.into()]);
             }
