@@ -10,6 +10,7 @@ use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::{ChangePolicy, CreateVolumes, DrainNode, ExtentReport, MaintainNode, ResumeNode};
+use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_wire::disk::DiskAction;
 use weir_wire::{Subject, WarningCode};
 use weir_world::Drive;
@@ -381,13 +382,18 @@ fn a_cell_of_five_serves_no_old_data_of_three_copies_if_one_node_has_gone_back_a
 fn goes_on_until_the_late_node_exposes_it(go_back: impl Fn() -> (Cluster, Rc<Volume>, usize)) {
     let (cluster, volume, _) = go_back();
     power_on_all_but(&cluster, &[]);
-    is_read_within(&cluster, &volume, 1, 60 * SECOND);
+    assert!(is_read_within(&cluster, &volume, 1, 60 * SECOND));
 
-    let (cluster, _, late) = go_back();
+    let (cluster, volume, late) = go_back();
     power_on_all_but(&cluster, &[late]);
-    assert!(cluster.wait("a read", plain_client(&cluster, 1, "disk").read(0, 4096)).is_ok());
+    let reader = plain_client(&cluster, 1, "disk");
+    assert!(cluster.wait("a read", reader.read(0, 4096)).is_ok());
     cluster.ensure_running(Node(late));
     cluster.wait_until("the cell to stop", || cluster.status().warns(WarningCode::StoreRolledBack));
+    cluster.world.run_for(LEASE + LEASE_MARGIN);
+    let read = cluster.world.try_block_on(30 * SECOND, reader.read(0, 4096));
+    assert!(!matches!(read, Some(Ok(_))), "older bytes are still served");
+    assert!(!is_read_within(&cluster, &volume, 0, 30 * SECOND));
 }
 
 #[test]
@@ -592,15 +598,23 @@ fn writes_go_on_while_a_cell_loses_as_many_nodes_as_the_policy_survives_again_an
 /// Four recorders are too few if two of them go back with the store and two are late.
 #[test]
 fn a_write_waits_while_three_of_seven_recorders_are_silent_or_lost_and_goes_on_when_one_returns() {
-    for (rebuild_after, wait) in [(600 * SECOND, 20 * SECOND), (10 * SECOND, 30 * SECOND)] {
+    let waits = [(600 * SECOND, 20 * SECOND), (10 * SECOND, 30 * SECOND)];
+    for (is_cut_off, (rebuild_after, wait)) in
+        [false, true].into_iter().flat_map(|it| waits.map(|wait| (it, wait)))
+    {
         let cluster = Cluster::new(1, Shape { rebuild_after, ..Shape::roomy(NODES) });
         let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
         guest.write(0..8);
         cluster.world.run_for(30 * SECOND);
-        (0..3).for_each(|node| cluster.process(Node(node)).lose_power());
+        match is_cut_off {
+            true => (0..3).for_each(|node| cut_off(&cluster, Node(node))),
+            false => (0..3).for_each(|node| cluster.process(Node(node)).lose_power()),
+        }
         let mut write = Box::pin(guest.begin_write(0..8));
         assert_eq!(cluster.world.try_block_on(wait, &mut write), None);
         assert!(cluster.status().warns_about(WarningCode::ChangesUnsaved, Subject::Node, "n0"));
+        cluster.world.heal();
+        (1..3).for_each(|node| cut_off(&cluster, Node(node)));
         cluster.ensure_running(Node(0));
         assert_eq!(cluster.world.try_block_on(20 * SECOND, write), Some(Outcome::Done));
         guest.verify(0..8);
