@@ -70,10 +70,19 @@ These ran on real processes with etcd and eight nodes, in the test profile on an
 With the wait for the recorders taken out, the first fourteen scenarios and 24 random seeds all passed. The leader's own 6.4 s hid it, since a recall begins after 4. It shows only when a client hurries an owner that is cut off from the controllers alone, and that has a scenario now.
 Taking out the wait before an old panel is dropped fails no scenario. Only the model shows that rule to be needed.
 
+**The first build read older bytes without end in one case,** which an independent review found. A cell had gone on from an old store, [beyond the tolerance](../docs/reference/promises.md#beyond-the-tolerance), and a late node had exposed that.
+The leader stopped renewing, as it always had, but that no longer stops anybody. It has no ballot then, so it now has the rolls dropped by a call that needs none. It does so only if no copy is newer than its store, or every recovery would stop the reads.
+The test of that limit had asserted the warning, and not that reads stop. The lesson is that every place which used to stop gateways by saying nothing had to be looked at, and only those that end sessions were.
+
 Two more seeds stalled in a recovery, for causes that are older than these leases. Each has a scenario.
 
 - A leader that was cut off from its store went on calling the recorders until it resigned, so the erased store's leader waited for 18 s. It now stops claiming to lead after 3 s.
 - A restored store had other disks on record for a recorder, and had just found it silent. It told the node to let go of them, and then waited for its copy for good. A store that is not validated now says that only to a node which has answered that it has no copy.
+
+Two kinds of failing seed are left, both seen with `--nvme` on an earlier build, and judged only from their logs.
+
+- Lost nodes had shrunk the recorders to three, and then the store went back and one of them was destroyed. The cell waits for `recover --without`, as it must. The nemesis counts failure domains and not recorders, so it allows that overlap, and its operator only forgets nodes.
+- After two old stores had been put in, 168 KiB of pieces stayed on the nodes with no record. Status names them, and `weir metadata finish-restore` deletes them. Which job made them was not traced.
 
 ## Writes: the design for reserved room
 

@@ -40,6 +40,10 @@ impl FakeRecorder {
                 let promised = self.rules.canvass(now, &Canvass { gate, mandate: Some(mandate) });
                 to.reply(promised.map(|_| self.holder.obey(now, orders)));
             }
+            RecorderCall::RecallAll(_, to) => {
+                self.holder.recall_all();
+                to.reply(Ok(()));
+            }
             RecorderCall::Extend(call, to) => to.reply(self.holder.extend(now, &call)),
             RecorderCall::FetchCopy(call, to) => match self.rules.fetch(&call) {
                 Ok(()) => {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
-use weir_core::{Roster, SessionId};
+use weir_core::{Roster, SessionId, StoreId};
 use weir_host::Instant;
 
 use super::Mandate;
@@ -34,6 +34,14 @@ pub struct Delegate {
     pub gate: Gate<10>,
     pub mandate: Mandate,
     pub orders: Orders,
+}
+
+/// Has a recorder of this store drop its roll. That needs no mandate, since it can only end leases. A leader sends it when its
+/// store has been exposed as older than one that somebody has seen, and the recorders' copies are no newer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecallAll {
+    pub gate: Gate<10>,
+    pub store: StoreId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

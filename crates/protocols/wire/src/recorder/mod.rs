@@ -9,7 +9,7 @@ mod rules;
 
 use std::time::Duration;
 
-pub use leases::{Delegate, Delegated, Extend, Holder, HolderRun, Orders, Recall, Roll};
+pub use leases::{Delegate, Delegated, Extend, Holder, HolderRun, Orders, Recall, RecallAll, Roll};
 pub use rules::{Kept, Recorder, Target, Write};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
@@ -24,6 +24,7 @@ crate::service! {
         762: FetchCopy by Controller => Result<(), RecorderError>,
         900: Delegate by Controller => Result<Delegated, RecorderError>,
         901: Extend by Gateway => bool,
+        902: RecallAll by Controller => Result<(), RecorderError>,
     }
 }
 

@@ -17,12 +17,14 @@ use weir_core::MetadataVersion;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_host::{Backoff, Task};
 use weir_metastore::{CopyEnd, MAX_FRAME_BYTES, ReadError, is_genuine_promise, sign_promise};
-use weir_wire::recorder::{Ballot, Canvass, CopyId, Delegate, Label, Mandate, Record, RecorderError};
+use weir_wire::recorder::{
+    Ballot, Canvass, CopyId, Delegate, Label, Mandate, RecallAll, Record, RecorderError,
+};
 use weir_wire::rpc::{Addressee, Call, Link};
 
 use super::leader::Leader;
 use crate::recording::{DueRoll, Errand};
-use crate::state::RecorderEvent;
+use crate::state::{ControllerState, RecorderEvent};
 
 /// A recorder is called this often, so that each side knows that the other is there.
 const CALL_EVERY: Duration = Duration::from_secs(1);
@@ -163,6 +165,10 @@ impl RecorderLink {
         loop {
             let told = news();
             failures = if self.canvass().await.is_ok() { 0 } else { failures + 1 };
+            if leader.look(ControllerState::must_recall_all) {
+                let store = leader.leadership.metadata_version().store;
+                let _repeated_anyway = self.call(&RecallAll { gate: gate(), store }, Bytes::new()).await;
+            }
             let pause = if failures == 0 { CALL_EVERY } else { CALL_AGAIN.after(failures - 1) };
             let _ = leader.host.timeout(pause, leader.recorded.until(|| news() != told)).await;
         }

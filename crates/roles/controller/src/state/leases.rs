@@ -1,11 +1,25 @@
 //! Keeps the [recorders' rolls](weir_wire::recorder::Holder) in step with the sessions.
 
-use weir_core::PieceId;
+use weir_core::{PieceId, Roster};
 use weir_wire::recorder::Recall;
 
 use super::ControllerState;
 
 impl ControllerState {
+    /// Whether the recorders' rolls may be of a history that has been exposed as false. If a copy has what the store lacks, they
+    /// are of the true one, and reads go on during the recovery.
+    pub fn must_recall_all(&self) -> bool {
+        let (store, reports) = (self.cx.metadata_version.store, &self.recording().reports);
+        let agree =
+            |roster: &Roster<String>| roster.has_heard_enough(|name| reports.hearing(name, store, None));
+        self.cell.objectors().next().is_some()
+            && self.better_copy().is_none()
+            && self
+                .recording()
+                .roster()
+                .is_some_and(|roster| self.nodes.has_validated_store() || agree(roster))
+    }
+
     pub(super) fn review_leases(&mut self) {
         if !self.nodes.has_recorders() || !self.is_validated() {
             return;

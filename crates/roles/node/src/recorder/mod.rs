@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::future::select;
 use home::Home;
+use weir_core::StoreId;
 use weir_host::{Host, Instant, Signal};
 use weir_wire::recorder::{
     Canvass, Delegate, Delegated, FetchCopy, Holder, HolderRun, Kept, Mandate, Record, Recorder,
@@ -53,6 +54,7 @@ impl RecorderQueue {
             RecorderCall::Canvass(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
             RecorderCall::Record(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
             RecorderCall::FetchCopy(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+            RecorderCall::RecallAll(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
             RecorderCall::Delegate(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
         }
     }
@@ -102,6 +104,10 @@ impl Keeper<'_> {
                 Err(error) => responder.reply(Err(error)),
             },
             RecorderCall::Delegate(call, responder) => responder.reply(self.delegate(call).await),
+            RecorderCall::RecallAll(call, responder) => {
+                let admitted = self.admit(call.store);
+                responder.reply(admitted.map(|()| self.node.recorder_queue.holder.borrow_mut().recall_all()));
+            }
             RecorderCall::Extend(..) => unreachable!("it is answered at once"),
         }
     }
@@ -124,7 +130,7 @@ impl Keeper<'_> {
 
     async fn canvass(&mut self, call: &Canvass) -> Result<Standing, RecorderError> {
         if let Some(mandate) = &call.mandate {
-            self.admit(mandate)?;
+            self.admit(mandate.promise.store)?;
             if mandate.pace.is_some() {
                 self.own_up_to_lost_copy();
             }
@@ -141,7 +147,7 @@ impl Keeper<'_> {
     }
 
     async fn record(&mut self, call: &Record, payload: &[u8]) -> Result<(), RecorderError> {
-        self.admit(&call.mandate)?;
+        self.admit(call.mandate.promise.store)?;
         self.home.for_writing().await?;
         self.own_up_to_lost_copy();
         let mut rules = self.rules.clone();
@@ -163,8 +169,8 @@ impl Keeper<'_> {
     }
 
     /// Any controller may look at the copy, since one that has lost its store accepts no node. Only its own may change it.
-    fn admit(&self, mandate: &Mandate) -> Result<(), RecorderError> {
-        self.node.is_accepted_by(mandate.promise.store).then_some(()).ok_or(RecorderError::OtherStore)
+    fn admit(&self, store: StoreId) -> Result<(), RecorderError> {
+        self.node.is_accepted_by(store).then_some(()).ok_or(RecorderError::OtherStore)
     }
 
     async fn check_a_slice(&mut self) {
