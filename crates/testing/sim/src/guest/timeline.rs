@@ -13,8 +13,8 @@ pub struct Timeline {
     pub fewest_domains: Cell<Option<usize>>,
     /// Whether random faults have begun, after which nodes may have counted as lost.
     pub has_faults: Cell<bool>,
-    /// While this is set, an I/O error is kept here. Whoever has set it must show that the policy was exceeded.
-    pub io_errors: RefCell<Option<Vec<String>>>,
+    /// While this is set, an I/O error is kept here with its time. Whoever has set it must show that the policy was exceeded.
+    pub io_errors: RefCell<Option<Vec<(Instant, String)>>>,
     events: Cell<u64>,
     /// How many more blocks can be changed before the cluster may be full.
     safe_blocks: Cell<u64>,
@@ -43,7 +43,9 @@ impl Timeline {
     /// Panics, unless it is an I/O error that is to be judged later.
     pub(super) fn note_failure(&self, error: &ClientError, what: String) {
         match (error, &mut *self.io_errors.borrow_mut()) {
-            (ClientError::Failed { errno: Errno::Io, .. }, Some(errors)) => errors.push(what),
+            (ClientError::Failed { errno: Errno::Io, .. }, Some(errors)) => {
+                errors.push((self.host.now(), what))
+            }
             _ => panic!("{what}"),
         }
     }

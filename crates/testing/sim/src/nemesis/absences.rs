@@ -4,11 +4,11 @@
 //! every block must be read again once the faults are over.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_host::Task;
+use weir_host::{Instant, Task};
 use weir_wire::Controllers;
 use weir_wire::admin::GetStatus;
 use weir_wire::status::NodeState;
@@ -18,7 +18,8 @@ use super::Nemesis;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 pub(super) struct Absences {
-    names: Rc<RefCell<BTreeSet<String>>>,
+    /// Each lost node, with the last time at which it is known not to have been lost yet.
+    names: Rc<RefCell<BTreeMap<String, Instant>>>,
     _watch: Task,
 }
 
@@ -28,15 +29,18 @@ impl Nemesis<'_> {
         if self.absences.is_some() {
             return;
         }
-        let (host, names) = (self.cluster.world.host(), Rc::<RefCell<BTreeSet<_>>>::default());
+        let (host, names) = (self.cluster.world.host(), Rc::<RefCell<BTreeMap<_, _>>>::default());
         let (controllers, seen) =
             (Controllers::new(&host, &self.cluster.shape.front_addresses()), names.clone());
         let _watch = host.clone().spawn_scoped(async move {
+            let mut last_look = Instant(0);
             loop {
+                let asked = host.now();
                 let nodes = controllers.call(&GetStatus).await.nodes.into_iter();
                 let lost = nodes
                     .filter(|it| it.state == NodeState::Lost || it.disks.iter().any(|it| it.state.is_lost()));
-                seen.borrow_mut().extend(lost.map(|node| node.name));
+                lost.for_each(|node| _ = seen.borrow_mut().entry(node.name).or_insert(last_look));
+                last_look = asked;
                 host.sleep(LOOK_EVERY).await;
             }
         });
@@ -49,13 +53,13 @@ impl Nemesis<'_> {
         let (shape, Some(Absences { names, .. })) = (&self.cluster.shape, self.absences.take()) else {
             return;
         };
-        let has_failed =
-            |&node: &usize| harmed.contains(&node) || names.borrow().contains(&format!("n{node}"));
-        let domains =
-            BTreeSet::from_iter((0..shape.nodes()).filter(has_failed).map(|it| shape.domain_of(it)));
-        if let Some(first) = self.cluster.timeline.io_errors.take().into_iter().flatten().next() {
-            assert!(domains.len() > self.tolerance, "{first}");
-            tracing::info!("beyond the policy, {first}");
-        }
+        let errors = self.cluster.timeline.io_errors.take();
+        let Some((time, first)) = errors.into_iter().flatten().next() else { return };
+        // A node that was lost only after the error cannot have caused it.
+        let was_lost =
+            |node: usize| names.borrow().get(&format!("n{node}")).is_some_and(|&since| since <= time);
+        let failed = (0..shape.nodes()).filter(|&node| harmed.contains(&node) || was_lost(node));
+        assert!(BTreeSet::from_iter(failed.map(|it| shape.domain_of(it))).len() > self.tolerance, "{first}");
+        tracing::info!("beyond the policy, {first}");
     }
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use weir_wire::AdminError;
 use weir_wire::snapshots::SnapshotReport;
+use weir_wire::{Subject, WarningCode};
 
 use super::Snapshot;
 use super::admin::Admin;
@@ -84,13 +85,15 @@ impl Cluster {
     }
 
     /// With one failure domain to spare, the smallest node bounds a cell, so even one of roomy nodes can be full. The
-    /// flattening may then wait, if status offers no space and says so.
+    /// flattening may then wait, if status offers no space and says so of this volume.
     #[track_caller]
     pub(super) fn wait_until_flat_or_full(&self, volume: &Volume) {
         self.wait_until(&format!("{} to be flat", volume.name), || {
             let (info, status) = (self.report_on(volume).info, self.status());
             let is_full = status.free_bytes[&info.policy.copies().to_string()] == 0;
-            !info.is_flattening || (is_full && status.warns(weir_wire::WarningCode::FlatteningAwaitsSpace))
+            let says_so =
+                status.warns_about(WarningCode::FlatteningAwaitsSpace, Subject::Volume, &volume.name);
+            !info.is_flattening || (is_full && says_so)
         });
     }
 

@@ -171,6 +171,22 @@ fn a_scrub_has_the_false_piece_of_a_stripe_rebuilt_and_no_other() {
     }
 }
 
+// P27: a scrub compares only stripes, and copies that have no signatures.
+#[test]
+#[should_panic(expected = "the false copy outlives the scrub")]
+fn a_scrub_has_a_false_copy_with_signatures_rebuilt() {
+    let cluster = cluster_with_data(Shape::roomy(6), copies(2));
+    cluster.close_volumes();
+    let nodes = cluster.first_extent_nodes();
+    forge(&cluster, nodes[0]);
+    cluster.scrub();
+    cluster.settle();
+    // That copy is now needed.
+    cluster.destroy(nodes[1]);
+    assert!(read(&cluster, 0, 0, BLOCKS).is_some(), "the false copy outlives the scrub");
+    verify(&cluster, 0);
+}
+
 #[test]
 fn a_scrub_has_two_false_pieces_of_a_stripe_rebuilt_wherever_they_lie() {
     for places in [[0, 2], [0, 4], [2, 5]] {
