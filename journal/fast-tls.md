@@ -19,7 +19,15 @@ We also did not want to prove that no retry, takeover, recovery or rolled-back s
 GCM-SIV derives two keys from the nonce, hashes the bytes and their length with POLYVAL under one, and encrypts the result with AES under the other. A node never sees a hash, but only 32 bits of its encryption.
 So a repeat shows nothing but whether two inputs were equal, unless their hashes collide, which for two slots has a chance of about 2^-119. The tag is thus a pseudorandom function of number and bytes, as the HMAC was.
 It may be cut short, a guess succeeds once in 2^32, and a wrong guess teaches nothing. Inputs of different lengths are different inputs, so a tag, a slot and a bitmap cannot pass for each other.
-As with the HMAC, if two contents were ever signed for one place, a node could serve either. This argument has had no independent review.
+As with the HMAC, if two contents were ever signed for one place, a node could serve either.
+
+**An independent review found the argument sound.** It wrote the tag from the pseudocode of RFC 8452, with only AES from a library, and got both values that the test pins. The 2^-119 is right: 258 blocks, and a hash of which the RFC clears one bit.
+It could read the RFC's section on security only in quotations. It adds four remarks, of which none needs a change.
+
+- **The RFC does not speak for two of our choices.** It knows only tags of 16 bytes, and recommends random nonces. Both rest on the argument above. A counter does no harm here, since each extent has a key of its own and a nonce is used only a few times.
+- **A tag alone has a signature of 24 bits, not 32,** so a guess at that succeeds once in 2^24. It was so with the HMAC too. Only a replay reads it, and a node gets one guess for each slot that it is asked for.
+- **Only their lengths keep a tag, a slot and a bitmap apart:** 5 bytes, 4,104, and a multiple of 4,112. Anything else that is ever signed needs another length, or a mark in the nonce's last eight bytes.
+- **FIPS does not approve GCM-SIV,** as it did the HMAC.
 
 The method is a field of the key, which version 10 added. So it goes wherever the key goes, through snapshots, jobs, backups and the nodes' copy of the metadata, and no key is ever used with both methods.
 Extents of version 9 keep their HMAC until they are cleaned. `signatures_are_those_that_the_format_describes` pins both methods to values from other libraries.

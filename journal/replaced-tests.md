@@ -250,7 +250,7 @@ These tests came with 8c4ff347, and relied on copying that was [taken out](layou
 
 ## When M3 became limits
 
-Nobody but their author has checked these yet.
+The verdicts on these are [below](#verdicts-on-the-changes-since-42cb0612).
 
 | Expected failure | Its replacement asserts |
 |---|---|
@@ -316,3 +316,25 @@ These changes had not been listed.
 | Test | Change | Verdict |
 |---|---|---|
 | `every_example_works_and_an_incremental_backup_is_small_and_restores` | Its backups moved with their scripts, to `without_tls_a_sparse_gibibyte_is_backed_up_and_restored_with_the_settings_that_the_page_gives`. The rest is `every_example_works` | The same writes and limit, but the volume has not been rolled back first. A second test has TLS, the backup role and growth |
+## Verdicts on the changes since 42cb0612
+
+An independent review read every changed or deleted part of the tests and of the simulator up to ccd50eb1, and 7af49152 too. Of new tests it read only those that replace others.
+**It found two tests that asserted less than their names said, and one of them hid a wrong answer.** Most other changes only follow a new field or path.
+
+| Change | What the review found | What it did |
+|---|---|---|
+| The two M3 tests of older bytes became a limit | Fair as a limit, since each case has one failure more than its policy survives. But they were **weaker** than their words. "The cell stops" was only a warning in status, and the half with a timely node passed if nothing was served at all | Both are asserted now. That showed that since ccd50eb1 a connected client read the older bytes without end, after the rollback had been exposed |
+| The two M3 tests of writes that wait | **Narrower:** the nodes lost power where they had been cut off, and no reason was given | The test does both now, and passes |
+| The other M3 tests, and that of blank nodes | Fair, and stricter than the expected failures. What they give up is availability, and the manual lists it | |
+| `a_scrub_has_the_piece_with_a_false_bitmap_rebuilt` forges only stripes | As strict as it had been. But its author is right: **a scrub does not find a signed copy that is false and has the right checksum.** The code of 21f389c9 compares only stripes too. No false byte is served, but the loss of the other of 2 copies then costs the blocks. The design says only that a scrub checks checksums and parity, whereas P27 says that it finds damaged data | It is a known issue, with the expected failure `a_scrub_has_a_false_copy_with_signatures_rebuilt` |
+| `wait_until_flat_or_full` | **Weaker,** and it follows a stated limit. The warning of any other clone would do. It believes status that the cell is full, and ends at the first moment at which that says so | The warning must name this volume. The rest stays |
+| `nemesis/absences.rs` excuses I/O errors | **Weaker, in more than "just that case".** One lost node and one harmed node excused every I/O error from the first flipped bit until the cell had settled, even an error from before the loss. No wrong byte is excused, and every block must be read again | A node counts only if it was lost before the first error. Still excused are errors of volumes that have nothing on those nodes or have more copies, errors after the node's return, and a loss that Weir declared wrongly |
+| The tests of revocation wait for etcd's copy of the list | Fair. The copy is made within 0.2 s, P56 allows a second, and tests do not assert speed. The test of an older list is stricter, since it adds a restart. No test kills the process that keeps the copy, and nothing starts that again before etcd restarts | |
+| The forged mark, in four seeds | Fair. One of twelve runs must notice the forgery, where it was one of three | |
+| Summaries and bitmaps | Stricter. The case of the old test, in which every repeat is lost, now has the volume wait for the node | |
+| Trims of shared blocks after a loss became a limit | The test is strict, but **the promise is narrower:** P20 had excepted only overwrites | |
+| Overwrites of a full cell get 15 s | Stricter | |
+| The wait for a lease is over 2 s | Fair. It wants the whole lease, where it had allowed a second less | |
+| 7af49152 | As its rows say. The test of the backup also gives `metadata recover` first, which only waits | |
+| The unit test of the quorums, with three domains | **Weaker** on availability, and needed, since two of three could serve a second store | |
+| A write that is too long gets EINVAL, and a cap is lifted by `--ops none` | Not listed before. Both follow changes of the product, and are as strict | |
