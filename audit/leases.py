@@ -70,7 +70,9 @@ async def leaderless(cluster: Cluster, load: Load, faults: Faults, rounds: Round
                 async with asyncio.timeout(5):
                     results.append((await reader.request("read", 0, HOT_BYTES))["result"])
             cluster.expect(64, results == ["ok"], f"without {gone} and {node}, a read at {gateway} got {results}")
-            pairs = [(cluster.address[gateway], cluster.address[name]) for name in cluster.controllers + cluster.gateways]
+            pairs = [
+                (cluster.address[gateway], cluster.address[name]) for name in cluster.controllers + cluster.gateways
+            ]
             async with faults.dropping(f"cut off {gateway}", pairs * cluster.random.choice([0, 1, 1])):
                 cluster.start(*gone, node)
                 writing = asyncio.create_task(overwrite_elsewhere(cluster, load, "watched", gateway))
