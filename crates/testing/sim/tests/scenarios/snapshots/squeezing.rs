@@ -74,8 +74,7 @@ fn a_scrub_has_the_piece_with_a_false_bitmap_rebuilt() {
     cluster.delete_snapshot(&old);
     cluster.wait_until("a squeeze", || squeezed(&cluster) > 0);
     cluster.world.run_for(20 * SECOND);
-    // These extents had 256 slots, and are stripes. A small one may stay copies, which a scrub does not compare.
-    let (start_of_tag, mut found) = ([&[0; 64][..], &[15, 0, 0, 0, 0, 1, 0, 0]].concat(), 0);
+    let (start_of_tag, mut found) = ([&[0; 64][..], &[15, 0, 0, 0]].concat(), 0);
     for liar in 0..cluster.shape.nodes() {
         forge_at(&cluster, liar, &start_of_tag, 68);
         cluster.scrub();
