@@ -177,6 +177,18 @@ impl Catalog {
         slots
     }
 
+    /// Has the next commit log again the records of the segments that compaction is emptying. Otherwise it would take one
+    /// more commit to free them.
+    pub fn log_records_of(&mut self, victims: &[u32]) {
+        let Some(segments) = &self.segments else { return };
+        let records = victims.iter().flat_map(|&victim| segments.records_to_move(victim));
+        let needed =
+            Vec::from_iter(records.filter(|&(piece, spindle)| self.journal_needs_record(piece, spindle)));
+        for (piece, spindle) in needed {
+            self.unsaved.unlogged.entry(piece).or_insert(spindle);
+        }
+    }
+
     /// Frees the segments that are no longer needed, and has records logged again where that will free more.
     /// Returns whether there are any such records, and whether the membership is one of them.
     pub fn reclaim_segments(&mut self) -> (bool, bool) {

@@ -244,17 +244,34 @@ impl Segments {
         records.into_iter().filter_map(|piece| Some((piece, self.logged.remove(&piece)?.1))).collect()
     }
 
+    /// Returns the records that would keep a segment in use once its slots had been moved, if there is room to log them
+    /// again together with the slots.
+    pub fn records_to_move(&self, segment: u32) -> impl Iterator<Item = (PieceId, DeviceId)> {
+        let records = &self.all[segment as usize].records;
+        let has_room = self.free.len() >= RESERVE_FROM_APPENDS
+            && records.len() * RECORD_BYTES < self.geometry.segment_bytes / 8;
+        records.iter().filter(move |_| has_room).filter_map(move |&piece| {
+            let &(place, spindle) = self.logged.get(&piece)?;
+            (place == segment).then_some((piece, spindle))
+        })
+    }
+
     fn holds_only_records(&self, number: u32) -> bool {
         let segment = &self.all[number as usize];
         segment.is_closed && segment.live_slots == 0 && !self.victims.contains(&number)
     }
 
     pub fn is_short_of_segments(&self) -> bool {
-        self.free.len() < (self.all.len() * 7 / 32).max(RESERVE_FROM_APPENDS + 2)
+        self.lacking_segments() > 0
     }
 
-    /// Chooses the emptiest segments that are worth compacting. It takes enough to gain a segment or two, as
-    /// long as there is room to move their slots to and they have no more than `max_slots`.
+    fn lacking_segments(&self) -> usize {
+        (self.all.len() * 7 / 32).max(RESERVE_FROM_APPENDS + 2).saturating_sub(self.free.len())
+    }
+
+    /// Chooses the emptiest segments that are worth compacting. It takes enough to gain those that are lacking, and
+    /// one more for what comes meanwhile, as long as there is room to move their slots to and they have no more than
+    /// `max_slots`.
     pub fn choose_victims(&self, max_slots: u32) -> Vec<u32> {
         let worthwhile = 1..=self.most_worth_moving();
         let candidates =
@@ -262,9 +279,10 @@ impl Segments {
         let mut ranked: Vec<(u32, u32)> = candidates.map(|(number, it)| (it.live_slots, number)).collect();
         ranked.sort_unstable();
         let room = max_slots.min(self.free.len().saturating_sub(1) as u32 * *worthwhile.end());
+        let wanted = (self.lacking_segments() as u32 + 1) * self.segment_slots();
         let (mut victims, mut moved, mut gained) = (Vec::new(), 0, 0);
         for (live_slots, number) in ranked {
-            if !victims.is_empty() && (moved + live_slots > room || gained >= self.segment_slots()) {
+            if !victims.is_empty() && (moved + live_slots > room || gained >= wanted) {
                 break;
             }
             victims.push(number);
