@@ -20,6 +20,8 @@ const SMALL_WISH_SLOTS: u32 = 64;
 /// A checkpoint's index and the repeats of its summary follow the pages that are waiting.
 const END_OF_CHECKPOINT_SLOTS: u32 = 4;
 const QUIET_WAITING_SLOTS: u32 = 8;
+/// With less flash than this many pieces, a node's journal cannot take two of them, and a busy log waits for its spindles.
+const FLASH_PER_BUSY_PIECE: u64 = 16;
 
 struct Placement {
     scheme: Scheme,
@@ -207,11 +209,12 @@ impl SpaceAccounts {
         let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.is_tight())
             || open.purpose == Purpose::CopyingOut;
         let stripe = self.stripe_for(cx, policy, slots).filter(|_| is_cold);
-        let striped = stripe.and_then(|stripe| self.place(cx, volumes, stripe, slots, open, limits));
+        let striped = stripe.and_then(|stripe| self.place(cx, (nodes, volumes), stripe, slots, open, limits));
         if striped.is_some() && !self.is_tight() {
             return striped;
         }
-        let mut copied = self.place(cx, volumes, Scheme::Copies(policy.copies()), slots, open, limits);
+        let mut copied =
+            self.place(cx, (nodes, volumes), Scheme::Copies(policy.copies()), slots, open, limits);
         copied.iter_mut().for_each(|placement| self.choose_first_copy(cx, nodes, &mut placement.nodes));
         let in_use: Vec<Scheme> = volumes.copies_in_use().map(Scheme::Copies).collect();
         let room_after =
@@ -225,7 +228,7 @@ impl SpaceAccounts {
     fn place(
         &self,
         cx: &mut Context,
-        volumes: &Volumes,
+        (nodes, volumes): (&Membership, &Volumes),
         scheme: Scheme,
         slots: u32,
         open: &Open,
@@ -243,8 +246,12 @@ impl SpaceAccounts {
             placed => placed?,
         };
         let in_use: Vec<Scheme> = volumes.copies_in_use().map(Scheme::Copies).chain([scheme]).collect();
-        let unwanted =
-            [&open.lagging[..], &self.late_nodes, open.apart_from.get().map_or(&[], Vec::as_slice)];
+        // Only a busy log asks to be apart from its last nodes.
+        let last_nodes = open.apart_from.get().map_or(&[][..], Vec::as_slice);
+        let least_flash_bytes = if last_nodes.is_empty() { 0 } else { FLASH_PER_BUSY_PIECE * piece_bytes };
+        let outrun = nodes.iter().filter(|(_, node)| node.record.profile.flash_bytes < least_flash_bytes);
+        let outrun = Vec::from_iter(outrun.map(|(id, _)| id));
+        let unwanted = [&open.lagging[..], &self.late_nodes, last_nodes, &outrun];
         let mut left_out = Vec::from_iter(open.avoid.iter().copied().filter(|node| !chosen.contains(node)));
         let nodes = unwanted.into_iter().fold(chosen, |chosen, unwanted| {
             left_out.extend(unwanted);
