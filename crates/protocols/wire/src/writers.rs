@@ -109,6 +109,11 @@ impl Attachment {
         self.made_for.get().and_then(|it| it.hypervisor.as_deref()).unwrap_or(&self.gateway)
     }
 
+    /// Whether it has been made for an NVMe host or a hypervisor, which is never asked whose tenant it is.
+    pub fn is_right_by_itself(&self) -> bool {
+        self.portals.get().is_some() || self.made_for.get().is_some()
+    }
+
     /// The preferred one comes first.
     pub fn gateways(&self) -> impl Iterator<Item = &String> {
         [&self.gateway].into_iter().chain(self.standbys.get().into_iter().flatten())

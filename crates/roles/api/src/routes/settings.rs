@@ -137,7 +137,7 @@ pub struct NewTenant {
 
 /// Give a volume and its snapshots to another tenant
 ///
-/// It returns once the old tenant's clients have been disconnected. Attachments stay.
+/// It returns once the old tenant's clients have been disconnected. A tenant's volume must be detached first.
 #[utoipa::path(put, path = "/v1/volumes/{volume}/tenant", params(("volume" = Name, Path), Guard), request_body = NewTenant, responses((status = 200, description = "The volume.", body = Volume)))]
 pub async fn set_tenant(
     caller: Caller,

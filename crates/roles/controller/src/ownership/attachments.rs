@@ -24,6 +24,10 @@ impl Volumes {
         cell.check_store(cx.now)?;
         if let AttachmentChange::Attach(new, _) = &call.change {
             new.check()?;
+            // It would outlast the change of tenant.
+            if let Some(volume) = self.get(call.volume).filter(|_| new.is_right_by_itself()) {
+                self.check_keeps_tenant(&volume.record.info.name)?;
+            }
         }
         let (id, next_fencing_token) = (call.volume, self.issue_fencing_token(cx));
         let owner = self.owner_of(sessions, id);

@@ -2,8 +2,9 @@
 
 use weir_core::VolumeId;
 use weir_core::compat::Added;
-use weir_wire::AdminError;
 use weir_wire::tenants::{Allocation, SetTenant};
+use weir_wire::writers::Attachment;
+use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use crate::records::NextTenant;
@@ -19,9 +20,18 @@ impl ControllerState {
             return Ok(());
         }
         self.volumes.check_keeps_tenant(&call.name)?;
-        let info = &self.volumes[id].record.info;
+        let record = &self.volumes[id].record;
+        let info = &record.info;
         if info.tenant == call.tenant {
             return Ok(());
+        }
+        if info.tenant.is_some() && record.writers.attachments.all().any(Attachment::is_right_by_itself) {
+            let why = refusal!(
+                VolumeInUse,
+                "volume '{}' has an attachment through which its present tenant could go on using it: detach it first",
+                info.name
+            );
+            return Err(why.volume(&info.name));
         }
         self.tenants.check_quota(
             &self.volumes,

@@ -115,7 +115,8 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     let tenant = match right {
         Right::Tenant(tenant) => Some(tenant),
         Right::Attachments(_) if attachment.is_none() => return Err(OpenError::Unknown),
-        Right::Snapshots if !name.contains('@') => return Err(OpenError::Unknown),
+        // A token leads to its volume whatever the name is.
+        Right::Snapshots if !name.contains('@') || attachment.is_some() => return Err(OpenError::Unknown),
         _ => None,
     };
     // With the tenant in it, asking for another tenant's volume does not count as a use of that volume.

@@ -56,6 +56,22 @@ fn a_hypervisor_opens_its_own_attachments_of_any_tenant_and_nothing_else() {
 }
 
 #[test]
+fn a_volume_changes_tenant_only_once_its_guest_s_attachment_has_ended() {
+    let cluster = with_tenants(1);
+    let (platform, red) =
+        (User::new(&cluster, "platform", "cloud"), User::new(&cluster, "tenant-admin", "red"));
+    let (attach, give) = (
+        r#"PUT volumes/red/attachments/vm {"gateways": ["g0"]}"#,
+        r#"PUT volumes/red/tenant {"tenant": "blue"}"#,
+    );
+    red.expect(201, attach);
+    platform.is_refused(409, "volume_in_use", give);
+    red.expect(204, "DELETE volumes/red/attachments/vm");
+    platform.expect(200, give);
+    red.is_refused(404, "no_such_volume", attach);
+}
+
+#[test]
 fn a_hypervisor_that_stays_connected_can_read_no_more_once_its_attachment_has_ended() {
     let cluster = with_tenants(1);
     let (platform, hypervisor) =
@@ -213,6 +229,7 @@ fn backups_read_only_snapshots_and_delete_only_their_own_and_a_reader_sees_no_da
     backup.expect(201, "PUT volumes/red/snapshots/backup-1");
     assert!(backup.can("red@backup-1", READ) && backup.can("blue@s", READ));
     assert!(!backup.can("blue", READ) && !backup.can(&attached, WRITE) && !reader.can("blue@s", READ));
+    assert!(!backup.can(&attached.replace("red/", "red@s/"), READ));
     for user in [&backup, &reader] {
         for line in [
             "PUT volumes/red/snapshots/other",

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use weir_core::compat::{Added, Gate};
 use weir_core::size::GIB;
-use weir_wire::admin::{CreateVolumes, GrowVolume};
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, CreateVolumes, GrowVolume};
 use weir_wire::control::{Lookup, Release};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::tenants::{Allocation, SetQuota, SetTenant, TenantQuota};
+use weir_wire::writers::{Attachment, AttachmentId};
 use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::{Rig, copies};
@@ -67,6 +69,24 @@ fn a_volume_s_snapshots_change_tenant_with_it_and_its_clones_do_not() {
     let is_red_s =
         |name: &str| rig.cell.lookup(&Lookup { tenant: Some("red".into()), ..Lookup::of(name) }).is_some();
     assert_eq!(["v", "v@a", "c"].map(is_red_s), [false, false, true]);
+}
+
+#[test]
+fn no_attachment_for_nvme_outlasts_a_change_of_tenant() {
+    let mut rig = Rig::new(&[64; 5]);
+    let volume = rig.attach(copies(3)).1.volume;
+    give(&mut rig, "v", "red").unwrap();
+    let portals = Added::new(Gate::open(rig.cell.cluster_version()).unwrap(), vec!["g:4420".into()]);
+    let new = Attachment { portals, ..Attachment::at(AttachmentId(1), "g".into(), "g:10809".into(), false) };
+    let attach = || AttachmentChange::Attach(new.clone(), AttachMode::Exclusive);
+    let change = |rig: &mut Rig, revision, change| {
+        rig.cell.change_attachments(&ChangeAttachments { volume, revision, change }).map_err(|why| why.code)
+    };
+    change(&mut rig, 0, attach()).unwrap();
+    assert_eq!(begin_to_give(&mut rig, "v", "blue").unwrap_err().code, ErrorCode::VolumeInUse);
+    change(&mut rig, 1, AttachmentChange::Detach).unwrap();
+    begin_to_give(&mut rig, "v", "blue").unwrap();
+    assert_eq!(change(&mut rig, 2, attach()), Err(ErrorCode::Busy));
 }
 
 #[test]
