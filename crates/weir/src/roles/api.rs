@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use weir_core::Role;
 use weir_host::Host;
+use weir_wire::health_report::Monitor;
 
 use super::expiries::{self, WarningTarget};
 use crate::address;
@@ -16,6 +17,9 @@ pub struct Api {
     /// Where to serve HTTPS
     #[arg(long, value_name = "HOST:PORT", value_parser = address::to_listen_on)]
     listen: String,
+    /// Takes the place of the host in --listen, which the package's units fix
+    #[arg(long, env = "WEIR_LISTEN_HOST", hide_short_help = true, value_name = "HOST", value_parser = address::host)]
+    listen_host: Option<String>,
     /// Every controller of a cluster that has one cell
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = address::to_connect_to, required_unless_present = "directory")]
     controllers: Vec<String>,
@@ -26,7 +30,8 @@ pub struct Api {
 
 impl Api {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
-        let Self { name, listen, controllers, directory } = self;
+        let Self { name, mut listen, listen_host, controllers, directory } = self;
+        super::replace_host(&mut listen, listen_host.as_deref());
         let holder = host
             .tls()
             .context("the API knows its callers by their certificates: give --credentials")?
@@ -37,6 +42,7 @@ impl Api {
         );
         super::begin_as("api", &name, &listen, output)?;
         crate::signals::exit_on_stop_request()?;
+        super::watchdog::keep_feeding(&host, &Monitor::default());
         let (audience, cluster) = match directory.is_empty() {
             true => (WarningTarget::Cell(controllers.clone()), controllers),
             false => (WarningTarget::Directory(directory.clone()), directory),

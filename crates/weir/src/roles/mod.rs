@@ -71,15 +71,8 @@ struct CommonFlags {
 
 impl CommonFlags {
     fn replace_hosts(&mut self) {
-        for (address, host) in
-            [(Some(&mut self.listen), &self.listen_host), (self.http.as_mut(), &self.http_host)]
-        {
-            if let (Some(address), Some(host)) = (address, host)
-                && let Some(colon) = address.rfind(':')
-            {
-                address.replace_range(..colon, host);
-            }
-        }
+        replace_host(&mut self.listen, self.listen_host.as_deref());
+        self.http.iter_mut().for_each(|http| replace_host(http, self.http_host.as_deref()));
     }
 
     fn advertised(&self) -> Result<String> {
@@ -100,6 +93,12 @@ impl CommonFlags {
             tracing::info!(%address, "serving HTTP");
         }
         Ok(monitor)
+    }
+}
+
+fn replace_host(address: &mut String, host: Option<&str>) {
+    if let Some((host, colon)) = host.zip(address.rfind(':')) {
+        address.replace_range(..colon, host);
     }
 }
 

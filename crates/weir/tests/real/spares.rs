@@ -232,7 +232,7 @@ fn a_role_feeds_the_watchdog_of_its_unit_even_while_it_has_no_controller() {
         let length = systemd.recv(&mut message).unwrap();
         assert_eq!(message[..length].trim_ascii(), b"WATCHDOG=1");
     }
-    for role in ["controller", "directory", "gateway", "node"] {
+    for role in ["api", "controller", "directory", "gateway", "node"] {
         let unit = format!("{}/../../deploy/systemd/weir-{role}.service", env!("CARGO_MANIFEST_DIR"));
         assert!(fs::read_to_string(unit).unwrap().contains("\nWatchdogSec="), "{role}");
     }

@@ -1,12 +1,14 @@
 //! The API while processes die and freeze.
 
+use std::net::{SocketAddr, TcpStream};
+use std::os::unix::net::UnixDatagram;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde_json::Value;
 
 use super::{MIB, User, start};
-use crate::support::{eventually, items};
+use crate::support::{TEST_TIMEOUT, eventually, items};
 
 impl User<'_> {
     /// It does not matter which try has done the work.
@@ -97,4 +99,21 @@ fn a_growth_returns_only_once_a_gateway_with_a_client_has_heard_of_it_or_has_los
     cluster.thaw("g0");
     client.kill().and_then(|()| client.wait()).unwrap();
     assert!(items(&gateways["running"]).iter().all(|name| name != "g0"), "{gateways}");
+}
+
+#[test]
+fn a_server_listens_where_the_machine_s_settings_say_and_feeds_its_watchdog() {
+    let cluster = start(1, "");
+    let controller: SocketAddr = cluster.process("c0")["address"].as_str().unwrap().parse().unwrap();
+    let systemd = UnixDatagram::bind(cluster.path("notify")).unwrap();
+    systemd.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+    let line = format!("api --name a9 --listen 127.0.0.1:7499 --controllers {controller}");
+    let mut server = User::new(&cluster, "api", "a9").command(&line);
+    server.env("WEIR_LISTEN_HOST", controller.ip().to_string()).stderr(Stdio::null());
+    server.env("NOTIFY_SOCKET", cluster.path("notify")).env("WATCHDOG_USEC", "200000");
+    let _server = scopeguard::guard(server.spawn().unwrap(), |mut it| _ = it.kill().and_then(|()| it.wait()));
+    eventually("it listens there", || TcpStream::connect((controller.ip(), 7499)).is_ok());
+    let mut message = [0; 64];
+    let length = systemd.recv(&mut message).unwrap();
+    assert_eq!(message[..length].trim_ascii(), b"WATCHDOG=1");
 }
