@@ -213,6 +213,27 @@ fn the_target_of_a_migration_takes_over_with_no_new_connection_and_its_source_is
 }
 
 #[test]
+fn a_host_that_only_reads_is_disconnected_on_every_path_however_its_attachment_has_ended() {
+    for mode in [None, Some(AttachMode::Force), Some(AttachMode::Migrate)] {
+        let (cluster, volume, uris) = attached(0, false);
+        let paths = both(&cluster, &volume, &uris);
+        // So both sessions have been reopened, under other fencing tokens than their first.
+        [0, 1, 0].into_iter().for_each(|nth| _ = write_insistently(&paths[nth], 0));
+        match mode {
+            None => cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap(),
+            Some(mode) => {
+                let [next, _] = both(&cluster, &volume, &attach(&cluster, &volume, &[2, 1], mode));
+                write_insistently(&next, 0);
+            }
+        }
+        cluster.world.run_for(2 * SECOND);
+        for path in &paths {
+            assert!(cluster.wait("an answer", path.controller().read(0, BLOCK)).is_err(), "{mode:?}");
+        }
+    }
+}
+
+#[test]
 fn only_an_attachment_that_was_made_for_nvme_at_this_gateway_is_served() {
     let (cluster, volume, uris) = attached(0, true);
     let for_nbd = cluster.uri_of_sharer(&volume, 0).nqn();
