@@ -43,6 +43,20 @@ A fence stops only writes, which was right while every client was also its volum
 | The controller tells the gateways | A failover loses that, and a client can stay in its handshake until the news has passed |
 | **Each gateway asks each cell once a second,** about all such clients in one call | It may read for that second |
 
+## What an independent review found
+
+It ran real processes, with callers in pairs and a host of its own for NVMe/TCP.
+
+| Found | Now |
+|---|---|
+| After `set-tenant`, the old tenant's NQN and its guest's hypervisor still read and wrote the volume | The change is refused while such an attachment lasts, and none is made during it. Ending them instead would take a running VM's disk unasked. Plain attachments stay, as in 0.2.0 |
+| A backup's key opened a live volume as `ANY@ANY/TOKEN`, since a token finds its volume under any name | It opens nothing with a token |
+| Of two deletions at once, one often got 404 or 409 | It looks again by the identifier, and is told to repeat while the cell still has the volume |
+| With several cells, the second of two clonings found the name taken and deleted the first one's snapshot, so both could fail. The second of two renamings got `name_taken` | Both are told to repeat until the cell has the volume |
+| A host read what was written 9 s after its attachment had ended, since etcd had died in the same second | It is [open](open-bugs.md). The fence would have to wait for every gateway of the attachment, which the table above rejects |
+
+A repeated `attach` was suspected of reviving a token that a migration's first write had ended. That needs the same request identifier twice, and both the command line and the API draw a new one for each try.
+
 ## Timings
 
 Milliseconds for one client on one connection, as the median of 31 requests and the worst of them, and of 3 for all pages. It is one run of a release build on 8 reserved cores of a busy machine,

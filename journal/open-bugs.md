@@ -6,6 +6,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | | Cause | Tests |
 |---|---|---|
 | P65 | What is left of it: version 9 stored one summary and one bitmap, and nothing adds the second to a snapshot or a squeezed extent. See [the rest](lost-slots.md#what-is-left). | [`a_lost_bitmap_of_version_9_does_not_stop_the_repair_of_its_extent`](../crates/testing/sim/tests/scenarios/redundancy/lost_summaries.rs) |
+| A1 | Found later, in 0.3.0. Only a controller can tell a gateway [that an attachment has ended](http-api.md#a-hypervisor-went-on-reading), and recorders extend its lease without one. | [`a_host_whose_attachment_has_ended_just_before_the_controllers_fail_stops_reading`](../crates/testing/sim/tests/scenarios/writers/nvme.rs) |
 | P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`a_gateway_with_a_slow_link_does_not_waste_its_first_appends`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
 | R3 | What is left of it: two hidden failure domains [pass the check through each other](bug-uncallable-node.md#a-node-that-only-the-controller-could-call). | [`two_failure_domains_behind_one_firewall_have_their_pieces_rebuilt`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
 | P20 | The recorders' copies move to the spindles, and [take room that had been offered](bug-no-room-for-a-checkpoint.md#what-is-left). | [`a_full_cell_takes_overwrites_when_the_copies_of_its_metadata_move_to_the_spindles`](../crates/testing/sim/tests/seeds.rs) |

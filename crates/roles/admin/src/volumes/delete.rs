@@ -7,7 +7,7 @@ use weir_core::VolumeId;
 use weir_wire::admin::{DeleteVolumes, ListVolumes};
 use weir_wire::names::ListDeleted;
 use weir_wire::seen::no_longer_the_same;
-use weir_wire::{AdminError, ErrorCode};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use crate::request::names_of;
 use crate::sighting::Sighting;
@@ -76,10 +76,18 @@ impl Client {
     async fn if_deleted_already(&self, volume: &Named) -> Result<Option<VolumeId>> {
         let Some(id) = volume.id else { return Ok(None) };
         match self.describe(volume).await {
-            Ok(_) => Ok(None),
-            Err(why) if !matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged) => Err(why),
-            Err(_) if self.are_deleted([id].into()).await? => Ok(Some(id)),
-            Err(_) => Err(no_longer_the_same(&volume.name)),
+            Ok(_) => return Ok(None),
+            Err(why) if matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged) => {}
+            Err(why) => return Err(why),
+        }
+        let (listed, name) = (self.cell_numbered(id.cell).await?.ask(&ListVolumes).await?, &volume.name);
+        match listed.iter().find(|it| [it.lasting_id(), it.info.id].contains(&id)) {
+            None => Ok(Some(id)),
+            // The directory gives a name up before the cell hears why.
+            Some(it) if it.lasting_id() == id && it.info.name == *name => {
+                Err(refusal!(Busy, "volume '{name}' is being deleted or renamed").volume(name))
+            }
+            Some(_) => Err(no_longer_the_same(name)),
         }
     }
 

@@ -115,6 +115,13 @@ impl Client {
             Some(_) => Ok(false),
             None => is_new(self.make_clone(&wanted, unix_seconds).await),
         };
+        // Another try may have been given the name, and needs its snapshot until its cell has made the clone.
+        if let Ok(is_new) = made
+            && let Err(why) = self.just_made(&wanted.name, is_new).await
+            && why.class.is_worth_retrying()
+        {
+            return Err(why.in_part());
+        }
         let is_settled = !made.as_ref().is_err_and(|why| why.class.may_have_changed());
         let tidied = if is_settled { self.delete_passing_snapshots(&wanted).await } else { Ok(()) };
         let is_new = match made {
@@ -218,12 +225,38 @@ impl Client {
             Err(why) if why.code == ErrorCode::NoSuchVolume => return Ok(()),
             Err(why) => return Err(why),
         };
+        match self.delete_found(&found, with_snapshots, force, purge).await {
+            // Another try may have deleted it meanwhile.
+            Err(why) if matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged) => {
+                if self.volume(&found.named()).await.is_ok() {
+                    let name = &found.name;
+                    return Err(refusal!(Busy, "another is deleting or changing '{name}'")
+                        .volume(name)
+                        .in_part());
+                }
+                let again = Delete { volumes: vec![found.named()], force, purge };
+                match self.delete_volumes(again).await {
+                    Err(later) if !later.class.is_worth_retrying() => Err(why),
+                    outcome => outcome.map(drop).map_err(AdminError::in_part),
+                }
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn delete_found(
+        &self,
+        found: &Volume,
+        with_snapshots: bool,
+        force: bool,
+        purge: bool,
+    ) -> Result<()> {
         let has_snapshots = with_snapshots && found.snapshots > 0;
         if has_snapshots {
             if !force {
-                self.check_unused(&found).await?;
+                self.check_unused(found).await?;
             }
-            self.delete_snapshots_of(&found, "", force).await?;
+            self.delete_snapshots_of(found, "", force).await?;
         }
         let deleted = self.delete_volumes(Delete { volumes: vec![found.named()], force, purge }).await;
         deleted.map(drop).map_err(|why| {

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use weir_admin::caps::CapsChange;
 use weir_admin::{Client, Named};
 use weir_wire::names::RenameVolume;
-use weir_wire::{AdminError, usage};
+use weir_wire::{AdminError, ErrorCode, refusal, usage};
 
 use super::Reply;
 use super::volumes::Volume;
@@ -174,6 +174,12 @@ pub async fn rename_volume(
         let renamed = client.rename_volume(&client.new_request(), &old, &new.name).await;
         match (client.volume(&new).await, renamed) {
             (Ok(volume), _) => Ok(volume),
+            // Another try may have been given the name, which its cell has yet to hear of.
+            (Err(why), Err(refusal))
+                if (why.code, refusal.code) == (ErrorCode::NoSuchVolume, ErrorCode::NameTaken) =>
+            {
+                Err(refusal!(Busy, "the name '{}' is being given or freed", new.name).volume(&new.name))
+            }
             (Err(why), Err(refusal)) if !why.class.is_worth_retrying() => Err(refusal),
             (Err(why), _) => Err(why.in_part()),
         }

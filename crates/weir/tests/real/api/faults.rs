@@ -21,6 +21,32 @@ impl User<'_> {
 }
 
 #[test]
+fn a_repeat_succeeds_while_the_first_try_is_still_under_way() {
+    for cells in [1, 2] {
+        let cluster = start(cells, "");
+        let user = User::new(&cluster, "platform", "cloud");
+        let at_once = |line: String| {
+            std::thread::scope(|scope| {
+                for server in ["a0", "a1", "a0", "a1"] {
+                    let (user, line) = (User { server, ..user.clone() }, &line);
+                    scope.spawn(move || user.insist(line));
+                }
+            })
+        };
+        for nth in 0..10 {
+            let id = &user.create(&format!("v{nth}"), "")["lasting_id"];
+            at_once(format!(r#"PUT volumes/c{nth} {{"source": "v{nth}"}}"#));
+            assert_eq!(user.names("snapshots?limit=9"), [""; 0]);
+            at_once(format!("PUT volumes/v{nth}/snapshots/s"));
+            at_once(format!(r#"POST volumes/v{nth}/rename {{"name": "w{nth}", "lasting_id": {id}}}"#));
+            at_once(format!("DELETE volumes/c{nth}"));
+            at_once(format!("DELETE volumes/w{nth}?with_snapshots=true&id={}", id.as_str().unwrap()));
+        }
+        eventually("all are gone", || user.names("volumes?limit=9").is_empty());
+    }
+}
+
+#[test]
 fn requests_that_are_repeated_through_failovers_are_each_carried_out_once() {
     let cluster = start(2, "metadata = \"etcd\"");
     let user = User::new(&cluster, "platform", "cloud");

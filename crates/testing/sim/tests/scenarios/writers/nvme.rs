@@ -233,6 +233,25 @@ fn a_host_that_only_reads_is_disconnected_on_every_path_however_its_attachment_h
     }
 }
 
+/// A1
+#[test]
+#[should_panic(expected = "the former host still reads")]
+fn a_host_whose_attachment_has_ended_just_before_the_controllers_fail_stops_reading() {
+    for seed in 0..4 {
+        let (cluster, volume, uris) = attached(seed, false);
+        let [first, second] = both(&cluster, &volume, &uris);
+        write_insistently(&first, 0);
+        cluster.world.run_for(10 * SECOND + seed as u32 * 250 * MILLISECOND);
+        let [next, _] = both(&cluster, &volume, &attach(&cluster, &volume, &[1, 2], AttachMode::Force));
+        write_insistently(&next, 0);
+        cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).lose_power());
+        cluster.world.run_for(10 * SECOND);
+        next.verify(0..1);
+        let read = cluster.world.try_block_on(5 * SECOND, second.controller().read(0, BLOCK));
+        assert!(!matches!(read, Some(Ok(_))), "the former host still reads");
+    }
+}
+
 #[test]
 fn only_an_attachment_that_was_made_for_nvme_at_this_gateway_is_served() {
     let (cluster, volume, uris) = attached(0, true);
