@@ -13,6 +13,7 @@ use weir_core::compat::Added;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{ExtentNumber, Heat, VolumeId};
 use weir_host::Instant;
+use weir_wire::control::WriteAdmission;
 use weir_wire::control::{Commit, Origin};
 use weir_wire::versions::{Holding, Keeping};
 
@@ -134,7 +135,10 @@ impl Checkpointer {
     /// A checkpoint that only gives memory back frees no room, and many of them would use up the cell's last reserve. So
     /// they wait while room is short, unless the volume's writes may be waiting for one.
     fn puts_off_requests(&self) -> bool {
-        self.ownership.cell.space().under_pressure && self.map.borrow().changed_pages() < FREE_CHANGED_PAGES
+        // Paused writes ask for no extent. If none can be had any more, it is a checkpoint's refusal that ends their wait.
+        self.ownership.write_admission() != WriteAdmission::Paused
+            && self.ownership.cell.space().under_pressure
+            && self.map.borrow().changed_pages() < FREE_CHANGED_PAGES
     }
 
     /// Counts records that have entered the map, or work that would take the next owner as long.
