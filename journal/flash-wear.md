@@ -40,7 +40,7 @@ The second row's build ran three times on a quiet 32-core VM. It took 4.68 to 4.
 The first row is the answer to that run. On eight cores of its own it took 4.85 and 3.49, in one run, which passes by a hair.
 
 **The copy of the metadata made the difference,** though not by its own writes. In a whole simulated cell, 0.23 of 3.60 were unread blocks going into the cache, with no read to pay for them.
-Whenever that copy grew, the cache was replaced by a smaller one, which began with a first credit of its own. It now inherits what is left. Letting commits for records wait for the gathering gained 0.03 there.
+Whenever that copy grew, the cache was replaced by a smaller one, which began with a first credit of its own. It now inherits what is left, and the scenario took 4.63 and 3.32 on a 32-core VM. Its write p99 at 17 KiB was 209 ms there, while four other clusters and two simulations shared the machine. Letting commits for records wait for the gathering gained 0.03 there.
 
 ## Who must not wait
 

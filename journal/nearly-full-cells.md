@@ -1,7 +1,7 @@
 # The last room of a full cell
 
-`full-cell` offers 1,800 writes a second to eight spindles that are 95% full, and [1,291 were carried](cleaning-when-full.md). In the simulator all are now carried, with the spindles 94% busy.
-Its limit on latency is not met, and real processes on a busy machine carry far less.
+`full-cell` offers 1,800 writes a second to eight spindles that are 95% full, and [1,291 were carried](cleaning-when-full.md). It now carries 1,638, with a longest stall of 0.74 s, in one run on a quiet 32-core VM. **So it still fails.**
+The simulator gives about 1,660 for the same build. Without the last two rules below, for overloads and for the outputs' room, it carried all 1,800, so one of those costs the rest.
 
 Simulated figures are one seed of `aged_cell --nodes 8 --full-percent 95 --volumes 16 --reads 0 --writes 1800`, over 60 to 100 s, with no backup and no loss.
 
@@ -59,4 +59,8 @@ A later build had one wait of 2.2 s there, so the test has an eighth less data. 
 
 ## `one-large-volume`
 
-It carries its rate. On eight cores of its own its write p99 was 37 ms against a limit of 20, while the load generator ran 5 ms late. We have not found the cause.
+It passes on the quiet VM, with a write p99 of 11.9 ms, in one run. On eight cores of a busy machine that was 37 ms, with the load generator 5 ms late.
+
+## Not done
+
+`aged_cell` with its defaults, which is the main job at 80% full, did not end within the six minutes that it was given, so it has no verdict. Only a small case runs among the scenarios.

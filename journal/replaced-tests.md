@@ -338,3 +338,8 @@ An independent review read every changed or deleted part of the tests and of the
 | 7af49152 | As its rows say. The test of the backup also gives `metadata recover` first, which only waits | |
 | The unit test of the quorums, with three domains | **Weaker** on availability, and needed, since two of three could serve a second store | |
 | A write that is too long gets EINVAL, and a cap is lifted by `--ops none` | Not listed before. Both follow changes of the product, and are as strict | |
+
+## A cap is no longer latency
+
+`slow_writes_tell_a_cap_from_slow_flash_and_from_a_slow_network` wanted the wait for a cap among the cell's slow writes, which now leave it out on purpose.
+`slow_writes_tell_a_queue_from_slow_flash_and_from_a_slow_network_and_leave_out_a_cap` asserts that it is left out, and gets the stage `queue` from a wait for a new extent. Nobody else has checked this pair.

@@ -28,7 +28,7 @@ fn assert_mostly(stage: Stage, slow: SlowRequests) {
 }
 
 #[test]
-fn slow_writes_tell_a_cap_from_slow_flash_and_from_a_slow_network() {
+fn slow_writes_tell_a_queue_from_slow_flash_and_from_a_slow_network_and_leave_out_a_cap() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let guest = cluster.attach(&replicated(&cluster, 3, 400), 0);
     let write_some = || (0..8).for_each(|block| guest.write(block..block + 1));
@@ -41,8 +41,14 @@ fn slow_writes_tell_a_cap_from_slow_flash_and_from_a_slow_network() {
         caps: Caps { ops_per_second: std::num::NonZero::new(ops), ..Caps::default() },
     };
     cluster.ask(&cap(10)).unwrap();
-    assert_mostly(Stage::Queue, slow_during(&cluster, write_some)[1]);
+    assert_eq!(slow_during(&cluster, write_some), [SlowRequests::default(); 2]);
     cluster.ask(&cap(0)).unwrap();
+
+    // A log that has rested must wait for a new extent.
+    cluster.world.run_for(15 * SECOND);
+    cluster.stores[0].set_faults(|faults| faults.delay = 50 * MILLISECOND);
+    assert_mostly(Stage::Queue, slow_during(&cluster, write_some)[1]);
+    cluster.stores[0].set_faults(|faults| faults.delay = Duration::ZERO);
 
     let add_latency = |added_latency| {
         (0..4).for_each(|node| {
