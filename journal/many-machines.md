@@ -240,3 +240,22 @@ No answer was wrong. A mistake in our script stopped the first cluster while it 
   Most of that is the gateway's cache, which answered 89% of the reads, and which these small volumes flatter. Most of what is left came from the two machines whose own load generator ran 8 ms late.
 - **The first run collapsed for another reason.** Its lost node was full, so the rebuild left the cell crowded, and the busiest volumes' writes fell to a third of what was offered, with waits of 10 to 17 s.
   The old build carried everything in that state. In the third run the lost node had been late during the fill, and held little.
+
+### The collapse, and a second answer
+
+We suspected the pace that a crowded cell sets for writers, and that a log under pressure opens nothing ahead. The simulator showed that it was neither.
+A group of writes counted as one, so a log that had been held up no longer seemed busy, and opened its small extents one at a time. It also expected each opening to bring the size that it had asked for. Both are mended in d94a5534.
+
+The same trial then ran on 16 other VMs, with the lost node full.
+
+| Build, in turn | Op/s carried | Reads over 10 ms before, during and after | Echoes over 10 ms | Degraded at the most | Whole again |
+|---|---|---|---|---|---|
+| b7335da0 | 75,000 | 0.82, 3.5 and 1.6% | 0.48, 0.59 and 1.6% | 5,155 MiB | 43 s |
+| 21f389c9 | All, at the 14 gateways whose figures we fetched | 29, 23 and 29% | 11, 6.9 and 10% | | |
+
+The results of the second run's busiest machine were too large to fetch. No answer was wrong in the rest, and every block there was read back.
+
+- **The silent cut itself now decides.** In its first three seconds 30, 19 and 3.5% of reads were slow, and about 1.1% in each of the next seventeen. Two gateways had a write p99 of 0.5 and 0.7 s.
+  The second run of 8555e2af had no such seconds, but its lost node had been late, and was being gone around already. Why a cut costs two seconds has not been traced. Our guess is logs in a crowded cell, which have no escape, and whose writes fill their clients' windows.
+- The echo is no fixed floor. It was far worse beside the old build on both sets of VMs, so the old build's larger traffic probably slows the tunnels too.
+- 64 machines were not tried, since 16 did not pass.

@@ -343,3 +343,5 @@ An independent review read every changed or deleted part of the tests and of the
 
 `slow_writes_tell_a_cap_from_slow_flash_and_from_a_slow_network` wanted the wait for a cap among the cell's slow writes, which now leave it out on purpose.
 `slow_writes_tell_a_queue_from_slow_flash_and_from_a_slow_network_and_leave_out_a_cap` asserts that it is left out, and gets the stage `queue` from a wait for a new extent. Nobody else has checked this pair.
+
+`a_cluster_on_block_devices_has_a_disk_fail_and_replaced_under_load` gave `disk remove` once. That is rightly refused while only the disk's writes have failed and it still has pieces, which happened in one of four runs. The test now repeats the command on that refusal alone.

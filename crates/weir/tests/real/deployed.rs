@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use serde_json::{Value, json};
 use weir_core::size::MIB;
 
-use crate::support::{Cluster, Load, items, node, refuse, succeed};
+use crate::support::{Cluster, Load, eventually, items, node, refuse, succeed};
 
 const GUIDE: &str = include_str!("../../../../docs/guide/deploying.md");
 /// The guide says: "Five will do for 3 copies alone."
@@ -269,7 +269,13 @@ fn a_cluster_on_block_devices_has_a_disk_fail_and_replaced_under_load() {
     assert!(
         refuse(&mut cluster.command(&format!("disk add {s1} {}", new.path))).contains("holds something else")
     );
-    cluster.run(&format!("disk remove {s1} {}", dying.path));
+    // If only writes have failed so far, the disk is removed once it has been emptied or a read has failed too.
+    eventually("the dead disk is removed", || {
+        let outcome = cluster.command(&format!("disk remove {s1} {}", dying.path)).output().unwrap();
+        let said = String::from_utf8_lossy(&outcome.stderr);
+        assert!(outcome.status.success() || said.contains("can still be read"), "{said}");
+        outcome.status.success()
+    });
     cluster.run(&format!("disk add {s1} {} --overwrite", new.path));
     let other = &site.disks["s1"][1];
     cluster.run(&format!("disk drain {s1} {} --wait", other.path));
