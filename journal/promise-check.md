@@ -1,3 +1,44 @@
+# The check of the promises, up to b7335da0
+
+An independent review checked three release builds of 0.3.0 against [the list](../audit/PROMISES.md), with [the audit](../audit/README.md) and new seeds.
+**No acknowledged write was lost, no read was wrong, and no process panicked.** One promise is newly broken: an idle node takes up to 21 MiB (P62).
+The audit did not meet the one wrong answer of these builds. That was found in the simulator, by [making a test stricter](replaced-tests.md#verdicts-on-the-changes-since-42cb0612), and b7335da0 mends it.
+
+    audit/audit secession-3 --seed 531763 --seconds 45 --weir weir-b7335da0
+
+There were 107 runs of 81 of the 93 trials, on a machine with a load of up to 200. Each trial that was left out ran with the other policy. 91 runs broke nothing.
+All together had 1,812 recorded faults and 5,283,759 requests, of which 1,652,067 were acknowledged writes, trims and zeroings.
+
+| Build | Runs | Trials, with one policy or both |
+|---|---|---|
+| One from just before ccd50eb1, whose commit was not recorded | 24 | `abandon-attached`, `away`, `blackout`, `blank-first`, `checked-jobs`, `crash`, `full`, `last-copy`, `late-node`, `limits`, `lost-store`, `mixed`, `nudge`, `old-store`, `owners`, `power`, `rot`, `sharing`, `slip`, `tight`, `upgrade` |
+| ccd50eb1, where recorders extend leases | 47 | `abandon`, `addresses`, `away`, `backup`, `blank`, `blank-first`, `bound`, `cells`, `destroy`, `disks`, `drain`, `full-snapshots`, `full-twice`, `greedy`, `killed-store`, `late-disks`, `leaderless`, `limits`, `lost-store`, `names`, `new-store`, `nudge`, `old-store`, `outage`, `overlap`, `owners`, `policy`, `priorities`, `racks`, `restless`, `restored-cell`, `secession`, `sharing`, `shrink`, `small`, `swapped`, `tenants`, `unasked`, `unattended`, `upgrade` |
+| b7335da0, with the cleaner's new pace too | 36 | `abandon`, `abandon-attached`, `absent`, `away`, `backup`, `blackout`, `blank-first`, `cells`, `checked-jobs`, `crash`, `destroy`, `full`, `full-snapshots`, `greedy`, `last-copy`, `late-node`, `leaderless`, `limits`, `lost-store`, `mixed`, `nudge`, `old-store`, `overlap`, `owners`, `power`, `rot`, `secession`, `sharing`, `slip`, `tight`, `upgrade` |
+
+`secession` and `leaderless` are new. A client reads at an owner that has lost the controllers, while another gateway takes writes. All eight of their runs held, and in `leaderless` reads went on for 16 s without controllers or etcd, and then without a node too (P64).
+
+On ccd50eb1 and on b7335da0, `scripts/try-upgrade` passed all five of its trials, with 6ad5a2e and 21f389c9 as the earlier releases.
+An outside check of one writer at a time passed 10 of its 11 cases on both. The other expects a migration's target to write without connecting again, and passed once it did connect again.
+
+## What the 16 other runs reported
+
+| Promise | Trial | Evidence | Verdict |
+|---|---|---|---|
+| P62 | `greedy-3`, twice | Idle nodes had 19.9 to 21.0 MiB resident. In a local cluster they had 19.2 to 20.4, against 17.4 to 18.3 at 21f389c9. Only 4 MiB of that is their own, and the rest is mapped files, such as the program | **New,** and a known issue |
+| P25 | `upgrade-3`, two of three | While a controller of 0.2.0 led, `weir node rejoin` was refused, and one blank disk stayed unused for 15 s. `weir disk add` took it | It needs another command during an upgrade, and the refusal says why |
+| P5, P14, P63 | The first `blank-first-2` | A blank node was told to rejoin the erased store, and waited for that command again after the recovery, as did one volume. Status named the command | The audit gave its controllers no state directory, as the package does. With one, three runs held |
+| P15 | `owners`, three times | Seven times a client of a shared volume was disconnected, each time when another gateway had died, stopped or frozen | The decided limit |
+| P20 | `tight` and `full-snapshots`, twice each | Trims and zeroings got ENOSPC on a full cell. Each began or ended within a block | The decided limit |
+| P20 | `outage-2` | Trims got ENOSPC. Whole blocks did so only while no node's disks took writes | The decided limit |
+| P5, P14, P16 | `absent-3` | Volumes waited 48 s for an absent node, with a `rebuild_after` of 45 s | The decided limit |
+| P52 | `cells`, twice | With one cell down and the directory restarted, no volume was created | The decided limit |
+
+## What these runs did not judge
+
+- The audit speaks only NBD and the command line, so NVMe/TCP (P66) and the API (P67) were not checked. Nor were P59 to P61 and P65.
+- Writes without a controller, which P64 had planned, are not built.
+- Nothing after b7335da0 is counted here.
+
 # The check of the promises, from 895a9fe4 to 563dc564
 
 An independent review checked three release builds of 0.3.0 against [the list](../audit/PROMISES.md), with [the audit](../audit/README.md) and new seeds.

@@ -323,7 +323,7 @@ An independent review read every changed or deleted part of the tests and of the
 
 | Change | What the review found | What it did |
 |---|---|---|
-| The two M3 tests of older bytes became a limit | Fair as a limit, since each case has one failure more than its policy survives. But they were **weaker** than their words. "The cell stops" was only a warning in status, and the half with a timely node passed if nothing was served at all | Both are asserted now. That showed that since ccd50eb1 a connected client read the older bytes without end, after the rollback had been exposed |
+| The two M3 tests of older bytes became a limit | Fair as a limit, since each case has one failure more than its policy survives. But they were **weaker** than their words. "The cell stops" was only a warning in status, and the half with a timely node passed if nothing was served at all | Both are asserted now. That showed that since ccd50eb1 a connected client read the older bytes without end, after the rollback had been exposed. b7335da0 mends that |
 | The two M3 tests of writes that wait | **Narrower:** the nodes lost power where they had been cut off, and no reason was given | The test does both now, and passes |
 | The other M3 tests, and that of blank nodes | Fair, and stricter than the expected failures. What they give up is availability, and the manual lists it | |
 | `a_scrub_has_the_piece_with_a_false_bitmap_rebuilt` forges only stripes | As strict as it had been. But its author is right: **a scrub does not find a signed copy that is false and has the right checksum.** The code of 21f389c9 compares only stripes too. No false byte is served, but the loss of the other of 2 copies then costs the blocks. The design says only that a scrub checks checksums and parity, whereas P27 says that it finds damaged data | f5bde3e6 has since had squeezed extents compared, and the test forges all bitmaps again. For other copies it is a known issue, with the expected failure `a_scrub_has_a_false_copy_with_signatures_rebuilt` |
