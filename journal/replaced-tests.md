@@ -342,6 +342,17 @@ An independent review read every changed or deleted part of the tests and of the
 ## A cap is no longer latency
 
 `slow_writes_tell_a_cap_from_slow_flash_and_from_a_slow_network` wanted the wait for a cap among the cell's slow writes, which now leave it out on purpose.
-`slow_writes_tell_a_queue_from_slow_flash_and_from_a_slow_network_and_leave_out_a_cap` asserts that it is left out, and gets the stage `queue` from a wait for a new extent. Nobody else has checked this pair.
+`slow_writes_tell_a_queue_from_slow_flash_and_from_a_slow_network_and_leave_out_a_cap` asserts that it is left out, and gets the stage `queue` from a wait for a new extent.
 
 `a_cluster_on_block_devices_has_a_disk_fail_and_replaced_under_load` gave `disk remove` once. That is rightly refused while only the disk's writes have failed and it still has pieces, which happened in one of four runs. The test now repeats the command on that refusal alone.
+
+The same review then read the changes from ccd50eb1 to befb284a, and ran none of them. No check of an answer has been loosened.
+
+| Change | Verdict |
+|---|---|
+| The test of slow writes leaves out a cap | As strict. It follows a change that the manual states, and still wants the stage `queue`. This test does not check that `weir top` includes the cap |
+| `disk remove` of a dying disk is repeated | Fair for the data: only one refusal is let pass, and the removal must still succeed. **Weaker** in time, since a disk that Weir was slow to find dead would now pass |
+| The backup moved to the recipes | As strict in its writes, its limit and its comparison. A backup just after a rollback is no longer made there, and the test no longer asserts that no snapshot is left |
+| `a_gateway_that_cannot_prove_its_predecessor_dead_waits_for_the_lease` | Fair, as above, but it times only one seed. That a successor waits out the recorders' lease is shown by `a_successor_waits_out_what_the_recorders_have_given_to_an_owner_that_is_cut_off_from_the_controllers` |
+| The nemesis gives no node a wrong name and late disks at once (6a846ac8) | **Narrower,** for a good reason: such a node is a new one to Weir, as the manual says. But no seed now shows that nothing is lost when its own disks then appear, and no scenario was added for that |
+| The unit tests of the cleaner's pace and of the write buffer have other numbers | Not listed before. They state the new constants. A writer is now slowed only from a greater crowding |
