@@ -356,3 +356,23 @@ The same review then read the changes from ccd50eb1 to befb284a, and ran none of
 | `a_gateway_that_cannot_prove_its_predecessor_dead_waits_for_the_lease` | Fair, as above, but it times only one seed. That a successor waits out the recorders' lease is shown by `a_successor_waits_out_what_the_recorders_have_given_to_an_owner_that_is_cut_off_from_the_controllers` |
 | The nemesis gives no node a wrong name and late disks at once (6a846ac8) | **Narrower,** for a good reason: such a node is a new one to Weir, as the manual says. But no seed now shows that nothing is lost when its own disks then appear, and no scenario was added for that |
 | The unit tests of the cleaner's pace and of the write buffer have other numbers | Not listed before. They state the new constants. A writer is now slowed only from a greater crowding |
+## A hedge is not a block that has missed flash
+
+`hot_blocks_reach_flash_although_repair_overtakes_their_rewarming` wanted no miss on any node, and began to get one. A trace showed 201 reads: all 200 blocks came from flash, and the miss was an immediate hedge.
+The gateway counted only two reads of one block, so it asked the second copy too, which is on a spindle by design. That block's extent had no piece on the dead node.
+We first suspected the replacement of a shard when the metadata's copy grows, which lost no slot in that run, and then a background read, which is not counted.
+
+| In its place | |
+|---|---|
+| `hot_blocks_take_one_read_of_flash_each_although_repair_overtakes_their_rewarming` | It has four more rounds of reads beforehand, after which nothing is hedged. It wants no miss, as before, and also exactly 200 hits |
+| `warm_blocks_reach_flash_although_repair_overtakes_their_rewarming` | It has the old workload, and wants at least 200 hits, nothing promoted and nothing decoded. It allows misses that promote nothing, as those of hedges do |
+
+Both keep the seed and the faults, and both fail with 168 hits if rewarming does not follow repairs. Nobody else has checked this pair.
+
+| Seeds 1 to 12, one run each | |
+|---|---|
+| The old workload | Every seed hedges. Eight miss only by their hedges, three do not miss, and seed 6 has two real misses |
+| Four more rounds | No seed hedges. Eleven have 200 hits and no miss, and seed 6 has one real miss |
+| The old workload, if rewarming does not follow repairs | 32 to 104 real misses |
+
+We did not trace seed 6 to its cause. It also reads pages of the map, so the block may lie beyond the excerpts, which [wide-volumes.md](wide-volumes.md) lists as not rewarmed.

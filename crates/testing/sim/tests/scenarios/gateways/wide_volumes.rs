@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use weir_core::{Policy, Stripe};
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Guest, Shape, Volume};
+use weir_wire::status::Counters;
 
 use crate::{SECOND, plain_client};
 
@@ -17,13 +18,18 @@ fn hot_blocks() -> impl Iterator<Item = u32> {
     (0..HOT).map(|leaf| leaf * BLOCKS_PER_LEAF + leaf)
 }
 
-/// Returns how many reads of nodes hit and missed flash while each hot block was read.
-fn read_hot(cluster: &Cluster, guest: &Guest) -> (u64, u64) {
+/// Reads each hot block, and returns what was counted meanwhile.
+fn count_hot_reads(cluster: &Cluster, guest: &Guest) -> Counters {
     cluster.world.run_for(3 * SECOND);
     let before = cluster.status().counters;
     hot_blocks().for_each(|block| guest.verify(block..block + 1));
     cluster.world.run_for(3 * SECOND);
-    let counted = cluster.status().counters.since(before);
+    cluster.status().counters.since(before)
+}
+
+/// Returns how many reads of nodes hit and missed flash while each hot block was read.
+fn read_hot(cluster: &Cluster, guest: &Guest) -> (u64, u64) {
+    let counted = count_hot_reads(cluster, guest);
     (counted.flash_hits, counted.flash_misses)
 }
 
@@ -60,11 +66,12 @@ fn hot_blocks_whose_leaves_have_been_evicted_are_rewarmed_when_their_node_dies()
     }
 }
 
-#[test]
-fn hot_blocks_reach_flash_although_repair_overtakes_their_rewarming() {
+/// Counts a round of reads after a repair that has overtaken rewarming. The blocks get `more_rounds` of reads beforehand.
+fn count_after_overtaking_repair(more_rounds: u32) -> Counters {
     let shape = Shape { map_cache_bytes: 64 << 10, encode_after: SECOND, ..Shape::roomy(5) };
     let (cluster, policy) = (Cluster::new(1, shape), Policy::new(2, Stripe::new(2, 1).ok()).unwrap());
     let guest = warmed(&cluster, &cluster.create_volume("disk", HOT * BLOCKS_PER_LEAF, policy, false));
+    (0..more_rounds).for_each(|_| _ = read_hot(&cluster, &guest));
     let dead = cluster.first_extent_nodes()[0];
     // No substitute can decode anything while the nodes cannot reach each other.
     (0..5).for_each(|one| (0..one).for_each(|other| cluster.partition(Node(one), Node(other))));
@@ -73,7 +80,22 @@ fn hot_blocks_reach_flash_although_repair_overtakes_their_rewarming() {
     cluster.heal_but_for(&[dead]);
     cluster.forget(dead);
     cluster.world.run_for(20 * SECOND);
-    assert_eq!((cluster.status().degraded_bytes, read_hot(&cluster, &guest).1), (0, 0));
+    assert_eq!(cluster.status().degraded_bytes, 0);
+    count_hot_reads(&cluster, &guest)
+}
+
+#[test]
+fn hot_blocks_take_one_read_of_flash_each_although_repair_overtakes_their_rewarming() {
+    let counted = count_after_overtaking_repair(4);
+    assert_eq!((counted.flash_hits, counted.flash_misses), (HOT.into(), 0));
+}
+
+/// A block that has hardly been read is also asked of its second copy, which may miss. Such a hedge promotes nothing.
+#[test]
+fn warm_blocks_reach_flash_although_repair_overtakes_their_rewarming() {
+    let counted = count_after_overtaking_repair(0);
+    assert!(counted.flash_hits >= HOT.into(), "only {} reads hit flash", counted.flash_hits);
+    assert_eq!((counted.promoted_bytes, counted.decoded_reads), (0, 0));
 }
 
 #[test]
