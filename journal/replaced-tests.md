@@ -376,3 +376,11 @@ Both keep the seed and the faults, and both fail with 168 hits if rewarming does
 | The old workload, if rewarming does not follow repairs | 32 to 104 real misses |
 
 We did not trace seed 6 to its cause. It also reads pages of the map, so the block may lie beyond the excerpts, which [wide-volumes.md](wide-volumes.md) lists as not rewarmed.
+## Snapshots and a late spindle
+
+`weir-sim seed 43 --snapshots` failed at 8731cd6b, with an I/O error on a snapshot. Bits had been flipped on n8, a spindle of n7 had died, and n6 ran without one of its own. That is three failures, and the volume's 2+2 stripes survive two.
+[The promises](../docs/reference/promises.md) allow errors then. The seeds excuse them for a volume, but not for a snapshot.
+
+| Change | Verdict |
+|---|---|
+| In runs with snapshots, a late spindle returns at once if bits have been flipped and as many other failure domains are harmed as the policy survives | No check and no seed has changed. **The faults are narrower:** those runs no longer have that third failure, and the runs without snapshots still do. The other way was to excuse errors of snapshots too, which would have loosened a check |

@@ -243,6 +243,7 @@ impl<'a> Nemesis<'a> {
             self.start_requests();
             if let Some(&fault) = self.faults.choose(&mut self.rng) {
                 self.inject(fault, victim);
+                self.keep_snapshots_within_the_policy();
             }
             let pause = self.rng.duration_up_to(Duration::from_secs(10));
             self.advance(pause);

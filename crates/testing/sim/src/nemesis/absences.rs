@@ -13,7 +13,7 @@ use weir_wire::Controllers;
 use weir_wire::admin::GetStatus;
 use weir_wire::status::NodeState;
 
-use super::Nemesis;
+use super::{Heal, Nemesis};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -46,6 +46,32 @@ impl Nemesis<'_> {
         });
         self.absences = Some(Absences { names, _watch });
         self.cluster.timeline.io_errors.replace(Some(Vec::new()));
+    }
+
+    /// No error of a snapshot is excused. So a late spindle returns at once if it would be one failure too many, together
+    /// with unreadable slots and the other harm.
+    pub(super) fn keep_snapshots_within_the_policy(&mut self) {
+        let cluster = self.cluster;
+        let harmed = BTreeSet::from_iter(self.harmed.iter().map(|&node| cluster.shape.domain_of(node)));
+        if self.snapshots.is_none() || self.absences.is_none() || harmed.len() < self.tolerance {
+            return;
+        }
+        let is_one_too_many = |node: usize| {
+            let has = |prefix| cluster.drives_of(node, prefix).into_iter().map(|drive| drive.is_present());
+            // A node that has no disk at all is only silent, and is waited for.
+            !harmed.contains(&cluster.shape.domain_of(node))
+                && has("").any(|is_present| is_present)
+                && has("slow").any(|is_present| !is_present)
+        };
+        for (due, heal) in &mut self.heals {
+            if let Heal::LateDisks(node) = *heal
+                && is_one_too_many(node)
+            {
+                tracing::info!("the late disks of n{node} return early");
+                *due = cluster.world.elapsed();
+            }
+        }
+        self.heals.sort_by_key(|&(due, _)| std::cmp::Reverse(due));
     }
 
     /// Call this once the cluster has settled, with the nodes that had been `harmed`.
