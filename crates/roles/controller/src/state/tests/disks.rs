@@ -4,6 +4,7 @@ use weir_core::size::MIB;
 use weir_core::{NodeId, PieceId};
 use weir_host::Instant;
 use weir_wire::admin::CommandDisk;
+use weir_wire::control::Purpose;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, ErrorCounts, READ_ONLY, Tier};
 use weir_wire::rejoin::{RejoinNode, WhichDisks};
 use weir_wire::status::NodeState;
@@ -201,6 +202,41 @@ fn errors_are_remembered_through_restarts_and_failovers_until_the_disk_is_replac
     assert_eq!(errors_after(&mut rig, 1, 2, 4), 50);
     assert!(rig.warns("has had errors (50 checksum)"));
     assert_eq!(errors_after(&mut rig, 2, 3, 0), 0);
+}
+
+/// One copy of an open extent is on a disk that is gone, and the node with the other restarts twice.
+fn rejoin_beside_an_open_copy(is_spindle_late: bool, fails_over: bool) {
+    let mut rig = Rig::new(&[256; 3]);
+    let (_, owned) = rig.attach(copies(2));
+    let (extent, _) = rig.open(owned, Purpose::Writes).unwrap();
+    let homes = Vec::from_iter(extent.layout.nodes().map(|node| node.0 as usize));
+    rig.nodes[homes[0]].beat.disks.each = vec![spindle(DiskState::Missing, 128)];
+    rig.restart(homes[0]);
+    for is_damaged in [is_spindle_late, false] {
+        rig.nodes[homes[1]].pieces.values_mut().for_each(|holding| holding.damaged = is_damaged);
+        rig.restart(homes[1]);
+        rig.run(1.0);
+    }
+    if fails_over {
+        rig.fail_over();
+        rig.run(1.0);
+    }
+    let name = rig.nodes[homes[0]].beat.profile.name.clone();
+    let call = RejoinNode { gate: Gate::early(), name, overwrite: false, even_with_last_copies: false };
+    rig.cell.rejoin_node(&call, Instant::default()).unwrap();
+}
+
+#[test]
+fn a_disk_can_be_given_up_beside_an_open_copy_whose_spindle_was_timely_or_was_late_in_an_earlier_term() {
+    rejoin_beside_an_open_copy(false, false);
+    rejoin_beside_an_open_copy(true, true);
+}
+
+// L3: an inventory never finds an open piece again.
+#[test]
+#[should_panic(expected = "may have the last copy")]
+fn a_disk_can_be_given_up_beside_an_open_copy_whose_spindle_was_late() {
+    rejoin_beside_an_open_copy(true, false);
 }
 
 /// Such a node refuses every piece, and a job that is to write two pieces writes both or neither.
