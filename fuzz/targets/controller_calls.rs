@@ -82,6 +82,7 @@ fuzz_target!(|steps: Vec<Step>| {
             dead_runs: Default::default(),
             relies_on: Default::default(),
             portal: Default::default(),
+            tallies: Default::default(),
             late_nodes: Default::default(),
             session,
             seen: None,
