@@ -384,3 +384,22 @@ We did not trace seed 6 to its cause. It also reads pages of the map, so the blo
 | Change | Verdict |
 |---|---|
 | In runs with snapshots, a late spindle returns at once if bits have been flipped and as many other failure domains are harmed as the policy survives | No check and no seed has changed. **The faults are narrower:** those runs no longer have that third failure, and the runs without snapshots still do. The other way was to excuse errors of snapshots too, which would have loosened a check |
+
+## Long reads during cleaning
+
+`the_longest_reads_of_a_scattered_volume_succeed_while_it_is_being_cleaned` failed after f3f78353. Every read was right. What failed was its last check, that the status's `cleaned_bytes` had grown.
+That check was wrong. The status lags behind the gateway, so it passed on blocks that had been moved before the reads began. The reads take about a second, and their overwrites make too little garbage for another round of cleaning.
+We logged each of the cleaner's moves, and switched off the three latest changes to the product, singly and together.
+
+| The old test, one run each | Blocks moved during the reads | Moved before, and not yet in the status | Growth of the status |
+|---|---|---|---|
+| With all three changes, or without 711de3e7, or without 38400497 | 0 | 0 | 0, so it fails |
+| Without f3f78353, or without all three | 0 | 107 | 107, so it passes |
+
+With seeds 1 to 8, the old test never had a block moved during its reads, and yet its check held in six. Our guess that reads starve the cleaner was wrong: it moves blocks under the third round of reads.
+
+| In its place | Verdict |
+|---|---|
+| `the_longest_reads_of_a_scattered_volume_succeed_until_a_mebibyte_has_been_cleaned_under_them` | Stricter. It has the same seed, cluster, reads, overwrites and check of every byte. **It repeats the reads and overwrites**, first for 2 s so that the status catches up, and then until another MiB has been cleaned. All rounds together have the 300 s that one had |
+
+It passes with seeds 1 to 8, one run each, in three or four rounds, with 1,457 to 2,551 blocks moved during the reads. Nobody else has checked this pair.

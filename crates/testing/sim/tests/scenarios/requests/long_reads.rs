@@ -22,7 +22,7 @@ fn contents(block: u32) -> Bytes {
 }
 
 #[test]
-fn the_longest_reads_of_a_scattered_volume_succeed_while_it_is_being_cleaned() {
+fn the_longest_reads_of_a_scattered_volume_succeed_until_a_mebibyte_has_been_cleaned_under_them() {
     let shape = Shape { max_extent_slots: 128, flash_bytes: 2 * MIB, ..Shape::of_mebibytes(&[32; 4]) };
     let cluster = Cluster::new(1, shape);
     replicated(&cluster, 2, BLOCKS);
@@ -38,8 +38,8 @@ fn the_longest_reads_of_a_scattered_volume_succeed_while_it_is_being_cleaned() {
         blocks.chunks(1024).for_each(|some| cluster.wait("writes", write(some)));
     }
 
-    let (cleaned_before, is_read) = (cluster.status().counters.cleaned_bytes, Cell::new(false));
-    let overwrite = async {
+    let is_read = Cell::new(false);
+    let overwrite = async || {
         while !is_read.get() {
             write(&[(); 16].map(|()| host.rng().random_range(0..BLOCKS))).await;
             host.sleep(2 * MILLISECOND).await;
@@ -49,15 +49,25 @@ fn the_longest_reads_of_a_scattered_volume_succeed_while_it_is_being_cleaned() {
         let read = reader.read(u64::from(first) * BLOCK_BYTES as u64, READ_BYTES).await.unwrap();
         assert!(read.chunks(BLOCK_BYTES).zip(first..).all(|(found, block)| found == contents(block)));
     };
-    let back_up = async {
+    let back_up = async || {
         join_all([0; 3].map(read_from)).await;
         is_read.set(true);
     };
-    assert!(
-        cluster.world.try_block_on(300 * SECOND, join(overwrite, back_up)).is_some(),
-        "the reads never end"
-    );
-    assert!(cluster.status().counters.cleaned_bytes > cleaned_before);
+    let (cleaned, began) = (|| cluster.status().counters.cleaned_bytes, host.now());
+    let read_while_overwriting = || {
+        is_read.set(false);
+        let time_left = (300 * SECOND).saturating_sub(host.now() - began);
+        let ended = cluster.world.try_block_on(time_left, join(overwrite(), back_up()));
+        assert!(ended.is_some(), "the reads never end, or nothing is cleaned meanwhile");
+    };
+    // The status lags, so at first it still grows by what was cleaned before the reads.
+    while host.now() - began < 2 * SECOND {
+        read_while_overwriting();
+    }
+    let cleaned_before = cleaned();
+    while cleaned() < cleaned_before + MIB {
+        read_while_overwriting();
+    }
 }
 
 #[test]
