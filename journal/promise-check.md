@@ -37,7 +37,11 @@ An outside check of one writer at a time passed 10 of its 11 cases on both. The 
 
 - The audit speaks only NBD and the command line, so NVMe/TCP (P66) and the API (P67) were not checked. Nor were P59 to P61 and P65.
 - Writes without a controller, which P64 had planned, are not built.
-- Nothing after b7335da0 is counted here.
+
+## Ten more runs, at 1749a3cf
+
+They are not counted above. `crash-2`, `full-2`, `last-copy-2` and `-3`, `late-node-3`, `mixed-3`, `power-2` and `-3`, and `secession-3` broke nothing. `upgrade-2` broke only P25, in the same way as above.
+They had 226 recorded faults and 772,142 requests. `scripts/try-upgrade` passed all five trials, and the check of one writer had the same result as before.
 
 # The check of the promises, from 895a9fe4 to 563dc564
 
