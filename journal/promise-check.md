@@ -566,3 +566,7 @@ They are `cells`, `restored-cell`, `new-store`, `killed-store`, `backup`, `unatt
 
 In none of them was an acknowledged write lost, and every upgrade held. The trials that were new then showed these bugs of 6ad5a2e: `names` L1, `addresses` L2, `late-disks` L3, `outage` L4,
 `policy` L5, `racks` L6, `away` L11, `tenants` S1, and `slip` the refusal of the right store. One old trial was changed: the client of `abandon` connects again if its later connection is closed, since no late write could be seen otherwise.
+
+## New seeds at 1749a3cf
+
+Of 2,596 ordinary seeds from 77000000 on, one failed: 77002226 ended with pieces that a recovery had left behind, which is a known issue. They took 343 s on 18 cores.
