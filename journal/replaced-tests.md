@@ -356,6 +356,7 @@ The same review then read the changes from ccd50eb1 to befb284a, and ran none of
 | `a_gateway_that_cannot_prove_its_predecessor_dead_waits_for_the_lease` | Fair, as above, but it times only one seed. That a successor waits out the recorders' lease is shown by `a_successor_waits_out_what_the_recorders_have_given_to_an_owner_that_is_cut_off_from_the_controllers` |
 | The nemesis gives no node a wrong name and late disks at once (6a846ac8) | **Narrower,** for a good reason: such a node is a new one to Weir, as the manual says. But no seed now shows that nothing is lost when its own disks then appear, and no scenario was added for that |
 | The unit tests of the cleaner's pace and of the write buffer have other numbers | Not listed before. They state the new constants. A writer is now slowed only from a greater crowding |
+
 ## A hedge is not a block that has missed flash
 
 `hot_blocks_reach_flash_although_repair_overtakes_their_rewarming` wanted no miss on any node, and began to get one. A trace showed 201 reads: all 200 blocks came from flash, and the miss was an immediate hedge.
@@ -367,7 +368,10 @@ We first suspected the replacement of a shard when the metadata's copy grows, wh
 | `hot_blocks_take_one_read_of_flash_each_although_repair_overtakes_their_rewarming` | It has four more rounds of reads beforehand, after which nothing is hedged. It wants no miss, as before, and also exactly 200 hits |
 | `warm_blocks_reach_flash_although_repair_overtakes_their_rewarming` | It has the old workload, and wants at least 200 hits, nothing promoted and nothing decoded. It allows misses that promote nothing, as those of hedges do |
 
-Both keep the seed and the faults, and both fail with 168 hits if rewarming does not follow repairs. Nobody else has checked this pair.
+Both keep the seed and the faults, and both fail with 168 hits if rewarming does not follow repairs.
+
+An independent review found, by reading alone, that the old test was wrong to count a hedge as a miss, and that the first new test is stricter, though on hotter blocks.
+The second is **slightly weaker** on the old workload: a real miss passes if it promotes nothing and a hedge or a read of the map makes up the 200 hits.
 
 | Seeds 1 to 12, one run each | |
 |---|---|
@@ -376,6 +380,7 @@ Both keep the seed and the faults, and both fail with 168 hits if rewarming does
 | The old workload, if rewarming does not follow repairs | 32 to 104 real misses |
 
 We did not trace seed 6 to its cause. It also reads pages of the map, so the block may lie beyond the excerpts, which [wide-volumes.md](wide-volumes.md) lists as not rewarmed.
+
 ## Snapshots and a late spindle
 
 `weir-sim seed 43 --snapshots` failed at 8731cd6b, with an I/O error on a snapshot. Bits had been flipped on n8, a spindle of n7 had died, and n6 ran without one of its own. That is three failures, and the volume's 2+2 stripes survive two.
@@ -384,6 +389,9 @@ We did not trace seed 6 to its cause. It also reads pages of the map, so the blo
 | Change | Verdict |
 |---|---|
 | In runs with snapshots, a late spindle returns at once if bits have been flipped and as many other failure domains are harmed as the policy survives | No check and no seed has changed. **The faults are narrower:** those runs no longer have that third failure, and the runs without snapshots still do. The other way was to excuse errors of snapshots too, which would have loosened a check |
+
+An independent review found, by reading alone, that the old runs were wrong to allow no error after three failures, and that every check is as strict as before.
+The faults are **narrower** than the promise needs: the spindle returns even if no stripe has all three failures, and these runs no longer show that a snapshot gives no wrong byte in that state.
 
 ## Long reads during cleaning
 
@@ -402,4 +410,14 @@ With seeds 1 to 8, the old test never had a block moved during its reads, and ye
 |---|---|
 | `the_longest_reads_of_a_scattered_volume_succeed_until_a_mebibyte_has_been_cleaned_under_them` | Stricter. It has the same seed, cluster, reads, overwrites and check of every byte. **It repeats the reads and overwrites**, first for 2 s so that the status catches up, and then until another MiB has been cleaned. All rounds together have the 300 s that one had |
 
-It passes with seeds 1 to 8, one run each, in three or four rounds, with 1,457 to 2,551 blocks moved during the reads. Nobody else has checked this pair.
+It passes with seeds 1 to 8, one run each, in three or four rounds, with 1,457 to 2,551 blocks moved during the reads.
+
+An independent review found, by reading alone, that the old check was wrong, since a lagging counter could satisfy it with nothing cleaned during the reads.
+The new test is stricter: it keeps every check of the bytes and the 300 s, and wants a MiB cleaned after the status has caught up.
+
+## Two more expected failures
+
+| Change | Verdict |
+|---|---|
+| `a_disk_can_be_given_up_beside_an_open_copy_whose_spindle_was_late` is new, as L3 (b51d1036) | An independent review found, by reading alone, that no test was replaced or loosened. The new one asserts the right behaviour and expects only that refusal, and its passing companion covers a timely spindle and a new term |
+| `a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it` is marked, as F1 (8a46ab99) | An independent review found, by reading alone, that the old test was right, and that [the bug](bug-writes-evict-hot-blocks.md) is in the product and is disclosed. The marked test is **weaker:** seeds 0 to 15 must still pass, but 17 to 31 no longer run, which a separate test for seed 16 would have avoided |
