@@ -26,5 +26,5 @@ The comment on `MAX_TICKS_WITHOUT_READS` says that writes which come while nobod
 A favoured write could be refused when its victim has been read often and nobody has read since. We have not tried that.
 It changes admission in every full cache, so it needs the cache's model and all of the simulator's scenarios to be run again.
 
-The test keeps its seeds, limits and workload, and is marked `should_panic` with the message of seed 16. Seeds 0 to 15 must still pass, and seeds 17 to 31 are not reached.
+The test keeps its seeds, limits and workload, and is marked `should_panic` with the misses of the two seeds that fail, so the other 30 must still pass. Seed 30 misses 8 of the 20 blocks, and has not been traced.
 A shift of timing can make seed 16 pass without mending anything.

@@ -83,8 +83,9 @@ fn flash_is_still_warm_after_every_process_has_crashed() {
 
 // F1: writes that the probes favour evict the coldest run, however often it has been read.
 #[test]
-#[should_panic(expected = "failed: seed 16\n  left: 1\n right: 0")]
+#[should_panic(expected = "seeds and their misses: [(16, 1), (30, 8)]")]
 fn a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it() {
+    let mut missed = Vec::new();
     for seed in 0..32 {
         let (cluster, volume) = hot_stripe(seed);
         cluster.stop_gateway(0);
@@ -94,8 +95,10 @@ fn a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it(
         // These writes push out whatever is on flash only for having been written.
         (4096..5696).step_by(32).for_each(|block| guest.write(block..block + 32));
         cluster.world.run_for(30 * SECOND);
-        assert_eq!(misses_of_hot_blocks(&cluster, &volume, 1), 0, "seed {seed}");
+        missed.push((seed, misses_of_hot_blocks(&cluster, &volume, 1)));
     }
+    missed.retain(|&(_, misses)| misses > 0);
+    assert!(missed.is_empty(), "seeds and their misses: {missed:?}");
 }
 
 /// Returns how many reads have missed flash, on all nodes together.
