@@ -11,7 +11,7 @@
 - Two copies of the store can each do without another cell. So a directory that finds itself behind gives up the names that are coming in any cell, not only in the one that told it.
   The first attempt lacked that, and `two_copies_of_the_store_that_each_miss_another_cell_give_no_name_out_twice` made two volumes of one name.
 
-**Tests.** [`directory_witnesses.rs`](../crates/testing/sim/tests/scenarios/cells/directory_witnesses.rs). The random seeds of several cells put back earlier stores, with two cells and with three.
+**Tests.** [`cosigners.rs`](../crates/testing/sim/tests/scenarios/cells/cosigners.rs). The random seeds of several cells put back earlier stores, with two cells and with three.
 
 **Cost.** Version 9 adds a call and a record. Each change of a cell waits for a commit in another. No name is given while all other cells are down, which worked before. That takes two failures of whole cells,
 whereas one machine's death can take a cell's only controller and the active directory together.

@@ -86,7 +86,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Inventory { metadata_version: METADATA_VERSION, open_incarnations: Default::default() }),
         model(&Scrub { after: None, budget_bytes: 100 }),
         model(&Build {
-            witness: Default::default(),
+            cross_check: Default::default(),
             salvage: Default::default(),
             source: source(Scheme::Copies(2)),
             selection: None,

@@ -39,7 +39,7 @@ crate::service! {
         515: CheckDeletion by Controller => Outcome<()>,
         594: WatchCell by Controller => Answer<bool>,
         620: IdentifyCell by Controller => Outcome<CellIdentity>,
-        680: WitnessDirectory by Controller => Outcome<Option<MetadataVersion>>,
+        680: CosignDirectory by Controller => Outcome<Option<MetadataVersion>>,
         678: ChangeTenant by Controller => Outcome<Marking>,
         731: GrowAdmitted by Controller => Outcome<Marking>,
     }
@@ -102,7 +102,7 @@ pub struct DirectoryVersion {
 
 /// Has a cell record how far the directory's store has come, without a list. The answer is what it had on record before.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct WitnessDirectory {
+pub struct CosignDirectory {
     pub gate: Gate<9>,
     pub cell: CellId,
     pub directory: DirectoryVersion,

@@ -43,7 +43,7 @@ pub struct Config {
 
 impl Config {
     pub(crate) fn repair_model(&self) -> RepairModel {
-        RepairModel { reads_a_witness: self.checks_jobs, ..RepairModel::default() }
+        RepairModel { reads_a_cross_check: self.checks_jobs, ..RepairModel::default() }
     }
 
     /// Returns the defaults for a controller that listens on `address` and is reached there.

@@ -12,9 +12,9 @@ use weir_wire::Controllers;
 use weir_wire::admin::{GrowVolume, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::directory::{
-    ChangeTenant, ChangeVolumes, CheckDeletion, Checked, Declined, DirectoryVersion, GetRoom, GetVolumeList,
-    GrowAdmitted, IdentifyCell, MarkForDeletion, Marking, Room, VolumeList, WATCH_EVERY, WatchCell,
-    WitnessDirectory,
+    ChangeTenant, ChangeVolumes, CheckDeletion, Checked, CosignDirectory, Declined, DirectoryVersion,
+    GetRoom, GetVolumeList, GrowAdmitted, IdentifyCell, MarkForDeletion, Marking, Room, VolumeList,
+    WATCH_EVERY, WatchCell,
 };
 use weir_wire::rpc::Call;
 use weir_wire::tenants::{Allocation, ListAllocations, SetTenant};
@@ -409,12 +409,12 @@ impl Reconciler {
     }
 
     /// Has the cell record the store's version. This takes the place of nothing that the store has not been checked against.
-    pub async fn witness(&self, leader: &Leader) -> Result<(), AdminError> {
+    pub async fn cosign(&self, leader: &Leader) -> Result<(), AdminError> {
         let _recording = self.recording.lock().await;
         while let Some(recorded) = self.recorded.get() {
             let directory = DirectoryVersion { now: leader.metadata_version(), replaces: Some(recorded) };
             let seen = self
-                .ask(&WitnessDirectory { gate: Gate::ALWAYS, cell: self.cell, directory }, CALL_TIMEOUT)
+                .ask(&CosignDirectory { gate: Gate::ALWAYS, cell: self.cell, directory }, CALL_TIMEOUT)
                 .await;
             match seen
                 .map_err(|why| refusal!(CellUnavailable, "cell {}: {why}", self.cell).cell(self.cell))?
@@ -451,7 +451,8 @@ impl Reconciler {
                 return Ok(());
             }
             // The changes may have been given up meanwhile.
-            match leader.find_witness(self.cell).await.map(|()| leader.look(|index| index.doubts) == doubts) {
+            match leader.find_cosigner(self.cell).await.map(|()| leader.look(|index| index.doubts) == doubts)
+            {
                 Ok(true) => {}
                 Ok(false) => continue,
                 Err(why) if change_volumes.delete.is_empty() && change_volumes.unmark.is_empty() => {

@@ -19,8 +19,11 @@
 mod cell_stores;
 mod completeness;
 mod quotas;
+mod reconciling;
 mod shared_names;
 mod tenants;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,7 +33,7 @@ use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::VolumeInfo;
-use weir_wire::directory::{ChangeVolumes, Declined, QuotaCopy, Unsettled, VolumeList};
+use weir_wire::directory::{QuotaCopy, Unsettled};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::CloneSnapshot;
@@ -38,7 +41,7 @@ use weir_wire::tenants::{Allocation, Quotas};
 use weir_wire::{AdminError, refusal};
 
 pub use self::cell_stores::CellStore;
-use self::completeness::{Complete, MIN_CELLS_FOR_WITNESSES};
+use self::completeness::{Complete, MIN_CELLS_FOR_COSIGNERS};
 use self::tenants::CellTenants;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,10 +208,10 @@ impl VolumeIndex {
     /// Takes note that a cell has obeyed another store, or a later state of this one. What is pending there may have been
     /// done or called off long ago, so it is given up. And any cell may have names that are not known here.
     ///
-    /// With witnesses, the other directory may have passed a cell over, and have given out the names that are coming there.
+    /// With cosigners, the other directory may have passed a cell over, and have given out the names that are coming there.
     pub fn fall_behind(&mut self, cell: CellId) {
-        let has_witnesses = self.cells() >= MIN_CELLS_FOR_WITNESSES;
-        let is_in_doubt = |entry: &Entry| entry.cell == cell || has_witnesses && entry.stage != Stage::Going;
+        let has_cosigners = self.cells() >= MIN_CELLS_FOR_COSIGNERS;
+        let is_in_doubt = |entry: &Entry| entry.cell == cell || has_cosigners && entry.stage != Stage::Going;
         let pending = self.entries.iter().filter(|(_, it)| is_in_doubt(it) && it.stage != Stage::There);
         self.give_up(&Vec::from_iter(pending.map(|(name, _)| name.clone())));
         self.heard.clear();
@@ -399,137 +402,6 @@ impl VolumeIndex {
         entries.filter(|entry| entry.stage != Stage::There).map(|entry| entry.cell).collect()
     }
 
-    /// Updates the records from a cell's volume list, and returns what the cell has left to do. The cell must have been
-    /// sent no change since it made the list.
-    pub fn reconcile(&mut self, cell: CellId, volume_list: &VolumeList) -> Option<ChangeVolumes> {
-        let request_at = |index| volume_list.requests.get().and_then(|all| all.get(index)).copied();
-        let listed: BTreeMap<&String, Option<u64>> =
-            volume_list.names.iter().enumerate().map(|(index, name)| (name, request_at(index))).collect();
-        self.rivals.remove(&cell);
-        self.adopt_other_bearers(cell, &listed);
-        let mut unclaimed = listed;
-        let (mut updates, mut change_volumes) = (Vec::new(), ChangeVolumes::empty(volume_list.permit));
-        let mut create = BTreeMap::<u64, CreateVolumes>::new();
-        let mut clone = BTreeMap::<u64, (VolumeId, CloneSnapshot)>::new();
-        for (name, entry) in self.entries.iter().filter(|(_, entry)| entry.cell == cell) {
-            let request = entry.request.unwrap_or_default();
-            match (&entry.stage, unclaimed.remove(name).is_some()) {
-                (&Stage::Coming { size_bytes, policy, shared, ref tenant }, false) => {
-                    let call = || CreateVolumes {
-                        request,
-                        names: Vec::new(),
-                        size_bytes,
-                        policy,
-                        shared,
-                        tenant: tenant.clone(),
-                        cell: Some(cell),
-                    };
-                    create.entry(request).or_insert_with(call).names.push(name.clone());
-                }
-                (Stage::Cloning { snapshot, snapshot_name, shared, tenant, .. }, false) => {
-                    let call = || CloneSnapshot {
-                        request,
-                        snapshot: snapshot_name.clone(),
-                        names: Vec::new(),
-                        shared: *shared,
-                        tenant: tenant.clone(),
-                        seen: Seen::default(),
-                    };
-                    clone.entry(request).or_insert_with(|| (*snapshot, call())).1.names.push(name.clone());
-                }
-                (Stage::Renaming { from }, false) if volume_list.names.contains(from) => {
-                    change_volumes.rename.push(RenameVolume {
-                        request,
-                        from: from.clone(),
-                        to: name.clone(),
-                        seen: Seen::default(),
-                    });
-                }
-                (&Stage::Undeleting { volume, .. }, false) => {
-                    // A second name for one volume waits for the next round. Its refusal names only the volume, and
-                    // would otherwise be taken for a refusal of the first too.
-                    if change_volumes.undelete.iter().all(|call| call.volume != volume) {
-                        change_volumes.undelete.push(UndeleteVolume { request, volume, name: name.clone() });
-                    }
-                }
-                (Stage::Going, true) => change_volumes.delete.push(name.clone()),
-                (Stage::There, true) => {}
-                (_, true) => updates.push((name.clone(), Some(Entry { stage: Stage::There, ..*entry }))),
-                (Stage::There | Stage::Going | Stage::Renaming { .. }, false) => {
-                    updates.push((name.clone(), None))
-                }
-            }
-        }
-        updates.into_iter().for_each(|(name, entry)| self.set(&name, entry));
-        for (name, request) in unclaimed {
-            match self.cell_of(name) {
-                None => self.set(name, Some(Entry { cell, request, stage: Stage::There })),
-                // One of the stores is an old one, or the cell joined with volumes of its own. Nothing is deleted.
-                Some(other) => {
-                    tracing::warn!(name, %cell, %other, "a volume's name is taken in another cell");
-                    self.rivals.entry(cell).or_default().insert(name.clone(), request);
-                }
-            }
-        }
-        self.learn_tenants(cell, volume_list);
-        self.heard.insert(cell);
-        if self.listed_cells.insert(cell, volume_list.cluster_version) != Some(volume_list.cluster_version) {
-            self.changes.push((format!("c/{cell}"), Some(compat::encode(&volume_list.cluster_version))));
-        }
-        (change_volumes.create, change_volumes.clone) =
-            (create.into_values().collect(), clone.into_values().collect());
-        let is_called_off = |name: &&String| {
-            let is_going = self.entries.get(*name).is_some_and(|entry| entry.stage == Stage::Going);
-            !is_going && !self.undecided.contains_key(*name)
-        };
-        change_volumes.unmark = volume_list.marked.iter().filter(is_called_off).cloned().collect();
-        Some(change_volumes).filter(|change_volumes| !change_volumes.is_empty())
-    }
-
-    /// Finds the names that the cell has for other volumes than the records mean. Those volumes are `There`, and what was
-    /// pending for their names is given up, since it was never meant for them.
-    fn adopt_other_bearers(&mut self, cell: CellId, listed: &BTreeMap<&String, Option<u64>>) {
-        let mut replaced = BTreeSet::new();
-        for (&name, &request) in listed.iter().filter(|(_, request)| request.is_some()) {
-            let Some(entry) = self.entries.get(name).filter(|it| it.cell == cell && it.request != request)
-            else {
-                continue;
-            };
-            // A record from version 8 may not know its volume's call, and then has only the name to go by.
-            let stage = if entry.request.is_none() { entry.stage.clone() } else { Stage::There };
-            if entry.stage == Stage::Going && stage == Stage::There {
-                self.called_off.insert(name.clone());
-            }
-            replaced.extend(entry.request.map(|_| name));
-            self.set(name, Some(Entry { cell, request, stage }));
-        }
-        let is_misdirected = |entry: &Entry| {
-            entry.cell == cell && matches!(&entry.stage, Stage::Renaming { from } if replaced.contains(from))
-        };
-        let renames =
-            self.entries.iter().filter(|&(to, entry)| is_misdirected(entry) && !listed.contains_key(to));
-        Vec::from_iter(renames.map(|(to, _)| to.clone())).iter().for_each(|to| self.set(to, None));
-    }
-
-    /// Gives up what a cell has declined to do.
-    pub fn withdraw(&mut self, Declined { missing, spared }: &Declined) {
-        let spared = BTreeSet::from_iter(spared);
-        let withdrawn = |(name, entry): (&String, &Entry)| {
-            let stage = match entry.stage {
-                Stage::Cloning { snapshot: id, .. } | Stage::Undeleting { volume: id, .. }
-                    if missing.contains(&id) =>
-                {
-                    Stage::Going
-                }
-                Stage::Going if spared.contains(name) => Stage::There,
-                _ => return None,
-            };
-            Some((name.clone(), Entry { stage, ..*entry }))
-        };
-        let changed: Vec<_> = self.entries.iter().filter_map(withdrawn).collect();
-        changed.into_iter().for_each(|(name, entry)| self.set(&name, Some(entry)));
-    }
-
     /// A name that is given up does not become free if another cell has it too.
     fn set(&mut self, name: &str, entry: Option<Entry>) {
         let entry = entry.or_else(|| {
@@ -616,175 +488,5 @@ impl Follower for Standby {
         if let Err(last_error) = self.volume_index.apply(&key, value) {
             self.last_error.get_or_insert(last_error);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use weir_wire::directory::Permit;
-    use weir_wire::tenants::TenantQuota;
-
-    use super::*;
-
-    const CELL: CellId = CellId(1);
-
-    fn call(request: u64) -> CreateVolumes {
-        let policy = Policy::new(3, None).unwrap();
-        CreateVolumes {
-            request,
-            names: vec!["a".into()],
-            size_bytes: 4096,
-            policy,
-            shared: false,
-            tenant: None,
-            cell: None,
-        }
-    }
-
-    fn volume_list(names: &[&str]) -> VolumeList {
-        VolumeList {
-            cluster_version: ClusterVersion::default(),
-            permit: Permit(7),
-            names: names.iter().map(|&name| name.into()).collect(),
-            marked: Vec::new(),
-            requests: Default::default(),
-            tenants: Default::default(),
-            directory: Default::default(),
-            unsettled: Default::default(),
-            quotas: Default::default(),
-        }
-    }
-
-    fn after_a_crash(volume_index: VolumeIndex) -> VolumeIndex {
-        let mut standby = Standby::default();
-        volume_index.changes.iter().for_each(|(key, value)| standby.apply(key.as_bytes(), value.as_deref()));
-        VolumeIndex { changes: volume_index.changes, ..standby.into_volume_index().unwrap() }
-    }
-
-    #[test]
-    fn formats_match_their_samples() {
-        weir_samples::check("directory", |samples| {
-            samples.of::<ClusterVersion>("c/CELL");
-            samples.of::<Entry>("n/NAME");
-            samples.of::<TenantQuota>("q/TENANT");
-            samples.of::<CellStore>("s/CELL");
-            samples.of::<Complete>("complete/names");
-        });
-    }
-
-    #[test]
-    fn a_creation_that_was_recorded_is_finished_after_a_crash() {
-        let mut volume_index = VolumeIndex::default();
-        volume_index.create(&call(1), &[CELL]);
-        let mut volume_index = after_a_crash(volume_index);
-        assert_eq!(volume_index.has_recorded(1, &["a".into()]), Ok(true));
-        assert!(volume_index.has_recorded(2, &["a".into()]).is_err());
-        assert!(volume_index.reconcile(CellId(0), &volume_list(&[])).is_none());
-        assert_eq!(volume_index.reconcile(CELL, &volume_list(&[])).unwrap().create[0].names, ["a"]);
-        assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
-        assert!(after_a_crash(volume_index).lagging_cells(&call(1).names).is_empty());
-    }
-
-    #[test]
-    fn a_name_is_free_only_once_its_cell_is_found_without_it() {
-        let mut volume_index = VolumeIndex::default();
-        volume_index.create(&call(1), &[CELL]);
-        volume_index.delete(&call(1).names).unwrap();
-        let mut volume_index = after_a_crash(volume_index);
-        assert_eq!(volume_index.reconcile(CELL, &volume_list(&["a"])).unwrap().delete, ["a"]);
-        assert!(volume_index.has_recorded(2, &["a".into()]).is_err());
-        assert!(volume_index.reconcile(CELL, &volume_list(&[])).is_none());
-        assert_eq!(after_a_crash(volume_index).has_recorded(2, &["a".into()]), Ok(false));
-    }
-
-    #[test]
-    fn a_clone_is_made_after_a_crash_unless_its_snapshot_has_been_deleted() {
-        let (mut volume_index, snapshot) = (VolumeIndex::default(), VolumeId { cell: CELL, serial: 3 });
-        let stage = Stage::Cloning {
-            snapshot,
-            snapshot_name: "t@s".into(),
-            size_bytes: 1,
-            shared: false,
-            tenant: None,
-        };
-        volume_index.set("a", Some(Entry { cell: CELL, request: Some(1), stage }));
-        let mut volume_index = after_a_crash(volume_index);
-        let change_volumes = volume_index.reconcile(CELL, &volume_list(&[])).unwrap();
-        assert_eq!((change_volumes.clone[0].0, change_volumes.clone[0].1.names.len()), (snapshot, 1));
-        volume_index.withdraw(&Declined { missing: vec![snapshot], spared: Vec::new() });
-        assert!(volume_index.reconcile(CELL, &volume_list(&[])).is_none());
-        assert_eq!(after_a_crash(volume_index).cell_of("a"), None);
-    }
-
-    #[test]
-    fn a_volume_that_turns_out_to_have_a_snapshot_is_spared() {
-        let (mut volume_index, names) = (VolumeIndex::default(), call(1).names);
-        volume_index.create(&call(1), &[CELL]);
-        let targets = volume_index.identify(&names);
-        volume_index.delete(&names).unwrap();
-        volume_index.withdraw(&Declined { missing: Vec::new(), spared: names });
-        assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
-        assert_eq!(after_a_crash(volume_index).first_not_deleted(&targets).as_deref(), Some("a"));
-    }
-
-    #[test]
-    fn both_names_of_a_renamed_volume_are_held_until_its_cell_is_seen_with_the_new_one() {
-        let mut volume_index = VolumeIndex::default();
-        volume_index.reconcile(CELL, &volume_list(&["a"]));
-        volume_index
-            .rename(&RenameVolume { request: 2, from: "a".into(), to: "b".into(), seen: Default::default() })
-            .unwrap();
-        let mut volume_index = after_a_crash(volume_index);
-        assert!(
-            volume_index
-                .rename(&RenameVolume {
-                    request: 3,
-                    from: "a".into(),
-                    to: "c".into(),
-                    seen: Default::default()
-                })
-                .is_err()
-        );
-        assert!(["a", "b"].iter().all(|&name| volume_index.delete(&[name.into()]).is_err()));
-        assert_eq!(volume_index.reconcile(CELL, &volume_list(&["a"])).unwrap().rename[0].to, "b");
-        assert!(volume_index.reconcile(CELL, &volume_list(&["b"])).is_none());
-        assert_eq!(after_a_crash(volume_index).names(), ["b"]);
-    }
-
-    #[test]
-    fn an_empty_directory_learns_the_names_from_the_cells_and_deletes_nothing() {
-        let mut volume_index = VolumeIndex::default();
-        assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
-        assert!(volume_index.reconcile(CellId(0), &volume_list(&["a"])).is_none());
-        assert_eq!(after_a_crash(volume_index).cell_of("a"), Some(CELL));
-    }
-
-    #[test]
-    fn records_of_version_8_are_read_once_every_cell_has_version_9() {
-        let mut standby = Standby::default();
-        standby.apply(b"c/2", Some(&[8, 8]));
-        standby.apply(b"n/a", Some(&[8, 2, 1, 9, 1]));
-        assert!(matches!(
-            standby.check_readable(),
-            Err(Unreadable::Release(Mismatch::TooNew { cluster: 8, .. }))
-        ));
-        standby.apply(b"c/2", Some(&[9, 9]));
-        let volume_index = standby.into_volume_index().unwrap();
-        assert_eq!((volume_index.cells(), volume_index.cell_of("a")), (3, Some(CellId(2))));
-        assert_eq!(volume_index.has_recorded(9, &["a".into()]), Ok(true));
-    }
-
-    #[test]
-    fn only_one_of_two_names_for_a_deleted_volume_is_sent_at_a_time_and_it_survives_the_other_s_refusal() {
-        let (mut volume_index, volume) = (VolumeIndex::default(), VolumeId { cell: CELL, serial: 1 });
-        for (request, name) in [(1, "a"), (2, "b")] {
-            let stage = Stage::Undeleting { volume, size_bytes: 4096, tenant: None };
-            volume_index.set(name, Some(Entry { cell: CELL, request: Some(request), stage }));
-        }
-        assert_eq!(volume_index.reconcile(CELL, &volume_list(&[])).unwrap().undelete.len(), 1);
-        assert_eq!(volume_index.reconcile(CELL, &volume_list(&["a"])).unwrap().undelete.len(), 1);
-        volume_index.withdraw(&Declined { missing: vec![volume], spared: Vec::new() });
-        assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
-        assert_eq!((volume_index.cell_of("a"), volume_index.cell_of("b")), (Some(CELL), None));
     }
 }

@@ -60,7 +60,7 @@ pub async fn dry_run(shared: &Shared, call: &DryRun) -> Result<Vec<Digest>, JobE
 }
 
 fn reader_for<'a>(shared: &'a Shared, build: &'a Build) -> Reader<'a> {
-    Reader::new(shared, &build.source, build.class).with_witness(build.witness.get().copied())
+    Reader::new(shared, &build.source, build.class).with_cross_check(build.cross_check.get().copied())
 }
 
 /// Whether the new pieces are the same as old ones, so that the job replaces only its targets.

@@ -38,7 +38,7 @@ impl<'a> Numbered<'a> {
         remnant: &'a Remnant,
     ) -> Result<Option<Self>, JobError> {
         let reader = Reader::new(shared, source, build.class)
-            .with_witness(build.witness.get().copied())
+            .with_cross_check(build.cross_check.get().copied())
             .marking_losses(&remnant.absent);
         let Some(original_slots) = remnant.squeezed_from else {
             return Ok(Some(Self { reader, slots: source.slots, bitmap: None }));

@@ -29,7 +29,7 @@ pub struct RepairModel {
     /// counts for less than this.
     pub least_job: Duration,
     /// A job reads one piece more than it needs, if its scheme can have one to spare after a loss.
-    pub reads_a_witness: bool,
+    pub reads_a_cross_check: bool,
 }
 
 /// The default is the stand-in spindle, and half of 10 Gbit/s.
@@ -41,7 +41,7 @@ impl Default for RepairModel {
             spindle_bytes_per_second: 180_000_000,
             network_bytes_per_second: 625_000_000,
             least_job: Duration::from_millis(100),
-            reads_a_witness: false,
+            reads_a_cross_check: false,
         }
     }
 }
@@ -61,7 +61,7 @@ impl RepairModel {
         let mut reads = old.data_pieces() as f64;
         let mut write = in_parts(new).write_seconds(new_piece_bytes);
         // Where jobs are checked, a second node reads the old pieces, and the new ones are read back.
-        if self.reads_a_witness {
+        if self.reads_a_cross_check {
             reads += (old.data_pieces() + 1) as f64;
             write += self.read_seconds(new_piece_bytes);
         }
@@ -70,7 +70,7 @@ impl RepairModel {
     }
 
     fn pieces_read(&self, scheme: Scheme) -> f64 {
-        (scheme.data_pieces() + usize::from(self.reads_a_witness))
+        (scheme.data_pieces() + usize::from(self.reads_a_cross_check))
             .min(scheme.width() - 1)
             .max(scheme.data_pieces()) as f64
     }

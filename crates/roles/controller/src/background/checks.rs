@@ -100,7 +100,7 @@ impl Check {
         let best = candidates.into_iter().min_by_key(|&id| (is_needed(id), failed.count_of(id)));
         let checker = best.unwrap_or(first.node);
 
-        // A repair must make do with pieces that are damaged, so it reads a witness only where it can.
+        // A repair must make do with pieces that are damaged, so it reads a cross-check only where it can.
         let is_salvage = build.salvage.get().is_some();
         let compares_sources = job.kind.is_rewrite() && !is_salvage;
         let mut dry_run = DryRun { gate: Gate::ALWAYS, build: build.clone(), compares_sources };

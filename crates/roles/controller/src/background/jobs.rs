@@ -19,7 +19,7 @@ use weir_wire::Warning;
 use weir_wire::control::{Extent, ExtentKey, ExtentState};
 use weir_wire::log_end::SPARE;
 use weir_wire::lost_slots::Losses;
-use weir_wire::node::{Announce, Build, Class, JobError, Selection, Source, Target, Witness};
+use weir_wire::node::{Announce, Build, Class, CrossCheck, JobError, Selection, Source, Target};
 
 use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
@@ -346,19 +346,22 @@ impl Jobs {
             None => extent.bitmap_signature,
         };
         // A rewrite is compared by its check.
-        let mut witness = Added::default();
+        let mut cross_check = Added::default();
         if cx.config.checks_jobs && salvage.is_some() {
-            witness = Added::always(Witness::Awaited);
+            cross_check = Added::always(CrossCheck::Awaited);
         } else if cx.config.checks_jobs && !kind.is_rewrite() {
             let old = extent.layout.pieces();
             let good = || old.iter().filter(|&&piece| nodes.is_good(piece));
             let gives_up_a_good_piece =
                 !is_open(extent) && good().any(|piece| !layout.pieces().contains(piece));
-            // A piece that is known to be faulty is offered only if there is none to spare, and is no witness.
+            // A piece that is known to be faulty is offered only if there is none to spare, and is no cross-check.
             if has_good_piece_to_spare(nodes, extent) {
-                let when =
-                    if gives_up_a_good_piece || is_disputed { Witness::Awaited } else { Witness::IfPrompt };
-                witness = Added::always(when);
+                let when = if gives_up_a_good_piece || is_disputed {
+                    CrossCheck::Awaited
+                } else {
+                    CrossCheck::IfPrompt
+                };
+                cross_check = Added::always(when);
             } else if gives_up_a_good_piece && good().count() == extent.layout.scheme().data_pieces() {
                 // Its own bytes must then be used, or a liar that called its piece damaged could have it replaced.
                 let others = source.pieces.iter_mut().zip(old).filter(|&(_, &piece)| !nodes.is_good(piece));
@@ -367,7 +370,7 @@ impl Jobs {
         }
         let salvage = salvage.map_or_else(Added::default, |it| Added::new(it.gate, Box::new(it)));
         let mut build =
-            Build { source, selection, scheme: layout.scheme(), targets, class, witness, salvage };
+            Build { source, selection, scheme: layout.scheme(), targets, class, cross_check, salvage };
         let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots));
         let mut job = Job {
             kind,

@@ -107,7 +107,7 @@ pub struct Repairs {
     pub(super) pending: FxHashMap<ExtentId, PendingRepair>,
     pub(super) degraded_bytes: u64,
     /// The extents whose pieces a job has found to disagree. Sooner or later a retry would then find the true one slow or
-    /// away, so none goes on without a witness that may yet answer. They are on record.
+    /// away, so none goes on without a cross-check that may yet answer. They are on record.
     pub(super) disputed: BTreeSet<ExtentId>,
     pub(super) degraded_count: usize,
     pub(super) repaired_bytes: u64,

@@ -263,7 +263,7 @@ impl Repairs {
         if readable < layout.scheme().data_pieces() && !only_moves {
             Some("because too few of its pieces are in reach".into())
         } else {
-            let lacks_witness =
+            let lacks_cross_check =
                 self.disputed.contains(&id) && !has_good_piece_to_spare(env.nodes, &env.extents[&id]);
             let may_return = |piece: &&Piece| {
                 let node = &env.nodes[piece.node];
@@ -271,7 +271,7 @@ impl Repairs {
                     && !node.record.forgotten
                     && !node.faults.contains_key(&piece.id)
             };
-            let awaited = layout.pieces().iter().filter(|_| lacks_witness).find(may_return);
+            let awaited = layout.pieces().iter().filter(|_| lacks_cross_check).find(may_return);
             awaited.map(|piece| {
                 format!(
                     "because its pieces do not agree, and {} is not lost yet",

@@ -7,8 +7,8 @@ use weir_core::{CellId, MetadataVersion, Policy, VolumeId};
 use weir_wire::admin::GrowVolume;
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::{
-    CellIdentity, ChangeVolumes, Checked, Declined, GetRoom, GetVolumeList, GrowAdmitted, Marking, Permit,
-    QuotaCopy, Room, VolumeList, WatchCell, WitnessDirectory,
+    CellIdentity, ChangeVolumes, Checked, CosignDirectory, Declined, GetRoom, GetVolumeList, GrowAdmitted,
+    Marking, Permit, QuotaCopy, Room, VolumeList, WatchCell,
 };
 use weir_wire::tenants::SetTenant;
 use weir_wire::{AdminError, refusal};
@@ -67,10 +67,7 @@ impl ControllerState {
         })
     }
 
-    pub fn witness_directory(
-        &mut self,
-        call: WitnessDirectory,
-    ) -> Result<Option<MetadataVersion>, AdminError> {
+    pub fn cosign_directory(&mut self, call: CosignDirectory) -> Result<Option<MetadataVersion>, AdminError> {
         self.check_answers_as(call.cell)?;
         self.cell.admit_directory(&mut self.cx, Some(call.directory))
     }

@@ -1,9 +1,9 @@
 //! The directory's leader, for one term. No reply leaves before the metadata store has confirmed that the term goes on.
 
+mod cosigners;
 mod names;
 mod scope;
 mod tenants;
-mod witnesses;
 
 use std::cell::RefCell;
 use std::pin::pin;

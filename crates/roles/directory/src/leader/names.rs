@@ -62,7 +62,7 @@ impl Leader {
     }
 
     /// Whether any deleted volume could be brought back now. That takes the store, and may take every cell: to find the
-    /// volume by its name, to learn that the name is free, to witness it, or to check a quota.
+    /// volume by its name, to learn that the name is free, to cosign it, or to check a quota.
     pub async fn can_undelete(&self) -> bool {
         let is_in_touch =
             matches!(self.host.timeout(WATCH_EVERY / 2, self.leadership.durable()).await, Ok(Ok(())));

@@ -11,7 +11,7 @@ use weir_core::compat::{self, Gate};
 use super::VolumeIndex;
 
 /// With fewer, no volume could be created while a cell is down.
-pub const MIN_CELLS_FOR_WITNESSES: usize = 3;
+pub const MIN_CELLS_FOR_COSIGNERS: usize = 3;
 const KEY: &str = "complete/names";
 
 /// Says that the records had all names and quotas of so many cells, and that no cell has cast doubt on them since.
@@ -22,16 +22,16 @@ pub struct Complete {
 }
 
 impl VolumeIndex {
-    /// Whether every change in a cluster of so many `cells` needs a witness.
-    pub fn needs_witness(&self, cells: usize) -> bool {
-        cells >= MIN_CELLS_FOR_WITNESSES
+    /// Whether every change in a cluster of so many `cells` needs a cosigner.
+    pub fn needs_cosigner(&self, cells: usize) -> bool {
+        cells >= MIN_CELLS_FOR_COSIGNERS
             && (0..cells).all(|cell| self.listed_cells.contains_key(&CellId(cell as u16)))
     }
 
     /// Whether the records have every name and quota, by the word of all cells but one. A restored cell has lost its evidence.
     pub fn is_vouched_for(&self, cells: usize) -> bool {
-        let is_witness = |cell: &&CellId| self.unsettled.get(cell).is_some_and(|it| !it.is_restored);
-        self.is_complete(cells) && self.heard.iter().filter(is_witness).count() + 1 >= cells
+        let is_cosigner = |cell: &&CellId| self.unsettled.get(cell).is_some_and(|it| !it.is_restored);
+        self.is_complete(cells) && self.heard.iter().filter(is_cosigner).count() + 1 >= cells
     }
 
     fn is_complete(&self, cells: usize) -> bool {
@@ -41,7 +41,7 @@ impl VolumeIndex {
     /// Call this after each volume list. The records do not hold the second bearer of a name.
     pub fn update_completeness(&mut self, cells: usize) {
         let has_rivals = self.rivals.values().any(|names| !names.is_empty());
-        if has_rivals || !self.needs_witness(cells) {
+        if has_rivals || !self.needs_cosigner(cells) {
             self.doubt_completeness();
         } else if self.heard.len() == cells && !self.is_complete(cells) {
             let complete = self.complete.insert(Complete { gate: Gate::ALWAYS, cells: cells as u16 });

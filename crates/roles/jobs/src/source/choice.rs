@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use weir_core::Scheme;
-use weir_wire::node::Witness;
+use weir_wire::node::CrossCheck;
 
 /// A piece is given up after this many busy or late answers in a row.
 const MAX_FAILURES: u32 = 8;
@@ -107,8 +107,12 @@ pub fn best_sources(
 }
 
 /// Chooses one piece more than are needed, if that many are healthy, or worth waiting for.
-pub fn with_witness(scheme: Scheme, witness: Witness, candidates: &[Candidate]) -> Option<Vec<Candidate>> {
-    let will_do = |candidate: &Candidate| candidate.failures == 0 || witness == Witness::Awaited;
+pub fn with_cross_check(
+    scheme: Scheme,
+    cross_check: CrossCheck,
+    candidates: &[Candidate],
+) -> Option<Vec<Candidate>> {
+    let will_do = |candidate: &Candidate| candidate.failures == 0 || cross_check == CrossCheck::Awaited;
     let mut best = Vec::from_iter(candidates.iter().copied().filter(will_do));
     best.sort_by_key(|candidate| (candidate.failures, Reverse(candidate.reach), !candidate.buffered));
     best.get(..=scheme.data_pieces()).map(<[_]>::to_vec)

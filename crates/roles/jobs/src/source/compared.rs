@@ -66,8 +66,8 @@ impl Reader<'_> {
 
     /// Fails unless the pieces after the first k hold what those say that they should.
     pub(super) async fn check_agreement(&self, units: &[(usize, Bytes)]) -> Result<(), JobError> {
-        let (needed, witnesses) = units.split_at(self.source.scheme.data_pieces().min(units.len()));
-        for (piece, unit) in witnesses {
+        let (needed, cross_checks) = units.split_at(self.source.scheme.data_pieces().min(units.len()));
+        for (piece, unit) in cross_checks {
             if self.derive(needed, *piece).await? != unit {
                 return Err(JobError::Inconsistent);
             }

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use weir_core::slot;
 use weir_core::{Geometry, PieceId, Scheme};
 use weir_host::Backoff;
-use weir_wire::node::{Class, Flow, JobError, MAX_CALL_SLOTS, NodeError, Read, Source, Witness};
+use weir_wire::node::{Class, CrossCheck, Flow, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
 
 use self::choice::{Candidate, PieceState, ReadError};
 use self::compared::ComparedRow;
@@ -41,7 +41,7 @@ pub struct Reader<'a> {
     first_piece: usize,
     /// A reader that believes no single piece keeps here the row that it has last compared.
     compared: Option<RefCell<ComparedRow>>,
-    witness: Option<Witness>,
+    cross_check: Option<CrossCheck>,
     /// A reader that marks lost slots does so without an answer about these pieces.
     absent: Option<&'a [PieceId]>,
 }
@@ -86,7 +86,7 @@ impl<'a> Reader<'a> {
             states: RefCell::new(states),
             first_piece,
             compared: None,
-            witness: None,
+            cross_check: None,
             absent: None,
         }
     }
@@ -97,8 +97,8 @@ impl<'a> Reader<'a> {
     }
 
     /// If asked to, the reader reads a piece more than it needs wherever it can, and fails if that disagrees.
-    pub fn with_witness(self, witness: Option<Witness>) -> Self {
-        Self { witness, ..self }
+    pub fn with_cross_check(self, cross_check: Option<CrossCheck>) -> Self {
+        Self { cross_check, ..self }
     }
 
     /// The reader then returns a mark for each slot that [is lost](Self::is_lost), and does not fail.
@@ -131,11 +131,12 @@ impl<'a> Reader<'a> {
         }
         let scheme = self.source.scheme;
         self.assemble(wanted, range, |candidates| {
-            let witnessed =
-                self.witness.and_then(|witness| choice::with_witness(scheme, witness, &candidates));
-            let is_awaited = self.witness == Some(Witness::Awaited)
+            let cross_checked = self
+                .cross_check
+                .and_then(|cross_check| choice::with_cross_check(scheme, cross_check, &candidates));
+            let is_awaited = self.cross_check == Some(CrossCheck::Awaited)
                 && self.states.borrow().iter().any(|state| state.is_silent);
-            witnessed.or_else(|| choice::best_sources(scheme, wanted, candidates).filter(|_| !is_awaited))
+            cross_checked.or_else(|| choice::best_sources(scheme, wanted, candidates).filter(|_| !is_awaited))
         })
         .await
     }
@@ -191,7 +192,7 @@ impl<'a> Reader<'a> {
                 Some((candidate.piece, buffered[candidate.piece].as_ref()?.slice(at..end)))
             };
             let have: Vec<_> = chosen.iter().filter_map(slice).collect();
-            if self.witness.is_some() {
+            if self.cross_check.is_some() {
                 self.check_agreement(&have).await?;
             }
             for (parts, &piece) in parts.iter_mut().zip(wanted) {

@@ -10,7 +10,7 @@ use weir_core::{Geometry, Heat, PieceId, Scheme, SlotBitmap};
 use weir_jobs::Jobs;
 use weir_wire::lost_slots::{LostSlots, Remnant, Salvage};
 use weir_wire::node::{
-    Build, CheckParity, Class, Digest, DryRun, JobError, Selection, Source, Target, Witness,
+    Build, CheckParity, Class, CrossCheck, Digest, DryRun, JobError, Selection, Source, Target,
 };
 use weir_world::{Process, World};
 
@@ -130,7 +130,7 @@ impl Cluster {
             scheme,
             targets,
             class: Class::Repair,
-            witness: Default::default(),
+            cross_check: Default::default(),
             salvage: Default::default(),
         }
     }
@@ -162,13 +162,13 @@ impl Cluster {
     }
 
     /// Repairs as a cluster with credentials does.
-    pub fn repair_with_witness(&self, indexes: &[usize]) -> Result<(), JobError> {
-        self.repair_with(Witness::IfPrompt, indexes)
+    pub fn repair_with_cross_check(&self, indexes: &[usize]) -> Result<(), JobError> {
+        self.repair_with(CrossCheck::IfPrompt, indexes)
     }
 
-    pub fn repair_with(&self, witness: Witness, indexes: &[usize]) -> Result<(), JobError> {
-        let witness = Added::always(witness);
-        self.build(&Build { witness, ..self.request(self.source.scheme, indexes.iter().copied()) })
+    pub fn repair_with(&self, cross_check: CrossCheck, indexes: &[usize]) -> Result<(), JobError> {
+        let cross_check = Added::always(cross_check);
+        self.build(&Build { cross_check, ..self.request(self.source.scheme, indexes.iter().copied()) })
     }
 
     pub fn encode(&self, to: &str) -> Result<(), JobError> {

@@ -1,7 +1,7 @@
 //! A second node works out what a job should have built.
 
 use weir_core::SlotBitmap;
-use weir_wire::node::{Build, JobError, NodeError, Selection, Witness};
+use weir_wire::node::{Build, CrossCheck, JobError, NodeError, Selection};
 
 use crate::cluster::{Cluster, scheme};
 
@@ -42,37 +42,37 @@ fn a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_
         let mut cluster = Cluster::holding("4+2", 2000);
         cluster.lose(0);
         cluster.falsify(false_piece, 300);
-        assert_eq!(cluster.repair_with_witness(&[0]), Err(JobError::Inconsistent));
+        assert_eq!(cluster.repair_with_cross_check(&[0]), Err(JobError::Inconsistent));
     }
     for false_copy in 0..2 {
         let cluster = Cluster::holding("2", 2000);
         cluster.falsify(false_copy, 1500);
-        assert_eq!(cluster.repair_with_witness(&[0]), Err(JobError::Inconsistent), "a move");
+        assert_eq!(cluster.repair_with_cross_check(&[0]), Err(JobError::Inconsistent), "a move");
     }
 }
 
 #[test]
-fn a_repair_goes_on_without_a_witness_where_there_is_none() {
+fn a_repair_goes_on_without_a_cross_check_where_there_is_none() {
     for from in ["3", "4+2"] {
         let mut cluster = Cluster::holding(from, 2000);
         cluster.lose(0);
-        cluster.repair_with_witness(&[0]).unwrap();
+        cluster.repair_with_cross_check(&[0]).unwrap();
 
         let mut cluster = Cluster::holding(from, 2000);
         cluster.lose(0);
         cluster.damage(1, 7);
         cluster.damage(2, 300);
-        cluster.repair_with_witness(&[0]).unwrap();
+        cluster.repair_with_cross_check(&[0]).unwrap();
 
         let mut cluster = Cluster::holding(from, 2000);
         cluster.lose(0);
         cluster.process(1).crash();
-        cluster.repair_with_witness(&[0]).unwrap();
+        cluster.repair_with_cross_check(&[0]).unwrap();
     }
 }
 
 #[test]
-fn a_job_that_awaits_its_witness_goes_without_only_where_a_node_says_that_it_lacks_the_slot() {
+fn a_job_that_awaits_its_cross_check_goes_without_only_where_a_node_says_that_it_lacks_the_slot() {
     let with_false_copy = || {
         let cluster = Cluster::holding("2", 2000);
         cluster.falsify(1, 1500);
@@ -80,19 +80,19 @@ fn a_job_that_awaits_its_witness_goes_without_only_where_a_node_says_that_it_lac
     };
     let cluster = with_false_copy();
     cluster.node(0).refusals.push(NodeError::Busy);
-    assert_eq!(cluster.repair_with(Witness::Awaited, &[0]), Err(JobError::Inconsistent));
+    assert_eq!(cluster.repair_with(CrossCheck::Awaited, &[0]), Err(JobError::Inconsistent));
 
     let cluster = with_false_copy();
     cluster.node(0).hangs = true;
-    assert!(cluster.repair_with(Witness::Awaited, &[0]).is_err());
+    assert!(cluster.repair_with(CrossCheck::Awaited, &[0]).is_err());
 
     let cluster = with_false_copy();
     cluster.process(0).crash();
-    assert!(cluster.repair_with(Witness::Awaited, &[0]).is_err());
+    assert!(cluster.repair_with(CrossCheck::Awaited, &[0]).is_err());
 
     let cluster = Cluster::holding("2", 2000);
     cluster.damage(0, 7);
-    cluster.repair_with(Witness::Awaited, &[0]).unwrap();
+    cluster.repair_with(CrossCheck::Awaited, &[0]).unwrap();
     cluster.node(0).pieces.clear();
-    cluster.repair_with(Witness::Awaited, &[1]).unwrap();
+    cluster.repair_with(CrossCheck::Awaited, &[1]).unwrap();
 }

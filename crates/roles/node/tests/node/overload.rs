@@ -27,7 +27,7 @@ fn assert_repairs_at_once(rig: &Rig) {
     let (scheme, pieces) = (Scheme::Copies(2), vec![(PieceId(1), Some(address.clone())), (PieceId(2), None)]);
     let targets = vec![Target { index: 1, piece: PieceId(3), address, node: Default::default() }];
     let build = Build {
-        witness: Default::default(),
+        cross_check: Default::default(),
         salvage: Default::default(),
         selection: None,
         source: Source { scheme, slots: 64, pieces, nodes: Default::default(), relays: Vec::new() },

@@ -1,7 +1,7 @@
 //! Clusters of several cells, and their directory.
 
+mod cosigners;
 mod dead_cells;
 pub mod directory_stores;
-mod directory_witnesses;
 mod hidden_names;
 mod outages;

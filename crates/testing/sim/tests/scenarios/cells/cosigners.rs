@@ -81,7 +81,7 @@ fn no_cell_vouches_for_a_store_that_has_been_restored() {
 }
 
 #[test]
-fn a_witness_that_has_been_restored_or_emptied_vouches_for_nothing() {
+fn a_cosigner_that_has_been_restored_or_emptied_vouches_for_nothing() {
     for is_emptied in [false, true] {
         let cluster = three_cells();
         let [backup, old] = [0, DIRECTORY].map(|store| cluster.stores[store].image());
@@ -136,7 +136,7 @@ fn a_quota_that_only_the_silent_cell_might_have_is_not_passed_over() {
     assert!(!is_set || listed.is_none_or(|quotas| !quotas.is_empty()));
 }
 
-/// A change needs a second cell to witness it.
+/// A change needs a second cell to cosign it.
 #[test]
 fn of_three_cells_one_gets_no_volume_until_another_is_back() {
     let cluster = three_cells();

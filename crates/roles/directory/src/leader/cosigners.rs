@@ -9,24 +9,24 @@ use weir_wire::AdminError;
 use super::Leader;
 use crate::reconciler::Reconciler;
 
-const NEXT_WITNESS_AFTER: Duration = Duration::from_millis(200);
+const NEXT_COSIGNER_AFTER: Duration = Duration::from_millis(200);
 
 impl Leader {
-    /// Returns once a cell other than `changed` has witnessed all that is committed, if the cluster has witnesses.
-    pub async fn find_witness(&self, changed: CellId) -> Result<(), AdminError> {
-        if !self.look(|index| index.needs_witness(self.cells())) {
+    /// Returns once a cell other than `changed` has cosigned all that is committed, if the cluster has cosigners.
+    pub async fn find_cosigner(&self, changed: CellId) -> Result<(), AdminError> {
+        if !self.look(|index| index.needs_cosigner(self.cells())) {
             return Ok(());
         }
         let (before, after) = self.reconcilers.split_at(usize::from(changed.0));
         let mut others = Vec::from_iter(after[1..].iter().chain(before));
         others.sort_by_key(|other| other.is_failing());
         let ask = async |(other, nth): (&Reconciler, u32)| {
-            self.host.sleep(NEXT_WITNESS_AFTER * nth).await;
-            other.witness(self).await
+            self.host.sleep(NEXT_COSIGNER_AFTER * nth).await;
+            other.cosign(self).await
         };
         let found = select_ok(others.into_iter().zip(0..).map(|other| Box::pin(ask(other)))).await;
         found.map(drop).map_err(|why| {
-            why.reworded(|why| format!("no other cell has witnessed the change, such as {why}"))
+            why.reworded(|why| format!("no other cell has cosigned the change, such as {why}"))
         })
     }
 }

@@ -1,0 +1,169 @@
+//! How an owner opens, seals and deletes its volume's extents.
+
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+use weir_core::compat::{Added, Gate};
+use weir_core::{Epoch, ExtentId, ExtentNumber, Incarnation, Layout, MetadataVersion, NodeId, VolumeId};
+
+use super::{Garbage, Space};
+use crate::extent_key::ExtentKey;
+use crate::lost_slots::Losses;
+use crate::versions::Holding;
+
+/// The controller's record of one extent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub number: ExtentNumber,
+    pub origin: Origin,
+    pub state: ExtentState,
+    /// This rises with each change of layout.
+    pub version: u32,
+    pub layout: Layout,
+    /// The length that it was sealed at, if it has been squeezed since. Its pieces then begin with a
+    /// [`SlotBitmap`](weir_core::SlotBitmap), and the length in its state is what they hold now, with that bitmap.
+    pub squeezed_from: Option<u32>,
+    /// Gateways sign its slots with this. One that was opened without credentials, or before version 9, has none
+    /// until it has been [rewritten](Sign).
+    pub key: Added<9, ExtentKey>,
+    /// A node writes the bitmap of a squeezed extent, so its [signature](ExtentKey::sign_bitmap) is kept here.
+    pub bitmap_signature: Added<9, NonZeroU64>,
+    pub losses: Added<10, Box<Losses>>,
+    /// When it was sealed, in seconds of the cell's own clock.
+    pub sealed_at: Added<10, u32>,
+}
+
+/// Which part of a gateway wrote an extent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// The extent is appended to, and is replayed after a crash.
+    Log,
+    /// The extent is written in one go, and is never replayed.
+    Cleaner,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExtentState {
+    Open {
+        capacity_slots: u32,
+        /// The incarnation of each node of the layout, when the extent was placed.
+        incarnations: Vec<Incarnation>,
+    },
+    Sealed {
+        slots: u32,
+    },
+}
+
+/// Places a new extent. A repeat returns the same one. Any other number that is not above all earlier ones
+/// gets [`Opened::Wait`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub number: ExtentNumber,
+    pub purpose: Purpose,
+    /// The size that the caller would like. The extent may be smaller when room is short.
+    pub slots: u32,
+    /// How many of those slots are waiting to be written already, and so would not lie idle. A cleaner frees nothing
+    /// until it has written so many.
+    pub waiting_slots: u32,
+    /// Nodes that have failed or stalled for the caller. They are used only if there is no other way.
+    pub avoid: Vec<NodeId>,
+    /// Nodes that work, but are behind with their appends. They are left out only if that costs the cell no room.
+    pub lagging: Vec<NodeId>,
+    /// The nodes of the log's last extent. They are left out on the same terms, so that the log can leave any of them.
+    pub apart_from: Added<10, Vec<NodeId>>,
+    /// The most that the volume's next checkpoint can take, once it has filled the extent with trims or with blocks that
+    /// it has moved. It is left out while room is ample.
+    pub checkpoint_slots: Added<10, u32>,
+    pub garbage: Garbage,
+}
+
+/// Why an extent is wanted. That decides which of the cell's space it may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The log has client writes to take.
+    Writes,
+    /// The log has a checkpoint or unacknowledged records to take. The extent gets the best [`Grade`] that there is
+    /// room for, and at worst a small extent out of the last reserve.
+    Gc,
+    /// The extent is for the cleaner's output, and comes out of the reserves. If `cold`, it is a stripe where the
+    /// policy and the cell allow.
+    Cleaning { cold: bool },
+    /// The log has client writes that the write admission rules out. It gets room for new blocks, or none.
+    Growth,
+    /// The log has trims to take. This is like [`Purpose::Gc`], but trims can be many, and must leave room for that
+    /// purpose.
+    Trims,
+    /// The extent is for the cleaner's copies of cold blocks that a snapshot goes on holding. That is growth, and
+    /// gets none of the reserves.
+    CopyingOut,
+}
+
+/// The kinds of record that a log extent may take. Each grade includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Grade {
+    Gc,
+    Trims,
+    Overwrites,
+    NewBlocks,
+}
+
+/// The reply to [`Open`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "the large one is the usual one, and none is kept")]
+pub enum Opened {
+    Extent {
+        extent: Extent,
+        grade: Grade,
+        space: Space,
+        /// The volume's factor on [`Space::garbage_allowance`](super::Space::garbage_allowance). It is above 1 if the volume writes more than others.
+        garbage_weight: f32,
+        /// A store that has reached this metadata version has recorded the extent.
+        metadata_version: MetadataVersion,
+    },
+    /// There is no room just now.
+    Wait { space: Space },
+    /// This answers only [`Purpose::Growth`]. The writes that `space` rules out, and that were waiting already, get
+    /// ENOSPC.
+    Full { space: Space },
+    /// No extent for this purpose could be placed for so long that the clients which wait for one get ENOSPC.
+    Nowhere { gate: Gate<9>, space: Space },
+    /// An earlier try has opened the extent, but too few recorders are left to save that. The owner must [`Seal`] it at zero,
+    /// since only it knows that it has heard no other answer. Otherwise this is like [`Opened::Wait`].
+    Withheld { gate: Gate<10>, space: Space },
+}
+
+/// Fixes the lengths of open extents. One sealed at zero is deleted. Extents that are not open are skipped.
+///
+/// The controller then seals the pieces on their nodes, and repairs any that turn out to be short.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seal {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub lengths: Vec<(ExtentNumber, u32)>,
+    pub garbage: Garbage,
+}
+
+/// Records a checkpoint, and deletes the sealed extents that it no longer needs, in one step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    /// This rises within an epoch. A commit that is not above the last one is answered and ignored.
+    pub serial: u64,
+    /// The root of the checkpoint. It is small, and the controller does not look inside it.
+    pub checkpoint: Vec<u8>,
+    pub delete: Vec<ExtentNumber>,
+    /// The garbage that is left after the deletions.
+    pub garbage: Garbage,
+    /// The size of the blocks that the volume holds, which is shown to operators.
+    pub stored_bytes: u64,
+    pub holding: Holding,
+}
+
+/// Asks for the present record of an extent. There is none if the extent has been deleted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Describe {
+    pub extent: ExtentId,
+}

@@ -1,0 +1,139 @@
+//! The calls that gateways and nodes make to a controller.
+//!
+//! Callers repeat a call until it is answered, so every call is safe to repeat, and an old repeat may arrive late.
+//! No call is held for as long as a second. All that a reply reveals is durable.
+
+mod extents;
+mod nodes;
+mod sessions;
+mod volumes;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::{Expiry, ExtentNumber, SessionId};
+
+pub use self::extents::*;
+pub use self::nodes::*;
+pub use self::sessions::*;
+pub use self::volumes::*;
+pub use crate::extent_key::{ExtentKey, SigningMethod};
+use crate::loss::ReportLoss;
+use crate::lost_slots::Surveyed;
+use crate::rejoin::{RecordedDisks, WhichDisks};
+use crate::signing::Signed;
+use crate::spares::{GetReadiness, Readiness, ReportSpares};
+use crate::versions::{CommitCut, CutCommitted, FinishFlatten, Meet, Met, Review, Squeeze, Squeezed};
+use crate::writers::AttachmentId;
+
+crate::service! {
+    ControlCall at Controller {
+        300: Heartbeat by Node as profile.name => Answer<Result<HeartbeatReply, Refusal>>,
+        301: Ping by Controller => Answer<()>,
+        302: Hello by Node as name => (),
+        303: ReportExpiries by Node | Gateway | Controller | Api as name => Answer<()>,
+        1040: GetReadiness by Node | Gateway | Controller | Operator | Platform | TenantAdmin | Backup | Reader | Api => Readiness,
+        1041: ReportSpares by Node | Gateway | Controller as name => Answer<()>,
+        740: WhichDisks by Node as name => Answer<Option<RecordedDisks>>,
+        310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,
+        311: Renew by Gateway => Answer<Result<Renewal, Refusal>>,
+        312: Lookup by Gateway => Answer<Option<LookedUp>>,
+        313: ListNames by Gateway | Operator => Answer<Vec<String>>,
+        314: WantsGateway by Gateway => Answer<bool>,
+        315: ListSnapshotNames by Gateway => Answer<Vec<String>>,
+        316: FindAttachment by Gateway => Answer<Option<String>>,
+        1024: FindEndedAttachments by Gateway => Answer<Vec<AttachmentId>>,
+        318: ReportClients by Gateway => Answer<()>,
+        319: ListNamesOf by Gateway => Answer<Vec<String>>,
+        320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,
+        321: Release by Gateway => Answer<()>,
+        330: Open by Gateway => Answer<Result<Opened, Refusal>>,
+        331: Seal by Gateway => Answer<Result<(), Refusal>>,
+        332: Commit by Gateway => Answer<Result<(), Refusal>>,
+        333: Describe by Gateway => Answer<Option<Extent>>,
+        340: Meet by Gateway => Answer<Result<Met, Refusal>>,
+        341: CommitCut by Gateway => Answer<Result<CutCommitted, Refusal>>,
+        342: Review by Gateway => Answer<Result<(), Refusal>>,
+        343: FinishFlatten by Gateway => Answer<Result<VolumeInfo, Refusal>>,
+        350: Squeeze by Gateway => Answer<Result<Squeezed, Refusal>>,
+        355: Examined by Gateway => Answer<()>,
+        700: Signed by Gateway => Answer<()>,
+        371: ReportLoss by Gateway => Answer<Result<ExtentNumber, Refusal>>,
+        381: AskForHandOver by Gateway => Answer<()>,
+        385: Leave by Gateway => Answer<()>,
+        720: Surveyed by Gateway => Answer<Result<(), Refusal>>,
+    }
+}
+
+/// The reply of a controller, which is an error unless that controller is the active one.
+pub type Answer<T> = Result<T, NotActive>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("this controller is not the active one")]
+pub struct NotActive;
+
+/// Why the active controller has refused a call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the controller's store is empty, foreign or older than one that the caller has seen")]
+    StaleStore,
+    #[error("the session has ended")]
+    SessionEnded,
+    /// The epoch is not the volume's, or the volume has been deleted.
+    #[error("the caller does not own the volume")]
+    NotOwner,
+    #[error("{0}")]
+    Invalid(String),
+    #[error("its disks are not the ones that are on record for it")]
+    OtherDisks(Gate<10>),
+    /// The disks count as blank ones, which the node formats again once it has leave to rejoin.
+    #[error("its disks have joined another metadata store, and hold no data")]
+    FalseStart(Gate<10>),
+}
+
+impl Refusal {
+    /// Refuses the claim of a volume that may have lost writes. A cell of version 9 says this too, so it is no variant.
+    pub fn in_doubt() -> Self {
+        Self::Invalid("it may have been written after the backup that was restored".into())
+    }
+}
+
+/// The length of a lease, which a gateway counts from when it sent the renewal. It outlasts a controller failover.
+pub const LEASE: Duration = Duration::from_secs(6);
+/// A lease need not outlast a failover if [recorders](crate::recorder::Holder) would extend it. It is then this long,
+/// unless the gateway's renewals have been late.
+pub const SHORT_LEASE: Duration = Duration::from_secs(2);
+/// What a controller adds to [`LEASE`], for clocks that run at different speeds.
+pub const LEASE_MARGIN: Duration = Duration::from_millis(400);
+/// How often nodes send heartbeats, and the longest that a controller holds a renewal that has no notification to
+/// deliver.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+
+/// The settings that are the same throughout a cell.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub cluster_version: ClusterVersion,
+    pub encode_after: Duration,
+    pub heat_half_life: Duration,
+    pub max_extent_slots: u32,
+    /// How long a node is away before it is lost.
+    pub rebuild_after: Added<9, Duration>,
+}
+
+/// A standby controller sends this to the others. It is answered at once, and with `Ok` only by the active one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ping;
+
+/// Lists the certificates that a process depends on and that are due for renewal. It replaces that process's last
+/// report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportExpiries {
+    pub name: String,
+    pub due: Vec<Expiry>,
+}
+
+impl ReportExpiries {
+    /// A report lists at most this many certificates, and chooses those that expire first.
+    pub const MAX_DUE: usize = 16;
+}

@@ -1,0 +1,203 @@
+//! How a gateway finds a volume, and comes to own it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::compat::{Added, Gate};
+use weir_core::{
+    Epoch, ExtentNumber, FencingToken, Lineage, MetadataVersion, Policy, Restoration, SessionId, VolumeId,
+};
+
+use super::Extent;
+use crate::usage::Caps;
+use crate::versions::Keeping;
+use crate::writers::{AttachmentId, Attachments, ConnectionId, WriteRefusal};
+
+/// What the controller records about a volume or a snapshot, apart from its owner, its extents and its checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeInfo {
+    pub id: VolumeId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub policy: Policy,
+    pub shared: bool,
+    pub caps: Caps,
+    /// A copy of its tenant's default caps, which the controller keeps up to date.
+    pub default_caps: Added<10, Caps>,
+    /// Room is kept for it to hold this much besides what snapshots keep. A snapshot's means nothing.
+    pub reserved_bytes: Added<10, u64>,
+    /// This rises with each change of any other field.
+    pub revision: u64,
+    /// Over TLS, only this tenant and operators can see and open it.
+    pub tenant: Option<String>,
+    /// A snapshot is named `VOLUME@NAME`, and is never written.
+    pub is_snapshot: bool,
+    pub keeping: Keeping,
+    /// Its owner is to copy all that it does not keep, and then to call [`FinishFlatten`].
+    pub is_flattening: bool,
+    /// It has been deleted, and is only kept in case it is wanted back, or for its clones. Its owner must serve no client.
+    pub is_deleted: bool,
+}
+
+impl VolumeInfo {
+    pub fn caps_in_force(&self) -> Caps {
+        self.caps.or(self.default_caps.get().copied().unwrap_or_default())
+    }
+
+    /// Returns `volume 'NAME'` or `snapshot 'NAME'`, for messages.
+    pub fn title(&self) -> String {
+        format!("{} '{}'", if self.is_snapshot { "snapshot" } else { "volume" }, self.name)
+    }
+}
+
+/// Finds a volume by name. A gateway makes this call for each client connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lookup {
+    pub name: String,
+    /// If a tenant asks, only its own volumes are found.
+    pub tenant: Option<String>,
+    /// The session under which the client will be served. The volume is in use there from now on.
+    pub session: Added<9, SessionId>,
+}
+
+impl Lookup {
+    /// Returns an operator's lookup, which finds any volume.
+    pub fn of(name: &str) -> Self {
+        Self { name: name.into(), tenant: None, session: Added::default() }
+    }
+
+    pub fn finds(&self, volume: &VolumeInfo) -> bool {
+        self.name == volume.name && (self.tenant.is_none() || self.tenant == volume.tenant)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookedUp {
+    pub info: VolumeInfo,
+    /// This token is higher than any that any controller has given before.
+    pub fencing_token: FencingToken,
+    /// These tell the client early what it may do. What counts is the answer to its [`Claim`].
+    pub attachments: Attachments,
+    pub standing: Added<9, Standing>,
+    /// Whether a directory has compared the cell's names with those of all others. If not, the gateway must.
+    pub is_name_checked: Added<9, bool>,
+}
+
+/// Whether a volume's owner must [hear of](crate::forward::Operation::Open) a new connection that may write, before its
+/// handshake ends.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Standing {
+    /// It must, because another connection may be writing under this epoch.
+    MayBeWrittenIn(Epoch),
+    /// It need not. Nobody writes without a later claim, and nobody writes to a shared volume before this epoch.
+    NoWriterBefore(Epoch),
+}
+
+/// Lists the names of all volumes, in order. A directory lists a name once for each cell that has it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListNames;
+
+/// Lists the names of one tenant's volumes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListNamesOf {
+    pub tenant: String,
+}
+
+/// Asks for the name of the volume that has this attachment, which may have been renamed since it was attached.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FindAttachment {
+    pub attachment: AttachmentId,
+}
+
+/// Asks which of these attachments have ended. Those of a volume that is gone have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindEndedAttachments {
+    pub gate: Gate<10>,
+    pub among: Vec<(VolumeId, AttachmentId)>,
+}
+
+/// Lists a volume's snapshots as `VOLUME@NAME`, from oldest to newest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSnapshotNames {
+    pub volume: String,
+}
+
+/// Asks for a volume, or who has it. A volume whose owner's lease has run out goes to the caller, and that
+/// ends the owner's session.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub session: SessionId,
+    pub volume: VolumeId,
+    /// The epoch under which the caller believes that it owns the volume already.
+    pub held: Option<Epoch>,
+    /// The connection that wants to become the writer of a volume that is not shared. A live owner elsewhere is
+    /// then told to hand over. It is left alone for a reader, and for an attachment of a shared volume, whose connection
+    /// is the attachment's writer in the epoch that the answer names.
+    pub writer: Option<ConnectionId>,
+    /// The newest metadata version that the caller has seen, so that a store which has been rolled back cannot hand
+    /// out an old checkpoint.
+    pub seen: Option<MetadataVersion>,
+    /// Identifies the caller's memory of who has written what to a shared volume. See [`Grant::tenure_began`].
+    pub claimant: Added<9, u64>,
+}
+
+/// The reply to [`Claim`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a claim is rare, and its reply is not kept")]
+pub enum Claimed {
+    /// The caller now owns the volume, under a new epoch. Extents that the cleaner had not sealed are gone.
+    Granted(Grant),
+    /// The epoch that the caller holds is still good.
+    Kept,
+    Elsewhere {
+        address: String,
+        epoch: Epoch,
+    },
+    /// The controller is waiting for a hand-over, or for a lease to run out. The caller should ask again.
+    Wait,
+    /// The connection may not write, and must be closed.
+    Refused(WriteRefusal),
+    NoSuchVolume,
+}
+
+/// All that a new owner needs in order to recover a volume and serve it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    pub info: VolumeInfo,
+    pub epoch: Epoch,
+    /// The checkpoint that was committed last. It is empty for a new volume.
+    pub checkpoint: Vec<u8>,
+    /// The table of which volume created each extent, and which will create those that the owner opens.
+    pub lineage: Lineage,
+    /// All the extents that exist in the lineage, whichever version keeps them.
+    pub extents: Vec<Extent>,
+    /// This number is higher than that of any extent that the volume has ever had, and at least 1.
+    pub next_extent: ExtentNumber,
+    /// A store that has reached this metadata version has recorded the epoch.
+    pub metadata_version: MetadataVersion,
+    /// If too few recorders have saved the grant, it is only this version that has it. The gateway then serves the volume once a
+    /// renewal has been answered that [relies on](Renew::relies_on) that.
+    pub unsaved_version: Added<10, Option<MetadataVersion>>,
+    /// Only version 9 uses this.
+    pub restoration: Added<9, Restoration>,
+    /// Every epoch from this one on has been granted to the claim's session and `claimant`. A claim that is repeated is
+    /// granted each time, so the caller may not have heard of them all.
+    pub tenure_began: Added<9, Epoch>,
+    /// Nobody has used the volume for at least this long, so it has saved that much for a burst.
+    pub rested: Added<10, Duration>,
+}
+
+/// Says that the caller has stopped serving the volume. It may leave open extents.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+}
+
+/// Has the owner under this epoch told to hand over, because the caller cannot reach it on behalf of a new connection.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AskForHandOver {
+    pub gate: Gate<9>,
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+}
