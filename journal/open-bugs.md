@@ -16,7 +16,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | L3 | Found later, in 0.3.0. An open piece whose spindle was late [counts as missing for the rest of the term](bug-late-disks.md#an-open-piece-is-not-found-again). | [`a_disk_can_be_given_up_beside_an_open_copy_whose_spindle_was_late`](../crates/roles/controller/src/state/tests/disks.rs) |
 | P27 | A scrub compares signed copies only if their extent has been squeezed. At 21f389c9 it compared no copies at all. | [`a_scrub_has_a_false_copy_with_signatures_rebuilt`](../crates/testing/sim/tests/scenarios/redundancy/false_slots.rs) |
 | H1 | What is left of it: the start of a term, a grant, and some checks before commands still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_granted_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
-| F1 | Found later, in 0.3.0. Writes that the probes favour [evict the coldest run, however hot it is](bug-writes-evict-hot-blocks.md). | [`a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it`](../crates/testing/sim/tests/scenarios/requests/tiering.rs) |
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.

@@ -1,9 +1,9 @@
 //! The admission policy, which decides whether new slots may evict a run.
 //!
 //! Any new slots may take free room. After that, those that the [probes](crate::probes) favour evict the
-//! coldest runs. Otherwise a miss must be more than twice as hot as a victim that has been read, and slots
-//! that nobody has read may only replace others like them. That is what keeps a working set larger than flash
-//! from thrashing.
+//! coldest runs, though writes never evict a run that is worth more than one read. Out of
+//! favour, a miss must be more than twice as hot as a victim that has been read, and unread slots may only
+//! replace others like them. That is what keeps a working set larger than flash from thrashing.
 
 use weir_core::Heat;
 
@@ -15,6 +15,8 @@ use crate::run::{Origin, Run};
 const WRITTEN_LEVEL: Level = -TICKS_PER_HALF_LIFE;
 const PREFETCHED_LEVEL: Level = -2 * TICKS_PER_HALF_LIFE;
 const OUT_OF_FAVOUR: Level = -2 * TICKS_PER_HALF_LIFE;
+/// The hottest run that a write may evict: one that was read once, just now.
+const ONE_READ_LEVEL: Level = 0;
 
 /// Slots that are offered to the cache, by the reason why.
 #[derive(Clone, Copy)]
@@ -92,6 +94,8 @@ impl Rules<'_> {
             Candidate::FromUnreachableNode(_) if self.probes.favours(Origin::Read) => {
                 candidate.level() > victim_level
             }
+            // Writes are in favour until reads show otherwise, and in a cache of hot runs even the coldest is hot.
+            Candidate::Written if victim_level > ONE_READ_LEVEL => false,
             _ if self.probes.favours(candidate.origin()) => true,
             Candidate::Missed(heat) | Candidate::FromUnreachableNode(heat) => {
                 victim.origin != Origin::Read

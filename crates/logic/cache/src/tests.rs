@@ -157,6 +157,12 @@ fn a_burst_of_writes_that_is_larger_than_the_cache_leaves_what_is_hot() {
 }
 
 #[test]
+fn writes_replace_what_was_read_once_but_not_what_was_read_often_even_if_nothing_is_colder() {
+    let is_kept_beside = |reads| offer(&mut full_of(Heat::of_reads(reads), 100), PieceId(2), 0, Heat::UNREAD);
+    assert_eq!([1, 2, 16].map(is_kept_beside), [true, false, false]);
+}
+
+#[test]
 fn a_large_write_takes_free_room_but_evicts_nothing() {
     let mut cache = cache(100);
     assert_eq!((0..200).filter(|&granule| offer(&mut cache, PIECE, granule, Heat::BULK)).count(), 96);

@@ -81,9 +81,7 @@ fn flash_is_still_warm_after_every_process_has_crashed() {
     assert_eq!(misses_of_hot_blocks(&cluster, &volume, 0), 0);
 }
 
-// F1: writes that the probes favour evict the coldest run, however often it has been read.
 #[test]
-#[should_panic(expected = "seeds and their misses: [(16, 1), (30, 8)]")]
 fn a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it() {
     let mut missed = Vec::new();
     for seed in 0..32 {
