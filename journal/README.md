@@ -183,6 +183,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-cleaner-goes-in-circles](bug-cleaner-goes-in-circles.md): on a full cell the cleaner could open empty extents for ever
 - [bug-second-restore](bug-second-restore.md) (M13): a second restore was refused as a rollback
 - [bug-trying-a-backup](bug-trying-a-backup.md) (P49): trying an older backup deleted what a later one needed
+- [bug-up-before-recording](bug-up-before-recording.md) (P30): status showed nodes as up before they were recorders again, and two more failures stopped all writes
 - [bug-drain-after-restore](bug-drain-after-restore.md) (M14, P22): after a restore, a drain never ended, and room was never given back
 - [bug-lost-quotas](bug-lost-quotas.md) (M15): quotas vanished with the directory's store, or jammed cell 0
 - [bug-denied-volumes](bug-denied-volumes.md) (M16): with several cells, a volume that exists was denied

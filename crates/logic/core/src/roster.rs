@@ -74,6 +74,11 @@ impl<M: Clone + Ord> Panel<M> {
         majority(all).max(all.saturating_sub(MOST_FAILURES * self.per_domain()))
     }
 
+    /// Whether it outlasts fewer failures than the other, for writes or for reads.
+    pub fn is_weaker_than(&self, other: &Self) -> bool {
+        self.domains() < other.domains().min(2 * MOST_FAILURES + 1)
+    }
+
     /// Returns how many must know that a leader runs ahead. The others are then too few to save for another store's leader.
     fn warned(&self) -> usize {
         self.members.len() + 1 - self.savers()

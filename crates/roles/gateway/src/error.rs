@@ -18,7 +18,7 @@ pub enum IoError {
     #[error("the client has gone")]
     Cancelled,
     /// The caller should tell the client, which may try again once there is room.
-    #[error("the cluster is out of space; see `weir status`")]
+    #[error("the cell is out of space, or has lost too many nodes; see `weir status`")]
     NoSpace,
     /// The caller should tell the client that the data is lost. Trying again will not help.
     #[error("the data has been lost with more pieces than its policy survives")]

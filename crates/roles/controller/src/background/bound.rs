@@ -88,8 +88,8 @@ impl Repairs {
     }
 
     fn suspects<'a>(&self, nodes: &Membership, extents: &'a Extents) -> SuspectExtents<'a> {
-        let is_unchecked = |(_, node): (_, &Node)| node.is_unchecked() && !node.pieces.is_empty();
-        if !self.has_rechecks_left() && !nodes.iter().any(is_unchecked) {
+        let holds_doubted = |(_, node): (_, &Node)| node.is_provisionally_up() && !node.pieces.is_empty();
+        if !self.has_rechecks_left() && !nodes.iter().any(holds_doubted) {
             self.degraded_extents(extents)
         } else if extents.len() <= MAX_SCANNED_EXTENTS {
             self.suspects_by_their_nodes(nodes, extents)
@@ -133,7 +133,7 @@ impl Repairs {
 
     /// Estimates the same from some of the pieces in doubt on each node, so that none is missed for having few.
     fn sample_of_suspects<'a>(&self, nodes: &Membership, extents: &'a Extents) -> SuspectExtents<'a> {
-        let is_away = |node: &Node| !node.is_up() || node.is_unchecked();
+        let is_away = |node: &Node| !node.is_up() || node.is_provisionally_up();
         let count_on = |node: &Node| if is_away(node) { node.pieces.len() } else { node.faults.len() };
         let step =
             nodes.iter().map(|(_, node)| count_on(node)).sum::<usize>().div_ceil(SAMPLED_PIECES).max(1);
@@ -161,9 +161,9 @@ impl Repairs {
 
     fn wait_before_repair(&self, cx: &Context, nodes: &Membership) -> Duration {
         let suspects =
-            nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect || node.is_unchecked());
+            nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect || node.is_provisionally_up());
         let wait_for = |node: &Node| {
-            let grace = if node.is_unchecked() { node.grace(cx.now) } else { Duration::ZERO };
+            let grace = if node.is_provisionally_up() { node.grace(cx.now) } else { Duration::ZERO };
             let until_lost = cx.config.rebuild_after.saturating_sub(node.downtime).saturating_add(grace);
             until_lost.max(node.record.maintenance.unwrap_or_default())
         };
@@ -222,5 +222,5 @@ fn add_narrowings(rebuild: &mut Rebuild, env: &Resources, silent: &[NodeId]) {
 }
 
 fn is_in_doubt(nodes: &Membership, piece: Piece) -> bool {
-    nodes[piece.node].is_unchecked() || !nodes.is_good(piece)
+    nodes[piece.node].is_provisionally_up() || !nodes.is_good(piece)
 }

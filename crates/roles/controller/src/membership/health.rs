@@ -114,6 +114,12 @@ impl Membership {
         if self[id].is_up() { self.set_state(cx, id, NodeState::Suspect) } else { NodeChange::None }
     }
 
+    /// A new leader cannot tell whether a node is needed as a recorder before it has heard from the node.
+    pub fn settle_state(&mut self, id: NodeId) {
+        let node = self.node_mut(id);
+        node.has_new_state &= node.is_unchecked();
+    }
+
     pub(super) fn set_state(&mut self, cx: &mut Context, id: NodeId, state: NodeState) -> NodeChange {
         let node = self.node_mut(id);
         if node.state == state {
@@ -127,12 +133,15 @@ impl Membership {
         if state == NodeState::Up && node.record.maintenance.is_some() {
             node.downtime = Duration::ZERO;
         }
-        node.state = state;
+        (node.state, node.has_new_state) = (state, true);
         node.is_overdue = false;
         node.downtime = node.downtime.min(cx.config.rebuild_after);
         let lost = state == NodeState::Lost;
         if std::mem::replace(&mut node.record.lost, lost) != lost {
             self.save_node(cx, id);
+        }
+        if state == NodeState::Up {
+            self.recording.reports.note_return(self.all[id.0 as usize].name());
         }
         if lost { NodeChange::Lost } else { NodeChange::Availability }
     }

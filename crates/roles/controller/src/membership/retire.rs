@@ -51,6 +51,7 @@ impl Membership {
         }
         let record = &mut self.node_mut(id).record;
         (record.draining, record.maintenance, record.forgotten) = (false, None, false);
+        self.node_mut(id).has_new_state |= self[id].is_up();
         self.save_node(cx, id);
         Ok(id)
     }

@@ -132,10 +132,14 @@ impl Recording {
         self.supersedes_copies
     }
 
+    /// Returns the panels that must save a change, or soon will.
+    pub fn panels(&self) -> impl Iterator<Item = &Panel<String>> {
+        self.roster.iter().flat_map(Roster::panels).chain(&self.wanted)
+    }
+
     /// Returns the nodes that get the changes.
     pub fn recipients(&self) -> impl Iterator<Item = &String> {
-        let panels = self.roster.iter().flat_map(Roster::panels).chain(&self.wanted);
-        panels.flat_map(Panel::members)
+        self.panels().flat_map(Panel::members)
     }
 
     fn ballot(&self) -> Option<Ballot> {

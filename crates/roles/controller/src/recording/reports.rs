@@ -131,6 +131,11 @@ impl Reports {
         self.callers.get_mut(name).into_iter().for_each(|caller| caller.failed_at = Some(now));
     }
 
+    /// A node that has been away failed for that reason, and its seat may be needed at once.
+    pub fn note_return(&mut self, name: &str) {
+        self.callers.get_mut(name).into_iter().for_each(|caller| caller.failed_at = None);
+    }
+
     pub fn note_false_label(&mut self, name: &str, label: Label) {
         self.all.remove(name);
         self.false_labels.insert(name.into(), label);

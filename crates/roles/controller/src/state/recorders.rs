@@ -133,8 +133,9 @@ impl ControllerState {
         if self.recorders_gate().is_some() && self.is_validated() {
             self.nodes.recording.watch_recorders(self.cx.now);
             let panel = self.best_panel();
-            self.nodes.recording.want(panel);
+            self.nodes.recording.want(panel.clone());
             self.change_roster();
+            self.settle_node_states(panel.as_ref());
             self.cx.wake_if(self.nodes.recording.is_changing());
         }
     }
@@ -143,7 +144,7 @@ impl ControllerState {
         Gate::open(self.cell.cluster_version()).ok()
     }
 
-    fn best_panel(&self) -> Option<Panel<String>> {
+    pub(super) fn best_panel(&self) -> Option<Panel<String>> {
         let (now, recording, members) = (self.cx.now, self.recording(), self.recording().members());
         let candidates = self.nodes.iter().filter_map(|(_, node)| {
             let NodeProfile { name, labels, flash_bytes, .. } = &node.record.profile;

@@ -107,7 +107,11 @@ impl Cluster {
     }
 
     fn print_logs(&self) {
-        for entry in fs::read_dir(self.path("cluster/logs")).into_iter().flatten().flatten() {
+        // The controllers' come first, in case the output is cut short.
+        let mut logs =
+            Vec::from_iter(fs::read_dir(self.path("cluster/logs")).into_iter().flatten().flatten());
+        logs.sort_by_key(fs::DirEntry::file_name);
+        for entry in logs {
             let log = fs::read_to_string(entry.path()).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             eprintln!(

@@ -1,6 +1,7 @@
 //! Controllers that fail, and metadata stores that are slow, are lost or go back.
 
 mod caught_up_restores;
+mod changing_recorders;
 mod confirmed_changes;
 mod doubted_restores;
 mod failed_witnesses;

@@ -1,0 +1,119 @@
+//! Nodes fail at the very moment when status first says that the cell is whole. The recorders must be whole too by then.
+
+use weir_sim::Machine::Node;
+use weir_sim::{Cluster, Guest, Outcome, Shape};
+use weir_wire::admin::{GrowVolume, MaintainNode, ResumeNode};
+use weir_wire::status::NodeState;
+
+use crate::{MILLISECOND, SECOND, replicated};
+
+const BLOCKS: u32 = 256;
+
+fn cell_of(nodes: usize, seed: u64) -> Cluster {
+    Cluster::new(seed, Shape { rebuild_after: 2 * SECOND, ..Shape::roomy(nodes) })
+}
+
+/// Returns as soon as these nodes are lost, the others are up, and nothing is degraded.
+fn await_first_whole_status(cluster: &Cluster, lost: &[usize]) {
+    let deadline = cluster.world.elapsed() + 120 * SECOND;
+    loop {
+        let status = cluster.status();
+        let is_lost = |name: &str| lost.iter().any(|&node| Node(node).to_string() == name);
+        let expected = |name| if is_lost(name) { NodeState::Lost } else { NodeState::Up };
+        if status.degraded_bytes == 0 && status.nodes.iter().all(|node| node.state == expected(&node.name)) {
+            return;
+        }
+        assert!(cluster.world.elapsed() < deadline, "the cell never became whole: {:?}", status.warnings);
+        cluster.world.run_for(MILLISECOND);
+    }
+}
+
+fn kill(cluster: &Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|&node| cluster.process(Node(node)).crash());
+}
+
+/// This takes several new extents, each of which must be saved.
+fn takes_writes(cluster: &Cluster, guest: &Guest<'_>) -> bool {
+    cluster.world.try_block_on(30 * SECOND, guest.begin_write(0..BLOCKS)) == Some(Outcome::Done)
+}
+
+/// This is for a cell that has too few nodes left to take writes.
+fn saves_changes(cluster: &Cluster) -> bool {
+    let grow = GrowVolume { name: "disk".into(), size_bytes: 2 << 20, seen: Default::default() };
+    cluster.try_ask(&grow).is_some_and(|answer| answer.is_ok())
+}
+
+fn failing_seeds(passes: impl Fn(u64) -> bool) -> Vec<u64> {
+    (0..40).filter(|&seed| !passes(seed)).collect()
+}
+
+#[test]
+fn once_two_lost_nodes_are_shown_as_up_again_two_others_may_fail() {
+    let failing = failing_seeds(|seed| {
+        let cluster = cell_of(6, seed);
+        let guest = cluster.attach(&replicated(&cluster, 3, BLOCKS), 0);
+        guest.write(0..BLOCKS);
+        kill(&cluster, &[0, 1]);
+        await_first_whole_status(&cluster, &[0, 1]);
+        cluster.world.run_for(seed as u32 * 300 * MILLISECOND);
+
+        cluster.heal();
+        await_first_whole_status(&cluster, &[]);
+        kill(&cluster, &[2, 3]);
+        takes_writes(&cluster, &guest)
+    });
+    assert!(failing.is_empty(), "{failing:?}");
+}
+
+/// A node that has failed to take a copy is otherwise passed over for some seconds.
+#[test]
+fn nodes_whose_disks_had_refused_the_metadata_record_again_before_they_are_shown_as_up() {
+    let failing = failing_seeds(|seed| {
+        let cluster = cell_of(5, seed);
+        let guest = cluster.attach(&replicated(&cluster, 3, BLOCKS), 0);
+        guest.write(0..BLOCKS);
+        let refuse_writes_to =
+            |end| cluster.drives_of(0, "").iter().for_each(|it| it.refuse_writes_to(0..end));
+        refuse_writes_to(u64::MAX);
+        guest.write(0..BLOCKS);
+        await_first_whole_status(&cluster, &[0]);
+
+        refuse_writes_to(0);
+        cluster.restart(Node(0));
+        await_first_whole_status(&cluster, &[]);
+        kill(&cluster, &[2, 3]);
+        saves_changes(&cluster)
+    });
+    assert!(failing.is_empty(), "{failing:?}");
+}
+
+#[test]
+fn once_two_lost_nodes_are_shown_as_repaired_another_may_fail() {
+    let failing = failing_seeds(|seed| {
+        let cluster = cell_of(9, seed);
+        let guest = cluster.attach(&replicated(&cluster, 3, BLOCKS), 0);
+        guest.write(0..8);
+        kill(&cluster, &[0, 1]);
+        await_first_whole_status(&cluster, &[0, 1]);
+        kill(&cluster, &[2]);
+        takes_writes(&cluster, &guest)
+    });
+    assert!(failing.is_empty(), "{failing:?}");
+}
+
+#[test]
+fn once_a_resumed_node_is_shown_as_up_two_others_may_fail() {
+    let failing = failing_seeds(|seed| {
+        let cluster = cell_of(5, seed);
+        let guest = cluster.attach(&replicated(&cluster, 3, BLOCKS), 0);
+        guest.write(0..BLOCKS);
+        let name = || Node(0).to_string();
+        cluster.ask(&MaintainNode { name: name(), period: 3600 * SECOND }).unwrap();
+        cluster.world.run_for(seed as u32 * 300 * MILLISECOND);
+        cluster.ask(&ResumeNode { name: name() }).unwrap();
+        await_first_whole_status(&cluster, &[]);
+        kill(&cluster, &[2, 3]);
+        saves_changes(&cluster)
+    });
+    assert!(failing.is_empty(), "{failing:?}");
+}

@@ -1,0 +1,39 @@
+# Status called a cell whole while its recorders were not (P30)
+
+**How it showed.** `nodes_die_and_freeze_and_no_client_notices` failed once, on a busy machine. Two of six nodes had been lost and had come back. Status showed all six as up, with nothing degraded, and 70 ms later the test killed two others.
+Every write then waited for two minutes, and got "the cluster is out of space", in a cell that held 24 MiB.
+
+**A wrong guess.** The message pointed at the accounts of space, and the controller's log had been cut from the output. Nothing in admission could explain it, and 119 runs of the same steps on real processes passed.
+But an extent is also denied when it cannot be saved, and the gateway cannot tell the two apart.
+
+**The cause.** While the two nodes were lost, the recorders shrank to the other four, of which three must save a change. A node that returns is up as soon as its inventory has been compared, but it is a recorder only some saves later.
+Two deaths in between leave two of four. Nothing can be saved then, not even a change of recorders, until a node returns or an operator forgets it.
+
+With both nodes frozen and thawed, and status polled without a pause, 3 real runs of 47 stalled. Each had the recorders n2 to n5 as the last line about them in its log.
+The window is not always short. The old set is dropped only when its leases have been recalled, which takes up to 6.4 s among nodes that have just started.
+
+| What status showed, at the moment when nodes were killed | Seeds of 40 that stalled | After the fix |
+|---|---|---|
+| Two lost nodes of six are up again. Two others die | 30 | 0 |
+| Two of nine are lost, and nothing is degraded. One more dies | 29 | 0 |
+| One of five has been resumed. Two others die | 40, a second after its maintenance began | 0 |
+| One of five is up again, after its disks had refused writes. Two others die | 40 | 0 |
+
+The last had a second cause, which alone also fails all 40. A node that has failed to take a copy is passed over for 5 s, and that outlasted its restart. It now ends when the node comes up.
+
+**The options.**
+
+| Option | Outcome |
+|---|---|
+| Keep lost nodes as recorders, down to five. Three of five save as well as three of four do, and a node that returns counts at once | Rejected. Four nodes must serve reads after two more losses, and two of five cannot. No quorums allow both, since {n2, n3} and {n0, n1, n4, n5} do not overlap |
+| Count the metadata itself in `degraded_bytes` | Rejected. That is defined as data in extents, and it would rise at every return with no failure |
+| Keep the node out of use until it records | Rejected. These are the cells with the fewest nodes, and writes and repairs may be waiting for just this one |
+| **Use the node at once, but show it as suspect until the recorders have followed** | Chosen. A new leader already does that with the nodes that it has not checked, and their data likewise counts as degraded |
+
+Only a change that gains tolerance holds a state back, so in a cell with five domains in service a returning node is up at once. A state that has been shown is never taken back. If the recorders cannot change, nothing is held back, and the warning about unsaved changes applies.
+`weir node resume` now waits up to a second for the change, as a drain does. The gateway's message names both causes.
+
+**What is left.** The window itself stays: two failures within it stop writes until one node returns or is forgotten. But status no longer invites them.
+A node that keeps failing to take a copy is shown as up without being a recorder.
+
+**The tests** are in `changing_recorders.rs` among the simulator's scenarios.
