@@ -186,6 +186,8 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-up-before-recording](bug-up-before-recording.md) (P30): status showed nodes as up before they were recorders again, and two more failures stopped all writes
 - [bug-drain-after-restore](bug-drain-after-restore.md) (M14, P22): after a restore, a drain never ended, and room was never given back
 - [bug-lost-quotas](bug-lost-quotas.md) (M15): quotas vanished with the directory's store, or jammed cell 0
+- [bug-unsaved-pieces](bug-unsaved-pieces.md): pieces without a record stayed after a recovery
+- [bug-erased-store-denies-hosts](bug-erased-store-denies-hosts.md): an erased store turned NVMe hosts away for good
 - [bug-denied-volumes](bug-denied-volumes.md) (M16): with several cells, a volume that exists was denied
 - [bug-half-finished-upgrade](bug-half-finished-upgrade.md) (M17): a half-finished upgrade said that going back was safe
 - [bug-old-tenant-keeps-reading](bug-old-tenant-keeps-reading.md) (S1): the old tenant read what the new one wrote

@@ -405,7 +405,7 @@ A further set of blank files on the same file system still counts as a replaceme
 
 ## An open piece is not found again
 
-This is open. At b7335da0, `weir-sim seed 9 --signed-late` stalled. The seed has passed since, but only because other changes shifted it.
+At b7335da0, `weir-sim seed 9 --signed-late` stalled. The seed has passed since, but only because other changes shifted it.
 
 **What happened.** A blackout destroyed n0 and the flash of n3. Then n4, which had the third copy of three open extents, started without its spindle. Its inventory listed those pieces as damaged, so the controller noted them as missing.
 The spindle returned a second later. But an inventory finds a piece again only if its extent is sealed, and no gateway could seal these, since they waited for the flash of n3. `weir node rejoin n3` would have ended that wait,
@@ -413,5 +413,6 @@ and was refused for as long as the run lasted, because the controller saw no oth
 
 **A wrong guess.** A `disk add` for the journal of n2 came just before, and seemed to have made the controller expect its loss. A print of each piece's state showed that n2 had no part in it.
 
-**Why it is not mended.** The plain fix drops the note when an inventory lists the open piece as whole. But only its node knows how long an open piece should be, so a copy that has lost its tail would then count too,
-and the command would give up a last copy without asking. That needs a model first.
+**The fix.** The plain fix drops the note when an inventory lists the open piece as whole. But only its node knows how long an open piece should be, so a copy that has lost its tail would then count too,
+and the command would give up a last copy without asking.
+The node already records the incarnations of which it has lost nothing, and a takeover believes that record. So its inventory now lists them, and the note is dropped only for a piece that was placed in one of those.

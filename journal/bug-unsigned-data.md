@@ -42,3 +42,11 @@ Twenty random seeds get their credentials under load, so that their faults meet 
 
 These are limits, and the manual has them. Until an extent has been rewritten, a read believes the piece that it gets. An extent that is open when a cluster gets its credentials can still lose its last append to one liar.
 A stripe that has lost a piece and has a false one too waits for the former.
+
+## Signed copies were not compared either (P27)
+
+A false copy with signatures is never served, but it counted as a copy until something read it. The loss of the true one then cost its blocks.
+
+Having a gateway examine every such extent needs no new code. But examinations go one at a time, so that false alarms cost little. A cell of 500,000 extents in copies would need one every 2.4 s, of up to 3 GiB,
+and a real dispute would wait behind them. So a node compares the copies, as it checks a stripe's parity, and a gateway is asked only if they differ. Nodes of version 9 refuse that call, so it begins with `weir upgrade finish`.
+A scrub now sends all copies but one over the network. Its effect on speed was not measured.

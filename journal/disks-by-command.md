@@ -37,6 +37,9 @@ That left four grounds for doubting a node, six fields in its record, and six kn
 The identity is on record in version 9 too, so blank nodes are turned away at once, and the new calls work before the switch. The list is not, so the node refuses to remove the last disk that its flags name.
 A node that 0.2.0 had in doubt gets its former identity back in its record. Under a controller of 0.2.0, which cannot be asked, a blank node formats itself, and that controller's doubts apply.
 
+**That lost acknowledged writes in one scene.** Three nodes had once had the files beneath their mounts added, and had then rejoined with their real disks. After a blackout with late mounts they were let in on those files, and the mounts then hid the writes of three extents.
+The controller kept the identity of each path's file only where 0.2.0 had recorded one, and a rejoin cleared those. It now records them itself until there is a list. Devices are left out, since their names may swap at a reboot.
+
 ## What a second reading found
 
 - A node stopped reporting its list after the first command that changed it, so L3 was still there unless the node had restarted in between. The first scenario for it showed that.

@@ -82,7 +82,7 @@ Two more seeds stalled in a recovery, for causes that are older than these lease
 Two kinds of failing seed are left, both seen with `--nvme` on an earlier build, and judged only from their logs.
 
 - Lost nodes had shrunk the recorders to three, and then the store went back and one of them was destroyed. The cell waits for `recover --without`, as it must. The nemesis counts failure domains and not recorders, so it allows that overlap, and its operator only forgets nodes.
-- After two old stores had been put in, 168 KiB of pieces stayed on the nodes with no record. Status names them, and `weir metadata finish-restore` deletes them. Which job made them was not traced.
+- After two old stores had been put in, 168 KiB of pieces stayed on the nodes with no record. Status names them, and `weir metadata finish-restore` deletes them. That has been [traced and mended](bug-unsaved-pieces.md) since.
 
 ## Writes: the design for reserved room
 

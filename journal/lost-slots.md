@@ -75,9 +75,31 @@ The longer summaries broke two tests, and both showed weaknesses that were there
 - A small cell's trims [took the room of their own checkpoint](bug-no-room-for-a-checkpoint.md#gateways-ask-for-the-room).
 - An idle volume cleaned its last extent again every 1.3 s. That extent had 14 slots of pages and two summaries of 26, which look dead. The rule that leaves such an extent alone now allows for the summaries.
 
+## Data from version 9
+
+At first nothing added a second summary to a snapshot of version 9, or a twin to an extent that it had squeezed. Those are the data that lives longest. Only the last of these options was built.
+
+| Option | Verdict |
+|---|---|
+| Every owner takes a checkpoint | It serves only volumes. A snapshot has no log, and no free extent number below its cut |
+| The snapshot gets an extent above its cut | Its clones would refer to an extent outside their lineage |
+| Lengthen the summary's extent, and give the snapshot a new root | Several snapshots and clones can share one summary, and a child must never refer to more than its parent. All the roots would have to change at once, under owners that have the old one in memory |
+| A node squeezes the extent again, with a twin | It serves only bitmaps, since a repeated slot needs a signature for its new number. The controller also lacks the bitmap that the job must be given |
+| **Lengthen the extent, and say in its own record which slots are repeated** | Chosen. Whoever uses those slots gets the repeats with the layout, so no root and no owner changes |
+
+The rewrite that [adds signatures](bug-unsigned-data.md) already did nearly that, and is now called a refit. The controller finds the work in its records, for which it now reads roots. They hold only locations.
+
+A refit is the first thing that makes a sealed extent longer, and three rules had relied on that never happening.
+
+- A cached bitmap was told from later ones by the extent's length. A twin and then a small squeeze could give the old length again, so the key now has the original length and the twin too.
+- A squeeze that was asked for before a refit would leave the repeats out. The controller now drops it, and the owner scans again.
+- The answer to a seal set the extent's length, and could come after the news of the refit.
+
+`weir-sim --upgraded` finishes an upgrade under load with snapshots, so that the random faults meet the refits.
+
 ## What is left
 
-Nothing adds a second summary to a snapshot of version 9, or a twin to an extent that it has squeezed, unless that is squeezed again. A volume gets its repeats with its next checkpoint.
+An extent that has its full 1 GiB cannot take repeats. A snapshot's summary ends its extent, so by arithmetic that is about one snapshot in 100,000 of volumes that fill such extents. Status goes on warning of it.
 
 Both copies lie in one extent. In a stripe, one lost row can take both if they are a whole number of units apart. That needs a short last row, or a summary of over 1 MiB.
 

@@ -6,8 +6,8 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_gateway::{Root, Summary, map_page};
 
 fuzz_target!(|bytes: &[u8]| {
-    if let Ok(root) = Root::decode(bytes) {
-        assert_eq!(Root::decode(&root.encode()), Ok(root));
+    if let Some(root) = Root::decode(bytes) {
+        assert_eq!(Root::decode(&root.encode()), Some(root));
     }
     if let Ok(summary) = Summary::decode(bytes) {
         assert_eq!(Summary::decode(&summary.encode()), Ok(summary));

@@ -38,6 +38,14 @@ pub struct SlotBitmap {
     has_twin: bool,
 }
 
+/// Tells apart all the bitmaps that an extent ever has. A squeeze shortens it, and a refit adds numbers or a twin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BitmapShape {
+    pub original_slots: u32,
+    pub stored_slots: u32,
+    pub has_twin: bool,
+}
+
 /// The original length, the bits, and whether there is a twin.
 type Sent = (u32, Vec<u8>, Added<10, ()>);
 
@@ -98,8 +106,19 @@ impl SlotBitmap {
         self.original_slots
     }
 
+    pub fn shape(&self) -> BitmapShape {
+        let Self { original_slots, has_twin, .. } = *self;
+        BitmapShape { original_slots, stored_slots: self.stored_slots(), has_twin }
+    }
+
     pub fn with_twin(self, _: Gate<10>) -> Self {
         Self { has_twin: true, ..self }
+    }
+
+    /// This is set if it has a twin.
+    pub fn twin(&self) -> Added<10, ()> {
+        // A twin comes from a gate, or from bytes that were written behind one.
+        if self.has_twin { Added::new(Gate::early(), ()) } else { Added::default() }
     }
 
     /// How many of the squeezed extent's last slots are the twin.
@@ -184,8 +203,7 @@ impl SlotBitmap {
         slots.freeze()
     }
 
-    /// Reads the first `slots` of an extent whose record has these two lengths, or their twin. Each squeeze shortens an
-    /// extent, so the lengths tell its present bitmap from any other that it has had.
+    /// Reads the first `slots` of an extent whose record has these two lengths, or their twin.
     pub fn from_slots(slots: &[u8], original_slots: u32, stored_slots: u32) -> Result<Self, MalformedBitmap> {
         if !slot::are_intact(slots, Self::slots_needed(original_slots)) {
             return Err(MalformedBitmap);
@@ -233,9 +251,7 @@ impl TryFrom<Sent> for SlotBitmap {
 
 impl From<SlotBitmap> for Sent {
     fn from(bitmap: SlotBitmap) -> Self {
-        // A twin comes from a gate, or from bytes that were written behind one.
-        let twin = if bitmap.has_twin { Added::new(Gate::early(), ()) } else { Added::default() };
-        (bitmap.original_slots, bitmap.to_bytes(), twin)
+        (bitmap.original_slots, bitmap.to_bytes(), bitmap.twin())
     }
 }
 

@@ -25,13 +25,13 @@ pub mod node;
 pub mod outline;
 pub mod pages;
 pub mod recorder;
+pub mod refit;
 pub mod rejoin;
 pub mod rpc;
 #[cfg(test)]
 mod samples;
 pub mod scope;
 pub mod seen;
-pub mod signing;
 pub mod slow;
 pub mod snapshots;
 pub mod spares;

@@ -164,6 +164,11 @@ pub fn open_incarnation(extent: &Extent, node: NodeId) -> Option<Incarnation> {
     incarnations.get(extent.layout.nodes().position(|it| it == node)?).copied()
 }
 
+/// Returns one more than the highest number that a slot of the extent may have.
+pub fn original_slots(extent: &Extent) -> u32 {
+    extent.squeezed_from.unwrap_or(slots(extent))
+}
+
 pub fn is_open(extent: &Extent) -> bool {
     matches!(extent.state, ExtentState::Open { .. })
 }

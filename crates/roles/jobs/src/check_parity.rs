@@ -1,16 +1,25 @@
-//! Finds parity that is wrong although its checksums are right.
+//! Finds parity that is wrong, or copies that differ, although their checksums are right.
 
 use std::collections::BTreeSet;
 
-use weir_core::{Geometry, PieceId, Stripe};
-use weir_wire::node::{Class, JobError, Source};
+use weir_core::{Geometry, PieceId, Scheme};
+use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, Source};
 
 use crate::Shared;
 use crate::source::Reader;
 
-pub async fn run(shared: &Shared, stripe: Stripe, source: &Source) -> Result<Vec<PieceId>, JobError> {
+pub async fn run(shared: &Shared, source: &Source) -> Result<Vec<PieceId>, JobError> {
     let reader = Reader::new(shared, source, Class::Scrub);
-    let all: Vec<usize> = (0..stripe.width()).collect();
+    let all: Vec<usize> = (0..source.scheme.width()).collect();
+    let Scheme::Stripe(stripe) = source.scheme else {
+        for at in (0..source.slots).step_by(MAX_CALL_SLOTS as usize) {
+            let copies = reader.as_stored(&all, at..source.slots.min(at + MAX_CALL_SLOTS)).await?;
+            if copies.iter().any(|copy| *copy != copies[0]) {
+                return Err(JobError::Inconsistent);
+            }
+        }
+        return Ok(Vec::new());
+    };
     let mut wrong = BTreeSet::new();
     for row in Geometry::new(stripe, source.slots).rows() {
         let units: Vec<_> = reader.as_stored(&all, row.piece_slots).await?.into_iter().enumerate().collect();

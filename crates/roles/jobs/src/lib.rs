@@ -83,7 +83,7 @@ impl Jobs {
     /// Lists the parity pieces that are wrong. It needs every slot of every piece. If one is unreachable the
     /// result is [`JobError::Unreadable`], which here does not mean that data is lost.
     pub async fn check_parity(&self, check: &CheckParity) -> Result<Vec<PieceId>, JobError> {
-        let stripe = validate::check_parity(check)?;
-        check_parity::run(&self.0, stripe, &check.source).await
+        validate::check_parity(check)?;
+        check_parity::run(&self.0, &check.source).await
     }
 }

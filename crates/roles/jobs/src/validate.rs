@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_core::{PieceId, Scheme, SlotBitmap, Stripe};
+use weir_core::{PieceId, SlotBitmap};
 use weir_wire::lost_slots::Salvage;
 use weir_wire::node::{Build, CheckParity, NodeError, Selection, Source};
 
@@ -23,11 +23,8 @@ pub fn build(build: &Build) -> Result<(), NodeError> {
     if valid { Ok(()) } else { Err(NodeError::Invalid) }
 }
 
-pub fn check_parity(check: &CheckParity) -> Result<Stripe, NodeError> {
-    match check.source.scheme {
-        Scheme::Stripe(stripe) if is_valid_source(&check.source) => Ok(stripe),
-        _ => Err(NodeError::Invalid),
-    }
+pub fn check_parity(check: &CheckParity) -> Result<(), NodeError> {
+    if is_valid_source(&check.source) { Ok(()) } else { Err(NodeError::Invalid) }
 }
 
 /// Returns the place of a piece in the source's layout.

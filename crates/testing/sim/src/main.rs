@@ -75,6 +75,9 @@ struct Kind {
     /// The writers are NVMe hosts with several paths, whose connections are held up.
     #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late"])]
     nvme: bool,
+    /// An upgrade is finished under load, and what the version before had written is refitted.
+    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late", "nvme"])]
+    upgraded: bool,
 }
 
 impl Kind {
@@ -84,6 +87,7 @@ impl Kind {
             _ if self.beyond => println!("{} blocks were lost", weir_sim::run_beyond_tolerance(seed)),
             _ if self.signed_late => println!("{:?}", weir_sim::run_with_late_signatures(seed)),
             _ if self.nvme => println!("{:?}", weir_sim::run_with_nvme_hosts(seed)),
+            _ if self.upgraded => println!("{:?}", weir_sim::run_with_upgrade(seed)),
             _ if self.checked => println!("{:?}", weir_sim::run_with_checked_jobs(seed)),
             (false, false) => println!("{:?}", weir_sim::run(seed)),
             (false, true) => println!("{:?}", weir_sim::run_with_snapshots(seed)),
@@ -101,6 +105,7 @@ impl Kind {
             (self.beyond, "--beyond"),
             (self.signed_late, "--signed-late"),
             (self.nvme, "--nvme"),
+            (self.upgraded, "--upgraded"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }

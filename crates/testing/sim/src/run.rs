@@ -40,27 +40,40 @@ pub fn replay_command(seed: u64) -> String {
 
 /// Runs one seed, and panics if a promise is broken.
 pub fn run(seed: u64) -> Report {
-    run_seed(seed, false, Credentials::Never, false)
+    run_seed(seed, false, Credentials::Never, None)
 }
 
 /// Runs the same cluster and the same kinds of fault, with operators who use snapshots and clones throughout.
 pub fn run_with_snapshots(seed: u64) -> Report {
-    run_seed(seed, true, Credentials::Never, false)
+    run_seed(seed, true, Credentials::Never, None)
 }
 
 /// Runs a cluster whose controllers check the work of jobs, as they do with credentials. Odd seeds use snapshots.
 pub fn run_with_checked_jobs(seed: u64) -> Report {
-    run_seed(seed, seed % 2 == 1, Credentials::Always, false)
+    run_seed(seed, seed % 2 == 1, Credentials::Always, None)
 }
 
 /// Runs a cluster that gets credentials under load, so that the faults meet the signing of what it had written.
 pub fn run_with_late_signatures(seed: u64) -> Report {
-    run_seed(seed, seed % 2 == 1, Credentials::Late, false)
+    run_seed(seed, seed % 2 == 1, Credentials::Late, None)
 }
 
 /// Runs a cluster whose volumes are all written by NVMe hosts with several paths.
 pub fn run_with_nvme_hosts(seed: u64) -> Report {
-    run_seed(seed, false, Credentials::Never, true)
+    run_seed(seed, false, Credentials::Never, Some(Twist::NvmeHosts))
+}
+
+/// Runs a cluster with snapshots whose upgrade is finished under load, so that the faults meet the refits of what it had
+/// written. Odd seeds have credentials.
+pub fn run_with_upgrade(seed: u64) -> Report {
+    let credentials = if seed % 2 == 1 { Credentials::Always } else { Credentials::Never };
+    run_seed(seed, true, credentials, Some(Twist::Upgrade))
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Twist {
+    NvmeHosts,
+    Upgrade,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -70,7 +83,8 @@ enum Credentials {
     Late,
 }
 
-fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, has_nvme_hosts: bool) -> Report {
+fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Option<Twist>) -> Report {
+    let (has_nvme_hosts, is_upgraded) = (twist == Some(Twist::NvmeHosts), twist == Some(Twist::Upgrade));
     let rng = &mut SmallRng::seed_from_u64(seed);
     let tight = rng.random_bool(0.3);
     let mut shape = Shape { checks_jobs: credentials == Credentials::Always, ..Shape::random(rng, tight) };
@@ -82,7 +96,8 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, has_nvme_h
     let conditions = random_conditions(rng);
     tracing::info!(?shape, ?faults, ?conditions);
 
-    let cluster = Cluster::new(rng.random(), shape);
+    let start = if is_upgraded { Cluster::before_upgrade } else { Cluster::new };
+    let cluster = start(rng.random(), shape);
     cluster.world.adjust(|current| *current = conditions);
     // Nodes that are cordoned until the others are full are as good as added then, and the cell must rebalance.
     let spare_domains = cluster.shape.domains() - Shape::FEWEST_DOMAINS;
@@ -131,6 +146,9 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, has_nvme_h
     }
     if credentials == Credentials::Late {
         cluster.begin_checking_jobs();
+    }
+    if is_upgraded {
+        cluster.finish_upgrade();
     }
     let mut nemesis = Nemesis::new(&cluster, &volumes, &workloads, snapshots.as_ref(), faults);
     for _ in 0..rng.one_of([0, 0, 1, 2]) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use weir_sim::{
     replay_command, run, run_cells, run_cells_with_snapshots, run_full, run_with_checked_jobs,
-    run_with_late_signatures, run_with_snapshots,
+    run_with_late_signatures, run_with_snapshots, run_with_upgrade,
 };
 
 /// `make test DRAW=new` moves every range.
@@ -121,6 +121,14 @@ fn clusters_that_check_their_jobs_keep_every_promise() {
     for seed in drawn(0..20) {
         let outcome = std::panic::catch_unwind(|| run_with_checked_jobs(seed));
         assert!(outcome.is_ok(), "replay with: {} --checked", replay_command(seed));
+    }
+}
+
+#[test]
+fn clusters_that_refit_what_version_9_wrote_keep_every_promise() {
+    for seed in drawn(0..10) {
+        let outcome = std::panic::catch_unwind(|| run_with_upgrade(seed));
+        assert!(outcome.is_ok(), "replay with: {} --upgraded", replay_command(seed));
     }
 }
 

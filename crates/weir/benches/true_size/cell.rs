@@ -106,6 +106,8 @@ pub fn stripes(
                 bitmap_signature: Default::default(),
                 losses: Default::default(),
                 sealed_at: Default::default(),
+                has_twin: Default::default(),
+                repeats: Default::default(),
             },
         )
     }))

@@ -125,6 +125,8 @@ pub async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Si
                 bitmap_signature: Default::default(),
                 losses: Default::default(),
                 sealed_at: Default::default(),
+                has_twin: Default::default(),
+                repeats: Default::default(),
             },
         )
     }))

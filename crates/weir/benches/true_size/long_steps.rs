@@ -134,6 +134,8 @@ fn stripes(
             bitmap_signature: Default::default(),
             losses: Default::default(),
             sealed_at: Default::default(),
+            has_twin: Default::default(),
+            repeats: Default::default(),
         };
         (volume, extent)
     }))

@@ -28,7 +28,11 @@ pub struct Controller {
     /// Which cell this is, from 0, in a cluster that has a directory
     #[arg(long, value_name = "NUMBER")]
     cell: Option<u16>,
+    // It keeps blank nodes from making a new cell of an erased store, which would turn the former cell's nodes away. Without
+    // credentials it is off, because no place is known that outlives the store and belongs to this cluster alone. Turn it
+    // on for any cell whose data matters, as the package and `weir up` do. See journal/bug-erased-store-denies-hosts.md.
     /// Where to remember which store has the cell's volumes, so that an erased one is never taken for a new cell's. Keep it apart from the store
+    /// [default: where revocations are kept. Without credentials, nothing is remembered]
     #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
     state_dir: Option<PathBuf>,
     /// How long a node may be away before its pieces are rebuilt [default: 10m]
@@ -82,8 +86,11 @@ impl Controller {
             ..usual
         };
         let store = location.open(&host).await?;
-        let seal = super::kept_secrets::start(&host, store.clone(), kept_in, cell)?;
-        let memory = self.state_dir.map_or(Ok(Memory::passing()), |directory| memory_in(&directory, cell))?;
+        let seal = super::kept_secrets::start(&host, store.clone(), kept_in.clone(), cell)?;
+        let memory = self
+            .state_dir
+            .or(kept_in)
+            .map_or(Ok(Memory::passing()), |directory| memory_in(&directory, cell))?;
         match weir_controller::run_monitored(host, config, store, seal, memory, monitor).await? {}
     }
 }

@@ -75,6 +75,24 @@ fn what_the_first_two_releases_wrote_opens_whole_and_outlasts_the_upgrade_and_a_
 }
 
 #[test]
+fn what_the_first_two_releases_wrote_reads_the_same_once_it_has_been_refitted() {
+    let cluster = unpack(9);
+    cluster.run("up --detach");
+    let stored_bytes = || -> u64 {
+        items(&cluster.json("extents")).iter().map(|extent| extent["piece_bytes"].as_u64().unwrap()).sum()
+    };
+    let before = stored_bytes();
+    finish_upgrade(&cluster);
+    cluster.await_status("the extents have been refitted", |status| {
+        stored_bytes() != before && !status["warnings"].to_string().contains("only once")
+    });
+    cluster.run("down");
+    cluster.run("up --detach");
+    cluster.run("volume undelete deleted");
+    assert_matches_its_images(&cluster);
+}
+
+#[test]
 fn what_the_first_two_releases_wrote_is_signed_once_the_cluster_has_credentials() {
     let cluster = unpack(9);
     change_manifest(&cluster, |manifest| manifest["spec"]["tls"] = true.into());

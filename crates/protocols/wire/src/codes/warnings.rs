@@ -66,6 +66,8 @@ codes! {
         ParityMismatchUnrepairable = "parity_mismatch_unrepairable",
         /// In a cluster with credentials, older data has not been rewritten with signatures yet.
         UnsignedData = "unsigned_data",
+        /// Some data from before `weir upgrade finish` has not been rewritten with a second summary or bitmap yet.
+        FragileData = "fragile_data",
         /// What a node has built has failed its check. The old pieces are kept.
         JobFailedCheck = "job_failed_check",
         /// Some extents have two pieces in one failure domain.

@@ -9,6 +9,7 @@ use weir_core::{Epoch, ExtentId, ExtentNumber, Incarnation, Layout, MetadataVers
 use super::{Garbage, Space};
 use crate::extent_key::ExtentKey;
 use crate::lost_slots::Losses;
+use crate::refit::Repeats;
 use crate::versions::Holding;
 
 /// The controller's record of one extent.
@@ -20,17 +21,20 @@ pub struct Extent {
     /// This rises with each change of layout.
     pub version: u32,
     pub layout: Layout,
-    /// The length that it was sealed at, if it has been squeezed since. Its pieces then begin with a
+    /// The length that it had, with any repeats, if it has been squeezed since. Its pieces then begin with a
     /// [`SlotBitmap`](weir_core::SlotBitmap), and the length in its state is what they hold now, with that bitmap.
     pub squeezed_from: Option<u32>,
     /// Gateways sign its slots with this. One that was opened without credentials, or before version 9, has none
-    /// until it has been [rewritten](Sign).
+    /// until it has been [rewritten](Refit).
     pub key: Added<9, ExtentKey>,
     /// A node writes the bitmap of a squeezed extent, so its [signature](ExtentKey::sign_bitmap) is kept here.
     pub bitmap_signature: Added<9, NonZeroU64>,
     pub losses: Added<10, Box<Losses>>,
     /// When it was sealed, in seconds of the cell's own clock.
     pub sealed_at: Added<10, u32>,
+    /// This is set if it has a bitmap, and ends with that again.
+    pub has_twin: Added<10, ()>,
+    pub repeats: Added<10, Box<Repeats>>,
 }
 
 /// Which part of a gateway wrote an extent.

@@ -21,8 +21,8 @@ pub use self::volumes::*;
 pub use crate::extent_key::{ExtentKey, SigningMethod};
 use crate::loss::ReportLoss;
 use crate::lost_slots::Surveyed;
+use crate::refit::Refitted;
 use crate::rejoin::{RecordedDisks, WhichDisks};
-use crate::signing::Signed;
 use crate::spares::{GetReadiness, Readiness, ReportSpares};
 use crate::versions::{CommitCut, CutCommitted, FinishFlatten, Meet, Met, Review, Squeeze, Squeezed};
 use crate::writers::AttachmentId;
@@ -58,7 +58,7 @@ crate::service! {
         343: FinishFlatten by Gateway => Answer<Result<VolumeInfo, Refusal>>,
         350: Squeeze by Gateway => Answer<Result<Squeezed, Refusal>>,
         355: Examined by Gateway => Answer<()>,
-        700: Signed by Gateway => Answer<()>,
+        700: Refitted by Gateway => Answer<()>,
         371: ReportLoss by Gateway => Answer<Result<ExtentNumber, Refusal>>,
         381: AskForHandOver by Gateway => Answer<()>,
         385: Leave by Gateway => Answer<()>,

@@ -13,7 +13,7 @@ use super::{Extent, Settings, VolumeInfo};
 use crate::Warning;
 use crate::latency::Latencies;
 use crate::lost_slots::Survey;
-use crate::signing::Sign;
+use crate::refit::Refit;
 use crate::status::{Counters, NodeState};
 use crate::usage::{Tallies, Usage};
 use crate::versions::CutOrder;
@@ -285,7 +285,7 @@ pub enum Notification {
     /// Other nodes cannot call this one. The gateway tries, and names it in [`Renew::unreached_nodes`] for as long as it fails.
     TryNode(Gate<9>, NodeId),
     Survey(Survey),
-    Sign(Box<Sign>),
+    Refit(Box<Refit>),
 }
 
 /// After this long a gateway reports what it has found so far.

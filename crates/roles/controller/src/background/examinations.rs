@@ -13,7 +13,7 @@ use weir_core::{ExtentId, SessionId};
 use weir_host::Instant;
 use weir_wire::control::{EXAMINED_WITHIN, Extent, Notification};
 
-use super::signing::lacks_signatures;
+use super::refits::lacks_signatures;
 use crate::context::Context;
 use crate::extents::{Extents, is_open};
 use crate::ownership::Sessions;

@@ -20,12 +20,13 @@ use weir_wire::control::{Extent, ExtentKey, ExtentState};
 use weir_wire::log_end::SPARE;
 use weir_wire::lost_slots::Losses;
 use weir_wire::node::{Announce, Build, Class, CrossCheck, JobError, Selection, Source, Target};
+use weir_wire::refit::{Refit, Repeats};
 
 use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
 use super::salvage::Salvages;
 use crate::context::{Context, NodeCommand};
-use crate::extents::{Extents, is_open, piece_bytes, slots};
+use crate::extents::{Extents, is_open, original_slots, slots};
 use crate::membership::Membership;
 use crate::ownership::Sessions;
 use crate::space::SpaceAccounts;
@@ -48,13 +49,13 @@ pub enum Kind {
     Squeeze,
     /// This rewrites an extent for a new policy.
     Convert,
-    /// This gives an extent signatures. A gateway does it, and the node of the first new piece counts as its worker.
-    Sign,
+    /// This adds protections that an extent lacks. A gateway does it, and the node of the first new piece counts as its worker.
+    Refit,
 }
 
 impl Kind {
     /// These replace all of an extent's pieces, and need room for the new ones beside the old.
-    pub const REWRITES: [Kind; 4] = [Kind::Encode, Kind::Squeeze, Kind::Convert, Kind::Sign];
+    pub const REWRITES: [Kind; 4] = [Kind::Encode, Kind::Squeeze, Kind::Convert, Kind::Refit];
 
     pub fn is_rewrite(self) -> bool {
         Self::REWRITES.contains(&self)
@@ -77,6 +78,8 @@ pub struct Job {
     key: Added<9, ExtentKey>,
     /// The signature of the bitmap that the extent will then begin with, if it has both a bitmap and a key.
     bitmap_signature: Added<9, NonZeroU64>,
+    has_twin: Added<10, ()>,
+    repeats: Added<10, Box<Repeats>>,
     /// What the extent will have lost, if the job is a salvage.
     losses: Option<Added<10, Box<Losses>>>,
     /// What the job was counted as against the pace. Only a repair is counted.
@@ -140,7 +143,10 @@ impl Job {
             layout: self.layout.clone(),
             key: self.key,
             state: ExtentState::Sealed { slots: self.slots },
-            squeezed_from: old.squeezed_from.or((self.kind == Kind::Squeeze).then_some(slots(old))),
+            squeezed_from: (old.squeezed_from.is_some() || self.kind == Kind::Squeeze)
+                .then(|| self.repeats.get().map_or(original_slots(old), |repeats| repeats.numbers().end)),
+            has_twin: self.has_twin,
+            repeats: self.repeats.clone(),
             bitmap_signature: self.bitmap_signature,
             losses: self.losses.as_ref().unwrap_or(&old.losses).clone(),
             ..old.clone()
@@ -345,6 +351,7 @@ impl Jobs {
             Some(selection) => extent.key.map(|key| key.sign_bitmap(&selection.live.to_slots())),
             None => extent.bitmap_signature,
         };
+        let has_twin = selection.as_ref().map_or(extent.has_twin, |selection| selection.live.twin());
         // A rewrite is compared by its check.
         let mut cross_check = Added::default();
         if cx.config.checks_jobs && salvage.is_some() {
@@ -383,6 +390,8 @@ impl Jobs {
             piece_bytes,
             slots,
             bitmap_signature,
+            has_twin,
+            repeats: extent.repeats.clone(),
             losses,
             charge,
             check: None,
@@ -397,25 +406,21 @@ impl Jobs {
     }
 
     /// Enters a job that the caller gives to a gateway.
-    pub(super) fn enter_signing(
-        &mut self,
-        space: &mut SpaceAccounts,
-        id: ExtentId,
-        extent: &Extent,
-        key: ExtentKey,
-        layout: Layout,
-    ) -> JobId {
+    pub(super) fn enter_refit(&mut self, space: &mut SpaceAccounts, id: ExtentId, order: &Refit) -> JobId {
+        let Refit { gate, extent, key, repeats, new_layout: layout, new_slots } = order.clone();
         self.building.extend(layout.pieces().iter().map(|piece| (piece.node, piece.id)));
         let job = Job {
-            kind: Kind::Sign,
+            kind: Kind::Refit,
             extent: id,
             version: extent.version,
-            key: Added::always(key),
+            key: key.map(Added::always).unwrap_or_default(),
             worker: layout.pieces()[0].node,
             new_pieces: layout.pieces().to_vec(),
+            piece_bytes: slot::piece_bytes(layout.scheme().piece_slots(new_slots)),
             layout,
-            piece_bytes: piece_bytes(extent),
-            slots: slots(extent),
+            slots: new_slots,
+            has_twin: extent.squeezed_from.map(|_| Added::new(gate, ())).unwrap_or_default(),
+            repeats: repeats.map_or(extent.repeats, |repeats| Added::new(gate, Box::new(repeats))),
             bitmap_signature: Added::default(),
             losses: None,
             charge: None,
@@ -425,7 +430,7 @@ impl Jobs {
     }
 
     /// Takes in what a gateway has answered about such a job. Returns its extent, unless it has been abandoned.
-    pub fn note_signed(&mut self, job_id: JobId, bitmap_signature: Option<NonZeroU64>) -> Option<ExtentId> {
+    pub fn note_refitted(&mut self, job_id: JobId, bitmap_signature: Option<NonZeroU64>) -> Option<ExtentId> {
         let job = self.all.get_mut(&job_id)?;
         job.bitmap_signature = bitmap_signature.map(Added::always).unwrap_or_default();
         Some(job.extent).filter(|extent| self.by_extent.get(extent) == Some(&job_id))

@@ -1,4 +1,4 @@
-//! The queues of extents that are to get a whole new layout: by encoding, by squeezing, by signing, or for a new policy.
+//! The queues of extents that are to get a whole new layout: by encoding, by squeezing, by a refit, or for a new policy.
 
 use weir_core::{ExtentId, Lineage, NodeId};
 use weir_host::Instant;
@@ -7,7 +7,7 @@ use weir_placement::Nodes;
 use super::conversion::Conversions;
 use super::encoding::Encoding;
 use super::optional_pace::OptionalPace;
-use super::signing::Signing;
+use super::refits::Refits;
 use super::squeezing::Squeezing;
 use super::unsorted::Unsorted;
 use super::{FailureCause, Job, Jobs, Kind, Repairs, Resources};
@@ -28,7 +28,7 @@ pub struct Rewrites {
     pub(super) squeezing: Squeezing,
     pub(super) conversions: Conversions,
     pub(super) optional_pace: OptionalPace,
-    pub signing: Signing,
+    pub refits: Refits,
     pub unsorted: Unsorted,
 }
 
@@ -49,7 +49,7 @@ impl Rewrites {
     ) {
         self.consider_for_encoding(cx, volumes, versions, extents, id, cx.now);
         self.consider_for_conversion(cx, volumes, versions, extents, space, id);
-        self.signing.consider(cx, id, &extents[&id]);
+        self.refits.consider(cx, id, &extents[&id]);
     }
 
     /// Moves extents whose policy has changed to the right queues.
@@ -83,7 +83,7 @@ impl Rewrites {
     pub fn withdraw(&mut self, extents: &Extents, id: ExtentId) {
         self.withdraw_from_encoding(extents, id);
         self.conversions.withdraw(id);
-        self.signing.withdraw(id);
+        self.refits.withdraw(id);
     }
 
     pub fn start_rewrites(&mut self, env: &mut Resources, repairs: &Repairs) {
@@ -108,8 +108,8 @@ impl Rewrites {
             Kind::Convert => self.conversions.note_failure(cx.now),
             // The snapshot's owner will ask again.
             Kind::Squeeze => self.consider_for_encoding(cx, volumes, versions, extents, job.extent, cx.now),
-            Kind::Sign => {
-                self.signing.note_failure(cx.now);
+            Kind::Refit => {
+                self.refits.note_failure(cx.now);
                 self.consider_for_encoding(cx, volumes, versions, extents, job.extent, cx.now);
             }
             Kind::Repair | Kind::Move => unreachable!("a repair is not a rewrite"),

@@ -1,5 +1,5 @@
 //! Looks for damage: nodes verify their pieces' checksums, and stripes are checked for parity that disagrees.
-//! Copies that still lack signatures are compared, and so are those of signed extents that have been squeezed.
+//! With credentials, copies are compared too.
 //!
 //! A background scrub goes round for ever at a pace that covers everything in [`BACKGROUND_PERIOD`]. Each term
 //! starts it at a random place, so frequent failovers leave no part out. A pass is asked for, and runs at full speed.
@@ -18,7 +18,7 @@ use weir_wire::node::{CheckParity, JobError, Scrub, Scrubbed};
 use weir_wire::status::{LeftOut, NodeState, ScrubReport};
 
 use super::examinations::{can_be_examined, is_signed};
-use super::signing::lacks_signatures;
+use super::refits::lacks_signatures;
 use super::{Examinations, Jobs, Repairs};
 use crate::context::{Context, NodeCommand};
 use crate::extents::{Extents, is_open};
@@ -86,6 +86,8 @@ pub struct Scrubbing {
     parity_after: Option<ExtentId>,
     parity_not_before: Option<Instant>,
     next_background_check: Instant,
+    /// Whether every node can compare copies.
+    pub nodes_compare_copies: bool,
 }
 
 impl Scrubbing {
@@ -204,14 +206,14 @@ impl Scrubbing {
             pass.parity_after = next.map(|(&id, _)| Some(id));
             let old =
                 next.filter(|(_, extent)| extent.layout.pieces().iter().any(|piece| piece.id < pass.horizon));
-            if let Some((worker, command)) =
-                old.and_then(|(&id, extent)| parity_check(cx.now, nodes, jobs, repairs, id, extent, number))
-            {
+            if let Some((worker, command)) = old.and_then(|(&id, extent)| {
+                self.parity_check(cx.now, nodes, jobs, repairs, (id, extent), number)
+            }) {
                 cx.send(worker, command);
                 pass.parity_checks += 1;
-            } else if old.is_some_and(|(_, extent)| is_sealed_stripe(extent)) {
+            } else if old.is_some_and(|(_, extent)| self.is_compared_by_node(extent)) {
                 pass.left_out_stripes += 1;
-            } else if let Some((&id, _)) = old.filter(|(_, extent)| are_copies_compared(cx, extent)) {
+            } else if let Some((&id, _)) = old.filter(|(_, extent)| self.is_compared_by_gateway(cx, extent)) {
                 self.examinations.want(id);
                 pass.disputed.push(id);
             }
@@ -266,11 +268,10 @@ impl Scrubbing {
             .min(MAX_BACKGROUND_STEPS.into()) as u32
         {
             let next = extents.after(self.parity_after).next();
-            cx.send_all(
-                next.and_then(|(&id, extent)| parity_check(cx.now, nodes, jobs, repairs, id, extent, None)),
-            );
-            let is_to_compare = |extent| !is_sealed_stripe(extent) && are_copies_compared(cx, extent);
-            if let Some((&id, _)) = next.filter(|(_, extent)| is_to_compare(extent)) {
+            cx.send_all(next.and_then(|(&id, extent)| {
+                self.parity_check(cx.now, nodes, jobs, repairs, (id, extent), None)
+            }));
+            if let Some((&id, _)) = next.filter(|(_, extent)| self.is_compared_by_gateway(cx, extent)) {
                 self.examinations.want(id);
             }
             self.parity_after = next.map(|(&id, _)| id);
@@ -399,36 +400,41 @@ impl Scrubbing {
             cx.delete(Key::Inconsistent(extent));
         }
     }
-}
 
-fn is_sealed_stripe(extent: &Extent) -> bool {
-    matches!(extent.layout.scheme(), Scheme::Stripe(_)) && !is_open(extent)
-}
+    /// A node reads all the pieces of such an extent, and a gateway is needed only if they disagree.
+    fn is_compared_by_node(&self, extent: &Extent) -> bool {
+        match extent.layout.scheme() {
+            Scheme::Stripe(_) => !is_open(extent),
+            Scheme::Copies(_) => self.nodes_compare_copies && is_signed(extent),
+        }
+    }
 
-/// A false slot in a signed copy is found when it is read. A bitmap is seldom read, and without it the whole extent is lost.
-fn are_copies_compared(cx: &Context, extent: &Extent) -> bool {
-    lacks_signatures(cx, extent) || (extent.squeezed_from.is_some() && extent.key.get().is_some())
-}
+    /// Until nodes compare signed copies, gateways do so where a false bitmap would cost the whole extent.
+    fn is_compared_by_gateway(&self, cx: &Context, extent: &Extent) -> bool {
+        !self.is_compared_by_node(extent)
+            && (lacks_signatures(cx, extent) || (extent.squeezed_from.is_some() && is_signed(extent)))
+    }
 
-fn parity_check(
-    now: Instant,
-    nodes: &Membership,
-    jobs: &Jobs,
-    repairs: &Repairs,
-    id: ExtentId,
-    extent: &Extent,
-    pass: Option<u64>,
-) -> Option<(NodeId, NodeCommand)> {
-    let is_whole = repairs.pending.get(&id).is_none_or(|repair| repair.degraded_bytes == 0);
-    let worker = extent.layout.nodes().last().filter(|_| is_sealed_stripe(extent) && is_whole)?;
-    Some((
-        worker,
-        NodeCommand::CheckParity {
-            pass,
-            extent: id,
-            call: CheckParity { source: jobs.source(now, nodes, extent) },
-        },
-    ))
+    fn parity_check(
+        &self,
+        now: Instant,
+        nodes: &Membership,
+        jobs: &Jobs,
+        repairs: &Repairs,
+        (id, extent): (ExtentId, &Extent),
+        pass: Option<u64>,
+    ) -> Option<(NodeId, NodeCommand)> {
+        let is_whole = repairs.pending.get(&id).is_none_or(|repair| repair.degraded_bytes == 0);
+        let worker = extent.layout.nodes().last().filter(|_| self.is_compared_by_node(extent) && is_whole)?;
+        Some((
+            worker,
+            NodeCommand::CheckParity {
+                pass,
+                extent: id,
+                call: CheckParity { source: jobs.source(now, nodes, extent) },
+            },
+        ))
+    }
 }
 
 /// Returns the pause after reading `read_bytes`, at the pace that covers a full node in one period.

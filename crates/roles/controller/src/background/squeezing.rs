@@ -17,7 +17,7 @@ use weir_wire::versions::{Squeeze, Squeezed};
 use super::jobs::NewJob;
 use super::{Kind, Repairs, Resources, Rewrites};
 use crate::context::Context;
-use crate::extents::{Extents, is_open, raw_bytes, slots};
+use crate::extents::{Extents, is_open, original_slots, raw_bytes, slots};
 use crate::ownership::Volumes;
 use crate::space::SpaceAccounts;
 use crate::versions::Versions;
@@ -51,7 +51,8 @@ impl Rewrites {
         if versions.keeper_of(id) != volume || !volumes[volume].record.info.is_snapshot {
             return Err(Refusal::Invalid(format!("{volume} is not a snapshot that keeps extent {id}")));
         }
-        if is_open(extent) || live.original_slots() != extent.squeezed_from.unwrap_or(slots(extent)) {
+        let sealed_slots = extent.repeats.get().map_or(original_slots(extent), |repeats| repeats.from);
+        if is_open(extent) || ![sealed_slots, original_slots(extent)].contains(&live.original_slots()) {
             return Err(Refusal::Invalid(format!(
                 "extent {id} was not sealed at {} slots",
                 live.original_slots()
@@ -152,6 +153,10 @@ fn schemes_for_squeezing(
     live: &SlotBitmap,
 ) -> Vec<Scheme> {
     let (extent, policy) = (&extents[&id], versions.policy_of(volumes, id));
+    if live.original_slots() != original_slots(extent) {
+        // A refit has added slots since the owner looked.
+        return Vec::new();
+    }
     let (present, new_slots) = (extent.layout.scheme(), live.stored_slots());
     let stripe = space.stripe_for(cx, policy, new_slots).filter(|&stripe| stripe != present);
     let is_smaller = |&scheme: &Scheme| {

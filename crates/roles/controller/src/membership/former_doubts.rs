@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use weir_core::DiskId;
+use weir_core::compat::Added;
 use weir_wire::control::Heartbeat;
 use weir_wire::disk::DiskReport;
 
-use crate::records::NodeRecord;
+use crate::records::{KnownMounts, NodeRecord};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trust {
@@ -42,16 +43,23 @@ impl NodeRecord {
         (beat.incarnation != self.incarnation || is_in_doubt) && beat.disks.each.iter().any(is_other)
     }
 
-    /// Keeps those identities current. Returns whether any has changed.
+    /// Keeps those identities current until there is a list of disks. Returns whether any has changed.
     pub(super) fn note_files_in_use(&mut self, disks: &[DiskReport]) -> bool {
-        let current = self.mounts.clone().map(|mut known| {
-            for disk in
-                disks.iter().filter(|disk| !disk.state.is_lost() && known.by_path.contains_key(&disk.path))
-            {
-                known.identities.insert(disk.path.clone(), disk.identity);
-            }
-            known
+        // No mount hides a device, and devices may swap their names at a reboot.
+        let files = Vec::from_iter(
+            disks.iter().filter(|disk| !disk.state.is_lost() && !disk.path.starts_with("/dev/")),
+        );
+        if files.is_empty() || self.disk_list.get().is_some() {
+            return false;
+        }
+        let mut known = self.mounts.get().cloned().unwrap_or(KnownMounts {
+            disks: self.disk,
+            by_path: BTreeMap::new(),
+            identities: BTreeMap::new(),
+            incarnation: self.incarnation,
         });
+        known.identities.extend(files.iter().map(|disk| (disk.path.clone(), disk.identity)));
+        let current = Added::always(known);
         std::mem::replace(&mut self.mounts, current) != self.mounts
     }
 

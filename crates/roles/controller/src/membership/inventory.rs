@@ -16,7 +16,7 @@ use weir_wire::status::NodeState;
 use super::{Membership, NodeChange, PieceFault};
 use crate::cell_info::CellInfo;
 use crate::context::{Context, NodeCommand, TICK};
-use crate::extents::Extents;
+use crate::extents::{Extents, open_incarnation};
 
 const RETRY: Duration = Duration::from_millis(200);
 const FIRST_REPEAT: Duration = Duration::from_secs(10);
@@ -74,6 +74,8 @@ pub struct InventoryState {
     pub(super) emptied_up_to: Option<PieceId>,
     /// The same, if its present disks were new to it then, so that they cannot have any such piece.
     pub(super) blank_up_to: Option<PieceId>,
+    /// What the last inventory has said of the node's earlier incarnations.
+    intact_incarnations: Vec<Incarnation>,
     serial: u64,
     /// While an inventory is under way, these are the pieces that have got their final length since it was asked for.
     /// It cannot check them.
@@ -183,6 +185,7 @@ impl Membership {
             return None;
         };
         let progress = &mut node.inventory;
+        progress.intact_incarnations = piece_list.intact_incarnations.get().cloned().unwrap_or_default();
         progress.compared = Some(piece_list.incarnation);
         (progress.current, progress.has_seen_disks) = (true, true);
         progress.interval = (progress.interval * 4).clamp(FIRST_REPEAT, LONGEST_REPEAT);
@@ -267,8 +270,16 @@ impl Membership {
             let Some(extent) = extents.get(&extent_id).filter(is_named) else { continue };
             let ExtentState::Sealed { slots } = extent.state else {
                 // Only its node knows how long an open piece should be.
-                let is_harmed = held.get(&piece).is_some_and(|holding| holding.damaged);
-                findings.extend(is_harmed.then_some((piece, Finding::Faulty(PieceFault::Missing))));
+                let is_intact = |placed_in| node.inventory.intact_incarnations.contains(&placed_in);
+                let is_back = node.faults.get(&piece) == Some(&PieceFault::Missing)
+                    && open_incarnation(extent, id).is_some_and(is_intact);
+                match held.get(&piece) {
+                    Some(holding) if holding.damaged => {
+                        findings.push((piece, Finding::Faulty(PieceFault::Missing)))
+                    }
+                    Some(_) if is_back => findings.push((piece, Finding::Found(extent_id))),
+                    _ => {}
+                }
                 continue;
             };
             let slots = extent.layout.scheme().piece_slots(slots);

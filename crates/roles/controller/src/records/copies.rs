@@ -1,10 +1,13 @@
 //! What a recovery reads and changes in a state that no controller runs on yet.
 
 use weir_core::compat::{ClusterVersion, Gate};
-use weir_core::{CellId, Roster};
+use weir_core::{CellId, PieceId, Roster};
 
-use super::{Key, RecordError, Records, put};
+use super::{CellRecord, Key, MAX_NUMBER, RecordError, Records, put};
 use crate::recording::RosterRecord;
+
+/// This covers the runs of eight terms or more.
+const UNSAVED_PIECES: u64 = 1 << 43;
 
 /// The few records of a copy by which it is judged.
 pub struct CopySummary {
@@ -27,6 +30,27 @@ impl CopySummary {
             is_on_trial: records.cell.is_some_and(|cell| cell.has_unfinished_restore()),
         })
     }
+}
+
+/// Has a copy that holds all that was ever saved count the next piece identifiers as its own.
+///
+/// Jobs do not wait for a save, so the lost store may have had pieces built under identifiers that the copy lacks. Nothing
+/// that was saved names those, so they are garbage. After a restore or a dismissal, such pieces may be another store's.
+pub fn claim_unsaved_pieces(copy: &mut weir_metastore::Records) -> Result<(), RecordError> {
+    let mut records = Records::default();
+    records.set(Key::Cell, copy.get(Key::Cell.to_string().as_bytes()).map(Vec::as_slice))?;
+    let prefix = Key::Issued(PieceId(0)).to_string().trim_end_matches('0').as_bytes().to_vec();
+    for (key, value) in copy.range(prefix.clone()..).take_while(|(key, _)| key.starts_with(&prefix)) {
+        records.apply(key, Some(value))?;
+    }
+    let is_sole_store =
+        |cell: &CellRecord| !cell.has_unfinished_restore() && cell.dismissed.get().is_none_or(Vec::is_empty);
+    let Some(cell) = records.cell.filter(is_sole_store) else { return Ok(()) };
+    let first = records.issued.values().fold(cell.piece_floor, |highest, &end| highest.max(end));
+    let (key, value) =
+        put(Key::Issued(first), &PieceId(first.0.saturating_add(UNSAVED_PIECES).min(MAX_NUMBER)));
+    copy.extend(value.map(|value| (key.into(), value)));
+    Ok(())
 }
 
 /// Has a backup that is being restored believed over every copy, and wait for none of the nodes in `without`.

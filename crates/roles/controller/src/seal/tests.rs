@@ -41,6 +41,8 @@ fn extent() -> Vec<u8> {
         key: Added::always(ExtentKey(KEY, Added::default())),
         losses: Added::default(),
         sealed_at: Default::default(),
+        has_twin: Default::default(),
+        repeats: Default::default(),
         bitmap_signature: Added::default(),
     })
 }

@@ -40,7 +40,7 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
         {
             refuse(dispatcher, to, ());
         }
-        ControlCall::Signed(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
+        ControlCall::Refitted(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
             refuse(dispatcher, to, ());
         }
         ControlCall::Examined(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {

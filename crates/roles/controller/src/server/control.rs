@@ -117,8 +117,8 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             leader.decide(|state| state.note_clients(call));
             ready(Ok(()))
         }),
-        ControlCall::Signed(call, to) => dispatcher.answer(to, |leader| {
-            leader.decide(|state| state.signed(call));
+        ControlCall::Refitted(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.refitted(call));
             ready(Ok(()))
         }),
         ControlCall::Examined(call, to) => dispatcher.answer(to, |leader| {
@@ -178,10 +178,10 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
                 move |leader| meet(leader, call),
             )
         }),
-        ControlCall::FindAttachment(call, to) => answer_from_records(dispatcher, to, move |state| {
+        ControlCall::FindAttachment(call, to) => answer_with_denials(dispatcher, to, move |state| {
             state.volumes().name_of_attached(call.attachment)
         }),
-        ControlCall::FindEndedAttachments(call, to) => answer_from_records(dispatcher, to, move |state| {
+        ControlCall::FindEndedAttachments(call, to) => answer_with_denials(dispatcher, to, move |state| {
             let lasts = |volume, id| {
                 state.volumes().get(volume).is_some_and(|it| it.record.writers.attachments.has(id))
             };
@@ -242,6 +242,16 @@ fn answer_from_records<C: Call<Reply = Answer<T>>, T: 'static>(
     dispatcher.answer(to, |leader| {
         once(leader, ControllerState::is_validated, |leader| leader.confirmed(leader.look(look)))
     });
+}
+
+/// A host whose attachment is denied gives up its disk, so a store that may be an erased one does not answer.
+fn answer_with_denials<C: Call<Reply = Answer<T>>, T: 'static>(
+    dispatcher: &Dispatcher,
+    to: Responder<C>,
+    look: impl FnOnce(&ControllerState) -> T + 'static,
+) {
+    let is_ready = |state: &ControllerState| state.is_validated() && state.knows_all_names();
+    dispatcher.answer(to, |leader| once(leader, is_ready, |leader| leader.confirmed(leader.look(look))));
 }
 
 /// Takes a step whose refusal is confirmed, because a deposed controller would refuse callers for knowing more than it

@@ -109,7 +109,10 @@ async fn replace(
     };
     tracing::warn!(?replacement, ?without, "replacing the metadata store's state");
     let mut backup: Backup = match (replacement, fetched) {
-        (Replacement::Copy, Some(it)) => return Ok(leadership.recover_from(it.copy, progress).await?),
+        (Replacement::Copy, Some(mut it)) => {
+            records::claim_unsaved_pieces(&mut it.copy.state.records)?;
+            return Ok(leadership.recover_from(it.copy, progress).await?);
+        }
         (Replacement::CopyAsBackup, Some(it)) => it.copy.state,
         _ => leadership.back_up().await?,
     };

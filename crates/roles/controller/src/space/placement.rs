@@ -77,6 +77,8 @@ impl SpaceAccounts {
             bitmap_signature: Default::default(),
             losses: Default::default(),
             sealed_at: Default::default(),
+            has_twin: Default::default(),
+            repeats: Default::default(),
         };
         self.note_opening(&volumes[open.volume]);
         // A quiet writer is served even while the others wait.

@@ -1,10 +1,11 @@
 //! Starting the background work that has become possible, and taking in its results.
 
+use weir_core::compat::Gate;
 use weir_core::{ExtentId, NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
 use weir_wire::control::{Examined, Refusal};
 use weir_wire::node::{Announce, JobError, Scrubbed};
-use weir_wire::signing::{NotSigned, Signed};
+use weir_wire::refit::{NotRefitted, Refitted};
 use weir_wire::versions::{Squeeze, Squeezed};
 
 use super::ControllerState;
@@ -25,13 +26,22 @@ impl ControllerState {
         self.with_repairs(|repairs, env| repairs.plan_repairs(env));
         self.update_admission();
         self.nodes.start_inventories(&mut self.cx, &self.cell);
+        if Gate::<10>::open(self.cell.cluster_version()).is_ok() {
+            self.rewrites.refits.look_at_checkpoints(
+                &self.cx,
+                &mut self.volumes,
+                &self.versions,
+                &self.extents,
+            );
+            self.scrubbing.nodes_compare_copies = true;
+        }
         if self.nodes.may_change_disks(self.cx.now, &self.cell) {
             self.jobs.release_replaced_pieces(self.cx.now, &self.sessions, &mut self.space);
             self.space.send_batches(&mut self.cx, &self.nodes, self.jobs.pieces_being_built());
             self.with_repairs(|repairs, env| repairs.start_repairs(env));
             let (rewrites, _, repairs, mut env) = self.background();
             rewrites.start_rewrites(&mut env, repairs);
-            self.start_signings();
+            self.start_refits();
             self.scrubbing.examinations.ask_a_gateway(&mut self.cx, &mut self.sessions, &self.extents);
             self.scrubbing.start_scrubs(&mut self.cx, &self.nodes, &self.extents, &self.jobs, &self.repairs);
         }
@@ -129,23 +139,23 @@ impl ControllerState {
         }
     }
 
-    fn start_signings(&mut self) {
+    fn start_refits(&mut self) {
         let Self { cx, cell, nodes, volumes, versions, extents, sessions, space, jobs, .. } = self;
         let mut env = Resources { cx, cell, nodes, volumes, versions, extents, sessions, space, jobs };
-        self.rewrites.start_signings(&mut env, &self.repairs, self.scrubbing.inconsistent());
+        self.rewrites.start_refits(&mut env, &self.repairs, self.scrubbing.inconsistent());
     }
 
-    pub fn signed(&mut self, Signed { session, piece, outcome, .. }: Signed) {
-        let Some(job) = self.rewrites.signing.take_answered(session, piece) else { return };
-        let extent = self.jobs.note_signed(job, outcome.ok().flatten());
-        if let (Some(id), Err(NotSigned::Disputed)) = (extent, outcome) {
+    pub fn refitted(&mut self, Refitted { session, piece, outcome, .. }: Refitted) {
+        let Some(job) = self.rewrites.refits.take_answered(session, piece) else { return };
+        let extent = self.jobs.note_refitted(job, outcome.ok().flatten());
+        if let (Some(id), Err(NotRefitted::Disputed)) = (extent, outcome) {
             self.scrubbing.record_inconsistency(&mut self.cx, id);
         }
         self.finish_job(job, outcome.is_ok().then_some(Ok(())));
     }
 
-    pub(super) fn give_up_unanswered_signings(&mut self) {
-        for job in self.rewrites.signing.take_unanswered(self.cx.now, &self.sessions) {
+    pub(super) fn give_up_unanswered_refits(&mut self) {
+        for job in self.rewrites.refits.take_unanswered(self.cx.now, &self.sessions) {
             self.finish_job(job, None);
         }
     }
@@ -253,7 +263,7 @@ impl ControllerState {
                 self.counters.extents_encoded += 1;
                 self.rewrites.encoding_succeeded();
             }
-            Kind::Convert | Kind::Sign => {}
+            Kind::Convert | Kind::Refit => {}
             Kind::Squeeze => {
                 self.counters.extents_squeezed += 1;
                 self.counters.squeezed_bytes += slot::bytes_of(job.slots);

@@ -23,7 +23,7 @@ impl ControllerState {
         for ((&id, extent), keeper) in self.extents.iter().zip(keepers) {
             self.volumes.add_extent(keeper, id, extent);
             self.nodes.count_striped_bytes(extent);
-            self.rewrites.signing.consider(&self.cx, id, extent);
+            self.rewrites.refits.consider(&self.cx, id, extent);
             let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
             let policy = self.versions.policy_of_keeper(&self.volumes, keeper);
             if !policy.allows(extent.layout.scheme()) {
@@ -110,6 +110,7 @@ impl ControllerState {
         self.cx.delete(Key::Extent(id));
         self.follow_losses(id, Some(&extent), None);
         self.scrubbing.forget_inconsistency(&mut self.cx, id);
+        self.rewrites.refits.forget_summary_in(id);
         self.repairs.end_dispute(&mut self.cx, id);
         for &piece in extent.layout.pieces() {
             self.let_go_of(piece, piece_bytes(&extent));

@@ -235,7 +235,7 @@ impl ControllerState {
     pub fn tick(&mut self) {
         self.with_repairs(|repairs, env| repairs.go_on_rechecking(env));
         self.rewrites.unsorted.begin_tick();
-        self.give_up_unanswered_signings();
+        self.give_up_unanswered_refits();
         self.sort_a_slice();
         self.trash.begin_tick();
         self.watch_nodes();

@@ -2,7 +2,6 @@
 
 mod control;
 mod descriptions;
-mod location;
 mod signer;
 mod table;
 
@@ -12,14 +11,15 @@ use std::rc::Rc;
 
 pub use control::{OpenError, Placed};
 pub use descriptions::Descriptions;
-pub use location::Location;
 pub use signer::Signer;
 use table::ExtentTable;
 pub use table::{Entry, ExtentLayout, Stage};
+pub use weir_core::Location;
 use weir_core::{ExtentId, ExtentNumber, Layout, Lineage, VolumeId};
 use weir_host::{Instant, Signal};
 use weir_wire::control::{Extent, ExtentState, Garbage, Grant};
 use weir_wire::lost_slots::LostSlots;
+use weir_wire::refit::Repeats;
 
 use crate::ownership::Ownership;
 
@@ -32,6 +32,7 @@ pub struct Extents {
     table: RefCell<ExtentTable>,
     /// The slots for which the pieces in the table hold only a mark.
     lost: RefCell<BTreeMap<ExtentNumber, LostSlots>>,
+    repeats: RefCell<BTreeMap<ExtentNumber, Box<Repeats>>>,
     /// The extents that the controller has been asked for, and has not answered about yet.
     being_opened: RefCell<Vec<ExtentNumber>>,
     opening_ended: Signal,
@@ -57,11 +58,28 @@ fn entry_of(extent: &Extent, written_at: Instant) -> Entry {
     let Extent { number, origin, version, squeezed_from, .. } = *extent;
     let (scheme, key) = (extent.layout.scheme(), extent.key.get().copied());
     let bitmap_signature = extent.bitmap_signature.get().copied();
-    Entry { number, origin, stage, slots, squeezed_from, version, scheme, written_at, key, bitmap_signature }
+    let has_twin = extent.has_twin.get().is_some();
+    Entry {
+        number,
+        origin,
+        stage,
+        slots,
+        squeezed_from,
+        has_twin,
+        version,
+        scheme,
+        written_at,
+        key,
+        bitmap_signature,
+    }
 }
 
 fn lost_slots_of(extent: &Extent) -> Option<(ExtentNumber, LostSlots)> {
     extent.losses.get().map(|losses| (extent.number, losses.slots.clone()))
+}
+
+fn repeats_of(extent: &Extent) -> Option<(ExtentNumber, Box<Repeats>)> {
+    extent.repeats.get().map(|repeats| (extent.number, repeats.clone()))
 }
 
 impl Extents {
@@ -79,6 +97,7 @@ impl Extents {
             above_cleaners_outputs: Cell::new(ExtentNumber(0)),
             table: table.expect("the numbers rise").into(),
             lost: RefCell::new(extents.iter().copied().filter_map(lost_slots_of).collect()),
+            repeats: RefCell::new(extents.iter().copied().filter_map(repeats_of).collect()),
             being_opened: RefCell::default(),
             opening_ended: Signal::default(),
             moved: Signal::default(),
@@ -167,6 +186,8 @@ impl Extents {
                 self.lost.borrow_mut().extend(lost_slots_of(extent));
                 if let ExtentState::Sealed { slots } = extent.state {
                     (entry.slots, entry.squeezed_from) = (slots, extent.squeezed_from);
+                    entry.has_twin = extent.has_twin.get().is_some();
+                    self.repeats.borrow_mut().extend(repeats_of(extent));
                     entry.key = extent.key.get().copied();
                     entry.bitmap_signature = extent.bitmap_signature.get().copied();
                 }
@@ -176,7 +197,12 @@ impl Extents {
     }
 
     pub fn set_length(&self, number: ExtentNumber, slots: u32) {
-        if slots == 0 { self.remove(&[number]) } else { self.change(number, |entry, _| entry.slots = slots) }
+        match slots {
+            0 => self.remove(&[number]),
+            // The news of a refit has overtaken the answer to the seal.
+            _ if self.repeats.borrow().contains_key(&number) => {}
+            _ => self.change(number, |entry, _| entry.slots = slots),
+        }
     }
 
     /// Says that the map refers to all of the extent that it ever will. It may be cleaned or deleted from now on.
@@ -201,6 +227,16 @@ impl Extents {
     pub fn has_lost(&self, first: Location, count: u32) -> bool {
         let slots = first.slot()..first.slot() + count;
         self.lost.borrow().get(&first.extent()).is_some_and(|lost| lost.overlaps(slots))
+    }
+
+    /// Returns these slots of a summary, and then those in which a refit has stored them again.
+    pub fn with_repeats(&self, slots: impl Iterator<Item = Location> + Clone) -> Vec<Location> {
+        let repeats = self.repeats.borrow();
+        let of = |at: Location| {
+            let numbers = repeats.get(&at.extent()).into_iter().flat_map(move |it| it.of(at.slot()));
+            numbers.map(move |slot| Location::new(at.extent(), slot))
+        };
+        slots.clone().chain(slots.flat_map(of)).collect()
     }
 
     pub fn all(&self) -> Ref<'_, ExtentTable> {

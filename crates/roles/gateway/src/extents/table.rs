@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use weir_core::compat::{Added, Gate};
-use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, SlotBitmap, Stripe};
+use weir_core::{BitmapShape, ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, SlotBitmap, Stripe};
 use weir_host::Instant;
 use weir_wire::control::{ExtentKey, Origin, SigningMethod};
 
@@ -19,7 +19,7 @@ const MAX_PIECES: usize = Stripe::MAX_WIDTH;
 const TIME_UNIT: u64 = Duration::from_millis(1).as_nanos() as u64;
 
 // These are the columns. Those of an entry come first.
-const FIRST_PIECE: usize = 13;
+const FIRST_PIECE: usize = 14;
 /// The halves of the signing key are in this column and the next.
 const KEY: usize = 9;
 /// This has a bit for each piece that is an exception.
@@ -45,6 +45,7 @@ pub struct Entry {
     pub slots: u32,
     /// The extent's length before it was first squeezed.
     pub squeezed_from: Option<u32>,
+    pub has_twin: bool,
     /// The version of its layout.
     pub version: u32,
     pub scheme: Scheme,
@@ -61,7 +62,15 @@ pub struct ExtentLayout {
     /// The extent's length, or its capacity until it is sealed.
     pub slots: u32,
     pub squeezed_from: Option<u32>,
+    pub has_twin: bool,
     pub layout: Layout,
+}
+
+impl ExtentLayout {
+    pub fn shape(&self) -> BitmapShape {
+        let Self { slots, squeezed_from, has_twin, .. } = *self;
+        BitmapShape { original_slots: squeezed_from.unwrap_or(slots), stored_slots: slots, has_twin }
+    }
 }
 
 pub struct ExtentTable {
@@ -106,7 +115,7 @@ impl ExtentTable {
 
     pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
         let row = self.extents.get(number.0)?;
-        let (Entry { slots, squeezed_from, scheme, .. }, first, exceptions) =
+        let (Entry { slots, squeezed_from, has_twin, scheme, .. }, first, exceptions) =
             (Entry::unpack(row), row.get(FIRST_PIECE), row.get(EXCEPTIONS));
         let piece = |index: usize| {
             let id = match exceptions >> index & 1 {
@@ -119,6 +128,7 @@ impl ExtentTable {
         Some(ExtentLayout {
             slots,
             squeezed_from,
+            has_twin,
             layout: layout.expect("it was a layout when it was packed"),
         })
     }
@@ -194,6 +204,7 @@ impl Entry {
                 None => 0,
                 Some(SigningMethod::AesGcmSiv) => 1,
             },
+            self.has_twin.into(),
         ]
     }
 
@@ -212,6 +223,7 @@ impl Entry {
             high,
             bitmap,
             method,
+            has_twin,
         ] = std::array::from_fn(|column| row.get(column));
         let key = u128::from(high) << 64 | u128::from(low);
         // The gate was open when the controller chose the method.
@@ -224,6 +236,7 @@ impl Entry {
             stage: if sealed == 1 { Stage::Sealed } else { Stage::Filling },
             slots: slots as u32,
             squeezed_from: Some(squeezed_from as u32).filter(|&slots| slots > 0),
+            has_twin: has_twin == 1,
             version: version as u32,
             scheme: if data == 1 { Scheme::Copies(width as u8) } else { Scheme::Stripe(stripe()) },
             written_at: Instant(written_at * TIME_UNIT),
@@ -257,6 +270,7 @@ mod tests {
             stage: if rng.random() { Stage::Sealed } else { Stage::Filling },
             slots: rng.random_range(1..1 << 18),
             squeezed_from: None,
+            has_twin: false,
             version: rng.random_range(0..4),
             scheme,
             written_at: Instant(rng.random_range(0..365 * 86_400_000) * TIME_UNIT),
@@ -275,7 +289,11 @@ mod tests {
         for &scheme in schemes.iter().cycle().take(3000) {
             let number = rng.random_range(1..1000);
             let (entry, layout) = old_extent(rng, number, scheme, 0.3);
-            let entry = Entry { squeezed_from: rng.random::<bool>().then_some(entry.slots + 9), ..entry };
+            let entry = Entry {
+                squeezed_from: rng.random::<bool>().then_some(entry.slots + 9),
+                has_twin: number % 3 == 0,
+                ..entry
+            };
             let method =
                 [Added::default(), Added::new(Gate::early(), SigningMethod::AesGcmSiv)][number as usize % 2];
             let entry = Entry { key: rng.random::<bool>().then(|| ExtentKey(rng.random(), method)), ..entry };
@@ -285,8 +303,8 @@ mod tests {
         assert!(table.entries().eq(model.values().map(|(entry, _)| *entry)));
         let numbers: Vec<_> = model.keys().copied().collect();
         for (number, (entry, layout)) in model {
-            let Entry { slots, squeezed_from, .. } = entry;
-            assert_eq!(table.get(number), Some(ExtentLayout { slots, squeezed_from, layout }));
+            let Entry { slots, squeezed_from, has_twin, .. } = entry;
+            assert_eq!(table.get(number), Some(ExtentLayout { slots, squeezed_from, has_twin, layout }));
         }
         table.remove(&numbers);
         assert_eq!(table.memory_bytes(), 0);
@@ -303,7 +321,7 @@ mod tests {
             table.put(entry, &layout);
             assert_eq!(
                 table.get(entry.number),
-                Some(ExtentLayout { slots: entry.slots, squeezed_from: None, layout })
+                Some(ExtentLayout { slots: entry.slots, squeezed_from: None, has_twin: false, layout })
             );
         }
     }

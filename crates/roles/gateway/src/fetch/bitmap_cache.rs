@@ -6,15 +6,15 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use weir_core::{ExtentId, SlotBitmap};
+use weir_core::{BitmapShape, ExtentId, SlotBitmap};
 
 use crate::single_flight::SingleFlight;
 
-/// Each squeeze shortens an extent, so its length tells its bitmaps apart. Repair and encoding change neither.
+/// Repair and encoding change neither a bitmap nor its key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct BitmapKey {
     pub extent: ExtentId,
-    pub stored_slots: u32,
+    pub shape: BitmapShape,
 }
 
 struct Cached {
@@ -72,7 +72,8 @@ mod tests {
         let extent = |number| ExtentId { volume: VolumeId::default(), number: ExtentNumber(number) };
         let (cache, keys) = (
             BitmapCache::default(),
-            (0..9).map(|number| BitmapKey { extent: extent(number), stored_slots: 2 }),
+            (0..9)
+                .map(|number| BitmapKey { extent: extent(number), shape: SlotBitmap::of(100, [7]).shape() }),
         );
         keys.clone().for_each(|key| drop(cache.insert(key, SlotBitmap::of(100, [7]))));
         let each_bytes = cache.memory_bytes() / 9;

@@ -63,6 +63,7 @@ pub struct Examination<'a> {
     /// It is away while another thread works with it.
     judge: Option<Judge>,
     findings: Findings,
+    class: Class,
 }
 
 impl<'a> Examination<'a> {
@@ -71,6 +72,8 @@ impl<'a> Examination<'a> {
         Self {
             host,
             nodes,
+            // Nobody waits for an unsigned extent, of which a cell may have nothing else.
+            class: if signer.is_some() { Class::Repair } else { Class::Background },
             asked: (0..pieces.len()).collect(),
             pieces,
             rows: rows_of(extent.layout.scheme(), slots).into_iter(),
@@ -79,11 +82,14 @@ impl<'a> Examination<'a> {
         }
     }
 
+    pub fn at_leisure(self) -> Self {
+        Self { class: Class::Background, ..self }
+    }
+
     pub async fn next_row(&mut self) -> Option<Verdict> {
         let (row, mut judge) = (self.rows.next()?, self.judge.take()?);
         let is_signed = judge.signer.is_some();
-        // Nobody waits for an unsigned extent, of which a cell may have nothing else.
-        let units = self.read(&row, if is_signed { Class::Repair } else { Class::Background }).await;
+        let units = self.read(&row, self.class).await;
         let (are_all_there, bytes) =
             (units.len() == self.pieces.len(), units.len() * row.piece_slots.len() * SLOT_BYTES);
         let judged =

@@ -38,7 +38,7 @@ use rewarming::HotStretches;
 pub use rewarming::{AbsentPieces, Stretch, Wanted};
 use squeezed::Numbering;
 use weir_core::slot::{self, are_intact};
-use weir_core::{Geometry, Heat, Promotion, VolumeId};
+use weir_core::{BitmapShape, Geometry, Heat, Promotion, VolumeId};
 use weir_host::{Host, Instant};
 use weir_wire::node::{Class, NodeError, Read, ReadTags};
 use weir_wire::rpc::{Call, LinkError, Pending};
@@ -94,8 +94,8 @@ impl ReadOptions {
         Self { only_tags: true, ..self }
     }
 
-    fn by_place(self, stored_slots: u32) -> Self {
-        Self { numbering: Numbering::Places { stored_slots }, ..self }
+    fn by_place(self, shape: BitmapShape) -> Self {
+        Self { numbering: Numbering::Places(shape), ..self }
     }
 
     fn as_repair(self) -> Self {

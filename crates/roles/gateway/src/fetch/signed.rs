@@ -154,7 +154,7 @@ impl ExtentReader {
         is_true: impl Fn(&[u8]) -> bool,
     ) -> Result<Bytes, Failure> {
         let (scheme, options) =
-            (extent.layout.scheme(), ReadOptions::plain(Class::Client).by_place(extent.slots));
+            (extent.layout.scheme(), ReadOptions::plain(Class::Client).by_place(extent.shape()));
         let ask = async |read: PieceRead| (read.index, self.final_wait(&read, read.run()).await);
         let ask_all = async |place| {
             let own = self.piece_read(Location::new(number, place), 1, options)?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_core::slot;
-use weir_core::{ExtentNumber, Heat, SlotBitmap};
+use weir_core::{BitmapShape, ExtentNumber, Heat, SlotBitmap};
 use weir_wire::node::Class;
 
 use super::bitmap_cache::BitmapKey;
@@ -23,11 +23,8 @@ const OTHER_READER_AWAITED: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Numbering {
     Original,
-    /// The numbers are places in the extent as it was when squeezed to this length. The read fails if it has been
-    /// squeezed again.
-    Places {
-        stored_slots: u32,
-    },
+    /// The numbers are places in the extent while it has this bitmap. The read fails if it has got another.
+    Places(BitmapShape),
 }
 
 impl ExtentReader {
@@ -42,7 +39,7 @@ impl ExtentReader {
     ) -> Result<(u32, ReadOptions), Failure> {
         match options.numbering {
             Numbering::Original if extent.squeezed_from.is_some() => {}
-            Numbering::Places { stored_slots } if stored_slots != extent.slots => return Err(Failure::Gone),
+            Numbering::Places(shape) if shape != extent.shape() => return Err(Failure::Gone),
             _ => return Ok((first.slot(), options)),
         }
         let bitmap = self.bitmaps.get(self.key_of(first.extent(), extent)).ok_or(Failure::Gone)?;
@@ -92,7 +89,7 @@ impl ExtentReader {
         original_slots: u32,
     ) -> Result<SlotBitmap, Failure> {
         // A bitmap is a 32,768th of its extent, and every gateway that reads the extent needs it first.
-        let options = ReadOptions::map_page(Heat::HOTTEST, Class::Client).by_place(extent.slots);
+        let options = ReadOptions::map_page(Heat::HOTTEST, Class::Client).by_place(extent.shape());
         let (number, count) = (first.extent(), SlotBitmap::slots_needed(original_slots));
         let signed = self.extents.all().entry(number).and_then(|entry| entry.key.zip(entry.bitmap_signature));
         let is_true =
@@ -142,7 +139,7 @@ impl ExtentReader {
         let bitmap = self.load_bitmap(first.extent()).await?;
         let range = first.slot()..first.slot() + count;
         let (places, options) = match &bitmap {
-            Some(bitmap) => (bitmap.places_of(range.clone()), options.by_place(bitmap.stored_slots())),
+            Some(bitmap) => (bitmap.places_of(range.clone()), options.by_place(bitmap.shape())),
             None => (range.clone(), options),
         };
         if places.is_empty() {
@@ -198,6 +195,6 @@ impl ExtentReader {
     }
 
     fn key_of(&self, number: ExtentNumber, extent: &ExtentLayout) -> BitmapKey {
-        BitmapKey { extent: self.extents.id_of(number), stored_slots: extent.slots }
+        BitmapKey { extent: self.extents.id_of(number), shape: extent.shape() }
     }
 }

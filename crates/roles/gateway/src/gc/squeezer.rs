@@ -20,7 +20,7 @@ use weir_wire::versions::{Review, Squeeze, Squeezed};
 use super::squeeze_plan::{Plan, SnapshotExtent};
 use crate::blocks::BLOCK;
 use crate::error::IoError;
-use crate::extents::Extents;
+use crate::extents::{Extents, Location};
 use crate::fetch::ExtentReader;
 use crate::map::{Scan, SnapshotMap};
 use crate::ownership::Ownership;
@@ -121,10 +121,14 @@ impl Squeezer {
         }
     }
 
+    fn summary_slots(&self, map: &SnapshotMap) -> Vec<Location> {
+        self.extents.with_repeats(map.summary_slots.iter().copied())
+    }
+
     fn plan(&self, map: &SnapshotMap) -> Plan {
         let (extents, scanned) = (self.extents.all(), self.scanned.borrow());
         let (mut live_bytes, mut summary_slots) = (map.summary.usage.in_order(), BTreeMap::<_, u64>::new());
-        map.summary_slots.iter().for_each(|at| *summary_slots.entry(at.extent()).or_default() += 1);
+        self.summary_slots(map).iter().for_each(|at| *summary_slots.entry(at.extent()).or_default() += 1);
         let kept = extents.entries_from(self.extents.kept_from()).map(|entry| {
             let bytes = match scanned.get(&entry.number) {
                 Some(&slots) => u64::from(slots) * BLOCK,
@@ -146,12 +150,15 @@ impl Squeezer {
         if sparse.is_empty() {
             return Ok(());
         }
+        // This must be of the same instant as the extents' lengths, since a refit changes both.
+        let summary_slots = self.summary_slots(map);
         let cost = (slots.min(MAX_SLOTS_PER_SCAN) / 8 / MIB) as u32;
         let _permit =
             self.scheduler.admit(Class::Squeezing, cost.max(LEAST_ROUND_COST), Urgency::CanWait).await;
         let Self { ownership, extent_reader, scheduler, .. } = self;
         let lengths = sparse.iter().map(|extent| (extent.number, extent.original_slots));
-        let found = Scan { ownership, extent_reader, scheduler }.find_live_slots(map, lengths).await?;
+        let whole = SnapshotMap { summary: map.summary.clone(), summary_slots };
+        let found = Scan { ownership, extent_reader, scheduler }.find_live_slots(&whole, lengths).await?;
         self.scanned.borrow_mut().extend(found.iter().map(|(number, live)| (*number, live.live_slots())));
 
         let mut found = BTreeMap::from_iter(found);

@@ -53,9 +53,10 @@ pub use pins::LeafPin;
 use pins::LeafPins;
 use rustc_hash::FxHashMap;
 pub use scan::Scan;
-pub use summary::{Root, Summary};
+pub use summary::Summary;
 pub use warm::WarmPages;
 use weir_core::ExtentNumber;
+pub use weir_core::Root;
 use weir_core::slot::BLOCK_BYTES;
 
 use crate::extents::Location;

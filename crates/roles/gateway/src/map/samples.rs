@@ -4,14 +4,14 @@ use bytes::BytesMut;
 use weir_core::{CellId, ExtentNumber, Geometry, SlotBitmap, Stripe, VolumeId};
 
 use super::page::{self, FANOUT};
-use super::summary::{StoredRoot, StoredSummary};
+use super::summary::StoredSummary;
 use super::{Location, PageKey};
 use crate::log::Record;
 
 #[test]
 fn formats_match_their_samples() {
     weir_samples::check("volume", |samples| {
-        samples.of::<StoredRoot>("root");
+        samples.of::<weir_core::StoredRoot>("root");
         samples.of::<StoredSummary>("summary");
 
         let at = |extent, slot| Some(Location::new(ExtentNumber(extent), slot));

@@ -192,8 +192,8 @@ fn a_deferred_block_is_moved_and_has_its_room_without_its_leaf() {
 fn a_root_and_a_summary_are_read_as_they_were_first_written_and_an_older_root_is_refused() {
     let at = Location::new(ExtentNumber(1), 2);
     let root = Root::decode(&[8, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40, 2]);
-    assert_eq!(root, Ok(Root { summary: vec![at, at.plus(1)], ..Root::default() }));
-    assert_eq!(Root::decode(&[1, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40, 0]), Err(Malformed));
+    assert_eq!(root, Some(Root { summary: vec![at, at.plus(1)], ..Root::default() }));
+    assert_eq!(Root::decode(&[1, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40, 0]), None);
     let map = BlockMap::new(
         Summary::decode(&[8, 1, 3, 0x82, 0x80, 0x40, 1, 1, 9, 7, 0, 1, 5, 2, 8, 8, 0]).unwrap(),
     );

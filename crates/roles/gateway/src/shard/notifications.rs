@@ -2,11 +2,11 @@
 
 use weir_core::{CellId, ExtentId};
 use weir_wire::control::{Examined, Notification};
-use weir_wire::signing::Signed;
+use weir_wire::refit::Refitted;
 
 use super::Shard;
 use crate::fetch::examine;
-use crate::gc::sign;
+use crate::gc::refit;
 
 impl Shard {
     pub fn handle_notification(&self, cell: CellId, notification: Notification) {
@@ -61,12 +61,12 @@ impl Shard {
                     cell.controllers.call(&Examined { gate, session, extent: id, version, findings }).await
                 });
             }
-            Notification::Sign(order) => {
+            Notification::Refit(order) => {
                 let (clock, Some(session)) = (host.clone(), cell.session()) else { return };
                 host.spawn(async move {
                     let (gate, piece) = (order.gate, order.new_layout.pieces()[0].id);
-                    let outcome = sign(&clock, &cell.nodes, *order).await;
-                    cell.controllers.call(&Signed { gate, session, piece, outcome }).await
+                    let outcome = refit(&clock, &cell.nodes, *order).await;
+                    cell.controllers.call(&Refitted { gate, session, piece, outcome }).await
                 });
             }
             Notification::TryNode(_, id) => cell.nodes.get(id).suspect(),

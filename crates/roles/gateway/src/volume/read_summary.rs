@@ -43,7 +43,8 @@ async fn read_run(volume: &Volume, root: &Root, run: Range<usize>) -> Result<Vec
             }
             Err(_) => {
                 let read = |at| Box::pin(reader.fetch_with_retries(at, 1, in_turn(volume, at)));
-                slots.push(select_ok(root.places_of(run.start).map(read)).await?.0);
+                let places = volume.extents.with_repeats(root.places_of(run.start));
+                slots.push(select_ok(places.into_iter().map(read)).await?.0);
             }
         }
         volume.ownership.note_progress();

@@ -92,7 +92,7 @@ pub async fn recover_and_serve(
 
 async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Result<(), RecoveryError> {
     let Volume { ownership, extents, .. } = &**volume;
-    let root = Root::decode(&grant.checkpoint)?;
+    let root = Root::decode(&grant.checkpoint).ok_or(Malformed)?;
     let Root { replay_from, summary, .. } = &root;
     let mut lap_began = ownership.host.now();
     let mut lap = || ownership.host.now() - std::mem::replace(&mut lap_began, ownership.host.now());

@@ -124,8 +124,9 @@ impl Surveyor<'_> {
 
         if ownership.info.is_snapshot {
             let root = checkpointer.last_root();
-            let parts = (0..root.summary_slots()).map(|nth| root.places_of(nth));
-            for at in parts.filter(|places| places.clone().all(|at| self.is_harmed(at))).flatten() {
+            let parts =
+                (0..root.summary_slots()).map(|nth| self.volume.extents.with_repeats(root.places_of(nth)));
+            for at in parts.filter(|places| places.iter().all(|&at| self.is_harmed(at))).flatten() {
                 (found.blocks, found.lacks_page) = (Vec::from([ALL_BLOCKS]), true);
                 found.needed.insert(at.extent());
             }

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use weir_core::PieceId;
+use weir_core::compat::Added;
 use weir_wire::node::{Inventory, NodeError, PieceList, SealAndDelete};
 
 use super::Store;
@@ -13,10 +14,15 @@ impl Store {
         self.see(inventory.metadata_version)?;
         self.check_recovered()?;
         self.note_open_incarnations(inventory.open_incarnations);
+        let mut intact = self.membership.borrow().intact_incarnations.clone();
+        if self.lacks_journal() || self.may_lack_records() {
+            intact.clear();
+        }
         Ok(PieceList {
             disk: self.disk,
             incarnation: self.incarnation,
             pieces: self.catalog.borrow().piece_list(),
+            intact_incarnations: Added::if_switched_on(self.metadata_versions().cluster_version, intact),
         })
     }
 

@@ -93,7 +93,7 @@ impl ControllerState {
         let (signed, inconsistent): (Vec<_>, Vec<_>) =
             self.scrubbing.inconsistent().iter().partition(is_signed);
         if !signed.is_empty() {
-            warnings.push(warning!(ParityMismatch, "{} stripes of {} hold data that disagrees with their parity, though every checksum is right. All \
+            warnings.push(warning!(ParityMismatch, "{} extents of {} hold data that disagrees with their parity or its copy, though every checksum is right. All \
                  their pieces are kept until a gateway has found the false one. If this lasts, see that a gateway \
                  and all nodes run, and scrub again.",
                 signed.len(),
@@ -107,7 +107,7 @@ impl ControllerState {
                 self.volumes_of(inconsistent.iter().copied()),
             ).volumes(self.volumes_of(inconsistent).iter()));
         }
-        warnings.extend(self.rewrites.signing.warning(&self.cell, &self.space));
+        warnings.extend(self.rewrites.refits.warnings(&self.cell, &self.space));
         warnings.extend(self.jobs.check_warning(self.cx.now));
         if !repairs.crowded().is_empty() {
             warnings.push(warning!(PiecesCrowded, "{} extents of {} have two pieces in one {}. They count as degraded until one has been moved.",

@@ -3,6 +3,7 @@ use weir_core::compat::Gate;
 use weir_core::size::MIB;
 use weir_core::{NodeId, PieceId};
 use weir_host::Instant;
+use weir_wire::ErrorCode;
 use weir_wire::admin::CommandDisk;
 use weir_wire::control::Purpose;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, ErrorCounts, READ_ONLY, Tier};
@@ -204,14 +205,36 @@ fn errors_are_remembered_through_restarts_and_failovers_until_the_disk_is_replac
     assert_eq!(errors_after(&mut rig, 2, 3, 0), 0);
 }
 
+/// A late mount would hide whatever the node wrote to the file beneath it.
+#[test]
+fn a_node_that_starts_on_a_former_file_is_turned_away_although_no_list_of_its_disks_is_on_record() {
+    for (path, is_turned_away) in [("/srv/slow/spindle-0", true), ("/dev/sda", false)] {
+        let mut rig = Rig::new(&[256; 3]);
+        rig.nodes[0].beat.disks.each =
+            vec![DiskReport { path: path.into(), ..spindle(DiskState::Active, 256) }];
+        rig.run(1.0);
+        rig.fail_over();
+        rig.run(1.0);
+        rig.nodes[0].beat.disks.each[0].identity += 1;
+        rig.restart(0);
+        assert_eq!(rig.cell.heartbeat(rig.nodes[0].beat.clone()).is_err(), is_turned_away, "{path}");
+    }
+}
+
 /// One copy of an open extent is on a disk that is gone, and the node with the other restarts twice.
-fn rejoin_beside_an_open_copy(is_spindle_late: bool, fails_over: bool) {
+fn rejoin_beside_an_open_copy(
+    is_spindle_late: bool,
+    fails_over: bool,
+    keeps_tail: bool,
+) -> Result<(), ErrorCode> {
     let mut rig = Rig::new(&[256; 3]);
     let (_, owned) = rig.attach(copies(2));
     let (extent, _) = rig.open(owned, Purpose::Writes).unwrap();
     let homes = Vec::from_iter(extent.layout.nodes().map(|node| node.0 as usize));
     rig.nodes[homes[0]].beat.disks.each = vec![spindle(DiskState::Missing, 128)];
     rig.restart(homes[0]);
+    let other = &mut rig.nodes[homes[1]];
+    other.intact_incarnations.extend(keeps_tail.then_some(other.beat.incarnation));
     for is_damaged in [is_spindle_late, false] {
         rig.nodes[homes[1]].pieces.values_mut().for_each(|holding| holding.damaged = is_damaged);
         rig.restart(homes[1]);
@@ -223,20 +246,23 @@ fn rejoin_beside_an_open_copy(is_spindle_late: bool, fails_over: bool) {
     }
     let name = rig.nodes[homes[0]].beat.profile.name.clone();
     let call = RejoinNode { gate: Gate::early(), name, overwrite: false, even_with_last_copies: false };
-    rig.cell.rejoin_node(&call, Instant::default()).unwrap();
+    rig.cell.rejoin_node(&call, Instant::default()).map(drop).map_err(|error| error.code)
 }
 
 #[test]
 fn a_disk_can_be_given_up_beside_an_open_copy_whose_spindle_was_timely_or_was_late_in_an_earlier_term() {
-    rejoin_beside_an_open_copy(false, false);
-    rejoin_beside_an_open_copy(true, true);
+    assert_eq!(rejoin_beside_an_open_copy(false, false, true), Ok(()));
+    assert_eq!(rejoin_beside_an_open_copy(true, true, true), Ok(()));
 }
 
-// L3: an inventory never finds an open piece again.
 #[test]
-#[should_panic(expected = "may have the last copy")]
 fn a_disk_can_be_given_up_beside_an_open_copy_whose_spindle_was_late() {
-    rejoin_beside_an_open_copy(true, false);
+    assert_eq!(rejoin_beside_an_open_copy(true, false, true), Ok(()));
+}
+
+#[test]
+fn an_open_copy_that_is_back_does_not_count_if_its_node_may_have_lost_writes_meanwhile() {
+    assert_eq!(rejoin_beside_an_open_copy(true, false, false), Err(ErrorCode::LastCopy));
 }
 
 /// Such a node refuses every piece, and a job that is to write two pieces writes both or neither.

@@ -28,6 +28,7 @@ pub const SLOTS: u32 = 256;
 
 #[derive(Clone)]
 pub struct FakeNode {
+    pub intact_incarnations: Vec<Incarnation>,
     pub beat: Heartbeat,
     pub is_alive: bool,
     pub pieces: BTreeMap<PieceId, Holding>,
@@ -177,6 +178,7 @@ impl Rig {
         };
         let (pieces, rotten, forged) = Default::default();
         self.nodes.push(FakeNode {
+            intact_incarnations: Vec::new(),
             beat,
             is_alive: true,
             pieces,
@@ -311,11 +313,12 @@ impl Rig {
     }
 
     pub fn piece_list(&self, node: usize) -> PieceList {
-        let FakeNode { beat, pieces, .. } = &self.nodes[node];
+        let FakeNode { beat, pieces, intact_incarnations, .. } = &self.nodes[node];
         PieceList {
             disk: beat.disk,
             incarnation: beat.incarnation,
             pieces: pieces.values().copied().collect(),
+            intact_incarnations: weir_core::compat::Added::new(Gate::early(), intact_incarnations.clone()),
         }
     }
 

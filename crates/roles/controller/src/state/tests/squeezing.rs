@@ -1,5 +1,6 @@
 //! Squeezing and copying out, as the controller sees them.
 
+use weir_core::compat::Gate;
 use weir_core::{ExtentId, Policy, Scheme, SlotBitmap};
 use weir_wire::ErrorCode;
 use weir_wire::control::{Extent, ExtentState, Garbage, Purpose, Refusal};
@@ -33,7 +34,8 @@ impl Frozen {
 
     /// Returns whether the request is settled.
     fn ask(&mut self, nth: usize, live_slots: u32) -> bool {
-        let answer = self.ask_as(self.snapshot, nth, SlotBitmap::of(SLOTS, 0..live_slots));
+        let answer =
+            self.ask_as(self.snapshot, nth, SlotBitmap::of(SLOTS, 0..live_slots).with_twin(Gate::early()));
         matches!(answer.unwrap(), Squeezed::Settled(_))
     }
 
@@ -48,7 +50,7 @@ fn a_squeezed_extent_becomes_a_shorter_stripe_and_remembers_its_first_length() {
     for live_slots in [100, 50] {
         assert_eq!([frozen.ask(0, live_slots), frozen.ask(0, live_slots)], [false, true]);
         let extent = frozen.rig.extent(frozen.head, frozen.extents[0].number);
-        assert_eq!(extent.state, ExtentState::Sealed { slots: live_slots + 1 });
+        assert_eq!(extent.state, ExtentState::Sealed { slots: live_slots + 2 });
         assert_eq!(extent.squeezed_from, Some(SLOTS));
         assert!(matches!(extent.layout.scheme(), Scheme::Stripe(_)));
     }
@@ -101,7 +103,7 @@ fn squeezes_wait_for_a_repair_and_a_squeezed_extent_is_repaired_at_its_new_lengt
     assert!(frozen.rig.builds.iter().all(|(.., build)| build.selection.is_none()));
     frozen.rig.hold_builds = false;
     frozen.rig.run(10.0);
-    assert_eq!([frozen.stored_slots(0), frozen.stored_slots(whole)], [101, 101]);
+    assert_eq!([frozen.stored_slots(0), frozen.stored_slots(whole)], [102, 102]);
     frozen.rig.assert_at_rest();
 }
 
@@ -133,7 +135,7 @@ fn squeezes_work_when_the_cell_has_no_room_even_for_overwrites_however_unequal_i
         frozen.rig.cell.set_garbage(frozen.snapshot.volume, Garbage(u64::MAX));
         (0..8).for_each(|nth| _ = frozen.ask(nth, 199));
         frozen.rig.run(3.0);
-        assert!((0..8).all(|nth| frozen.stored_slots(nth) == 200));
+        assert!((0..8).all(|nth| frozen.stored_slots(nth) == 201));
         assert_eq!(frozen.rig.cell.space.deficit_bytes(), 0);
     }
 }

@@ -9,13 +9,14 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
 use weir_wire::admin::{CreateVolumes, DismissObjection, EvictClients, ListClients};
+use weir_wire::control::FindAttachment;
 use weir_wire::loss::AcceptLoss;
 use weir_wire::names::PurgeVolumes;
 use weir_wire::recorder::{Canvass, Label, RecoverMetadata, Recovery};
 use weir_wire::rpc::{Addressee, Link};
 use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots};
 use weir_wire::status::NodeState;
-use weir_wire::writers::Whom;
+use weir_wire::writers::{AttachmentId, Whom};
 
 use crate::{MILLISECOND, SECOND, copies, cut_off, give_up, is_read_within, plain_client, replicated};
 
@@ -184,6 +185,47 @@ fn an_erased_store_answers_no_call_about_volumes_that_it_never_had() {
     cluster.heal();
     assert_eq!(cluster.ask(&delete), Ok(()));
     assert!(cluster.ask(&find).is_err());
+}
+
+#[test]
+fn an_erased_store_denies_no_attachment_although_the_controllers_have_forgotten_too() {
+    for blank_nodes in [0, 2] {
+        let cluster = Cluster::new(1, patient(8));
+        written(&cluster, 3);
+        cluster.world.run_for(30 * SECOND);
+        let link = Link::new(&cluster.world.host(), &Controller(0).address());
+        let is_denied = || {
+            let answer = cluster
+                .world
+                .try_block_on(SECOND, link.call(&FindAttachment { attachment: AttachmentId(1) }));
+            matches!(answer, Some(Ok(Ok(None))))
+        };
+        assert!(is_denied());
+        (0..blank_nodes).for_each(|node| cluster.destroy(node));
+        cluster.erase_controllers_disks();
+        erase_in_a_blackout(&cluster, &Vec::from_iter(blank_nodes..8));
+        for _ in 0..10 {
+            cluster.world.run_for(SECOND);
+            assert!(!is_denied());
+        }
+        cluster.heal();
+        cluster.wait_until("an answer", is_denied);
+    }
+}
+
+#[test]
+fn what_a_repair_has_built_while_nothing_could_be_saved_is_deleted_after_a_recovery() {
+    let cluster = Cluster::new(1, Shape::roomy(7));
+    let volume = replicated(&cluster, 3, 2000);
+    cluster.attach(&volume, 0).fill(2000);
+    cluster.close_volumes();
+    cluster.world.run_for(10 * SECOND);
+    (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+    cluster.wait_until("a repair", || cluster.status().counters.pieces_rebuilt > 0);
+    erase_in_a_blackout(&cluster, &[]);
+    cluster.read_back(&volume, 0);
+    cluster.delete_volume(&volume);
+    cluster.check_nothing_is_left();
 }
 
 #[test]

@@ -171,9 +171,7 @@ fn a_scrub_has_the_false_piece_of_a_stripe_rebuilt_and_no_other() {
     }
 }
 
-// P27: a scrub compares signed copies only if their extent has been squeezed.
 #[test]
-#[should_panic(expected = "the false copy outlives the scrub")]
 fn a_scrub_has_a_false_copy_with_signatures_rebuilt() {
     let cluster = cluster_with_data(Shape::roomy(6), copies(2));
     cluster.close_volumes();

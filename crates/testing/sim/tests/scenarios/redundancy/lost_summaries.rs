@@ -3,8 +3,9 @@
 use std::ops::RangeBounds;
 
 use weir_core::slot::SLOT_BYTES;
-use weir_sim::Machine::{Gateway, Node};
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Ledger};
+use weir_wire::WarningCode;
 
 use super::lost_slots::{NONE, cell, shape, spare_bytes, until_whole, warns_of_loss};
 use crate::{SECOND, copies};
@@ -114,35 +115,121 @@ fn a_squeezed_extent_is_read_and_repaired_whole_if_either_end_has_lost_the_bitma
     }
 }
 
-/// Returns a snapshot of two blocks, whose extent was squeezed before the upgrade.
-fn squeezed_by_version_9(cluster: &Cluster) -> Ledger<'_> {
+/// Returns a snapshot of two blocks, whose extent has been squeezed.
+fn squeezed(cluster: &Cluster) -> Ledger<'_> {
     let mut disk = written(cluster);
     disk.trim(2..BLOCKS);
     let snapshot = disk.copied_as(&cluster.snapshot(&disk.handle(copies(2)), "sparse").name);
     cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
-    cluster.finish_upgrade();
     cluster.close_volumes();
     snapshot
+}
+
+fn has_fragile_data(cluster: &Cluster) -> bool {
+    cluster.status().warnings.iter().any(|warning| warning.code == WarningCode::FragileData)
+}
+
+/// Finishes the upgrade while no gateway runs, and sees that status warns until they have rewritten the old data.
+fn upgrade_and_refit(cluster: &Cluster) {
+    let gateways = || (0..cluster.shape.gateways).map(Gateway);
+    gateways().for_each(|gateway| cluster.process(gateway).crash());
+    cluster.world.run_for(20 * SECOND);
+    cluster.finish_upgrade();
+    cluster.wait_until("a warning", || has_fragile_data(cluster));
+    gateways().for_each(|gateway| cluster.ensure_running(gateway));
+    cluster.wait_until("the refits", || !has_fragile_data(cluster));
 }
 
 #[test]
 fn what_version_9_has_squeezed_is_salvaged_without_a_twin() {
     let cluster = Cluster::before_upgrade(1, shape(true));
-    let (snapshot, nodes) = (squeezed_by_version_9(&cluster), cluster.first_extent_nodes());
+    let (snapshot, nodes) = (squeezed(&cluster), cluster.first_extent_nodes());
     cluster.world.run_for(30 * SECOND);
     snapshot.rot(nodes[0], 1);
+    (0..cluster.shape.gateways).for_each(|gateway| cluster.process(Gateway(gateway)).crash());
+    cluster.world.run_for(20 * SECOND);
+    cluster.finish_upgrade();
     cluster.process(Node(nodes[1])).crash();
     until_whole(&cluster);
+    assert!(has_fragile_data(&cluster));
+    cluster.ensure_running(Gateway(0));
     assert_eq!(snapshot.unreadable(), [1]);
+    cluster.wait_until("the refit", || !has_fragile_data(&cluster));
+    assert_eq!(snapshot.unreadable(), [1]);
+    cluster.ensure_running(Node(nodes[1]));
+    cluster.wait_until("the block to return", || snapshot.unreadable().is_empty());
 }
 
-// P65: nothing gives an older snapshot a second summary, or an older extent a twin.
 #[test]
-#[should_panic(expected = "the extent is not repaired")]
 fn a_lost_bitmap_of_version_9_does_not_stop_the_repair_of_its_extent() {
-    let cluster = Cluster::before_upgrade(1, shape(false));
-    squeezed_by_version_9(&cluster);
-    lose_slots_tagged(&cluster, &BITMAP_TAG, 0..1);
-    cluster.world.run_for(100 * SECOND);
-    assert_eq!(cluster.status().degraded_bytes, 0, "the extent is not repaired");
+    for checks_jobs in [false, true] {
+        let cluster = Cluster::before_upgrade(1, shape(checks_jobs));
+        let snapshot = squeezed(&cluster);
+        upgrade_and_refit(&cluster);
+        lose_slots_tagged(&cluster, &BITMAP_TAG, 0..1);
+        cluster.world.run_for(100 * SECOND);
+        assert_eq!(cluster.status().degraded_bytes, 0, "the extent is not repaired");
+        assert_eq!(snapshot.lost(), NONE);
+    }
+}
+
+#[test]
+fn a_bad_sector_in_a_summary_of_version_9_costs_no_block() {
+    fn snapshot(cluster: &Cluster) -> Ledger<'_> {
+        let disk = written(cluster);
+        disk.copied_as(&cluster.snapshot(&disk.handle(copies(2)), "old").name)
+    }
+    for (checks_jobs, sector) in [(false, 0..2), (false, 1..3), (true, 0..2)] {
+        for make in [written, snapshot, squeezed] {
+            let cluster = Cluster::before_upgrade(1, shape(checks_jobs));
+            let disk = make(&cluster);
+            cluster.close_volumes();
+            upgrade_and_refit(&cluster);
+            lose_slots_tagged(&cluster, &SUMMARY_TAG, sector.clone());
+            assert_eq!(disk.unreadable(), NONE);
+            until_whole(&cluster);
+            cluster.wait_until("the loss to cost nothing", || !warns_of_loss(&cluster));
+            cluster.close_volumes();
+            assert_eq!(disk.lost(), NONE);
+        }
+    }
+}
+
+/// The volume has been open since before the refit, and its snapshot takes over the checkpoint of version 9.
+#[test]
+fn a_squeeze_keeps_the_repeats_that_a_refit_has_added() {
+    for checks_jobs in [false, true] {
+        let cluster = Cluster::before_upgrade(1, shape(checks_jobs));
+        let mut disk = written(&cluster);
+        disk.trim(30..BLOCKS);
+        cluster.close_volumes();
+        let client = disk.connect();
+        cluster.wait("a read", client.read(0, 4096)).unwrap();
+        cluster.finish_upgrade();
+        cluster.world.run_for(SECOND);
+        cluster.wait_until("the refit", || !has_fragile_data(&cluster));
+        let snapshot = disk.copied_as(&cluster.snapshot(&disk.handle(copies(2)), "sparse").name);
+        cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+        drop(client);
+        cluster.close_volumes();
+        lose_slots_tagged(&cluster, &SUMMARY_TAG, 0..2);
+        assert_eq!(snapshot.unreadable(), NONE);
+    }
+}
+
+#[test]
+fn a_reader_goes_on_through_a_refit_and_no_later_term_refits_again() {
+    let cluster = Cluster::before_upgrade(1, shape(true));
+    let snapshot = squeezed(&cluster);
+    let client = snapshot.connect();
+    let read = || assert_eq!(cluster.wait("a read", client.read(4096, 4096)).unwrap(), snapshot.contents(1));
+    read();
+    cluster.finish_upgrade();
+    cluster.world.run_for(30 * SECOND);
+    read();
+    let pieces = || (cluster.first_extent_nodes(), cluster.extents()[0].piece_bytes);
+    let refitted = pieces();
+    cluster.restart(Controller(0));
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!((pieces(), has_fragile_data(&cluster), spare_bytes(&cluster)), (refitted, false, 0));
 }

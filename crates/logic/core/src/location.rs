@@ -3,8 +3,8 @@
 use std::fmt;
 use std::num::NonZeroU64;
 
+use crate::ExtentNumber;
 use serde::{Deserialize, Serialize};
-use weir_core::ExtentNumber;
 
 const SLOT_BITS: u32 = 20;
 /// The highest number that fits is left unused, so that counting on from a location cannot overflow.

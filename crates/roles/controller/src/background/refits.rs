@@ -1,0 +1,262 @@
+//! Has gateways [refit](weir_wire::refit) the extents that lack a protection which new ones have.
+//!
+//! Which they are follows from the records alone, so a new controller simply goes on. Each gateway rewrites one at a time,
+//! at the [pace](super::optional_pace) of other work that nothing waits for. An extent gets all that it lacks with its new layout.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use weir_core::compat::Gate;
+use weir_core::size::Size;
+use weir_core::slot::{self, MAX_EXTENT_SLOTS};
+use weir_core::{ExtentId, PieceId, Root, SessionId, SlotBitmap, VolumeId};
+use weir_host::Instant;
+use weir_wire::control::{Extent, Notification};
+use weir_wire::refit::{Refit, Repeats};
+use weir_wire::{Warning, warning};
+
+use super::{JobId, Repairs, Resources, Rewrites};
+use crate::cell_info::CellInfo;
+use crate::context::Context;
+use crate::extents::{Extents, is_open, original_slots, slots};
+use crate::ownership::{Sessions, Volumes};
+use crate::space::SpaceAccounts;
+use crate::versions::Versions;
+
+/// After this many extents that could not be started on, the queue pauses.
+const MAX_FRUITLESS_TRIALS: usize = 16;
+const CHECKPOINTS_PER_STEP: usize = 1024;
+const PAUSE: Duration = Duration::from_millis(100);
+const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_secs(1);
+/// A gateway that keeps its session and does not answer has lost the order.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(1200);
+
+#[derive(Default)]
+pub struct Refits {
+    /// The sealed extents that lack something.
+    due: BTreeMap<ExtentId, Lack>,
+    total: Lack,
+    /// The extents that hold the only instance of a part of a summary, with the volumes and snapshots that needed it.
+    lone_summaries: BTreeMap<ExtentId, Vec<VolumeId>>,
+    orders: BTreeMap<SessionId, Order>,
+    /// The extents take turns, so that one which cannot be signed holds up no others.
+    last_tried: Option<ExtentId>,
+    not_before: Instant,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Lack {
+    unsigned_bytes: u64,
+    /// An extent is fragile if one slot of it is all that there is of a summary or a bitmap.
+    fragile_extents: u64,
+}
+
+struct Order {
+    job: JobId,
+    first_piece: PieceId,
+    given_at: Instant,
+}
+
+/// Whether the extent is sealed, and its nodes are believed although the cell signs what it writes now.
+pub fn lacks_signatures(cx: &Context, extent: &Extent) -> bool {
+    cx.secrets.is_some() && extent.key.get().is_none() && !is_open(extent)
+}
+
+/// Returns the volume's checkpoint, if that has its summary only once.
+fn lone_root(volumes: &Volumes, id: VolumeId) -> Option<Root> {
+    Root::decode(&volumes.get(id)?.record.checkpoint).filter(|root| root.repeats.get().is_none())
+}
+
+/// Returns the extent's length after a refit, or `None` if it cannot have these repeats.
+fn slots_after_refit(extent: &Extent, repeats: Option<&Repeats>) -> Option<u32> {
+    let is_lost = |&slot: &u32| extent.losses.get().is_some_and(|losses| losses.slots.contains(slot));
+    if repeats.is_some_and(|it| it.numbers().end > MAX_EXTENT_SLOTS || it.slots.iter().any(is_lost)) {
+        return None;
+    }
+    let added = repeats.map_or(0, |repeats| repeats.numbers().len() as u32);
+    let Some(original_slots) = extent.squeezed_from else { return Some(slots(extent) + added) };
+    let old_bitmaps = SlotBitmap::slots_needed(original_slots) * extent.has_twin.get().map_or(1, |()| 2);
+    let new_bitmaps = SlotBitmap::slots_needed(original_slots + added) * 2;
+    (slots(extent) + added + new_bitmaps).checked_sub(old_bitmaps)
+}
+
+impl Refits {
+    pub fn consider(&mut self, cx: &Context, id: ExtentId, extent: &Extent) {
+        self.withdraw(id);
+        if extent.repeats.get().is_some() {
+            self.forget_summary_in(id);
+        }
+        let lacks_twin = extent.squeezed_from.is_some() && extent.has_twin.get().is_none();
+        let lack = Lack {
+            unsigned_bytes: if lacks_signatures(cx, extent) { slot::bytes_of(slots(extent)) } else { 0 },
+            fragile_extents: (lacks_twin || self.lone_summaries.contains_key(&id)).into(),
+        };
+        if lack != Lack::default() && !is_open(extent) {
+            self.due.insert(id, lack);
+            self.total.unsigned_bytes += lack.unsigned_bytes;
+            self.total.fragile_extents += lack.fragile_extents;
+        }
+    }
+
+    pub(super) fn withdraw(&mut self, id: ExtentId) {
+        let lack = self.due.remove(&id).unwrap_or_default();
+        self.total.unsigned_bytes -= lack.unsigned_bytes;
+        self.total.fragile_extents -= lack.fragile_extents;
+    }
+
+    /// Call this when the extent is deleted.
+    pub fn forget_summary_in(&mut self, id: ExtentId) {
+        self.lone_summaries.remove(&id);
+    }
+
+    pub fn look_at_checkpoints(
+        &mut self,
+        cx: &Context,
+        volumes: &mut Volumes,
+        versions: &Versions,
+        extents: &Extents,
+    ) {
+        for _ in 0..CHECKPOINTS_PER_STEP {
+            let Some(volume) = volumes.with_old_checkpoint.pop_first() else { return };
+            let Some(root) = lone_root(volumes, volume) else { continue };
+            let parts = root.summary.chunk_by(|one, next| one.extent() == next.extent());
+            let lineage = versions.tree()[volume].lineage();
+            for id in parts.filter_map(|part| lineage.id_of(part[0].extent())) {
+                let Some(extent) = extents.get(&id) else { continue };
+                self.lone_summaries.entry(id).or_default().push(volume);
+                self.consider(cx, id, extent);
+            }
+        }
+    }
+
+    /// Returns the repeats that the extent needs. Its summary may have been replaced or deleted since it was found.
+    fn repeats_for(&mut self, env: &Resources, id: ExtentId) -> Option<Repeats> {
+        let extent = &env.extents[&id];
+        let repeats = self.lone_summaries.get(&id)?.iter().find_map(|&volume| {
+            let summary = lone_root(env.volumes, volume)?.summary.into_iter();
+            let slots = Vec::from_iter(summary.filter(|at| at.extent() == id.number).map(|at| at.slot()));
+            let (from, times) = (original_slots(extent), Root::repeats_for(slots.len()) - 1);
+            (!slots.is_empty()).then_some(Repeats { slots, from, times })
+        });
+        if repeats.is_none() {
+            self.forget_summary_in(id);
+            self.consider(env.cx, id, extent);
+        }
+        repeats
+    }
+
+    pub(super) fn note_failure(&mut self, now: Instant) {
+        self.not_before = now + PAUSE_AFTER_A_FAILURE;
+    }
+
+    /// Returns the job that a gateway's answer ends, if it was awaited.
+    pub fn take_answered(&mut self, session: SessionId, first_piece: PieceId) -> Option<JobId> {
+        self.orders.get(&session).filter(|order| order.first_piece == first_piece)?;
+        self.orders.remove(&session).map(|order| order.job)
+    }
+
+    /// Returns the jobs for which no answer is expected any more.
+    pub fn take_unanswered(&mut self, now: Instant, sessions: &Sessions) -> Vec<JobId> {
+        let is_over = |session: &SessionId, order: &mut Order| {
+            sessions.get(session).is_none_or(|it| it.steady_for(now).is_none())
+                || now - order.given_at >= ANSWERED_WITHIN
+        };
+        self.orders.extract_if(.., is_over).map(|(_, order)| order.job).collect()
+    }
+
+    pub fn warnings(&self, cell: &CellInfo, space: &SpaceAccounts) -> impl Iterator<Item = Warning> {
+        let gate = Gate::<10>::open(cell.cluster_version());
+        let when = match gate {
+            Err(_) => "after `weir upgrade finish`",
+            Ok(_) if space.is_tight() => "once there is more free space",
+            Ok(_) => {
+                "in the background, unless a repair, a restore or a disagreement of its pieces is unfinished"
+            }
+        };
+        let Lack { unsigned_bytes, fragile_extents } = self.total;
+        let unsigned = (unsigned_bytes > 0).then(|| {
+            warning!(
+                UnsignedData,
+                "{} has no signatures yet, so a node whose key was stolen could falsify it. Gateways rewrite it {when}.",
+                Size(unsigned_bytes)
+            )
+        });
+        // Until the upgrade is finished, that goes for all data.
+        let fragile = (fragile_extents > 0 && gate.is_ok()).then(|| {
+            warning!(
+                FragileData,
+                "Data from before the upgrade still has its summary or bitmap only once, in {fragile_extents} of the extents. \
+                 Damage beyond the policy there could cost a whole extent, snapshot or volume. Gateways rewrite that data {when}."
+            )
+        });
+        unsigned.into_iter().chain(fragile)
+    }
+
+    fn take_turn(&mut self) -> Option<ExtentId> {
+        let after =
+            self.due.range((self.last_tried.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        self.last_tried = after.chain(&self.due).map(|(&id, _)| id).next();
+        self.last_tried
+    }
+}
+
+impl Rewrites {
+    /// The `disputed` extents are left as they are, since a signature would vouch for a guess.
+    pub fn start_refits(&mut self, env: &mut Resources, repairs: &Repairs, disputed: &BTreeSet<ExtentId>) {
+        let (now, mut fruitless) = (env.cx.now, 0);
+        let Ok(gate) = Gate::open(env.cell.cluster_version()) else { return };
+        while !self.refits.due.is_empty()
+            && now >= self.refits.not_before
+            && self.may_start_optional_rewrite(env, repairs)
+        {
+            let steady = env.sessions.iter().filter(|(_, session)| session.steady_for(now).is_some());
+            let idle = steady.map(|(&id, _)| id).filter(|id| !self.refits.orders.contains_key(id));
+            let Some(session) = idle.choose(&mut env.cx.rng) else {
+                self.refits.not_before = now + PAUSE;
+                return;
+            };
+            let id = self.refits.take_turn().expect("some are due");
+            let repeats = self.refits.repeats_for(env, id);
+            let may_start =
+                self.refits.due.contains_key(&id) && !disputed.contains(&id) && !env.space.is_tight();
+            if !may_start || self.start_refit(env, repairs, (gate, session), id, repeats).is_none() {
+                fruitless += 1;
+            }
+            if fruitless >= MAX_FRUITLESS_TRIALS.min(self.refits.due.len()) {
+                self.refits.not_before = now + PAUSE;
+            }
+        }
+    }
+
+    fn start_refit(
+        &mut self,
+        env: &mut Resources,
+        repairs: &Repairs,
+        (gate, session): (Gate<10>, SessionId),
+        id: ExtentId,
+        repeats: Option<Repeats>,
+    ) -> Option<()> {
+        let (extent, policy) = (&env.extents[&id], env.versions.policy_of(env.volumes, id));
+        let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
+        // Until a restore is finished, the old pieces would give no room back.
+        let is_kept = pieces.iter().any(|piece| env.space.must_keep(piece.id));
+        if is_kept || !policy.allows(scheme) || repairs.pending.contains_key(&id) || env.jobs.is_busy(id) {
+            return None;
+        }
+        let new_slots = slots_after_refit(extent, repeats.as_ref())?;
+        let limits = env.space.conversion_limits(env.volumes, policy, true);
+        let targets = env.space.place_rewrite(env.cx, env.extents, &limits, id, scheme, new_slots).ok()?;
+        let key = extent.key.get().copied().or_else(|| env.cx.new_extent_key(env.cell.cluster_version()));
+        let new_layout = env.space.new_layout(scheme, &targets);
+        self.charge_optional_rewrite(env, repairs, id, &new_layout);
+        let first_piece = new_layout.pieces()[0].id;
+        let order = Refit { gate, extent: extent.clone(), key, repeats, new_layout, new_slots };
+        let job = env.jobs.enter_refit(env.space, id, &order);
+        self.refits.orders.insert(session, Order { job, first_piece, given_at: env.cx.now });
+        env.sessions.tell(env.cx, session, Notification::Refit(Box::new(order)));
+        self.recheck_room(env, repairs);
+        Some(())
+    }
+}

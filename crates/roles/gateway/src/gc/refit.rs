@@ -1,0 +1,85 @@
+//! Rewrites an extent with the protections that it lacks, when the controller asks for a [`Refit`].
+//!
+//! Every slot keeps its number, so no map changes, and it makes no difference whether a volume or a snapshot keeps the
+//! extent. The gateway need not own either. Only what the pieces agree on is signed.
+
+use std::num::NonZeroU64;
+
+use bytes::BytesMut;
+use weir_core::slot::{SLOT_BYTES, is_lost};
+use weir_core::{Heat, SlotBitmap};
+use weir_host::Host;
+use weir_wire::control::ExtentState;
+use weir_wire::refit::{NotRefitted, Refit};
+
+use super::output::Output;
+use crate::cell::Nodes;
+use crate::extents::Signer;
+use crate::fetch::{Examination, Verdict};
+
+/// Returns the signature of the extent's bitmap, if it has one, once all the new pieces are durable.
+pub async fn refit(host: &Host, nodes: &Nodes, order: Refit) -> Result<Option<NonZeroU64>, NotRefitted> {
+    let Refit { gate, extent, key, repeats, new_layout, new_slots } = order;
+    let ExtentState::Sealed { slots } = extent.state else { return Err(NotRefitted::Failed) };
+    let (signer, was_signed) = (key.map(Signer::new), extent.key.get().is_some());
+    let (added, squeezed_from) = (repeats.as_ref().map_or(0..0, |it| it.numbers()), extent.squeezed_from);
+    let mut output = Output::as_given(extent.number, &new_layout, new_slots, nodes);
+    let mut examination = Examination::new(host, nodes, extent, slots).at_leisure();
+    // The number of the slot in each of the old places. Those of a bitmap have none.
+    let mut numbers = Vec::from_iter((0..slots).map(Some)).into_iter();
+    let (mut bitmap, mut repeated) = (None, BytesMut::new());
+    while let Some(verdict) = examination.next_row().await {
+        let mut row = match verdict {
+            Verdict::True(row) => BytesMut::from(row),
+            Verdict::Disputed => return Err(NotRefitted::Disputed),
+            Verdict::Unknown => return Err(NotRefitted::Failed),
+        };
+        if let Some(original_slots) = squeezed_from.filter(|_| bitmap.is_none()) {
+            // The whole of a bitmap lies in the first row.
+            let count = SlotBitmap::slots_needed(original_slots) as usize;
+            let stored = row.get(..count * SLOT_BYTES).ok_or(NotRefitted::Failed)?;
+            let old =
+                SlotBitmap::from_slots(stored, original_slots, slots).map_err(|_| NotRefitted::Failed)?;
+            numbers = Vec::from_iter(old.numbers()).into_iter();
+            let new = SlotBitmap::of(original_slots.max(added.end), old.slots().chain(added.clone()));
+            write(host, &mut output, bitmap.insert(new.with_twin(gate).to_slots())).await?;
+        }
+        for (slot, number) in row.chunks_mut(SLOT_BYTES).zip(&mut numbers) {
+            let Some(number) = number else { continue };
+            if repeats.as_ref().is_some_and(|it| it.of(number).next().is_some()) && !is_lost(slot) {
+                repeated.extend_from_slice(slot);
+            }
+            // The mark of a lost slot has no signature.
+            if let Some(signer) = signer.as_ref().filter(|_| !was_signed && !is_lost(slot)) {
+                signer.sign(number, slot);
+            }
+            write(host, &mut output, slot).await?;
+        }
+    }
+    if repeated.len() != repeats.map_or(0, |it| it.slots.len()) * SLOT_BYTES {
+        return Err(NotRefitted::Failed);
+    }
+    for (number, slot) in added.zip(repeated.chunks(SLOT_BYTES).cycle()) {
+        let mut slot = BytesMut::from(slot);
+        signer.iter().for_each(|signer| signer.sign(number, &mut slot));
+        write(host, &mut output, &slot).await?;
+    }
+    write(host, &mut output, bitmap.as_deref().unwrap_or_default()).await?;
+    if output.room() > 0 {
+        return Err(NotRefitted::Failed);
+    }
+    output.finish().await.map_err(|_| NotRefitted::Failed)?;
+    Ok(key.zip(bitmap).map(|(key, bitmap)| key.sign_bitmap(&bitmap)))
+}
+
+async fn write(host: &Host, output: &mut Output, slots: &[u8]) -> Result<(), NotRefitted> {
+    for slot in slots.chunks(SLOT_BYTES) {
+        if output.room() == 0 || output.push(slot, Heat::COLD).await.is_err() {
+            return Err(NotRefitted::Failed);
+        }
+        if output.slots().is_multiple_of(super::cleaner::SLOTS_PER_STEP) {
+            host.yield_now().await;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,20 @@
+# An erased store turned NVMe hosts away for good
+
+**How it showed.** An independent review erased a controller's store and its state directory while the cell's nodes were away. A host that connected again was told that its subsystem does not exist, and Linux then deletes the disk.
+
+**Cause.** A store without nodes counts as validated. Lookups by name also waited until it could tell that it was no erased one, but the two calls about attachments did not.
+
+**Fix.** They now wait in the same way. The test is `an_erased_store_denies_no_attachment_although_the_controllers_have_forgotten_too`.
+
+## The default of `--state-dir`
+
+A controller that was started by hand remembered nothing.
+
+| Default | Verdict |
+|---|---|
+| In the store's directory | No. It is erased with the store, and etcd has none |
+| Under the user's home or `/var/lib` | No. A second cluster on the machine would be taken for the first one's erased store |
+| None, and the flag is required | No. Every command line of 0.2.0 would fail, for a guard that matters only if blank nodes of three failure domains call first |
+| **Where it keeps revocations and the metadata's secrets** | Chosen. That place already has to outlive the store, and belongs to one cluster |
+
+Without credentials there is no such place, and the memory stays off.
