@@ -1,10 +1,13 @@
 //! `weir etcd` becomes an etcd member, with the flags that Weir needs.
 //!
 //! etcd reads its revocation list at each handshake, from 3.6 on only as DER, and believes whatever the file says. So
-//! it gets a copy of its own, which a small process beside it keeps up to date, and which never goes back.
+//! it gets a copy of its own, which a small process beside it keeps up to date, and which never goes back. If that
+//! keeper dies the member is stopped, so that it never goes on with an old list, and systemd starts both again.
 
 use std::convert::Infallible;
 use std::ffi::OsString;
+use std::io::{self, PipeReader, PipeWriter};
+use std::os::fd::AsRawFd;
 use std::os::unix::process::{CommandExt, parent_id};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -47,10 +50,13 @@ impl Etcd {
     fn become_member(self, list: Option<List>) -> Result<Infallible> {
         let mut etcd = Command::new("etcd");
         etcd.args(weir_stores::ETCD_FLAGS);
+        // If this fails, the reader is dropped first, and so sends no signal before the error has been printed.
+        let (writer, _reader);
         if let Some(list) = list {
             // A list that is turned down is logged by the keeper.
             list.update().or_else(|error| if list.copy().exists() { Ok(()) } else { Err(error) })?;
-            list.start_keeper()?;
+            (_reader, writer) = lifeline().context("cannot tie etcd to the keeper of its revocation list")?;
+            list.start_keeper(writer.try_clone()?)?;
             list.secure(&mut etcd);
         }
         Err(etcd.args(self.flags).exec()).context("cannot run etcd, which Debian has in etcd-server")
@@ -81,9 +87,12 @@ impl List {
         etcd.arg("--peer-cert-allowed-hostname").arg(host_name(Role::Etcd));
     }
 
-    fn start_keeper(&self) -> Result<()> {
+    fn start_keeper(&self, lifeline: PipeWriter) -> Result<()> {
         let mut keeper = Command::new(env::current_exe()?);
-        keeper.args(["etcd", "--beside", &std::process::id().to_string()]).stdin(Stdio::null());
+        keeper
+            .args(["etcd", "--beside", &std::process::id().to_string()])
+            .stdin(Stdio::null())
+            .stdout(lifeline);
         keeper.arg("--credentials").arg(&self.from).arg("--keep-revocations-in").arg(&self.kept_in);
         keeper.spawn().context("cannot start the keeper of etcd's revocation list")?;
         Ok(())
@@ -125,6 +134,23 @@ impl List {
         tracing::info!("took a new revocation list");
         Ok(())
     }
+}
+
+/// Returns a pipe whose reader outlasts `exec`. This process gets SIGTERM once no process has the writer any more.
+fn lifeline() -> io::Result<(PipeReader, PipeWriter)> {
+    /// Linux has this command on every processor that Debian has, but the crate `libc` lacks it.
+    const F_SETSIG: libc::c_int = 10;
+    let (reader, writer) = io::pipe()?;
+    let own = std::process::id() as libc::c_int;
+    for (command, value) in
+        [(libc::F_SETFD, 0), (libc::F_SETOWN, own), (F_SETSIG, libc::SIGTERM), (libc::F_SETFL, libc::O_ASYNC)]
+    {
+        // SAFETY: The descriptor is open, and each of these commands takes an integer.
+        if unsafe { libc::fcntl(reader.as_raw_fd(), command, value) } < 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok((reader, writer))
 }
 
 fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>> {

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use super::refusals::{assert_says, etcd_lets_in, status};
 use super::tenants::{error_message, qemu_img};
 use super::{holding, on_host, secured};
@@ -238,4 +240,25 @@ fn no_revoked_key_gets_into_etcd_or_a_gateway_while_the_authority_is_changed() {
         assert!(!etcd_lets_in(&cluster, Some(revoked)), "{} gets into etcd", revoked.display());
         eventually("the gateway has the list", || !opens(&cluster, revoked, "red"));
     }
+}
+
+#[test]
+fn a_member_of_etcd_stops_when_the_keeper_of_its_list_dies_and_starts_again_with_a_new_one() {
+    let cluster = secured("metadata = \"etcd\"");
+    let beside = format!("--beside\0{}\0", cluster.pid("e0").as_raw_nonzero());
+    let is_keeper = |path: &Path| {
+        fs::read_to_string(path.join("cmdline"))
+            .is_ok_and(|line| line.contains(&beside) && line.contains(cluster.path("").to_str().unwrap()))
+    };
+    let keeper = fs::read_dir("/proc").unwrap().flatten().find(|entry| is_keeper(&entry.path())).unwrap();
+    let keeper = Pid::from_raw(keeper.file_name().to_str().unwrap().parse().unwrap()).unwrap();
+    kill_process(keeper, Signal::KILL).unwrap();
+    eventually("the member has stopped", || !cluster.is_alive("e0"));
+
+    cluster.ensure_running();
+    let eve = cluster.issue("operator", "eve");
+    eventually("the member serves again", || etcd_lets_in(&cluster, Some(&eve)));
+    succeed(&mut revoke(&cluster, "operator eve --yes"));
+    hand_list_to(&cluster, "e0");
+    assert!(!etcd_lets_in(&cluster, Some(&eve)));
 }
