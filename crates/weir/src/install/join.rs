@@ -77,7 +77,11 @@ impl Join {
         files::create_directory(Path::new(HOME))?;
         fs::set_permissions(HOME, Permissions::from_mode(0o755))
             .with_context(|| format!("cannot open up {HOME}"))?;
-        files::replace(&Path::new(HOME).join("cluster.env"), bundle.settings.as_bytes())?;
+        let cluster_file = Path::new(HOME).join("cluster.env");
+        let rack_before = read_settings(machine_file)?.get("RACK").map(String::from);
+        let needs_restart = fs::read(&cluster_file).is_ok_and(|before| before != bundle.settings.as_bytes())
+            || rack_before.is_some_and(|it| Some(&*it) != machine.get("RACK"));
+        files::replace(&cluster_file, bundle.settings.as_bytes())?;
         files::replace(machine_file, machine.text().as_bytes())?;
         let mut units = Vec::new();
         for (service, Packed(credentials)) in &bundle.services {
@@ -99,12 +103,15 @@ impl Join {
             // It waits for the cluster, so it is left for the next boot.
             run("systemctl", ["enable", "weir-gateway-ready"])?;
         }
-        output.show(&json!({ "machine": bundle.machine, "units": units, "started": is_booted }), || {
+        let joined = json!({ "machine": bundle.machine, "units": units, "started": is_booted, "needs_restart": needs_restart });
+        output.show(&joined, || {
+            let restart = "\nIts settings have changed, and a role takes them only when it is restarted. Do one machine at a time.";
             format!(
-                "{} {} {}. `weir status` shows when it is up.\n{} holds its keys, and can be deleted now.",
+                "{} {} {}. `weir status` shows when it is up.{}\n{} holds its keys, and can be deleted now.",
                 bundle.machine,
                 if is_booted { "runs" } else { "will boot with" },
                 units.join(", "),
+if needs_restart { restart } else { "" },
                 bundle_file.display()
             )
         })

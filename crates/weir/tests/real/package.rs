@@ -118,8 +118,11 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
     let (machine, key) = ("sort /etc/weir/machine.env", "cat /etc/weir/node/client-key.pem");
     root.run("echo STORE_STATE=existing >> /etc/weir/machine.env");
     let before = [machine, key].map(|script| root.run(script));
-    root.run("weir ca bundle s1 etcd controller node gateway --ca ca; weir join s1.bundle");
+    let again = "weir ca bundle s1 etcd controller node gateway --ca ca; weir join s1.bundle";
+    assert!(!root.run(again).contains("restarted"));
     assert!(root.run(machine) == before[0] && root.run(key) != before[1]);
+    root.run("echo WEIR_LOG=debug >> cluster.env");
+    assert!(root.run(again).contains("only when it is restarted"));
 
     root.run("install -d -o weir-etcd /var/lib/weir-etcd; echo 1 > /var/lib/weir-etcd/db; echo 2 > /srv/weir/flash/disk");
     let (data, configuration) = (root.run(LIST_DATA), root.run("grep -r . /etc/weir | sort"));
