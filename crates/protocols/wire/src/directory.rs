@@ -89,6 +89,17 @@ pub struct GetVolumeList {
     pub cell: CellId,
     /// The call is refused while a directory with another store keeps calling.
     pub directory: Added<9, DirectoryVersion>,
+    /// The mark of a list that the caller has. The cell may then leave out what has not changed since.
+    pub since: Added<10, ListMark>,
+}
+
+/// How many changes to names a cell's leader had counted when it made a list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListMark {
+    pub gate: Gate<10>,
+    /// Each term draws its own.
+    pub series: u64,
+    pub changes: u64,
 }
 
 /// How far the directory's store has come. The cell records it, and so can expose an older store or another one.
@@ -144,7 +155,7 @@ pub struct VolumeList {
     pub cluster_version: ClusterVersion,
     pub permit: Permit,
     pub names: Vec<String>,
-    /// Those of them that are [marked for deletion](MarkForDeletion).
+    /// All the volumes that are [marked for deletion](MarkForDeletion).
     pub marked: Vec<String>,
     /// For each of the names, the number of the call that gave it. That tells a volume from any other which has had the
     /// name, and unlike the volume's identifier it outlasts a rollback to a snapshot.
@@ -155,6 +166,10 @@ pub struct VolumeList {
     pub directory: Added<9, Option<MetadataVersion>>,
     pub unsettled: Added<9, Unsettled>,
     pub quotas: Added<9, QuotaCopy>,
+    pub mark: Added<10, ListMark>,
+    /// If this is there, only the names that may have changed [since](GetVolumeList::since) are listed. These are the ones that
+    /// no volume has now.
+    pub gone: Added<10, Vec<String>>,
 }
 
 /// A cell's copy of the whole cluster's quotas.

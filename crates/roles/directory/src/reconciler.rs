@@ -56,6 +56,8 @@ pub struct Reconciler {
     permit_in_use: Mutex<()>,
     /// A term's first list only looks at what the cell has on record, so that the store is checked before that is replaced.
     has_looked: Cell<bool>,
+    /// Whether the next list is to be whole, as it is after a failure or a quiet time.
+    wants_all_names: Cell<bool>,
     /// The version of the directory's store that the cell is believed to have on record. The store has been checked
     /// against it.
     recorded: Cell<Option<MetadataVersion>>,
@@ -80,6 +82,7 @@ impl Reconciler {
             refuses_creation: Cell::default(),
             has_met_stranger: Cell::default(),
             permit_in_use: Mutex::default(),
+            wants_all_names: Cell::new(true),
             has_looked: Cell::default(),
             recorded: Cell::default(),
             recording: Mutex::default(),
@@ -289,13 +292,12 @@ impl Reconciler {
             if self.last_error.replace(last_error.clone()) != last_error && last_error.is_some() {
                 tracing::warn!("{}", self.describe_error());
             }
+            self.wants_all_names.set(last_error.is_some());
             match last_error {
                 Some(_) => leader.host.sleep(RETRY_PAUSE).await,
                 None => {
-                    _ = leader
-                        .host
-                        .timeout(VOLUME_LIST_EVERY, self.work_arrived.until(|| self.has_work.get()))
-                        .await
+                    let work = self.work_arrived.until(|| self.has_work.get());
+                    self.wants_all_names.set(leader.host.timeout(VOLUME_LIST_EVERY, work).await.is_err());
                 }
             }
         }
@@ -377,7 +379,11 @@ impl Reconciler {
             let doubts = leader.look(|volume_index| volume_index.doubts);
             let version = DirectoryVersion { now: leader.metadata_version(), replaces: self.recorded.get() };
             let directory = if self.has_looked.get() { Added::always(version) } else { Added::default() };
-            let volume_list = self.ask(&GetVolumeList { cell: self.cell, directory }, CALL_TIMEOUT).await?;
+            let mark =
+                leader.look(|index| index.list_mark(self.cell)).filter(|_| !self.wants_all_names.get());
+            let since = mark.map(|mark| Added::new(mark.gate, mark)).unwrap_or_default();
+            let volume_list =
+                self.ask(&GetVolumeList { cell: self.cell, directory, since }, CALL_TIMEOUT).await?;
             let compared = volume_list.unsettled.get().map_or(0, |it| it.cells_compared.into());
             if compared > leader.cells() {
                 return Err(refusal!(
@@ -436,6 +442,7 @@ impl Reconciler {
         loop {
             let _permit_in_use = self.permit_in_use.lock().await;
             let volume_list = self.list(leader).await?;
+            self.wants_all_names.set(false);
             // The term is confirmed after the volume list, so any later leader's first list comes after this one and
             // voids its permit.
             let step = |volume_index: &mut VolumeIndex| {

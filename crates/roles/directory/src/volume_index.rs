@@ -18,6 +18,7 @@
 
 mod cell_stores;
 mod completeness;
+mod listing;
 mod quotas;
 mod reconciling;
 mod shared_names;
@@ -42,7 +43,7 @@ use weir_wire::{AdminError, refusal};
 
 pub use self::cell_stores::CellStore;
 use self::completeness::{Complete, MIN_CELLS_FOR_COSIGNERS};
-use self::tenants::CellTenants;
+use self::listing::Listing;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
@@ -115,7 +116,7 @@ pub struct VolumeIndex {
     undecided: BTreeMap<String, usize>,
     /// The names whose last deletion this term has given up, because the cell may have another volume by that name.
     called_off: BTreeSet<String>,
-    tenants: BTreeMap<CellId, CellTenants>,
+    listings: BTreeMap<CellId, Listing>,
     quotas: Quotas,
     /// A term learns this from the cells.
     quota_revision: u64,

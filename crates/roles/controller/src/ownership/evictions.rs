@@ -86,6 +86,7 @@ impl Volumes {
             ask_again: cx.now,
         };
         self.evictions.insert(id, eviction);
+        self.note_change_of_name(id);
         self.pursue_eviction(cx, sessions, id);
     }
 
@@ -101,6 +102,7 @@ impl Volumes {
     /// Call this when the volume has changed hands, has been deleted or has come back. The caller saves the record.
     pub fn forget_eviction(&mut self, id: VolumeId) {
         self.evictions.remove(&id);
+        self.note_change_of_name(id);
         self.volume_mut(id).record.next_tenant = Added::default();
     }
 

@@ -160,6 +160,7 @@ impl Volumes {
         change(info);
         info.revision += 1;
         let notification = Notification::Altered(info.clone());
+        self.note_change_of_name(id);
         self.save_volume(cx, id);
         sessions.tell_owner(cx, self, id, notification);
     }

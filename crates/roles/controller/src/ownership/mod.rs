@@ -7,6 +7,7 @@ mod client_polls;
 mod evictions;
 mod lease;
 mod limits;
+mod listing;
 mod log;
 mod loss;
 mod notifications;

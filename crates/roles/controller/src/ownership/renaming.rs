@@ -41,6 +41,7 @@ impl Volumes {
         let record = &mut self.volume_mut(id).record;
         tracing::warn!(volume = record.info.name, "a deletion is called off, since the directory is silent");
         record.named_by = Added::always(cx.rng.random());
+        self.note_change_of_name(id);
         self.set_marked(cx, id, false);
     }
 

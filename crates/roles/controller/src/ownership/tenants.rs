@@ -65,16 +65,6 @@ impl Tenants {
 }
 
 impl Volumes {
-    /// Returns for each of [`Self::names`] the tenants that have the volume or are getting it.
-    pub fn tenants_by_name(&self) -> Vec<Vec<String>> {
-        let tenants = |name: &String| {
-            let info = self.named(name).map(|volume| &volume.record.info);
-            let next = info.and_then(|info| self.next_tenant_of(info.id)?.tenant.clone());
-            info.and_then(|info| info.tenant.clone()).into_iter().chain(next).collect()
-        };
-        self.names().iter().map(tenants).collect()
-    }
-
     /// Returns what each tenant's volumes add up to. Snapshots and deleted volumes do not count.
     pub fn allocations(&self) -> Allocations {
         let mut allocations = Allocations::new();

@@ -2,7 +2,7 @@
 //!
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, MetadataVersion, Policy, VolumeId};
 use weir_wire::admin::GrowVolume;
 use weir_wire::control::{Answer, NotActive};
@@ -77,22 +77,39 @@ impl ControllerState {
         let directory = self.cell.admit_directory(&mut self.cx, call.directory.get().copied())?;
         let cluster_version = self.cell.cluster_version();
         self.cell.void_permit(&mut self.cx)?;
+        let mark = Gate::open(cluster_version).ok().map(|gate| self.volumes.list_mark(&mut self.cx, gate));
+        let changed = call.since.get().and_then(|since| self.volumes.names_changed_since(since));
+        let is_partial = changed.is_some();
+        let (mut names, mut requests, mut tenants, mut gone) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for name in changed.map_or_else(|| self.volumes.names(), Vec::from_iter) {
+            match self.volumes.listed(&name) {
+                Some((request, its_tenants)) => {
+                    names.push(name);
+                    requests.push(request);
+                    tenants.push(its_tenants);
+                }
+                None => gone.push(name),
+            }
+        }
         let records = self.volumes.iter().map(|(_, volume)| &volume.record);
         let marked =
             records.filter(|record| record.is_marked_for_deletion).map(|record| record.info.name.clone());
         Ok(VolumeList {
             cluster_version,
             permit: self.cell.permit(),
-            names: self.volumes.names(),
+            names,
             marked: marked.collect(),
-            requests: Added::always(self.volumes.naming_requests()),
-            tenants: Added::always(self.volumes.tenants_by_name()),
+            requests: Added::always(requests),
+            tenants: Added::always(tenants),
             directory: Added::always(directory),
             unsettled: Added::always(self.cell.unsettled(&self.cx).cloned().unwrap_or_default()),
             quotas: Added::always(QuotaCopy {
                 revision: self.cell.quota_revision(),
                 quotas: self.tenants.quotas().clone(),
             }),
+            mark: mark.map(|mark| Added::new(mark.gate, mark)).unwrap_or_default(),
+            gone: if is_partial { call.since.map(|_| gone) } else { Added::default() },
         })
     }
 

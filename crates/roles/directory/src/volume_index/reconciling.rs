@@ -16,16 +16,17 @@ impl VolumeIndex {
     /// Updates the records from a cell's volume list, and returns what the cell has left to do. The cell must have been
     /// sent no change since it made the list.
     pub fn reconcile(&mut self, cell: CellId, volume_list: &VolumeList) -> Option<ChangeVolumes> {
-        let request_at = |index| volume_list.requests.get().and_then(|all| all.get(index)).copied();
-        let listed: BTreeMap<&String, Option<u64>> =
-            volume_list.names.iter().enumerate().map(|(index, name)| (name, request_at(index))).collect();
+        let in_question = self.take_in(cell, volume_list);
+        let request_of = |name| Some((name, self.listings[&cell].names.get(name)?.request));
+        let listed: BTreeMap<&String, Option<u64>> = in_question.iter().filter_map(request_of).collect();
         self.rivals.remove(&cell);
         self.adopt_other_bearers(cell, &listed);
         let mut unclaimed = listed;
         let (mut updates, mut change_volumes) = (Vec::new(), ChangeVolumes::empty(volume_list.permit));
         let mut create = BTreeMap::<u64, CreateVolumes>::new();
         let mut clone = BTreeMap::<u64, (VolumeId, CloneSnapshot)>::new();
-        for (name, entry) in self.entries.iter().filter(|(_, entry)| entry.cell == cell) {
+        let entries = in_question.iter().filter_map(|name| self.entries.get_key_value(name));
+        for (name, entry) in entries.filter(|(_, entry)| entry.cell == cell) {
             let request = entry.request.unwrap_or_default();
             match (&entry.stage, unclaimed.remove(name).is_some()) {
                 (&Stage::Coming { size_bytes, policy, shared, ref tenant }, false) => {
@@ -51,7 +52,7 @@ impl VolumeIndex {
                     };
                     clone.entry(request).or_insert_with(|| (*snapshot, call())).1.names.push(name.clone());
                 }
-                (Stage::Renaming { from }, false) if volume_list.names.contains(from) => {
+                (Stage::Renaming { from }, false) if self.listings[&cell].names.contains_key(from) => {
                     change_volumes.rename.push(RenameVolume {
                         request,
                         from: from.clone(),
@@ -85,7 +86,6 @@ impl VolumeIndex {
                 }
             }
         }
-        self.learn_tenants(cell, volume_list);
         self.heard.insert(cell);
         if self.listed_cells.insert(cell, volume_list.cluster_version) != Some(volume_list.cluster_version) {
             self.changes.push((format!("c/{cell}"), Some(compat::encode(&volume_list.cluster_version))));

@@ -3,39 +3,26 @@
 //! A term learns this from the volume lists. A cell changes a tenant only with a permit, and the new tenant is noted here
 //! before that is sent. So a tenant that is not known here does not have the volume.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use weir_core::CellId;
-use weir_wire::directory::VolumeList;
 
-use super::{Stage, VolumeIndex};
-
-pub struct CellTenants {
-    listed: BTreeMap<String, Vec<String>>,
-    /// Each name with a tenant that it may have been given to since the list.
-    given: BTreeSet<(String, String)>,
-}
+use super::{Listing, Stage, VolumeIndex};
 
 impl VolumeIndex {
-    pub(super) fn learn_tenants(&mut self, cell: CellId, list: &VolumeList) {
-        self.tenants.remove(&cell);
-        if let Some(tenants) = list.tenants.get() {
-            let listed = list.names.iter().cloned().zip(tenants.iter().cloned()).collect();
-            self.tenants.insert(cell, CellTenants { listed, given: BTreeSet::new() });
-        }
-    }
-
     pub fn note_new_tenant(&mut self, cell: CellId, name: &str, tenant: &str) {
-        self.tenants.get_mut(&cell).map(|known| known.given.insert((name.into(), tenant.into())));
+        self.listings.get_mut(&cell).map(|known| known.given.insert((name.into(), tenant.into())));
     }
 
     /// Returns true wherever the tenant is not known.
     pub fn may_belong_to(&self, name: &str, tenant: &str) -> bool {
         let Some(entry) = self.entries.get(name) else { return false };
-        let Some(CellTenants { listed, given }) = self.tenants.get(&entry.cell) else { return true };
+        let Some(Listing { names, given, .. }) = self.listings.get(&entry.cell) else { return true };
         let was_given = |name: &str| given.contains(&(name.into(), tenant.into()));
-        let was_listed =
-            |name: &str| listed.get(name).is_none_or(|known| known.iter().any(|it| it == tenant));
+        let was_listed = |name: &str| {
+            names
+                .get(name)
+                .and_then(|listed| listed.tenants.as_ref())
+                .is_none_or(|known| known.iter().any(|it| it == tenant))
+        };
         let is_recorded = match (&entry.stage, entry.stage.addition()) {
             (_, Some((_, recorded))) => recorded == Some(tenant),
             (Stage::Renaming { from }, _) => was_listed(from) || was_given(from),

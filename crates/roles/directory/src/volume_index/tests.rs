@@ -29,6 +29,8 @@ fn volume_list(names: &[&str]) -> VolumeList {
         directory: Default::default(),
         unsettled: Default::default(),
         quotas: Default::default(),
+        mark: Default::default(),
+        gone: Default::default(),
     }
 }
 
@@ -153,4 +155,38 @@ fn only_one_of_two_names_for_a_deleted_volume_is_sent_at_a_time_and_it_survives_
     volume_index.withdraw(&Declined { missing: vec![volume], spared: Vec::new() });
     assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
     assert_eq!((volume_index.cell_of("a"), volume_index.cell_of("b")), (Some(CELL), None));
+}
+
+fn changes(names: &[&str], gone: &[&str]) -> VolumeList {
+    let gone = compat::Added::new(compat::Gate::early(), volume_list(gone).names);
+    VolumeList { gone, ..volume_list(names) }
+}
+
+#[test]
+fn a_list_of_changes_frees_only_the_names_that_it_calls_gone_and_what_is_pending_is_still_ordered() {
+    let mut volume_index = VolumeIndex::default();
+    volume_index.reconcile(CELL, &volume_list(&["doomed", "kept", "old"]));
+    volume_index.create(&call(1), &[CELL]);
+    volume_index.delete(&["doomed".into()]).unwrap();
+    let rename = RenameVolume { request: 2, from: "old".into(), to: "new".into(), seen: Default::default() };
+    volume_index.rename(&rename).unwrap();
+    for _ in 0..2 {
+        let ordered = volume_index.reconcile(CELL, &changes(&[], &[])).unwrap();
+        assert_eq!(
+            [&ordered.create[0].names[0], &ordered.delete[0], &ordered.rename[0].to],
+            ["a", "doomed", "new"]
+        );
+    }
+    assert!(volume_index.reconcile(CELL, &changes(&["a", "new"], &["doomed", "old"])).is_none());
+    assert_eq!(after_a_crash(volume_index).names(), ["a", "kept", "new"]);
+}
+
+#[test]
+fn a_name_that_two_cells_have_is_not_forgotten_by_a_list_of_changes() {
+    let mut volume_index = VolumeIndex::default();
+    volume_index.reconcile(CellId(0), &volume_list(&["a"]));
+    volume_index.reconcile(CELL, &volume_list(&["a"]));
+    volume_index.reconcile(CELL, &changes(&[], &[]));
+    volume_index.reconcile(CellId(0), &changes(&[], &["a"]));
+    assert_eq!(volume_index.cell_of("a"), Some(CELL));
 }

@@ -168,3 +168,49 @@ fn a_new_tenant_is_admitted_only_once_a_silent_gateway_s_session_has_ended_and_t
     assert_eq!([finds(&mut rig, "red"), finds(&mut rig, "blue")], [[false; 2], [true; 2]]);
     assert!(rig.renew(silent).is_err());
 }
+
+/// Checks that a directory which listed the cell before the `step` is told of just these names, and needs no others.
+#[track_caller]
+fn changes_only(rig: &mut Rig, expected: &[&str], step: impl FnOnce(&mut Rig)) {
+    let others = |rig: &Rig| {
+        let names = rig.cell.volumes.names().into_iter().filter(|name| !expected.contains(&name.as_str()));
+        Vec::from_iter(names.map(|name| (rig.cell.volumes.listed(&name), name)))
+    };
+    let (mark, before) = (rig.cell.volumes.list_mark(&mut rig.cell.cx, Gate::early()), others(rig));
+    step(rig);
+    assert_eq!(Vec::from_iter(rig.cell.volumes.names_changed_since(&mark).unwrap()), expected);
+    assert_eq!(others(rig), before);
+}
+
+#[test]
+fn the_directory_is_told_only_of_the_names_that_have_changed() {
+    let rig = &mut Rig::new(&[64; 5]);
+    rig.cell.cx.config.keep_deleted = Duration::from_secs(60);
+    let (_, head) = rig.attach(copies(3));
+    let volume = rig.create("d", copies(3)).unwrap();
+    changes_only(rig, &[], |rig| _ = rig.write(head, 1));
+    changes_only(rig, &["n"], |rig| _ = rig.create("n", copies(3)).unwrap());
+    let rename = RenameVolume { request: 100, from: "n".into(), to: "m".into(), seen: Default::default() };
+    changes_only(rig, &["m", "n"], |rig| rig.cell.rename_volume(&rename).unwrap());
+    changes_only(rig, &["m"], |rig| begin_to_give(rig, "m", "red").unwrap());
+    changes_only(rig, &["m"], |rig| rig.run(1.0));
+    changes_only(rig, &["d"], |rig| rig.cell.volumes.outlast_deletion(&mut rig.cell.cx, volume));
+    changes_only(rig, &["d"], |rig| rig.cell.delete_remaining(&[volume]).unwrap());
+}
+
+#[test]
+fn the_directory_is_told_all_names_after_a_failover_or_thousands_of_changes() {
+    let mut rig = Rig::new(&[64; 5]);
+    rig.create("v", copies(3)).unwrap();
+    let take_mark = |rig: &mut Rig| rig.cell.volumes.list_mark(&mut rig.cell.cx, Gate::early());
+    let of_last_term = take_mark(&mut rig);
+    rig.flush();
+    rig.fail_over();
+    let mark = take_mark(&mut rig);
+    assert_eq!(rig.cell.volumes.names_changed_since(&of_last_term), None);
+    for blocks in 1..5000 {
+        let grow = GrowVolume { name: "v".into(), size_bytes: GIB + 4096 * blocks, seen: Default::default() };
+        rig.cell.grow_volume(grow).unwrap();
+    }
+    assert_eq!(rig.cell.volumes.names_changed_since(&mark), None);
+}

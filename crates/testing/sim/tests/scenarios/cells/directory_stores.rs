@@ -343,7 +343,7 @@ fn two_cells_that_share_a_name() -> Cluster {
 fn give_both_cells_a_name(cluster: Cluster) -> Cluster {
     assert!(create(&cluster, "db", 0));
     cluster.process(Directory(0)).crash();
-    let list = GetVolumeList { cell: CellId(1), directory: Default::default() };
+    let list = GetVolumeList { cell: CellId(1), directory: Default::default(), since: Default::default() };
     let permit = cluster.ask_cell(1, &list).unwrap().permit;
     let create = vec![creation(&cluster, "db", 1)];
     cluster.ask_cell(1, &ChangeVolumes { create, ..ChangeVolumes::empty(permit) }).unwrap();
@@ -420,8 +420,10 @@ fn a_creation_that_its_cell_refuses_holds_up_no_other_change() {
     let cluster = two_cells();
     assert!(create(&cluster, "db", 0));
     cluster.process(Directory(0)).crash();
-    let permit =
-        cluster.ask(&GetVolumeList { cell: CellId(0), directory: Default::default() }).unwrap().permit;
+    let permit = cluster
+        .ask(&GetVolumeList { cell: CellId(0), directory: Default::default(), since: Default::default() })
+        .unwrap()
+        .permit;
     let too_wide = CreateVolumes { policy: copies(3), ..creation(&cluster, "wide", 0) };
     cluster.destroy(0);
     cluster.forget(0);
@@ -650,7 +652,7 @@ fn a_client_waits_for_a_volume_that_is_marked_and_its_recorded_deletion_spares_i
     assert_eq!(opens(&cluster, "db"), Some(true));
     cluster.world.run_for(10 * SECOND);
     cluster.process(Directory(0)).crash();
-    let list = GetVolumeList { cell: CellId(1), directory: Default::default() };
+    let list = GetVolumeList { cell: CellId(1), directory: Default::default(), since: Default::default() };
     let permit = cluster.ask_cell(1, &list).unwrap().permit;
     let marking = MarkForDeletion { permit, names: vec!["db".into()] };
     assert_eq!(cluster.ask_cell(1, &marking), Ok(Marking::Done));

@@ -77,8 +77,14 @@ fn a_gateway_that_no_client_has_used_adopts_the_volumes_of_every_cell() {
 #[test]
 fn an_order_from_before_the_last_volume_list_creates_nothing() {
     let (cluster, _volumes) = cells::<2>(1);
-    let volume_list =
-        || cluster.ask_cell(1, &GetVolumeList { cell: CellId(1), directory: Default::default() }).unwrap();
+    let volume_list = || {
+        cluster
+            .ask_cell(
+                1,
+                &GetVolumeList { cell: CellId(1), directory: Default::default(), since: Default::default() },
+            )
+            .unwrap()
+    };
     let (policy, names) = (Policy::new(3, None).unwrap(), vec!["late".into()]);
     let create = CreateVolumes {
         request: 1,
