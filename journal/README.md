@@ -38,6 +38,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [abandoned-writes](abandoned-writes.md): keeping a write that was given up on from landing late
 - [one-writer](one-writer.md): one connection writes at a time, and attachments
 - [nvme](nvme.md): NVMe/TCP with several paths, and the probe that keeps a retried write from landing late
+- [nvme-tls](nvme-tls.md): a key for each attachment, a second library for its handshake, and a command that cost a host a path
 - [neighbours](neighbours.md): sharing a cluster fairly, and saying where a slow request's time went
 - [floods](floods.md): sharing a gateway's network and threads, by holding floods to a rate
 - [hand-over](hand-over.md): an owner that is asked for its volume while it recovers it, and stalls after a partition

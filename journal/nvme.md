@@ -96,6 +96,4 @@ What that gains by itself was not measured.
 - **An attachment with several gateways cannot accept late writes.** On a shared volume only the one gateway kept its connections from overtaking each other.
 - **Weir's own host was refused at first,** and the simulator could not show it. On one machine a Unix socket stands in for loopback, and has no address to check.
 
-## Left out
-
-TLS with pre-shared keys needs a second TLS library, a key for each attachment, and a newer kernel in the tests. Stock OpenStack cannot use it.
+TLS with pre-shared keys came later, and has [its own entry](nvme-tls.md).

@@ -147,7 +147,7 @@ fuzz_target!(|script: Script| {
 
     let (client, server) = pair();
     let serve = async {
-        if let Ok(Some(mut greeted)) = greet(server).await {
+        if let Ok(Some(mut greeted)) = greet(server, Default::default()).await {
             while greeted.inbox.fill_towards(0).await.is_ok() {}
             let unread = std::mem::take(&mut greeted.inbox.buffer);
             check_commands(greeted, unread, script.size_bytes);

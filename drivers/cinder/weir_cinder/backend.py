@@ -119,9 +119,10 @@ class Backend:
             body = {"gateways": self._choose_gateways(name, host), "hypervisor": key, "mode": mode}
             attachment = self._api.call("PUT", "volumes", name, "attachments", key, body=body)
         target = attachment["nvme"]
-        if target is None:
+        if target is None or target["tls_key"] is not None:
             self.detach(name, host)
-            raise WeirError(f"the gateways {', '.join(attachment['gateways'])} serve no NVMe/TCP")
+            gateways = ", ".join(attachment["gateways"])
+            raise WeirError(f"the gateways {gateways} serve no NVMe/TCP without TLS: each needs --nvme and --nvme-from")
         portals = [split_address(portal, NVME_PORT) for portal in target["portals"]]
         return {
             "target_nqn": target["nqn"],

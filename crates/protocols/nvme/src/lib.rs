@@ -6,12 +6,14 @@
 
 mod command;
 pub mod host;
+mod identity;
 mod layout;
 mod pdu;
 mod status;
 pub mod target;
 
 pub use command::Command;
+pub use identity::KeyIdentity;
 pub use pdu::{Broken, Digests, Kind, Parsed, Pdu, Violation};
 pub use status::Status;
 

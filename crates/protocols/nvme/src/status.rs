@@ -44,6 +44,7 @@ statuses! {
     BUSY = 0x181, "the subsystem cannot take the queue now";
     /// A host that is told this when it connects again deletes the path for good.
     INVALID_CONNECTION = DO_NOT_RETRY | 0x182, "there is no such subsystem here, or the queue is invalid";
+    INVALID_HOST = DO_NOT_RETRY | 0x184, "the subsystem is served only over TLS, with its own key";
     UNREADABLE = DO_NOT_RETRY | 0x281, "the data has been lost";
     /// A host with multipath sends the command again on its best path, and does not count that as a retry.
     PATH_ERROR = 0x300, "the command must be sent again";

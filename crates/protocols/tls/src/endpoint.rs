@@ -1,11 +1,9 @@
 //! One process's credentials, made ready for handshakes in both directions.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use rustls::ServerConfig;
@@ -18,21 +16,17 @@ use weir_host::net::Stream;
 use weir_host::tls::{Credentials, Tls, host_name};
 
 use crate::credentials::{CredentialsError, HandshakeConfigs, Parsed};
+use crate::doorway::Doorway;
 use crate::handshake::{Handshake, Side};
 use crate::refusal::{PEER_IS_REVOKED, denied};
 use crate::revocation::{Peer, Revocations};
 use crate::validity::Validity;
 
-/// Anybody can make a server compute a signature, on the thread that serves everybody else. This pause caps the
-/// share of that thread's time that handshakes take.
-const BETWEEN_HANDSHAKES: Duration = Duration::from_micros(500);
-
 /// One thread's TLS endpoint.
 pub struct Endpoint {
     host: Host,
     shared: Arc<Shared>,
-    turn: tokio::sync::Mutex<()>,
-    refusals: Cell<u64>,
+    doorway: Doorway,
 }
 
 /// What the threads of a process have in common.
@@ -101,7 +95,7 @@ impl Endpoint {
 
     /// Returns an endpoint for another thread of the same process.
     pub fn sharing(host: &Host, shared: Arc<Shared>) -> Self {
-        Self { host: host.clone(), shared, turn: Default::default(), refusals: Cell::new(0) }
+        Self { host: host.clone(), shared, doorway: Doorway::default() }
     }
 
     pub fn shared(&self) -> Arc<Shared> {
@@ -114,14 +108,15 @@ impl Endpoint {
 
     async fn finish_handshake(&self, handshake: Handshake<impl Side>) -> io::Result<Rc<dyn Stream>> {
         let stream = handshake.finish().await?;
+        let peer = stream.peer.as_ref().expect("this handshake needs a certificate");
         let mut trust = self.trust();
         // A handshake uses the configuration from when it began, so the peer may have been revoked since.
-        if !trust.accepts(&stream.peer) {
+        if !trust.accepts(peer) {
             return Err(denied(PEER_IS_REVOKED));
         }
         let Trust { peers, etcd_members, .. } = &mut *trust;
-        if stream.peer.identity.role() == Role::Etcd {
-            etcd_members.insert(stream.peer.identity.clone(), stream.peer.validity);
+        if peer.identity.role() == Role::Etcd {
+            etcd_members.insert(peer.identity.clone(), peer.validity);
         }
         if peers.len() == peers.capacity() {
             peers.retain(|peer| peer.strong_count() > 0);
@@ -129,7 +124,7 @@ impl Endpoint {
             // handshake is constant.
             peers.reserve(peers.len());
         }
-        peers.push(Arc::downgrade(&stream.peer));
+        peers.push(Arc::downgrade(peer));
         Ok(Rc::new(stream))
     }
 
@@ -142,24 +137,10 @@ impl Endpoint {
         let mut secured = Handshake::new(stream.clone(), session);
         // A connection that sends nothing does not wait in the queue of handshakes.
         secured.read_more().await?;
-        let turn = self.turn.lock().await;
-        self.host.sleep(BETWEEN_HANDSHAKES).await;
-        drop(turn);
-        self.finish_handshake(secured).await.inspect_err(|error| {
-            if error.kind() == io::ErrorKind::PermissionDenied {
-                self.note_refusal(&*stream, error);
-            }
-        })
-    }
-
-    /// Logs a refusal. After the first hundred only a few are logged, so that a stranger cannot fill the log.
-    fn note_refusal(&self, stream: &dyn Stream, error: &io::Error) {
-        let refusals = self.refusals.get() + 1;
-        self.refusals.set(refusals);
-        if refusals <= 100 || refusals.is_multiple_of(10_000) {
-            let from = stream.origin().map(|origin| origin.to_string());
-            tracing::warn!(from, %error, refusals, "refusing a connection");
-        }
+        self.doorway.wait_for_turn(&self.host).await;
+        self.finish_handshake(secured)
+            .await
+            .inspect_err(|error| self.doorway.note_failure(stream.origin(), error))
     }
 }
 

@@ -73,19 +73,13 @@ impl<S: Side> Handshake<S> {
 
     /// Waits for more of the handshake.
     pub async fn read_more(&mut self) -> io::Result<()> {
-        if self.discarded_bytes + self.incoming.len() > MAX_HANDSHAKE_BYTES {
-            return Err(denied("the TLS handshake is too long"));
-        }
-        match poll_fn(|cx| self.below.poll_read(cx, &mut self.incoming, MAX_HANDSHAKE_BYTES / 4)).await? {
-            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up in the TLS handshake")),
-            _ => Ok(()),
-        }
+        read_more(&*self.below, &mut self.incoming, self.discarded_bytes).await
     }
 
     pub async fn finish(mut self) -> io::Result<TlsStream> {
         loop {
             let advanced = self.advance();
-            let sent = self.send().await;
+            let sent = send(&*self.below, &mut self.outgoing).await;
             advanced.map_err(|error| denied(explain(&error)))?;
             sent?;
             if !self.side.state().is_handshaking() {
@@ -97,7 +91,7 @@ impl<S: Side> Handshake<S> {
         let peer = shown.and_then(Peer::from_certificate);
         let peer = peer.ok_or_else(|| denied("the peer's certificate names no role"))?;
         let session = self.side.into_session().map_err(|error| denied(explain(&error)))?;
-        Ok(TlsStream::new(self.below, session, BytesMut::from(&self.incoming[..]), peer.into()))
+        Ok(TlsStream::new(self.below, session, BytesMut::from(&self.incoming[..]), Some(peer.into())))
     }
 
     /// Gives rustls the records that it may see, and gathers its answer. After an error, the answer is the alert
@@ -141,14 +135,25 @@ impl<S: Side> Handshake<S> {
         }
         Ok(())
     }
+}
 
-    async fn send(&mut self) -> io::Result<()> {
-        while !self.outgoing.is_empty() {
-            let sent = poll_fn(|cx| self.below.poll_write(cx, &[IoSlice::new(&self.outgoing)])).await?;
-            self.outgoing.advance(sent);
-        }
-        Ok(())
+/// Waits for more of a handshake, of which `earlier_bytes` have left `incoming` already.
+pub async fn read_more(below: &dyn Stream, incoming: &mut BytesMut, earlier_bytes: usize) -> io::Result<()> {
+    if earlier_bytes + incoming.len() > MAX_HANDSHAKE_BYTES {
+        return Err(denied("the TLS handshake is too long"));
     }
+    match poll_fn(|cx| below.poll_read(cx, incoming, MAX_HANDSHAKE_BYTES / 4)).await? {
+        0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up in the TLS handshake")),
+        _ => Ok(()),
+    }
+}
+
+pub async fn send(below: &dyn Stream, outgoing: &mut BytesMut) -> io::Result<()> {
+    while !outgoing.is_empty() {
+        let sent = poll_fn(|cx| below.poll_write(cx, &[IoSlice::new(outgoing)])).await?;
+        outgoing.advance(sent);
+    }
+    Ok(())
 }
 
 fn append<Data>(mut record: EncodeTlsData<'_, Data>, outgoing: &mut BytesMut) {

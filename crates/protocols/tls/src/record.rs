@@ -58,7 +58,6 @@ impl TrafficKey {
         version: Version,
         (sequence, secrets): (u64, ConnectionTrafficSecrets),
     ) -> Result<Self, Error> {
-        let unsupported = || Error::General("the cipher is not supported".into());
         let (algorithm, key, iv) = match (secrets, version) {
             (ConnectionTrafficSecrets::Aes128Gcm { key, iv }, Version::Tls13) => {
                 (&aead::AES_128_GCM, key, iv)
@@ -71,8 +70,18 @@ impl TrafficKey {
             }
             _ => return Err(unsupported()),
         };
-        let key = LessSafeKey::new(UnboundKey::new(algorithm, key.as_ref()).map_err(|_| unsupported())?);
-        Ok(Self { version, key, iv: iv.as_ref().try_into().map_err(|_| unsupported())?, sequence })
+        Self::from_parts(version, algorithm, key.as_ref(), iv.as_ref(), sequence)
+    }
+
+    pub(crate) fn from_parts(
+        version: Version,
+        algorithm: &'static aead::Algorithm,
+        key: &[u8],
+        iv: &[u8],
+        sequence: u64,
+    ) -> Result<Self, Error> {
+        let key = LessSafeKey::new(UnboundKey::new(algorithm, key).map_err(|_| unsupported())?);
+        Ok(Self { version, key, iv: iv.try_into().map_err(|_| unsupported())?, sequence })
     }
 
     pub fn needs_update(&self) -> bool {
@@ -152,6 +161,10 @@ impl TrafficKey {
         self.sequence = self.sequence.checked_add(1).expect("2^64 records would take centuries");
         Nonce::assume_unique_for_key(nonce)
     }
+}
+
+fn unsupported() -> Error {
+    Error::General("the cipher is not supported".into())
 }
 
 #[cfg(test)]

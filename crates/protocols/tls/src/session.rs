@@ -22,7 +22,7 @@ const MAX_CREDIT_BYTES: usize = 32 * MESSAGE_COST_BYTES;
 const WARNING: u8 = 1;
 const FATAL: u8 = 2;
 
-/// The secrets from which rustls derives the next key of each direction.
+/// The secrets from which the next key of each direction is derived.
 pub trait KeySchedule: Send {
     fn next_sending_key(&mut self) -> Result<TrafficKey, Error>;
     fn next_receiving_key(&mut self) -> Result<TrafficKey, Error>;
@@ -78,19 +78,30 @@ impl Session {
         secrets: ExtractedSecrets,
         schedule: Box<dyn KeySchedule>,
     ) -> Result<Self, Error> {
+        let (sending, receiving) =
+            (TrafficKey::new(version, secrets.tx)?, TrafficKey::new(version, secrets.rx)?);
+        Ok(Self::with_keys(version, sending, receiving, schedule))
+    }
+
+    pub(crate) fn with_keys(
+        version: Version,
+        sending: TrafficKey,
+        receiving: TrafficKey,
+        schedule: Box<dyn KeySchedule>,
+    ) -> Self {
         let updates = (version == Version::Tls13)
             .then(|| Arc::new(KeyUpdates { schedule: schedule.into(), is_requested: false.into() }));
-        Ok(Self {
-            sending: Sending { key: TrafficKey::new(version, secrets.tx)?, updates: updates.clone() },
+        Self {
+            sending: Sending { key: sending, updates: updates.clone() },
             receiving: Receiving {
-                key: TrafficKey::new(version, secrets.rx)?,
+                key: receiving,
                 updates,
                 credit_bytes: MAX_CREDIT_BYTES,
                 data_bytes: 0,
                 trailer_bytes: 0,
                 end: None,
             },
-        })
+        }
     }
 }
 

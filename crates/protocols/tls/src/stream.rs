@@ -33,12 +33,13 @@ pub struct TlsStream {
     incoming: RefCell<Lendable<Incoming, BytesMut>>,
     /// A job returns how much it has written.
     outgoing: RefCell<Lendable<Outgoing, usize>>,
-    pub peer: Arc<Peer>,
+    /// A peer that has shown a [shared key](crate::psk) has no certificate.
+    pub peer: Option<Arc<Peer>>,
 }
 
 impl TlsStream {
     /// `records` is what has arrived behind the handshake.
-    pub fn new(below: Rc<dyn Stream>, session: Session, records: BytesMut, peer: Arc<Peer>) -> Self {
+    pub fn new(below: Rc<dyn Stream>, session: Session, records: BytesMut, peer: Option<Arc<Peer>>) -> Self {
         let incoming = Lendable::Here(Incoming { session: session.receiving, records }).into();
         Self { below, incoming, outgoing: Lendable::Here(Outgoing::new(session.sending)).into(), peer }
     }
@@ -53,9 +54,10 @@ impl TlsStream {
     }
 
     /// Closes the stream if its peer has been revoked. Otherwise `waiter` is told if that happens.
-    fn check_peer(&self, waiter: &AtomicWaker, cx: &Context<'_>) -> io::Result<()> {
-        waiter.register(cx.waker());
-        if self.peer.is_revoked() {
+    fn check_peer(&self, waiter: fn(&Peer) -> &AtomicWaker, cx: &Context<'_>) -> io::Result<()> {
+        let Some(peer) = &self.peer else { return Ok(()) };
+        waiter(peer).register(cx.waker());
+        if peer.is_revoked() {
             self.close();
             return Err(denied(PEER_IS_REVOKED));
         }
@@ -70,7 +72,7 @@ impl Stream for TlsStream {
         into: &mut BytesMut,
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>> {
-        self.check_peer(&self.peer.reader, cx)?;
+        self.check_peer(|peer| &peer.reader, cx)?;
         let mut incoming = self.incoming.borrow_mut();
         let (incoming, from_helper) = ready!(incoming.poll_here(cx))?;
         if let Some(data) = from_helper {
@@ -113,7 +115,7 @@ impl Stream for TlsStream {
     }
 
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
-        self.check_peer(&self.peer.writer, cx)?;
+        self.check_peer(|peer| &peer.writer, cx)?;
         match ready!(self.outgoing.borrow_mut().poll_here(cx))? {
             (_, Some(written @ 1..)) => Poll::Ready(Ok(written)),
             (outgoing, _) => outgoing
@@ -126,7 +128,7 @@ impl Stream for TlsStream {
             && self.outgoing.borrow_mut().here().is_some_and(|outgoing| outgoing.is_flushed())
             && let Some(helper) = self.below.helper_to_write()
         {
-            self.check_peer(&self.peer.writer, cx)?;
+            self.check_peer(|peer| &peer.writer, cx)?;
             let parts = parts.to_vec();
             self.outgoing
                 .borrow_mut()
@@ -136,11 +138,11 @@ impl Stream for TlsStream {
     }
 
     fn check_permitted(&self, cx: &Context<'_>) -> io::Result<()> {
-        self.check_peer(&self.peer.writer, cx)
+        self.check_peer(|peer| &peer.writer, cx)
     }
 
     fn peer_has_closed(&self) -> bool {
-        self.peer.is_revoked() || self.below.peer_has_closed()
+        self.peer.as_ref().is_some_and(|peer| peer.is_revoked()) || self.below.peer_has_closed()
     }
 
     fn close(&self) {
@@ -159,6 +161,6 @@ impl Stream for TlsStream {
     }
 
     fn peer(&self) -> Option<&Identity> {
-        Some(&self.peer.identity)
+        Some(&self.peer.as_ref()?.identity)
     }
 }

@@ -266,7 +266,11 @@ pub enum Portal {
     #[default]
     Unreported,
     Off,
-    At(String),
+    At {
+        address: String,
+        /// The gateway trusts no network, so it serves only attachments that have a key.
+        needs_tls: bool,
+    },
 }
 
 /// Changes who may write to a volume. The caller repeats the call until the reply is [`Fence::Complete`].

@@ -42,7 +42,7 @@ impl Scope {
     /// Returns as much of a report as the caller may see.
     pub fn report(&self, mut report: VolumeReport) -> Option<VolumeReport> {
         if let Self::Onlooker = self {
-            report.attachments.all_mut().for_each(|attachment| attachment.id = AttachmentId::HIDDEN);
+            report.attachments.all_mut().for_each(|attachment| attachment.hide_secrets());
         }
         self.sees(&report.info).then_some(report)
     }

@@ -10,7 +10,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 use weir_core::compat::{Added, Gate};
-use weir_core::{FencingToken, Identity, Role, VolumeId, is_plain_name};
+use weir_core::{FencingToken, Identity, NvmeKey, Role, VolumeId, is_plain_name};
 
 use crate::{AdminError, refusal};
 
@@ -72,6 +72,8 @@ pub struct Attachment {
     /// Where its gateways served NVMe/TCP when it was made, in their order. It is kept only to be shown.
     pub portals: Added<10, Vec<String>>,
     pub made_for: Added<10, MadeFor>,
+    /// With this, NVMe/TCP serves it only over TLS.
+    pub nvme_key: Added<10, NvmeKey>,
 }
 
 /// What the maker of an attachment has said of its user.
@@ -88,7 +90,7 @@ impl Attachment {
     const MAX_TEXT_BYTES: usize = 300;
 
     pub fn at(id: AttachmentId, gateway: String, address: String, accepts_late_writes: bool) -> Self {
-        let (standbys, portals, made_for) = Default::default();
+        let (standbys, portals, made_for, nvme_key) = Default::default();
         Self {
             id,
             gateway,
@@ -97,6 +99,7 @@ impl Attachment {
             standbys,
             portals,
             made_for,
+            nvme_key,
         }
     }
 
@@ -107,6 +110,12 @@ impl Attachment {
     /// Returns the name in the credentials of the hypervisor that may open it. By default that is its first gateway's name.
     pub fn hypervisor(&self) -> &str {
         self.made_for.get().and_then(|it| it.hypervisor.as_deref()).unwrap_or(&self.gateway)
+    }
+
+    /// Takes out all that would let somebody use it.
+    pub fn hide_secrets(&mut self) {
+        self.id = AttachmentId::HIDDEN;
+        self.nvme_key = self.nvme_key.map(|_| NvmeKey::HIDDEN);
     }
 
     /// Whether it has been made for an NVMe host or a hypervisor, which is never asked whose tenant it is.
@@ -143,6 +152,9 @@ impl Attachment {
                     "an attachment's key has only letters, digits, '-', '_' and '.'"
                 ));
             }
+        }
+        if self.nvme_key.get() == Some(&NvmeKey::HIDDEN) {
+            return Err(refusal!(InvalidRequest, "a key for NVMe/TCP cannot be all zeros"));
         }
         let count = self.gateways().count();
         if count.max(self.portals.get().map_or(0, Vec::len)) > Self::MAX_GATEWAYS {

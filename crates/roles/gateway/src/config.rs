@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use ipnet::IpNet;
 use weir_core::Labels;
+use weir_wire::admin::Portal;
 use weir_wire::control::Succession;
 
 #[derive(Clone, Debug)]
@@ -27,7 +28,7 @@ pub struct Config {
     pub succession: Succession,
 }
 
-/// NVMe/TCP has no credentials, so it is served only to the hosts of `networks`.
+/// Without TLS, NVMe/TCP has no credentials. So only the hosts of `networks` may do without that.
 #[derive(Clone, Debug)]
 pub struct NvmeConfig {
     pub listen: String,
@@ -43,8 +44,11 @@ impl Config {
         self.as_reached(tcp.or(self.nbd.first()).cloned().unwrap_or_default())
     }
 
-    pub(crate) fn portal(&self) -> Option<String> {
-        self.nvme.as_ref().map(|nvme| self.as_reached(nvme.advertise.clone()))
+    pub(crate) fn portal(&self) -> Portal {
+        self.nvme.as_ref().map_or(Portal::Off, |nvme| Portal::At {
+            address: self.as_reached(nvme.advertise.clone()),
+            needs_tls: nvme.networks.is_empty(),
+        })
     }
 
     /// A gateway that listens on all interfaces is reached under the name that it advertises.

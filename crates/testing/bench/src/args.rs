@@ -15,7 +15,7 @@ const MAX_SPAN: Size = Size(1 << 40);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// Volumes to overwrite: names, nbd[s]://HOST[:PORT]/NAME, nbd[s]+unix:///NAME?socket=PATH or nvme://HOST[:PORT]/NQN
+    /// Volumes to overwrite: names, nbd[s]://HOST[:PORT]/NAME, nbd[s]+unix:///NAME?socket=PATH or nvme://HOST[:PORT]/NQN[?key-file=PATH]
     #[arg(required = true, value_name = "VOLUME")]
     pub volumes: Vec<String>,
     // It lets a run use a volume again, a gain that has not been measured. It is off because a run destroys what the

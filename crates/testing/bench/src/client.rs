@@ -25,8 +25,13 @@ impl Client {
             return weir_nbd::Client::connect(host, address, &target.export).await.map(Self::Nbd);
         }
         let queues = depth.div_ceil(usize::from(MAX_QUEUE_ENTRIES) - 1).min(MAX_IO_QUEUES.into()) as u16;
-        match Controller::connect(host, address, &target.export, Options { queues, ..Options::default() })
-            .await
+        match Controller::connect(
+            host,
+            address,
+            &target.export,
+            Options { queues, key: target.key, ..Options::default() },
+        )
+        .await
         {
             Ok(controller) => Ok(Self::Nvme(controller)),
             Err(HostError::Failed(status)) if !status.may_be_retried() => {

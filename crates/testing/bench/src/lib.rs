@@ -29,9 +29,11 @@ use crate::report::Tally;
 #[derive(Debug, thiserror::Error)]
 pub enum BenchError {
     #[error(
-        "'{0}' is not a volume's name, nbd://HOST[:PORT]/NAME, nbd+unix:///NAME?socket=PATH or nvme://HOST[:PORT]/NQN"
+        "'{0}' is not a volume's name, nbd://HOST[:PORT]/NAME, nbd+unix:///NAME?socket=PATH or nvme://HOST[:PORT]/NQN[?key-file=PATH]"
     )]
     BadTarget(String),
+    #[error("cannot take a key from {file}: {why}")]
+    BadKey { file: String, why: String },
     #[error("{0} is listed twice: for more connections to one volume, use --connections")]
     Repeated(String),
     #[error("no gateway is known for {0}: give its NBD URI, or --via")]

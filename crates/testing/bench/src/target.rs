@@ -1,11 +1,17 @@
 //! Turns the volumes on the command line into exports and addresses.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, Read};
+
+use weir_core::NvmeKey;
 
 use crate::{Args, BenchError};
 
 const NBD_PORT: u16 = 10809;
 const NVME_PORT: u16 = 4420;
+/// A key has 65 characters. A file that is given by mistake may be a whole disk.
+const MAX_KEY_FILE_BYTES: u64 = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Target {
@@ -15,6 +21,8 @@ pub struct Target {
     pub export: String,
     /// The addresses, in the order in which to try them. There is at least one.
     pub addresses: Vec<String>,
+    /// With this, NVMe uses TLS.
+    pub key: Option<NvmeKey>,
 }
 
 impl Target {
@@ -26,8 +34,12 @@ impl Target {
 pub fn resolve(args: &Args, gateways: &[String]) -> Result<Vec<Target>, BenchError> {
     let mut seen = BTreeSet::new();
     let resolve_one = |(position, label): (usize, &String)| {
+        let (uri, key) = match label.split_once("?key-file=").filter(|_| label.starts_with("nvme://")) {
+            Some((uri, file)) => (uri, Some(read_key(file)?)),
+            None => (label.as_str(), None),
+        };
         let (export, addresses, place) = if label.contains("://") {
-            let (address, export) = parse_uri(label).ok_or_else(|| BenchError::BadTarget(label.clone()))?;
+            let (address, export) = parse_uri(uri).ok_or_else(|| BenchError::BadTarget(label.clone()))?;
             if label.starts_with("nbds") && args.credentials.is_none() {
                 return Err(BenchError::NoCredentials(label.clone()));
             }
@@ -42,9 +54,15 @@ pub fn resolve(args: &Args, gateways: &[String]) -> Result<Vec<Target>, BenchErr
         if !seen.insert((export.to_owned(), place)) {
             return Err(BenchError::Repeated(label.clone()));
         }
-        Ok(Target { label: label.clone(), export: export.into(), addresses })
+        Ok(Target { label: label.clone(), export: export.into(), addresses, key })
     };
     args.volumes.iter().enumerate().map(resolve_one).collect()
+}
+
+fn read_key(file: &str) -> Result<NvmeKey, BenchError> {
+    let text = File::open(file).and_then(|file| io::read_to_string(file.take(MAX_KEY_FILE_BYTES)));
+    let key = text.and_then(|text| text.trim().parse().map_err(io::Error::other));
+    key.map_err(|why| BenchError::BadKey { file: file.into(), why: why.to_string() })
 }
 
 /// Returns the address and the export's name.

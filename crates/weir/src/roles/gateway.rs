@@ -35,13 +35,14 @@ pub struct Gateway {
     /// Where to serve NBD: over TCP, or on a Unix socket if it has a slash in it. May be repeated
     #[arg(long, default_value = "127.0.0.1:10809", value_name = "HOST:PORT|PATH", value_parser = address::to_listen_on)]
     nbd: Vec<String>,
-    // It lets OpenStack and Proxmox attach volumes, with several paths. It is off because the protocol as they speak it has no
-    // credentials and no encryption. Turn it on where the hypervisors have a storage network that no guest reaches. See
-    // journal/nvme.md.
-    /// Where to serve attachments over NVMe/TCP, which has no credentials and no encryption [default: nowhere]
-    #[arg(long, requires = "nvme_from", value_name = "HOST:PORT", value_parser = portal)]
+    // It lets Linux hosts attach volumes, with several paths. It is off because it opens a port that QEMU's guests do not need.
+    // Turn it on for OpenStack, Proxmox or any other NVMe host. See journal/nvme.md.
+    /// Where to serve attachments over NVMe/TCP [default: nowhere]
+    #[arg(long, value_name = "HOST:PORT", value_parser = portal)]
     nvme: Option<String>,
-    /// The trusted networks whose hosts may connect to --nvme, such as 10.1.0.0/16
+    // It lets OpenStack and Proxmox connect, which send no key. It is off because the protocol then has no credentials and no
+    // encryption. Turn it on where the hypervisors have a storage network that no guest reaches. See journal/nvme-tls.md.
+    /// The trusted networks whose hosts may connect to --nvme without TLS, such as 10.1.0.0/16 [default: none]
     #[arg(long, requires = "nvme", value_delimiter = ',', value_name = "CIDR,...")]
     nvme_from: Vec<IpNet>,
     /// Memory for the block maps of all volumes together. Petabytes need more, for their lists of extents

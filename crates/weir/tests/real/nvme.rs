@@ -4,9 +4,9 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Stdio;
 
-use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, refuse, spec};
+use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, refuse, spec, succeed};
 
-const GREETING: [u8; 8] = [0, 0, 128, 0, 128, 0, 0, 0];
+pub const GREETING: [u8; 8] = [0, 0, 128, 0, 128, 0, 0, 0];
 
 /// Returns all that a gateway answers before it hangs up.
 fn answer_to(portal: SocketAddr, sent: &[u8]) -> Vec<u8> {
@@ -45,26 +45,49 @@ fn the_benchmark_moves_to_another_path_and_finds_every_read_right_and_no_garbage
     assert!(refuse(&mut cluster.command(&line)).contains("no such subsystem"));
 }
 
-#[test]
-fn nvme_is_served_only_to_the_networks_that_are_named() {
-    let cluster = Cluster::start(&spec("", &[64; 4]));
-    cluster.run("volume create a b --size 4MiB");
-    assert!(cluster.json("volume attach a --gateway g0")["nvme"].is_null());
-
+/// Starts a gateway `h` by hand, and returns its portal and what stops it.
+fn add_gateway(cluster: &Cluster, flags: &str) -> (SocketAddr, impl Drop + use<>) {
     let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();
     // Nothing else uses the cluster's own loopback address.
     let [portal, listen, nbd] =
         [4420, 4421, 4422].map(|port| SocketAddr::new(controller.parse::<SocketAddr>().unwrap().ip(), port));
-    let line =
-        format!("gateway --name h --listen {listen} --nbd {nbd} --controllers {controller} --nvme {portal}");
-    assert!(cluster.command(&line).output().unwrap().status.code() == Some(2));
-    let gateway =
-        cluster.command(&format!("{line} --nvme-from 10.0.0.0/8")).stderr(Stdio::null()).spawn().unwrap();
-    let _gateway = scopeguard::guard(gateway, |mut gateway| _ = gateway.kill().and_then(|()| gateway.wait()));
+    let line = format!(
+        "gateway --name h --listen {listen} --nbd {nbd} --controllers {controller} --nvme {portal} {flags}"
+    );
+    let gateway = cluster.command(&line).stderr(Stdio::null()).spawn().unwrap();
+    let gateway = scopeguard::guard(gateway, |mut gateway| _ = gateway.kill().and_then(|()| gateway.wait()));
     eventually("it has reported its portal", || {
         let attach = cluster.command("volume attach b --force --gateway h --gateway g0").output().unwrap();
         String::from_utf8_lossy(&attach.stderr).contains("'g0' is not running or serves no NVMe/TCP")
     });
+    (portal, gateway)
+}
+
+#[test]
+fn nvme_is_served_only_to_the_networks_that_are_named() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    cluster.run("volume create a b --size 4MiB");
+    assert!(
+        refuse(&mut cluster.command("volume attach a --gateway g0 --nvme-tls")).contains("serves no NVMe")
+    );
+    assert!(cluster.json("volume attach a --gateway g0")["nvme"].is_null());
+
+    let (portal, _gateway) = add_gateway(&cluster, "--nvme-from 10.0.0.0/8");
     assert_eq!(cluster.json("volume attach b --force --gateway h")["nvme"]["portals"][0], portal.to_string());
     assert!(answer_to(portal, &[&GREETING[..], &[0; 120]].concat()).is_empty());
+}
+
+#[test]
+fn a_gateway_that_trusts_no_network_serves_only_tls_and_each_of_its_attachments_gets_a_key() {
+    let cluster = Cluster::start(&spec("", &[256; 4]));
+    cluster.run("volume create b --size 4MiB");
+    let (portal, _gateway) = add_gateway(&cluster, "");
+    assert!(answer_to(portal, &[&GREETING[..], &[0; 120]].concat()).is_empty());
+
+    let target = &cluster.json("volume attach b --force --gateway h")["nvme"];
+    let (nqn, file) = (target["nqn"].as_str().unwrap(), cluster.path("key"));
+    std::fs::write(&file, target["tls_key"].as_str().unwrap()).unwrap();
+    let uri = format!("nvme://{portal}/{nqn}?key-file={}", file.display());
+    let report = succeed(cluster.command("bench --rate 100 --warm-up 0s --duration 1s --read-back").arg(uri));
+    assert!(report.contains("Every read was checked, and was right."), "{report}");
 }

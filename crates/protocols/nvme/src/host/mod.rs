@@ -15,10 +15,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use queue::{Queue, Reply};
+use weir_core::NvmeKey;
 use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Task};
 
 use crate::command::COMMAND_BYTES;
+use crate::identity::host_key;
 use crate::layout::{
     DATASET_DEALLOCATE, DATASET_RANGE_BYTES, Fields, NAMESPACE_CHANGED, PAGE_BYTES, PATH_CHANGED,
     THE_NAMESPACE, ZEROES_MAY_DEALLOCATE, connect, fabrics, feature, identify, log, opcode, property,
@@ -79,6 +81,8 @@ pub struct Options {
     /// Longer data is sent only when the controller asks for it, even if a capsule could hold it.
     pub max_capsule_bytes: usize,
     pub keep_alive: Duration,
+    /// With a key, every queue uses TLS.
+    pub key: Option<NvmeKey>,
 }
 
 impl Default for Options {
@@ -88,6 +92,7 @@ impl Default for Options {
             digests: Digests::default(),
             max_capsule_bytes: usize::MAX,
             keep_alive: Duration::from_secs(5),
+            key: None,
         }
     }
 }
@@ -124,7 +129,12 @@ impl Controller {
         let (shared, commands_sent, tasks) = Default::default();
         let mut new =
             Self { shared, id: connect::ANY_CONTROLLER, max_transfer_bytes: 0, commands_sent, tasks };
-        let identity = identity(host, nqn)?;
+        let (name, identity) = identity(host, nqn)?;
+        let key = options.key.map(|configured| host_key(&configured, &name, nqn));
+        let dial = async || match &key {
+            Some(key) => weir_tls::psk::call(dial().await?, key).await,
+            None => dial().await,
+        };
         let admin = Queue::new(dial().await?, ADMIN_ENTRIES, MAX_ADMIN_DATA_BYTES);
         new.id = new.add_queue(host, admin, &identity, options).await?.result as u16;
 
@@ -321,16 +331,17 @@ impl Shared {
     }
 }
 
-/// Returns the data of a Connect command, from a host that has made its name up.
-fn identity(host: &Host, nqn: &str) -> Result<Vec<u8>, HostError> {
+/// Makes a name up for the host. Returns that, and the data of a Connect command.
+fn identity(host: &Host, nqn: &str) -> Result<(String, Vec<u8>), HostError> {
     if nqn.len() >= connect::NQN_BYTES {
         return Err(HostError::Failed(Status::INVALID_CONNECTION));
     }
     let (id, mut data) = (uuid::Uuid::from_u64_pair(host.random(), host.random()), vec![0; connect::BYTES]);
     data.set(connect::HOST_ID, id);
     data.set(connect::SUBSYSTEM_NQN, nqn);
-    data.set(connect::HOST_NQN, format!("nqn.2014-08.org.nvmexpress:uuid:{id}"));
-    Ok(data)
+    let name = format!("nqn.2014-08.org.nvmexpress:uuid:{id}");
+    data.set(connect::HOST_NQN, &name);
+    Ok((name, data))
 }
 
 fn sectors_in(bytes: u64) -> u64 {

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use weir_host::Inbox;
 use weir_host::net::Stream;
 
@@ -91,10 +92,11 @@ pub(super) fn keep_alive_in(millis: u32) -> Option<Duration> {
     (millis > 0).then(|| Duration::from_millis(millis.into()))
 }
 
-/// Returns `None` if the first command has been refused. The caller bounds how long this takes.
-pub async fn greet(stream: Rc<dyn Stream>) -> Result<Option<Greeted>, Broken> {
+/// `received` has been read from the stream already. Returns `None` if the first command has been refused.
+/// The caller bounds how long this takes.
+pub async fn greet(stream: Rc<dyn Stream>, received: BytesMut) -> Result<Option<Greeted>, Broken> {
     let mut dialect = Dialect { digests: Digests::default(), queue: 0, entries: 0, alignment: 4, head: 1 };
-    let greeted = take_to_connect(&stream, &mut dialect).await;
+    let greeted = take_to_connect(&stream, received, &mut dialect).await;
     if let Err(Broken::Violation(violation)) = greeted {
         let replies = Replies::new(dialect);
         replies.terminate(violation);
@@ -103,8 +105,12 @@ pub async fn greet(stream: Rc<dyn Stream>) -> Result<Option<Greeted>, Broken> {
     greeted
 }
 
-async fn take_to_connect(stream: &Rc<dyn Stream>, dialect: &mut Dialect) -> Result<Option<Greeted>, Broken> {
-    let mut inbox = Inbox::new(stream.clone());
+async fn take_to_connect(
+    stream: &Rc<dyn Stream>,
+    received: BytesMut,
+    dialect: &mut Dialect,
+) -> Result<Option<Greeted>, Broken> {
+    let mut inbox = Inbox::with_buffer(stream.clone(), received);
     let Pdu { header, .. } = expect(Kind::HostGreeting, dialect.digests.receive(&mut inbox, 0).await?)?;
     if header.u16_at(greeting::VERSION) != 0 || header[greeting::ALIGNMENT] >= MAX_ALIGNMENT_WORDS {
         return Err(Violation::Unsupported.into());

@@ -103,7 +103,7 @@ pub struct Renew {
     /// The versions of the session's grants that may not be saved. To a store that lacks one, the session has ended.
     pub relies_on: Added<10, Vec<MetadataVersion>>,
     /// Where it serves NVMe/TCP, if it does. A [`Join`] cannot say, since it is sent before the cell's version is known.
-    pub portal: Added<10, Option<String>>,
+    pub portal: Added<10, crate::admin::Portal>,
 }
 
 impl Renew {

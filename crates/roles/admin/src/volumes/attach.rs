@@ -24,6 +24,8 @@ pub struct Attach {
     pub address: Option<String>,
     pub mode: AttachMode,
     pub accepts_late_writes: bool,
+    /// Whether it gets a key for NVMe/TCP even if its gateways would serve it without.
+    pub nvme_tls: bool,
     pub made_for: Added<10, MadeFor>,
     /// The volume's `attachments_revision`, as the caller has seen it. With it, a late repeat ends no attachment that has
     /// been made since, and does not attach again after a detach.
@@ -70,13 +72,15 @@ pub struct Detached {
 
 impl Client {
     pub async fn attach(&self, request: &RequestId, attach: Attach) -> Result<Attached> {
-        let Attach { volume, gateways, address, mode, accepts_late_writes, made_for, revision } = attach;
+        let Attach { volume, gateways, address, mode, accepts_late_writes, nvme_tls, made_for, revision } =
+            attach;
         let gateway =
             gateways.first().ok_or_else(|| refusal!(InvalidRequest, "an attachment needs a gateway"))?;
         let (cell, mut volume) = self.describe(&volume).await?;
         // An attachment's identifier is this plus the revision at which it is made. So a repeat finds its own, and once
         // that has ended, gets another: the URI of an attachment that has ended must never write again.
-        let base = request.number("attach", (volume.info.id, &gateways, &address, mode, accepts_late_writes));
+        let base = request
+            .number("attach", (volume.info.id, &gateways, &address, mode, accepts_late_writes, nvme_tls));
         let is_own = |it: &&Attachment| it.id.0.wrapping_sub(base) <= volume.attachments.revision;
         let own = volume.attachments.all().find(is_own).cloned();
         volume.attachments.revision = revision.unwrap_or(volume.attachments.revision);
@@ -90,7 +94,7 @@ impl Client {
                 let mut new =
                     Attachment::at(AttachmentId(base), gateway.clone(), address, accepts_late_writes);
                 new.made_for = made_for;
-                self.add_paths(cell, &mut new, &gateways[1..]).await?;
+                self.add_paths(cell, &mut new, &gateways[1..], nvme_tls).await?;
                 if mode == AttachMode::Migrate
                     && let Some(old) = migration::in_the_way(cell, &volume).await?
                 {

@@ -26,10 +26,11 @@ impl Client {
                 let hypervisor = made_for.hypervisor.as_ref().or(attach.gateways.first());
                 if !found.gateways().eq(&attach.gateways)
                     || hypervisor.is_none_or(|it| it != found.hypervisor())
+                    || (attach.nvme_tls && found.nvme_key.get().is_none())
                 {
                     let why = refusal!(
                         AttachmentConflict,
-                        "'{name}' has an attachment '{key}' with other gateways or another hypervisor"
+                        "'{name}' has an attachment '{key}' with other gateways, another hypervisor or no TLS"
                     );
                     return Err(why.volume(name));
                 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
+use weir_core::NvmeKey;
 use weir_core::compat::Added;
 use weir_wire::admin::{FindPortal, Portal};
 use weir_wire::writers::Attachment;
@@ -17,32 +18,43 @@ const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 /// What an NVMe/TCP host needs in order to connect to an attachment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct NvmeTarget {
-    /// Whoever knows this, and can reach a portal, can read and write the volume.
+    /// Unless there is a key, whoever knows this and is on a trusted network can read and write the volume.
     pub nqn: String,
     /// The UUID of the subsystem's only namespace.
     pub uuid: String,
     /// There is a `HOST:PORT` for each gateway. The preferred one comes first.
     pub portals: Vec<String>,
+    /// If there is one, a host must use TLS with it.
+    #[serde(serialize_with = "revealed")]
+    pub tls_key: Option<NvmeKey>,
+}
+
+fn revealed<S: serde::Serializer>(key: &Option<NvmeKey>, to: S) -> std::result::Result<S::Ok, S::Error> {
+    key.map(|key| key.reveal()).serialize(to)
 }
 
 impl NvmeTarget {
     /// Returns `None` if the attachment's gateways served no NVMe/TCP when it was made.
     pub(super) fn of(attachment: &Attachment) -> Option<Self> {
         let (id, portals) = (attachment.id, attachment.portals.get()?.clone());
-        Some(Self { nqn: id.nqn(), uuid: id.namespace_uuid().to_string(), portals })
+        let tls_key = attachment.nvme_key.get().copied();
+        Some(Self { nqn: id.nqn(), uuid: id.namespace_uuid().to_string(), portals, tls_key })
     }
 }
 
 impl Client {
-    /// Gives a new attachment in `cell` its `standbys` and its portals.
+    /// Gives a new attachment in `cell` its `standbys` and its portals. It gets a key if it `wants_tls`, or if a gateway needs that.
     pub(super) async fn add_paths(
         &self,
         cell: &Client,
         new: &mut Attachment,
         standbys: &[String],
+        mut wants_tls: bool,
     ) -> Result<()> {
         let gate = match cell.gate().await {
-            Err(why) if why.code == ErrorCode::NeedsUpgrade && standbys.is_empty() => return Ok(()),
+            Err(why) if why.code == ErrorCode::NeedsUpgrade && standbys.is_empty() && !wants_tls => {
+                return Ok(());
+            }
             gate => gate?,
         };
         if !standbys.is_empty() {
@@ -55,12 +67,15 @@ impl Client {
         let (mut portals, mut without) = (Vec::new(), None);
         for gateway in new.gateways() {
             match self.portal_of(cell, &FindPortal { gate, gateway: gateway.clone() }).await? {
-                Some(portal) => portals.push(portal),
-                None => without = Some(gateway.clone()),
+                Portal::At { address, needs_tls } => {
+                    portals.push(address);
+                    wants_tls |= needs_tls;
+                }
+                Portal::Off | Portal::Unreported => without = Some(gateway.clone()),
             }
         }
         match without {
-            _ if portals.is_empty() => {}
+            _ if portals.is_empty() && !wants_tls => {}
             None => new.portals = Added::new(gate, portals),
             Some(gateway) => {
                 return Err(refusal!(
@@ -70,11 +85,15 @@ impl Client {
                 .gateway(&gateway));
             }
         }
+        if wants_tls {
+            let secret = aws_lc_rs::rand::generate(&aws_lc_rs::rand::SystemRandom::new());
+            new.nvme_key = Added::new(gate, NvmeKey(secret.expect("the system has randomness").expose()));
+        }
         Ok(())
     }
 
     /// A gateway joins a cell only once it needs that cell, so the other cells are asked too.
-    async fn portal_of(&self, cell: &Client, find: &FindPortal) -> Result<Option<String>> {
+    async fn portal_of(&self, cell: &Client, find: &FindPortal) -> Result<Portal> {
         let deadline = self.host().now() + REPORTED_WITHIN;
         loop {
             let portal = match cell.ask(find).await? {
@@ -82,9 +101,8 @@ impl Client {
                 known => known,
             };
             match portal {
-                Some(Portal::At(address)) => return Ok(Some(address)),
                 Some(Portal::Unreported) if self.host().now() < deadline => {}
-                _ => return Ok(None),
+                known => return Ok(known.unwrap_or(Portal::Off)),
             }
             self.host().sleep(BETWEEN_TRIES).await;
         }

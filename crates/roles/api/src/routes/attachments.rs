@@ -41,18 +41,26 @@ pub struct NbdTarget {
 
 #[derive(Serialize, ToSchema)]
 pub struct NvmeTarget {
-    /// This is a secret: whoever knows it, and can reach a portal, can read and write the volume.
+    /// This is a secret unless there is a `tls_key`: whoever knows it, and is on a trusted network, can read and write the volume.
     nqn: String,
     /// The UUID of the subsystem's only namespace.
     uuid: String,
     /// There is a `HOST:PORT` for each gateway.
     portals: Vec<String>,
+    /// If this secret is not null, a host must use TLS with it. It is in the format that `nvme check-tls-key` takes.
+    #[schema(required)]
+    tls_key: Option<String>,
 }
 
 impl From<volumes::Attachment> for Attachment {
     fn from(it: volumes::Attachment) -> Self {
         let volumes::Attachment { key, hypervisor, gateway, standbys, uri, export, nvme, .. } = it;
-        let nvme = nvme.map(|it| NvmeTarget { nqn: it.nqn, uuid: it.uuid, portals: it.portals });
+        let nvme = nvme.map(|it| NvmeTarget {
+            nqn: it.nqn,
+            uuid: it.uuid,
+            portals: it.portals,
+            tls_key: it.tls_key.map(|key| key.reveal()),
+        });
         let nbd = export.map(|export| NbdTarget { uri, export });
         Self { key, hypervisor, gateways: [vec![gateway], standbys].concat(), nbd, nvme }
     }
@@ -94,6 +102,9 @@ pub struct NewAttachment {
     hypervisor: Option<Holder>,
     #[serde(default)]
     mode: Mode,
+    /// Whether NVMe/TCP is to serve it only over TLS, with a key of its own. That is so anyway if one of the gateways trusts no network.
+    #[serde(default)]
+    nvme_tls: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -132,6 +143,7 @@ pub async fn attach(
             address: None,
             mode,
             accepts_late_writes: false,
+            nvme_tls: new.nvme_tls,
             made_for: Added::new(client.gate().await?, made_for),
             revision,
         };

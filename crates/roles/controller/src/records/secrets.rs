@@ -1,4 +1,4 @@
-//! Takes the secrets out of a record, and puts them back. They are extents' keys and attachments' tokens.
+//! Takes the secrets out of a record, and puts them back. They are extents' keys, and attachments' tokens and keys.
 
 use weir_core::compat;
 use weir_wire::control::Extent;
@@ -23,6 +23,8 @@ fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u
                 change(&mut secret);
                 token.0 = u64::from_le_bytes(secret);
             }
+            let keys = volume.writers.attachments.all_mut().filter_map(|it| it.nvme_key.get_mut());
+            keys.for_each(|key| change(&mut key.0));
             Some(compat::encode(&volume))
         }
         _ => None,

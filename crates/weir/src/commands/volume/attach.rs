@@ -44,6 +44,11 @@ pub struct Attach {
     /// The name in the credentials of the hypervisor that may open it [default: the first gateway's]
     #[arg(long, value_name = "NAME")]
     hypervisor: Option<String>,
+    // It keeps out the other hosts of a trusted network, and encrypts the data on its way. It is off because OpenStack cannot use a
+    // key, nor can Linux before 6.7. Turn it on for any host that can. See journal/nvme-tls.md.
+    /// Serve it over NVMe/TCP only with TLS, and a key of its own [default: only if a gateway has no --nvme-from]
+    #[arg(long)]
+    nvme_tls: bool,
 }
 
 #[derive(clap::Args)]
@@ -86,6 +91,7 @@ impl Attach {
             address: self.address,
             mode,
             accepts_late_writes: self.accept_late_writes,
+            nvme_tls: self.nvme_tls,
             revision: None,
         };
         let attached = client.attach(&client.new_request(), attach).await?;
@@ -99,10 +105,18 @@ impl Attach {
             ));
         }
         for nvme in attached.nvme.iter().filter(|_| !output.json) {
+            // Each `nvme connect --tls-key` would revoke the key of the path before it, which could then never connect again.
+            if let Some(key) = nvme.tls_key {
+                let (key, nqn) = (key.reveal(), &nvme.nqn);
+                print_error(&format!(
+                    "over NVMe: nvme check-tls-key --insert --identity=1 --subsysnqn={nqn} --keydata={key}"
+                ));
+            }
+            let tls = if nvme.tls_key.is_some() { " --tls" } else { "" };
             for (host, port) in nvme.portals.iter().filter_map(|portal| portal.rsplit_once(':')) {
                 let host = host.trim_matches(['[', ']']);
                 print_error(&format!(
-                    "over NVMe: nvme connect -t tcp -a {host} -s {port} -n {} --ctrl-loss-tmo=-1",
+                    "over NVMe: nvme connect -t tcp -a {host} -s {port} -n {} --ctrl-loss-tmo=-1{tls}",
                     nvme.nqn
                 ));
             }

@@ -63,8 +63,10 @@ fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
     let raw = format!("{}, of which {} is garbage", Size(volume.raw_bytes), Size(volume.garbage_bytes));
     let place = |Attachment { gateway, standbys, uri, nvme, .. }: &Attachment| {
         let standbys = String::from_iter(standbys.iter().map(|standby| format!(" or {standby}")));
-        let nvme =
-            nvme.as_ref().map(|nvme| format!(", and as {} at {}", nvme.nqn, nvme.portals.join(" or ")));
+        let nvme = nvme.as_ref().map(|nvme| {
+            let tls = if nvme.tls_key.is_some() { ", with the key that --json shows" } else { "" };
+            format!(", and as {} at {}{tls}", nvme.nqn, nvme.portals.join(" or "))
+        });
         format!("at {gateway}{standbys}, as {uri}{}", nvme.unwrap_or_default())
     };
     let facts = [

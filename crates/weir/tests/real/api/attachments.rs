@@ -69,3 +69,20 @@ fn callers_that_attach_at_once_get_one_attachment_for_each_key() {
     user.expect(204, "DELETE volumes/disk/attachments/h0");
     assert_eq!(exports.iter().filter(|export| user.can(export, WRITE)).count(), 3);
 }
+
+#[test]
+fn an_attachment_keeps_its_key_for_nvme_and_one_without_is_not_passed_off_as_secured() {
+    let cluster = start(1, "nvme = true");
+    let user = User::new(&cluster, "platform", "cloud");
+    let line = |volume, tls| {
+        format!(r#"PUT volumes/{volume}/attachments/h1 {{"gateways": ["g0"], "nvme_tls": {tls}}}"#)
+    };
+    user.create("secured", "");
+    let made = user.expect(201, &line("secured", true));
+    assert!(made["nvme"]["tls_key"].as_str().unwrap().parse::<weir_core::NvmeKey>().is_ok());
+    assert_eq!(user.expect(200, &line("secured", true)), made);
+
+    user.create("plain", "");
+    assert!(user.expect(201, &line("plain", false))["nvme"]["tls_key"].is_null());
+    user.is_refused(409, "attachment_conflict", &line("plain", true));
+}

@@ -280,3 +280,15 @@ fn every_change_is_logged_with_its_caller_and_no_token_is() {
         assert!(!log.contains(export.split_once('/').unwrap().1) && !log.contains("\nforged"));
     }
 }
+
+#[test]
+fn no_controller_sends_a_reader_an_attachment_s_key_for_nvme() {
+    let cluster = start(1, "nvme = true");
+    cluster.run("volume create disk --size 4MiB");
+    cluster.run("volume attach disk --gateway g0 --nvme-tls");
+    for (role, is_hidden) in [("reader", true), ("backup", true), ("platform", false)] {
+        let reports = call(&User::new(&cluster, role, role), None, "c0", &ListVolumes).unwrap().unwrap();
+        let key = reports[0].attachments.holder.as_ref().unwrap().nvme_key;
+        assert_eq!(key.get() == Some(&weir_core::NvmeKey::HIDDEN), is_hidden, "{role}");
+    }
+}

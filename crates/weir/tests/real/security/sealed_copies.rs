@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use weir_core::NvmeKey;
 use weir_metastore::{Backup, Keyring};
 use weir_wire::control::Extent;
 
@@ -21,11 +22,14 @@ fn files_in(directory: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn no_key_or_token_is_on_any_node_s_disks() {
-    let cluster = start("");
+    let cluster = start("nvme = true");
     cluster.run("volume create shared --size 1MiB --copies 2 --shared");
-    let exports = [("plainly-named", ""), ("plainly-named", "--migrate"), ("shared", "")];
+    let exports =
+        [("plainly-named", ""), ("plainly-named", "--migrate"), ("shared", ""), ("shared", "--nvme-tls")];
     let exports = exports.map(|(volume, flags)| cluster.new_attachment(volume, flags));
     cluster.attach("g0", &exports[2], async |client| client.write(0, vec![1; 4096].into()).await).unwrap();
+    let shown = cluster.json("volume show shared");
+    let nvme_key: NvmeKey = shown["sharers"][1]["nvme"]["tls_key"].as_str().unwrap().parse().unwrap();
     cluster.run("down");
     succeed(cluster.command("metadata backup").arg(cluster.path("backup")));
 
@@ -34,8 +38,10 @@ fn no_key_or_token_is_on_any_node_s_disks() {
     let keys =
         extents.map(|(_, it)| weir_core::compat::decode::<Extent>(it).unwrap().key.get().unwrap().0.to_vec());
     let tokens = exports.iter().map(|it| u64::from_str_radix(it.rsplit('/').next().unwrap(), 16).unwrap());
-    let secrets =
-        Vec::from_iter(keys.chain(tokens.map(|token| weir_core::compat::encode(&token).split_off(1))));
+    let secrets = Vec::from_iter(
+        keys.chain([nvme_key.0.to_vec()])
+            .chain(tokens.map(|token| weir_core::compat::encode(&token).split_off(1))),
+    );
     let has = |bytes: &[u8], part: &[u8]| memchr::memmem::find(bytes, part).is_some();
     assert!(secrets.iter().all(|secret| records.values().any(|record| has(record, secret))));
 

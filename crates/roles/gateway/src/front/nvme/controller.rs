@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::channel::mpsc;
 use futures::future::select_all;
 use futures::{FutureExt, StreamExt};
+use weir_core::NvmeKey;
 use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Signal};
 use weir_nvme::target::{Admin, Greeted, MAX_ADMIN_DATA_BYTES, PathState, Replies, Subsystem};
@@ -37,6 +38,8 @@ pub struct Controller {
     host: Host,
     id: u16,
     host_name: String,
+    /// An attachment's key never changes.
+    pub key: Option<NvmeKey>,
     admin: RefCell<Admin>,
     /// This is raised after each command.
     commanded: Signal,
@@ -53,6 +56,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let (Path { export, attachment, rank }, (events, news)) = (path, mpsc::unbounded());
     let volume = export.info.clone();
     let has_standby = export.attachment.as_ref().is_some_and(|made| rank + 1 < made.gateways().count());
+    let key = export.attachment.as_ref().and_then(|made| made.nvme_key.get().copied());
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
         return;
     };
@@ -66,6 +70,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         id,
         admin: Admin::new(id, subsystem, nvme.state_of(rank), &connect).into(),
         host_name: connect.host.clone(),
+        key,
         commanded: Signal::default(),
         replies: Replies::new(dialect),
         admitted: Some(admitted).into(),

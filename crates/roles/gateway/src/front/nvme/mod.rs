@@ -3,6 +3,7 @@
 //! A [`controller`]'s admin queue stays on the main thread, so that a keep-alive never waits behind I/O. Its I/O [`queue`]s
 //! are served on the volume's shard, where an [`association`] stands for the controller.
 
+mod access;
 mod association;
 mod commands;
 mod controller;
@@ -10,18 +11,21 @@ mod queue;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
 
+use access::Proof;
 use controller::Controller;
 use weir_host::net::{Listener, Stream};
 use weir_nvme::target::{self, Connect, Greeted, PathState, Replies};
 use weir_nvme::{Broken, Status};
+use weir_tls::Doorway;
 use weir_wire::writers::{Attachment, AttachmentId};
 
 use super::exports::{self, Export, OpenError};
 use super::{Front, opening};
 use crate::config::NvmeConfig;
+use crate::discovery::Turns;
 
 /// Linux refuses a path whose controller has the number of another of the subsystem. So each of an attachment's gateways
 /// has a range of its own, which is larger than the number of connections that a volume may have.
@@ -33,6 +37,15 @@ pub struct Nvme {
     config: NvmeConfig,
     controllers: RefCell<BTreeMap<(AttachmentId, u16), Rc<Controller>>>,
     is_leaving: Cell<bool>,
+    doorway: Doorway,
+    /// The hosts that have yet to prove a key take turns to have it looked up, as the clients of one tenant would.
+    strangers: Turns,
+}
+
+/// Where a new queue belongs.
+enum Place {
+    Admin(Box<Path>),
+    Io(Rc<Controller>),
 }
 
 /// What an admin queue has been let in to.
@@ -50,6 +63,8 @@ impl Nvme {
             config,
             controllers: Default::default(),
             is_leaving: false.into(),
+            doorway: Doorway::default(),
+            strangers: Turns::default(),
         })
     }
 
@@ -59,10 +74,7 @@ impl Nvme {
             // One that has no origin has been reset already, or is the Unix socket that stands in for loopback.
             let is_local = || (!stream.peer_has_closed()).then_some(Ipv4Addr::LOCALHOST.into());
             let Some(origin) = stream.origin().or_else(is_local) else { continue };
-            match self.config.networks.iter().any(|network| network.contains(&origin)) {
-                true => self.front.host.spawn(self.clone().serve_connection(stream)),
-                false => tracing::warn!(%origin, "refusing an NVMe host that is outside --nvme-from"),
-            }
+            self.front.host.spawn(self.clone().serve_connection(stream, origin));
         }
     }
 
@@ -75,30 +87,34 @@ impl Nvme {
             .for_each(|controller| controller.set_path(PathState::Inaccessible));
     }
 
-    async fn serve_connection(self: Rc<Self>, stream: Rc<dyn Stream>) {
+    async fn serve_connection(self: Rc<Self>, stream: Rc<dyn Stream>, origin: IpAddr) {
+        let over_ip = stream.origin();
         let handshake = Box::pin(async {
-            let greeted = target::greet(stream.clone()).await?;
+            let admitted = self.admit(stream, origin).await;
+            let (stream, received, proof) =
+                admitted.inspect_err(|error| self.doorway.note_failure(Some(origin), error))?;
+            let greeted = target::greet(stream.clone(), received).await?;
             let Some(greeted) = greeted else { return Ok::<_, Broken>(None) };
-            let path =
-                if greeted.dialect.queue == 0 { Some(self.open(&greeted.connect).await) } else { None };
-            Ok(Some((greeted, path)))
-        });
-        let refused = match self.front.within_handshake(stream.origin(), handshake).await {
-            Some(Ok(Some((greeted, Some(Ok(path)))))) => {
-                return controller::serve(&self, stream, greeted, path).await;
-            }
-            Some(Ok(Some((greeted, Some(Err(status)))))) => (greeted, status),
-            Some(Ok(Some((greeted, None)))) => match self.controller_for(&greeted) {
-                Some(controller) => return controller.add_queue(&self.front, stream, greeted),
+            let place = match greeted.dialect.queue {
+                0 => self.open(&greeted.connect, &proof).await.map(|path| Place::Admin(path.into())),
                 // The controller may just have ended. The attachment has not, as far as this shows.
-                None => (greeted, Status::BUSY),
-            },
+                _ => self.controller_for(&greeted, &proof).map(Place::Io).ok_or(Status::BUSY),
+            };
+            Ok(Some((stream, greeted, place)))
+        });
+        let (stream, greeted, place) = match self.front.within_handshake(over_ip, handshake).await {
+            Some(Ok(Some(done))) => done,
             Some(Err(error)) => {
                 return tracing::debug!(%error, "an NVMe connection ended before it had a queue");
             }
             Some(Ok(None)) | None => return,
         };
-        let (Greeted { dialect, connect, .. }, status) = refused;
+        let status = match place {
+            Ok(Place::Admin(path)) => return controller::serve(&self, stream, greeted, *path).await,
+            Ok(Place::Io(controller)) => return controller.add_queue(&self.front, stream, greeted),
+            Err(status) => status,
+        };
+        let Greeted { dialect, connect, .. } = greeted;
         let replies = Replies::new(dialect);
         connect.refuse(&replies, status);
         self.front.within_handshake(stream.origin(), replies.flush(&*stream)).await;
@@ -106,7 +122,7 @@ impl Nvme {
 
     /// Waits for as long as the attachment's cell is out of reach. Only an attachment that is known to have ended, or to be
     /// another gateway's, is refused for good.
-    async fn open(&self, connect: &Connect) -> Result<Path, Status> {
+    async fn open(&self, connect: &Connect, proof: &Proof) -> Result<Path, Status> {
         let (front, for_good) = (&*self.front, Status::INVALID_CONNECTION);
         let attachment = AttachmentId::from_nqn(&connect.subsystem).ok_or(for_good)?;
         let volume = front.locator.name_of_attached(attachment, None).await.ok_or(for_good)?;
@@ -118,13 +134,23 @@ impl Nvme {
         // One that was made while NVMe was off is for NBD, where its client may need credentials too.
         let made = export.attachment.as_ref().filter(|made| made.portals.get().is_some());
         let rank = made.and_then(|made| made.rank_of(&front.locator.config.name)).ok_or(for_good)?;
+        if !proof.allows(connect, made.and_then(|made| made.nvme_key.get())) {
+            return Err(Status::INVALID_HOST);
+        }
         opening::open_for_writes(front, &mut export).await;
         Ok(Path { export, attachment, rank })
     }
 
-    fn controller_for(&self, Greeted { connect, dialect, .. }: &Greeted) -> Option<Rc<Controller>> {
+    fn controller_for(
+        &self,
+        Greeted { connect, dialect, .. }: &Greeted,
+        proof: &Proof,
+    ) -> Option<Rc<Controller>> {
         let key = (AttachmentId::from_nqn(&connect.subsystem)?, connect.controller);
-        self.controllers.borrow().get(&key).filter(|it| it.take_place(&connect.host, dialect.queue)).cloned()
+        let controller = self.controllers.borrow().get(&key).cloned();
+        controller.filter(|it| {
+            proof.allows(connect, it.key.as_ref()) && it.take_place(&connect.host, dialect.queue)
+        })
     }
 
     /// It is drawn at random, so that a queue which was meant for an earlier controller does not take a place in this one.

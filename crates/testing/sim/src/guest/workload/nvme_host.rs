@@ -22,6 +22,7 @@ impl Vm {
     pub(super) async fn run_over_nvme(self: &Rc<Self>, orchestrator: &Orchestrator) {
         let (rng, unanswered, mut own) = (&mut self.host.rng(), &mut Vec::new(), None::<Vec<Uri>>);
         let options = Options {
+            key: None,
             queues: rng.one_of([1, 2, 4]),
             digests: Digests { header: rng.random(), data: rng.random() },
             max_capsule_bytes: rng.one_of([0, 8 << 10, usize::MAX]),

@@ -56,9 +56,9 @@ sub activate($self, $name) {
         my $new = { gateways => choose_gateways($self, $name), hypervisor => $self->{node}, mode => $mode };
         $own = $self->{api}->call(PUT => "volumes/$name/attachments/$self->{node}", $new);
     }
-    if (!$own->{nvme}) {
+    if (!$own->{nvme} || $own->{nvme}{tls_key}) {
         end($self, $name, $own);
-        die "Weir's gateways @{$own->{gateways}} serve no NVMe/TCP\n";
+        die "Weir's gateways @{$own->{gateways}} serve no NVMe/TCP without TLS: each needs --nvme and --nvme-from\n";
     }
     PVE::Storage::Custom::Weir::Host::connect_to($name, $own->{nvme});
 }
