@@ -57,9 +57,16 @@ pub fn is_intact(slot: &[u8]) -> bool {
     slot.len() == SLOT_BYTES && slot[BODY_BYTES..] == checksum(&slot[..BODY_BYTES]).to_le_bytes()
 }
 
+/// Yields each slot to a caller that reads all of it, while later ones are being [prefetched](crate::prefetch).
+#[inline]
+pub fn scan(slots: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut later = slots.chunks(SLOT_BYTES).skip(2);
+    slots.chunks(SLOT_BYTES).inspect(move |_| crate::prefetch(later.next().unwrap_or_default()))
+}
+
 /// The index of the first slot that is cut short or fails its checksum.
 pub fn first_damaged(slots: &[u8]) -> Option<usize> {
-    slots.chunks(SLOT_BYTES).position(|slot| !is_intact(slot))
+    scan(slots).position(|slot| !is_intact(slot))
 }
 
 /// Whether these are exactly `count` slots, and none is damaged.

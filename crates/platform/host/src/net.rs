@@ -73,14 +73,19 @@ pub trait Stream {
         self.poll_write(cx, &slices_of(parts))
     }
 
+    /// Whether a write that is pending waits for the peer to make room, and not just for another thread to send it.
+    fn is_full(&self) -> bool {
+        true
+    }
+
     /// Returns a helper, if so much has arrived that reading it on another thread is worth a hand-off. It is for a layer
     /// above this stream, which reads nothing itself until the helper's job is done.
     fn helper_to_read(&self) -> Option<&dyn Helper> {
         None
     }
 
-    /// Does the same for writing. All earlier writes must have been reported.
-    fn helper_to_write(&self) -> Option<&dyn Helper> {
+    /// Does the same for writing this many bytes. All earlier writes must have been reported.
+    fn helper_to_write(&self, _bytes: usize) -> Option<&dyn Helper> {
         None
     }
 
@@ -112,7 +117,8 @@ pub trait Stream {
 
 /// Lets another thread use a stream, so that bytes are worked on and moved while they are in one processor's cache.
 pub trait Helper {
-    fn run(&self, job: HelperJob);
+    /// The job will move about this many `bytes`.
+    fn run(&self, bytes: usize, job: HelperJob);
 }
 
 pub type HelperJob = Box<dyn FnOnce(&dyn Transfers) + Send>;

@@ -1,5 +1,5 @@
 //! Runs Tokio on a thread beside the event loops, for all that is seldom done: connecting, accepting, signals and the
-//! etcd client. Its blocking pool does the large copies.
+//! etcd client. Its blocking pool lends threads to the loops' [crews](crate::crew).
 
 use std::io;
 

@@ -1,4 +1,4 @@
-//! Large sends, which a thread of tokio's blocking pool does for the event loop.
+//! Large sends, which the [crew](crate::crew) does for the event loop. For a [full](crate::relief) loop it does small ones too.
 //!
 //! Copying them would hold up the loop for longer than a hand-off takes, and the copies of a large append can be
 //! sent side by side. The thread goes on for as long as it is given more, so the reader never waits for the loop to
@@ -7,13 +7,16 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use rustix::io::Errno;
+use weir_host::MAX_INLINE_BYTES;
 use weir_host::net::slices_of;
 
+use crate::crew::lock;
+use crate::relief;
 use crate::socket::{Sent, send};
 
 /// A large send is cut into chunks of this size. TCP processes no acknowledgement while a send holds the socket, so the
@@ -31,6 +34,8 @@ pub struct BulkSend {
 #[derive(Default)]
 struct Queue {
     is_sending: bool,
+    /// How much more the thread takes. A small send shares its thread with those of other sockets, and must not keep it.
+    room_bytes: usize,
     /// The data that is still to be sent. It is bounded by what the writer offers at once.
     parts: VecDeque<Bytes>,
     receive: Option<Box<dyn FnOnce() + Send>>,
@@ -50,14 +55,19 @@ impl BulkSend {
     /// end.
     pub fn poll_send(&self, cx: &Context<'_>, fd: &Arc<OwnedFd>, parts: &[Bytes]) -> Poll<Sent> {
         let (mut queue, starts) = (lock(&self.queue), !self.is_engaged());
-        if starts || queue.is_sending {
+        let offered_bytes: usize = parts.iter().map(Bytes::len).sum();
+        if starts {
+            queue.room_bytes = if offered_bytes > MAX_INLINE_BYTES { usize::MAX } else { MAX_INLINE_BYTES };
+        }
+        let room_bytes = queue.room_bytes.checked_sub(offered_bytes - self.handed_bytes.get());
+        if let Some(room_bytes) = room_bytes.filter(|_| starts || queue.is_sending) {
             let mut end = 0;
             for part in parts {
                 end += part.len();
                 queue.parts.extend((end > self.handed_bytes.get()).then(|| part.clone()));
             }
             self.handed_bytes.set(end);
-            queue.is_sending = true;
+            (queue.is_sending, queue.room_bytes) = (true, room_bytes);
         }
         let (sent_bytes, failure) = (std::mem::take(&mut queue.sent_bytes), queue.failure.take());
         self.handed_bytes.update(|bytes| if queue.is_sending { bytes - sent_bytes } else { 0 });
@@ -65,7 +75,7 @@ impl BulkSend {
         drop(queue);
         if starts {
             let (queue, fd) = (self.queue.clone(), fd.clone());
-            tokio::task::spawn_blocking(move || while send_chunk(&queue, &fd) {});
+            relief::hand_off(self.handed_bytes.get(), move || while send_chunk(&queue, &fd) {});
         }
         match (sent_bytes, failure) {
             (0, None) => Poll::Pending,
@@ -117,8 +127,4 @@ impl Queue {
         }
         (chunk, bytes)
     }
-}
-
-fn lock(queue: &Mutex<Queue>) -> MutexGuard<'_, Queue> {
-    queue.lock().expect("nothing that holds the lock panics")
 }

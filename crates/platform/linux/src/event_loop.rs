@@ -21,6 +21,7 @@ use crate::mailbox::Mailbox;
 use crate::poller::Poller;
 use crate::polling::{self, Polling};
 use crate::preemption::Preemption;
+use crate::relief::{Help, Relief};
 use crate::tasks::Tasks;
 use crate::{spare_blocks, wake};
 
@@ -43,7 +44,7 @@ pub struct EventLoop {
     pub clock: Clock,
     pub coalescer: RefCell<Coalescer>,
     pub admission: RefCell<Admission>,
-    is_a_node: Cell<bool>,
+    pub is_a_node: Cell<bool>,
     preemption: Preemption,
     polling: RefCell<Polling>,
     /// An answer is expected by then, so the loop polls for it and does not sleep.
@@ -96,6 +97,7 @@ impl EventLoop {
         let outcome = self.turn_until(main);
         self.tasks.clear();
         spare_blocks::release();
+        Help::Frugal.apply();
         outcome
     }
 
@@ -103,7 +105,7 @@ impl EventLoop {
         let (mut main, main_id) = (pin!(main), self.tasks.reserve());
         wake::make_ready(main_id);
         let (mut began, mut affinity) = (clock::now(), Affinity::default());
-        let mut reviewed_at = Instant::default();
+        let (mut reviewed_at, mut relief) = (Instant::default(), Relief::default());
         loop {
             for (task, polls) in std::iter::from_fn(wake::next_ready).zip(1..) {
                 let waker = wake::waker(self.mailbox.owner, task);
@@ -122,6 +124,7 @@ impl EventLoop {
                 self.review(&mut affinity, began);
             }
             began = self.find_work(began);
+            relief.end_turn(began, self.working_time.get(), self.coalescer.borrow().has_many_streams());
         }
     }
 

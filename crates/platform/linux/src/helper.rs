@@ -1,4 +1,4 @@
-//! Lets a thread of tokio's blocking pool use a socket for a layer above it, such as TLS.
+//! Lets a thread of the [crew](crate::crew) use a socket for a layer above it, such as TLS.
 //!
 //! The job notes nothing with the poller. So the loop may try the socket once in vain afterwards, but misses no event.
 
@@ -11,12 +11,13 @@ use rustix::io::{Errno, retry_on_intr};
 use weir_host::net::{Helper, HelperJob, Transfers};
 
 use crate::poller::Watched;
+use crate::relief;
 use crate::socket::{receive_into_room, send};
 
 impl Helper for Watched {
-    fn run(&self, job: HelperJob) {
+    fn run(&self, bytes: usize, job: HelperJob) {
         let fd = self.fd.clone();
-        tokio::task::spawn_blocking(move || job(&Borrowed(&fd)));
+        relief::hand_off(bytes, move || job(&Borrowed(&fd)));
     }
 }
 

@@ -157,6 +157,10 @@ impl Watched {
         self.watch_for_room(true)
     }
 
+    pub fn wants_room(&self) -> bool {
+        self.wants_room.get()
+    }
+
     fn watch_for_room(&self, wants_room: bool) -> io::Result<()> {
         let flags = if wants_room { INPUT | EventFlags::OUT } else { INPUT };
         epoll::modify(&self.poller.epoll, &self.fd, EventData::new_u64(self.key as u64), flags)?;

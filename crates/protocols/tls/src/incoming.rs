@@ -4,9 +4,11 @@ use std::io;
 use std::task::Poll;
 
 use bytes::BytesMut;
+use weir_core::prefetch;
 use weir_host::net::Transfers;
 
 use crate::buffer::{borrow_buffer, return_buffer};
+use crate::record::MAX_CONTENT_BYTES;
 use crate::session::Receiving;
 
 pub struct Incoming {
@@ -60,6 +62,10 @@ impl Incoming {
         let before = into.len();
         loop {
             let arrived_bytes = self.records.len();
+            if arrived_bytes > MAX_CONTENT_BYTES {
+                // The room arrives while the record is being decrypted.
+                prefetch(into.spare_capacity_mut().get(..MAX_CONTENT_BYTES).unwrap_or_default());
+            }
             let data = self.session.next_data(&mut self.records);
             if into.len() == before && !data.is_empty() {
                 // A new buffer is made for what has arrived, and not for the most that could come.

@@ -22,16 +22,20 @@ impl<Half: Send + 'static, Outcome: Send + 'static> Lendable<Half, Outcome> {
     pub fn lend(
         &mut self,
         helper: &dyn Helper,
+        bytes: usize,
         job: impl FnOnce(&mut Half, &dyn Transfers) -> io::Result<Outcome> + Send + 'static,
     ) {
         let (done, returned) = oneshot::channel();
         let Self::Here(mut half) = std::mem::replace(self, Self::Lent(returned)) else {
             panic!("it has been lent already")
         };
-        helper.run(Box::new(move |below| {
-            let outcome = job(&mut half, below);
-            let _unless_the_stream_is_gone = done.send((half, outcome));
-        }));
+        helper.run(
+            bytes,
+            Box::new(move |below| {
+                let outcome = job(&mut half, below);
+                let _unless_the_stream_is_gone = done.send((half, outcome));
+            }),
+        );
     }
 
     /// Waits until the half is here. It comes with the outcome of its job if it has only just come back.

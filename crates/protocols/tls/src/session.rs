@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::{Buf, BufMut, BytesMut};
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ContentType, Error, ExtractedSecrets, InvalidMessage};
+use weir_core::prefetch;
 
 use crate::record::{HEADER_BYTES, MAX_CONTENT_BYTES, Opened, TrafficKey, Version};
 
@@ -131,6 +132,16 @@ impl Sending {
                     let (taken, rest) = part.split_at(part.len().min(end - out.len()));
                     out.put_slice(taken);
                     part = rest;
+                }
+                // The next record's content arrives while this one is being encrypted.
+                let mut next_bytes =
+                    (all_bytes - start).saturating_sub(MAX_CONTENT_BYTES).min(MAX_CONTENT_BYTES);
+                let mut next_parts = std::iter::once(part).chain(parts.clone().map(|part| &part[..]));
+                while next_bytes > 0
+                    && let Some(next) = next_parts.next()
+                {
+                    prefetch(&next[..next.len().min(next_bytes)]);
+                    next_bytes = next_bytes.saturating_sub(next.len());
                 }
             });
         }

@@ -109,7 +109,9 @@ impl Stream for TlsStream {
         {
             into.reserve(missing_bytes);
             let room = into.split_off(into.len());
-            self.incoming.borrow_mut().lend(helper, move |incoming, below| incoming.fill(room, below));
+            self.incoming
+                .borrow_mut()
+                .lend(helper, missing_bytes, move |incoming, below| incoming.fill(room, below));
         }
         self.poll_read(cx, into, missing_bytes)
     }
@@ -124,17 +126,21 @@ impl Stream for TlsStream {
     }
 
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
-        if parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BYTES
-            && self.outgoing.borrow_mut().here().is_some_and(|outgoing| outgoing.is_flushed())
-            && let Some(helper) = self.below.helper_to_write()
+        let bytes = parts.iter().map(Bytes::len).sum();
+        if self.outgoing.borrow_mut().here().is_some_and(|outgoing| outgoing.is_flushed())
+            && let Some(helper) = self.below.helper_to_write(bytes)
         {
             self.check_peer(|peer| &peer.writer, cx)?;
             let parts = parts.to_vec();
             self.outgoing
                 .borrow_mut()
-                .lend(helper, move |outgoing, below| outgoing.write_much(&parts, below));
+                .lend(helper, bytes, move |outgoing, below| outgoing.write_much(&parts, below));
         }
         self.poll_write(cx, &slices_of(parts))
+    }
+
+    fn is_full(&self) -> bool {
+        self.below.is_full()
     }
 
     fn check_permitted(&self, cx: &Context<'_>) -> io::Result<()> {

@@ -88,6 +88,7 @@ impl Gateway {
     pub async fn run(mut self, host: Host, output: Output) -> Result<()> {
         self.common.check_exposure(&host, Role::Gateway, &self.nbd)?;
         super::begin("gateway", &self.common, output)?;
+        weir_linux::tune_for_a_gateway();
         let succession = match &self.lock_file {
             Some(path) => gateway_lock::take(&host, path).await?,
             None => Succession::default(),

@@ -12,7 +12,6 @@ mod request;
 mod ring;
 #[cfg(test)]
 mod tests;
-mod write_queue;
 
 use std::cell::Cell;
 use std::io;
@@ -21,6 +20,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
+use tokio::sync::oneshot;
 use weir_host::device::{
     BlockDevice, Completion, Devices, Durability, Transfer, aligned_buffer, covering, is_aligned,
 };
@@ -31,7 +31,7 @@ use self::open::{Backing, OpenDevice};
 use self::polling_threads::PollingThreads;
 use self::request::{Request, Wanted};
 use self::ring::{Ring, Submitter};
-use self::write_queue::WriteQueue;
+use crate::crew::Lane;
 
 /// How requests reach the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,7 +82,7 @@ impl Devices for RealDevices {
                 nth,
                 read_buffers,
                 write_buffers,
-                writes: WriteQueue::default(),
+                writes: Lane::default(),
             }) as _
         }))
     }
@@ -94,7 +94,9 @@ struct RealDevice {
     nth: usize,
     read_buffers: Rc<ReadBuffers>,
     write_buffers: Rc<WriteBuffers>,
-    writes: WriteQueue,
+    /// The large writes to a file in memory, which the scheduler's window bounds. The kernel lets one thread at a time write
+    /// to such a file, and others would spin while they wait.
+    writes: Lane,
 }
 
 impl RealDevice {
@@ -114,7 +116,7 @@ impl RealDevice {
         let device = &self.device;
         let is_long_write = || {
             matches!(request, Request::Write { .. })
-                && (request.remaining_bytes() >= MAX_INLINE_BYTES || self.writes.is_writing())
+                && (request.remaining_bytes() >= MAX_INLINE_BYTES || self.writes.is_busy())
         };
         let outcome = || {
             let buffers = self.read_buffers.clone();
@@ -122,7 +124,10 @@ impl RealDevice {
         };
         match (&self.rings, device.backing) {
             (_, Backing::Memory) if is_long_write() => {
-                Transfer::reading(Box::pin(self.writes.push(device, request).map_ok(outcome())))
+                let ((done, written), device) = (oneshot::channel(), device.clone());
+                self.writes.push(move || _ = done.send(request.perform(&device.file)));
+                let written = async { written.await.map_err(io::Error::other)? };
+                Transfer::reading(Box::pin(written.map_ok(outcome())))
             }
             (_, Backing::Memory) => {
                 Transfer::done(request.perform(&device.file).map(|it| it.into_bytes(&self.read_buffers)))

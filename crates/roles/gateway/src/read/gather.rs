@@ -185,7 +185,7 @@ struct Wanted {
 /// Whether `all` is `count` intact slots, which say that they are the `wanted` blocks, and are signed if they should be.
 /// It is one pass, so that each slot is brought into the processor's cache once.
 fn are_blocks(all: &[u8], count: u32, wanted: &[Wanted]) -> bool {
-    let mut slots = all.chunks(SLOT_BYTES);
+    let mut slots = slot::scan(all);
     let is_run = |Wanted { blocks, first_slot, creator, key }: &Wanted| {
         let signer = key.map(Signer::new);
         blocks.clone().zip(*first_slot..).zip(&mut slots).all(|((block, number), slot)| {

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use weir_cache::volume::heat_to_write;
+use weir_cache::volume::{GRANULE_BLOCKS, heat_to_write};
 use weir_core::Heat;
 use weir_core::slot::{self, SLOT_BYTES};
 
@@ -144,8 +144,15 @@ impl Volume {
         caller: &Rc<dyn Caller>,
     ) -> Result<(), AppendError> {
         let is_stream = self.log.is_stream();
-        let heat_of = |(block, slot)| match Record::of(slot, self.ownership.info.id) {
-            Some(Record::Block(_)) => match heat_to_write(self.reader.heat_of(block), &blocks) {
+        let mut of_granule = Heat::COLD;
+        let read_heats = blocks.clone().map(|block| {
+            if block == blocks.start || block.is_multiple_of(GRANULE_BLOCKS) {
+                of_granule = self.reader.heat_of(block);
+            }
+            of_granule
+        });
+        let heat_of = |(read_heat, slot)| match Record::of(slot, self.ownership.info.id) {
+            Some(Record::Block(_)) => match heat_to_write(read_heat, &blocks) {
                 // Flash is all that limits a stream, and could cache only a small part of it anyway.
                 Heat::BULK if is_stream => Heat::COLD,
                 heat => heat,
@@ -153,7 +160,7 @@ impl Volume {
             // A part of a block is served from memory, so its slot is never read.
             _ => Heat::COLD,
         };
-        let heat = blocks.clone().zip(slots.chunks(SLOT_BYTES)).map(heat_of).collect();
+        let heat = read_heats.zip(slots.chunks(SLOT_BYTES)).map(heat_of).collect();
         self.log.append(slots, heat, need, Some(caller.clone())).await.map(drop)
     }
 

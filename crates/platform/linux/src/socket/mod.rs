@@ -24,7 +24,7 @@ use crate::event_loop::EventLoop;
 use crate::inherited;
 use crate::poller::Watched;
 use crate::read_budget::{READ_BUDGET_BYTES, ReadBudget};
-use crate::{Linux, local_transport, names, tcp};
+use crate::{Linux, crew, local_transport, names, relief, tcp};
 
 const UNIX_BUFFER_BYTES: usize = 2 << 20;
 const BOUNCE_BUFFER_BYTES: usize = 64 << 10;
@@ -248,8 +248,10 @@ impl Stream for Socket {
         missing_bytes: usize,
     ) -> Poll<io::Result<usize>> {
         let is_free = !self.bulk_receive.is_under_way() && !self.is_held();
-        if missing_bytes > MAX_INLINE_BYTES && is_free && self.has_much_arrived() {
-            tokio::task::spawn_blocking(self.bulk_receive.begin(&self.watched, into, missing_bytes));
+        // A node's loop checks all that it receives. Fetching that from another core's cache costs it as much as receiving it.
+        let is_a_node = || EventLoop::current().is_ok_and(|events| events.is_a_node.get());
+        if missing_bytes > MAX_INLINE_BYTES && is_free && !is_a_node() && self.has_much_arrived() {
+            crew::run(self.bulk_receive.begin(&self.watched, into, missing_bytes));
         }
         self.poll_read(cx, into, missing_bytes)
     }
@@ -259,18 +261,22 @@ impl Stream for Socket {
     }
 
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
-        if self.bulk_send.is_engaged() || parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BYTES {
+        if self.bulk_send.is_engaged() || relief::hands_off(parts.iter().map(Bytes::len).sum()) {
             return self.poll_send(cx, |cx| self.bulk_send.poll_send(cx, &self.watched.fd, parts));
         }
         self.poll_write(cx, &slices_of(parts))
+    }
+
+    fn is_full(&self) -> bool {
+        self.watched.wants_room()
     }
 
     fn helper_to_read(&self) -> Option<&dyn Helper> {
         (!self.bulk_receive.is_under_way() && self.has_much_arrived()).then_some(&self.watched)
     }
 
-    fn helper_to_write(&self) -> Option<&dyn Helper> {
-        (!self.bulk_send.is_engaged()).then_some(&self.watched)
+    fn helper_to_write(&self, bytes: usize) -> Option<&dyn Helper> {
+        (relief::hands_off(bytes) && !self.bulk_send.is_engaged()).then_some(&self.watched)
     }
 
     fn peer_has_closed(&self) -> bool {
@@ -303,125 +309,4 @@ impl Stream for Socket {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use weir_host::{Host, Inbox, Outbox};
-
-    use super::*;
-
-    async fn pair(host: &Host) -> (Rc<dyn Stream>, Rc<dyn Stream>) {
-        let scratch = tempfile::tempdir().unwrap();
-        let path = scratch.path().join("socket").display().to_string();
-        let listener = host.listen(&path).unwrap();
-        (host.connect(&path).await.unwrap(), listener.accept().await.unwrap())
-    }
-
-    async fn say(stream: &dyn Stream, words: &[u8]) {
-        std::future::poll_fn(|cx| stream.poll_write(cx, &[IoSlice::new(words)])).await.unwrap();
-    }
-
-    #[test]
-    fn a_stream_that_moves_between_threads_loses_nothing() {
-        let scenario = async |host: Host| {
-            let (near, mut far) = pair(&host).await;
-            let thread = host.start_thread("other", |_| Rc::new(())).unwrap();
-            for round in 0..200u8 {
-                say(&*near, &[round]).await;
-                let there = far.detach().unwrap();
-                let echoed = thread.call(async |_| {
-                    let far = there.attach().unwrap();
-                    let heard = Inbox::new(far.clone()).take(1).await.unwrap();
-                    say(&*far, &heard).await;
-                    far.detach().unwrap()
-                });
-                far = echoed.await.unwrap().attach().unwrap();
-                assert_eq!(Inbox::new(near.clone()).take(1).await.unwrap(), [round][..]);
-            }
-            drop(far.detach());
-            assert!(Inbox::new(near).take(1).await.is_err());
-        };
-        crate::run(scenario).unwrap();
-    }
-
-    #[test]
-    fn a_hang_up_is_seen_without_a_turn_of_the_event_loop() {
-        let scenario = async |host| {
-            let (near, far) = pair(&host).await;
-            say(&*far, b"unread").await;
-            assert!(!near.peer_has_closed());
-            drop(far);
-            assert!(near.peer_has_closed());
-        };
-        crate::run(scenario).unwrap();
-    }
-
-    #[test]
-    fn an_end_that_comes_together_with_the_last_bytes_is_not_missed() {
-        let scenario = async |host| {
-            let (near, far) = pair(&host).await;
-            say(&*far, b"last").await;
-            drop(far);
-            let mut inbox = Inbox::new(near);
-            assert_eq!(inbox.take(4).await.unwrap(), b"last"[..]);
-            assert!(inbox.take(1).await.is_err());
-        };
-        crate::run(scenario).unwrap();
-    }
-
-    #[test]
-    fn nothing_is_missed_that_arrives_during_large_sends() {
-        const ROUNDS: u8 = 100;
-        let scenario = async |host: Host| {
-            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-            let near = host.connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
-            let (mut far, _) = listener.accept().unwrap();
-            let question = |round: u8| vec![round; if round.is_multiple_of(7) { 100 << 10 } else { 28 }];
-            let asker = std::thread::spawn(move || {
-                let mut half_an_answer = vec![0; 1 << 20];
-                for round in 0..ROUNDS {
-                    io::Write::write_all(&mut far, &question(round)).unwrap();
-                    for _ in 0..2.min(round + 1) {
-                        io::Read::read_exact(&mut far, &mut half_an_answer).unwrap();
-                    }
-                }
-                far.shutdown(std::net::Shutdown::Write).unwrap();
-                io::copy(&mut far, &mut io::sink()).unwrap();
-            });
-            let (mut inbox, outbox) = (Inbox::new(near.clone()), Rc::new(Outbox::default()));
-            let (pumped, writing) = (outbox.clone(), near.clone());
-            host.spawn(async move { _ = pumped.pump(&*writing).await });
-            for question in (0..ROUNDS).map(question) {
-                assert!(inbox.take(question.len()).await.unwrap() == question);
-                outbox.push(vec![0; 2 << 20].into());
-            }
-            assert_eq!(inbox.take(1).await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
-            outbox.drained_to(0).await;
-            near.close();
-            asker.join().unwrap();
-        };
-        crate::run(scenario).unwrap();
-    }
-
-    #[test]
-    fn large_and_small_sends_arrive_in_order_through_a_socket_that_keeps_filling() {
-        let scenario = async |host| {
-            let (near, far) = pair(&host).await;
-            let mut inbox = Inbox::new(far);
-            let outbox = Rc::new(Outbox::default());
-            let pumped = outbox.clone();
-            host.spawn(async move { pumped.pump(&*near).await.unwrap() });
-            for burst in [&[10, 9 << 20, 1, 300 << 10][..], &[7], &[200 << 10; 60], &[4096; 3000]] {
-                let parts = burst.iter().enumerate().map(|(nth, &bytes)| Bytes::from(vec![nth as u8; bytes]));
-                parts.clone().for_each(|part| outbox.push(part));
-                host.sleep(Duration::from_millis(20)).await;
-                for part in parts {
-                    assert!(inbox.take(part.len()).await.unwrap() == part);
-                }
-            }
-            outbox.close();
-            assert!(inbox.take(1).await.is_err());
-        };
-        crate::run(scenario).unwrap();
-    }
-}
+mod tests;
