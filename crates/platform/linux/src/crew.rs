@@ -1,7 +1,7 @@
 //! The threads that copy, check, encrypt and send for one event loop. `journal/one-busy-volume.md` has the figures.
 //!
 //! They are borrowed from tokio's blocking pool, which would give each job to the thread that has slept longest. Here a job
-//! goes to the thread that worked last. While [cores are spare](crate::relief), that thread looks for the next job for a
+//! goes to the thread that worked last. While the loop is [being relieved](crate::relief), that thread looks for the next job for a
 //! moment before it sleeps, so the loop seldom pays for a wake-up.
 //!
 //! Invariant: each waiting job has a thread that is looking for one. So no job waits for another to end, except in a [`Lane`].
@@ -47,11 +47,6 @@ pub fn run(job: impl FnOnce() + Send + 'static) {
 /// Sets how long the calling loop's crew looks for more work before it sleeps.
 pub fn linger_for(time: Duration) {
     CREW.with(|crew| lock(&crew.state).lingers_for = time);
-}
-
-/// Whether the calling loop's crew has had work lately.
-pub fn is_in_use() -> bool {
-    CREW.with(|crew| Arc::strong_count(crew) > 1)
 }
 
 impl Crew {
@@ -165,6 +160,10 @@ mod tests {
     use std::sync::{Barrier, mpsc};
 
     use super::*;
+
+    fn is_in_use() -> bool {
+        CREW.with(|crew| Arc::strong_count(crew) > 1)
+    }
 
     fn with_and_without_lingering(scenario: impl Fn()) {
         for micros in [0, 30, 500] {

@@ -21,7 +21,7 @@ use crate::mailbox::Mailbox;
 use crate::poller::Poller;
 use crate::polling::{self, Polling};
 use crate::preemption::Preemption;
-use crate::relief::{Help, Relief};
+use crate::relief::{self, Relief};
 use crate::tasks::Tasks;
 use crate::{spare_blocks, wake};
 
@@ -44,7 +44,7 @@ pub struct EventLoop {
     pub clock: Clock,
     pub coalescer: RefCell<Coalescer>,
     pub admission: RefCell<Admission>,
-    pub is_a_node: Cell<bool>,
+    is_a_node: Cell<bool>,
     preemption: Preemption,
     polling: RefCell<Polling>,
     /// An answer is expected by then, so the loop polls for it and does not sleep.
@@ -97,7 +97,7 @@ impl EventLoop {
         let outcome = self.turn_until(main);
         self.tasks.clear();
         spare_blocks::release();
-        Help::Frugal.apply();
+        relief::relieve(false);
         outcome
     }
 
@@ -155,7 +155,9 @@ impl EventLoop {
         let now = clock::now();
         self.working_time.update(|time| time + (now - began));
         self.admission.borrow_mut().end_turn(began, now, !wake::any_ready()).for_each(Waker::wake);
-        let polls = now < self.awake_until.get() || self.polling.borrow().should_poll(now);
+        let polls = now < self.awake_until.get()
+            || relief::expects_outcome(now)
+            || self.polling.borrow().should_poll(now);
         let is_idle = !wake::any_ready() && !self.poller.has_yielded_tasks() && !polls;
         let pause = self.coalescer.borrow_mut().end_turn(began, now, self.clock.earliest());
         if let Some(pause) = pause.filter(|_| is_idle) {

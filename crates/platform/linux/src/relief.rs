@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use weir_host::{Instant, MAX_INLINE_BYTES};
 
+use crate::clock;
 use crate::crew::{self, Lane};
 
 const BETWEEN_DECISIONS: Duration = Duration::from_millis(20);
@@ -22,15 +23,17 @@ const SPARE_BELOW: f32 = 0.4;
 const STILL_SPARE_BELOW: f32 = 0.6;
 /// The share of cores that is wanted is an average of about this many readings.
 const AVERAGED_READINGS: f32 = 4.0;
-const LINGERING: Duration = Duration::from_micros(100);
-const LINGERING_FOR_A_FULL_LOOP: Duration = Duration::from_micros(500);
+/// After a hand-off the loop polls for this long, or its crew would have to wake it with the outcome.
+const LOOP_LINGERS_FOR: Duration = Duration::from_micros(200);
+const CREW_LINGERS_FOR: Duration = Duration::from_micros(500);
 /// Most calls to nodes are no larger than this, and must not wait behind a client's answers.
 const SHORT_SEND_BYTES: usize = 16 << 10;
 
 static IS_A_GATEWAY: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
-    static HELP: Cell<Help> = const { Cell::new(Help::Frugal) };
+    static IS_RELIEVED: Cell<bool> = const { Cell::new(false) };
+    static AWAKE_UNTIL: Cell<Instant> = const { Cell::new(Instant(0)) };
     /// Each socket has at most one job in these.
     static SHORT_SENDS: Lane = Lane::default();
     static LONGER_SENDS: Lane = Lane::default();
@@ -43,7 +46,7 @@ pub fn tune_for_a_gateway() {
 
 /// Whether the calling loop should leave a send of this size to its crew.
 pub fn hands_off(bytes: usize) -> bool {
-    bytes > MAX_INLINE_BYTES || HELP.get() == Help::AllSends
+    bytes > MAX_INLINE_BYTES || IS_RELIEVED.get()
 }
 
 /// Has the crew do a `job` that sends or receives about this many `bytes`.
@@ -51,48 +54,32 @@ pub fn hand_off(bytes: usize, job: impl FnOnce() + Send + 'static) {
     if bytes > MAX_INLINE_BYTES {
         return crew::run(job);
     }
+    AWAKE_UNTIL.set(clock::last_reading() + LOOP_LINGERS_FOR);
     if bytes > SHORT_SEND_BYTES { &LONGER_SENDS } else { &SHORT_SENDS }.with(|lane| lane.push(job));
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Help {
-    /// The crew does large jobs only, and sleeps between them.
-    #[default]
-    Frugal,
-    Lingering,
-    AllSends,
+/// Whether the calling loop should poll, and not sleep.
+pub fn expects_outcome(now: Instant) -> bool {
+    now < AWAKE_UNTIL.get()
 }
 
-impl Help {
-    /// Puts this into effect for the calling loop.
-    pub fn apply(self) {
-        HELP.set(self);
-        crew::linger_for(match self {
-            Self::Frugal => Duration::ZERO,
-            Self::Lingering => LINGERING,
-            Self::AllSends => LINGERING_FOR_A_FULL_LOOP,
-        });
-    }
+/// Begins or ends the relief of the calling loop.
+pub fn relieve(is_relieved: bool) {
+    IS_RELIEVED.set(is_relieved);
+    crew::linger_for(if is_relieved { CREW_LINGERS_FOR } else { Duration::ZERO });
+}
 
-    /// `working` is the loop's share of the time, and `wanted` the share of the cores that threads want.
-    fn next(self, working: f32, wanted: f32) -> Self {
-        let has_spare_cores = wanted < if self == Self::Frugal { SPARE_BELOW } else { STILL_SPARE_BELOW };
-        let needs_all_sends = match self {
-            Self::AllSends => working > STILL_FULL_ABOVE,
-            _ => working > FULL_ABOVE && wanted < SPARE_BELOW,
-        };
-        match (has_spare_cores, needs_all_sends) {
-            (false, _) => Self::Frugal,
-            (true, false) => Self::Lingering,
-            (true, true) => Self::AllSends,
-        }
+/// `working` is the loop's share of the time, and `wanted` the share of the cores that threads want.
+fn deserves_relief(is_relieved: bool, working: f32, wanted: f32) -> bool {
+    match is_relieved {
+        false => working > FULL_ABOVE && wanted < SPARE_BELOW,
+        true => working > STILL_FULL_ABOVE && wanted < STILL_SPARE_BELOW,
     }
 }
 
-/// What one loop has decided.
+/// What one loop knows of its load.
 #[derive(Default)]
 pub struct Relief {
-    help: Help,
     decided_at: Instant,
     /// The loop's total at that time.
     working_time: Duration,
@@ -101,23 +88,22 @@ pub struct Relief {
 }
 
 impl Relief {
-    /// A loop with many streams gets no help with small sends, because some of its volumes can move to another.
+    /// A loop with many streams is not relieved, because some of its volumes can move to another.
     pub fn end_turn(&mut self, now: Instant, working_time: Duration, has_many_streams: bool) {
-        if now - self.decided_at < BETWEEN_DECISIONS {
+        if !IS_A_GATEWAY.load(Ordering::Relaxed) || now - self.decided_at < BETWEEN_DECISIONS {
             return;
         }
         let elapsed = now - std::mem::replace(&mut self.decided_at, now);
         let worked = working_time - std::mem::replace(&mut self.working_time, working_time);
-        let may_be_full = IS_A_GATEWAY.load(Ordering::Relaxed);
-        let working = if may_be_full { worked.div_duration_f32(elapsed) } else { 0.0 };
-        let has_use = !has_many_streams && (working > FULL_ABOVE || crew::is_in_use());
+        let (working, was_relieved) = (worked.div_duration_f32(elapsed), IS_RELIEVED.get());
+        let has_use = !has_many_streams && working > STILL_FULL_ABOVE;
         self.wanted = has_use.then(wanted_share_of_cores).flatten().map(|reading| {
             let average = self.wanted.unwrap_or(STILL_SPARE_BELOW);
             average + (reading - average) / AVERAGED_READINGS
         });
-        let help = self.wanted.map_or(Help::Frugal, |wanted| self.help.next(working, wanted));
-        if std::mem::replace(&mut self.help, help) != help {
-            help.apply();
+        let is_relieved = self.wanted.is_some_and(|wanted| deserves_relief(was_relieved, working, wanted));
+        if is_relieved != was_relieved {
+            relieve(is_relieved);
         }
     }
 }
@@ -137,23 +123,18 @@ fn runnable_threads(loadavg: &str) -> Option<u32> {
 
 #[cfg(test)]
 mod tests {
-    use super::Help::*;
     use super::*;
 
     #[test]
-    fn only_a_full_loop_on_a_mostly_idle_machine_begins_to_hand_off_small_sends() {
-        for before in [Frugal, Lingering] {
-            assert_eq!(before.next(0.95, 0.2), AllSends);
-            assert_eq!(before.next(0.6, 0.2), Lingering);
-            assert_eq!(before.next(0.95, 0.5), before);
-        }
+    fn only_a_full_loop_on_a_mostly_idle_machine_is_relieved() {
+        assert!(deserves_relief(false, 0.95, 0.2));
+        assert!(!deserves_relief(false, 0.6, 0.2) && !deserves_relief(false, 0.95, 0.5));
     }
 
     #[test]
-    fn help_outlasts_its_own_effects_but_not_the_load_or_the_idle_cores() {
-        assert_eq!(AllSends.next(0.6, 0.5), AllSends);
-        assert_eq!(AllSends.next(0.3, 0.2), Lingering);
-        assert_eq!(AllSends.next(1.0, 0.7), Frugal);
+    fn relief_outlasts_its_own_effects_but_not_the_load_or_the_idle_cores() {
+        assert!(deserves_relief(true, 0.6, 0.5));
+        assert!(!deserves_relief(true, 0.3, 0.2) && !deserves_relief(true, 1.0, 0.7));
     }
 
     #[test]

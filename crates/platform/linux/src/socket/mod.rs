@@ -248,9 +248,7 @@ impl Stream for Socket {
         missing_bytes: usize,
     ) -> Poll<io::Result<usize>> {
         let is_free = !self.bulk_receive.is_under_way() && !self.is_held();
-        // A node's loop checks all that it receives. Fetching that from another core's cache costs it as much as receiving it.
-        let is_a_node = || EventLoop::current().is_ok_and(|events| events.is_a_node.get());
-        if missing_bytes > MAX_INLINE_BYTES && is_free && !is_a_node() && self.has_much_arrived() {
+        if missing_bytes > MAX_INLINE_BYTES && is_free && self.has_much_arrived() {
             crew::run(self.bulk_receive.begin(&self.watched, into, missing_bytes));
         }
         self.poll_read(cx, into, missing_bytes)

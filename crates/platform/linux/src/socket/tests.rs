@@ -1,10 +1,8 @@
-
 use std::time::Duration;
 
 use weir_host::{Host, Inbox, Outbox};
 
 use super::*;
-use crate::relief::Help;
 
 async fn pair(host: &Host) -> (Rc<dyn Stream>, Rc<dyn Stream>) {
     let scratch = tempfile::tempdir().unwrap();
@@ -106,7 +104,7 @@ fn sends_that_are_handed_off_are_no_sign_that_the_peer_reads() {
         let (pumped, writing) = (outbox.clone(), near.clone());
         host.spawn(async move { _ = pumped.pump(&*writing).await });
         for _ in 0..10 {
-            Help::AllSends.apply();
+            relief::relieve(true);
             outbox.push(Bytes::from_static(b"ping"));
             outbox.drained_to(0).await;
         }
@@ -138,7 +136,7 @@ fn a_full_loop_loses_and_reorders_nothing_in_either_direction() {
         let sent = parts.clone().zip(0..);
         host.spawn(async move {
             for (part, nth) in sent {
-                if nth % 50 < 40 { Help::AllSends } else { Help::Frugal }.apply();
+                relief::relieve(nth % 50 < 40);
                 outbox.push(part);
                 if nth % 5 == 0 { outbox.drained_to(0).await } else { sender.yield_now().await }
             }
