@@ -32,6 +32,8 @@ use crate::read::Reader;
 use crate::scheduler::{self, Permit, Scheduler, Urgency};
 
 const SLICES_AT_ONCE: usize = (RUN_SLOTS / SLICE_SLOTS) as usize;
+/// One more call costs about as much as reading this many slots more.
+const SLOTS_PER_CALL: u32 = 8;
 const ADOPTIONS_AT_ONCE: usize = 512;
 /// Clients' requests go first after this many slots have been looked at or copied, which takes about 50 µs.
 pub(super) const SLOTS_PER_STEP: u32 = 64;
@@ -298,10 +300,27 @@ impl Cleaner {
             let options = ReadOptions::plain(Class::Background);
             (first.extent(), self.extent_reader.fetch_remaining(first, count, options).await)
         };
-        let mut fetched = join_all(slices.into_iter().map(read)).await;
+        let of_victims = slices.chunk_by(|one, next| one.0.extent() == next.0.extent());
+        let mut fetched = join_all(of_victims.flat_map(|slices| self.parts_to_read(slices)).map(read)).await;
         // Another group's checkpoint may have deleted a victim whose last block has been overwritten.
         fetched.retain(|&(victim, _)| self.live_slots(victim) > 0);
         fetched
+    }
+
+    /// Returns what to read of one victim's slices. That is all of them, unless their live slots are few and known.
+    fn parts_to_read(&self, slices: &[(Location, u32)]) -> Vec<(Location, u32)> {
+        let (victim, slots) = (slices[0].0.extent(), slices.iter().map(|&(_, count)| count).sum::<u32>());
+        let is_sparse = self.live_slots(victim) <= slots / SLOTS_PER_CALL;
+        // To search a page costs far less than to read a slot.
+        let known =
+            is_sparse.then(|| self.map.borrow().known_live_slots(victim, slots.min(RUN_SLOTS) as usize));
+        let Some(live) = known.flatten() else { return slices.to_vec() };
+        let live_in = |&(first, count): &(Location, u32)| {
+            let [from, to] = [0, count].map(|nth| live.partition_point(|&slot| slot < first.slot() + nth));
+            live[from..to].chunk_by(|one, next| next - one <= SLOTS_PER_CALL)
+        };
+        let covering = |run: &[u32]| (Location::new(victim, run[0]), run[run.len() - 1] - run[0] + 1);
+        slices.iter().flat_map(live_in).map(covering).collect()
     }
 
     fn live_slots(&self, extent: ExtentNumber) -> u32 {

@@ -27,6 +27,7 @@ mod paged;
 mod partial;
 mod pins;
 mod recount;
+mod references;
 #[cfg(test)]
 mod samples;
 mod scan;

@@ -71,6 +71,29 @@ fn an_extent_that_holds_only_trims_is_kept_until_a_checkpoint_covers_them() {
 }
 
 #[test]
+fn the_dead_slots_of_a_nearly_dead_extent_are_not_read() {
+    const EXTENT_SLOTS: u32 = 256;
+    let cluster =
+        Cluster::new(1, Shape { max_extent_slots: EXTENT_SLOTS, ..Shape::of_mebibytes(&[1024; 4]) });
+    let guest = cluster.attach(&replicated(&cluster, 2, 8 * EXTENT_SLOTS), 0);
+    let read_blocks_at_rest = || {
+        cluster.world.run_for(30 * SECOND);
+        (0..4).flat_map(|node| cluster.disks_of(node)).map(|disk| disk.read_bytes).sum::<u64>()
+            / BLOCK_BYTES as u64
+    };
+    let extents = || (0..8).map(|nth| nth * EXTENT_SLOTS..(nth + 1) * EXTENT_SLOTS);
+    extents().for_each(|blocks| guest.write(blocks));
+    let before = read_blocks_at_rest();
+    extents().for_each(|blocks| guest.trim(blocks.start + 1..blocks.end));
+    let read = read_blocks_at_rest() - before;
+    assert!(
+        cluster.status().counters.cleaned_bytes > 0 && read < EXTENT_SLOTS.into(),
+        "{read} blocks were read"
+    );
+    extents().for_each(|blocks| guest.verify(blocks));
+}
+
+#[test]
 fn a_slow_read_outlives_the_cleaning_of_its_extent() {
     let cluster = cluster_with_eager_gc(1);
     let volume = replicated(&cluster, 2, BLOCKS);
