@@ -45,6 +45,21 @@ use weir_core::Identity;
 /// thread takes.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Streams {
+    /// How many have made any request.
+    pub active: usize,
+    /// With this many equally busy ones, two requests would be as likely to be of the same stream. It is small where one
+    /// stream makes most of the requests.
+    pub effective: usize,
+}
+
+impl Streams {
+    pub fn equally_busy(count: usize) -> Self {
+        Self { active: count, effective: count }
+    }
+}
+
 pub trait Platform: net::Network {
     fn now(&self) -> Instant;
     fn set_alarm(&self, at: Instant, waker: Waker) -> AlarmId;
@@ -73,8 +88,11 @@ pub trait Platform: net::Network {
     }
 
     /// Says how many independent streams of requests the role has been serving. If they are many, the platform may
-    /// add a fraction of a millisecond to each request to spend less processor time on all.
-    fn note_streams(&self, _streams: usize) {}
+    /// delay each request a little to spend less processor time on all. That is 1.5 ms at most, while cores are short.
+    fn note_streams(&self, _streams: Streams) {}
+
+    /// Says that a wait has begun or ended which many requests share. See [`Host::promptly`].
+    fn note_shared_wait(&self, _has_begun: bool) {}
 
     /// Says that a message is expected by `until`, so that polling for it is better than sleeping.
     fn stay_awake_until(&self, _until: Instant) {}
@@ -191,6 +209,13 @@ impl Host {
     /// Waits until this thread has time for new work, or until something else wakes the task.
     pub async fn caught_up(&self) {
         wait_once(|task| self.wake_when_caught_up(task)).await
+    }
+
+    /// Waits for a device on behalf of many requests. Meanwhile the thread takes no long pause, which would delay them all.
+    pub async fn promptly<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.note_shared_wait(true);
+        scopeguard::defer!(self.note_shared_wait(false));
+        wait.await
     }
 
     pub fn rng(&self) -> SmallRng {

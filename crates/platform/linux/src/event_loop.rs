@@ -155,11 +155,13 @@ impl EventLoop {
         let now = clock::now();
         self.working_time.update(|time| time + (now - began));
         self.admission.borrow_mut().end_turn(began, now, !wake::any_ready()).for_each(Waker::wake);
+        let alarm = self.clock.earliest();
         let polls = now < self.awake_until.get()
+            || self.coalescer.borrow().should_poll(now, alarm)
             || relief::expects_outcome(now)
             || self.polling.borrow().should_poll(now);
         let is_idle = !wake::any_ready() && !self.poller.has_yielded_tasks() && !polls;
-        let pause = self.coalescer.borrow_mut().end_turn(began, now, self.clock.earliest());
+        let pause = self.coalescer.borrow_mut().end_turn(began, now, alarm);
         if let Some(pause) = pause.filter(|_| is_idle) {
             clock::sleep(pause);
             self.coalescer.borrow_mut().note_overrun(clock::now() - (now + pause));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use weir_host::net::{Listener, Network, Stream};
 use weir_host::tls::{Credentials, Tls};
-use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
+use weir_host::{AlarmId, Host, Instant, Platform, Streams, ThreadMain};
 
 use crate::credentials::CredentialsError;
 use crate::endpoint::Endpoint;
@@ -86,7 +86,11 @@ impl Platform for Secured {
         self.plain.working_time()
     }
 
-    fn note_streams(&self, streams: usize) {
+    fn note_shared_wait(&self, has_begun: bool) {
+        self.plain.note_shared_wait(has_begun);
+    }
+
+    fn note_streams(&self, streams: Streams) {
         self.plain.note_streams(streams);
     }
 

@@ -1,18 +1,16 @@
 //! Measures how a shard's recent requests are spread over its volumes, and decides what follows from that. Nothing
 //! here does I/O.
 
+use weir_host::Streams;
+
 /// Above this share of its time, a thread paces the work that can wait.
 const BUSY_ABOVE: f32 = 0.4;
 /// With fewer volumes in use, one of them may be writing far more than a paced cleaner could follow.
 const LEAST_VOLUMES_TO_PACE: usize = 4;
 
 pub struct Traffic {
-    used_volumes: usize,
-    /// The effective number of busy volumes: with this many equally busy ones, two requests would be as likely to be
-    /// for the same volume. It is small where one volume makes most of the requests. The thread then does not pause
-    /// between its turns, since such a volume, with its fixed number of requests in flight, is held back by every
-    /// microsecond.
-    pub streams: usize,
+    /// Each volume that is in use is a stream.
+    pub streams: Streams,
 }
 
 impl Traffic {
@@ -23,12 +21,13 @@ impl Traffic {
             sum += requests;
             sum_of_squares += requests * requests;
         }
-        Self { used_volumes, streams: (sum * sum / f64::max(sum_of_squares, 1.0)).round() as usize }
+        let effective = (sum * sum / f64::max(sum_of_squares, 1.0)).round() as usize;
+        Self { streams: Streams { active: used_volumes, effective } }
     }
 
     /// Whether background work should be paced. `working` is the share of its time in which the thread had work.
     pub fn keeps_thread_busy(&self, working: f32) -> bool {
-        working > BUSY_ABOVE && self.used_volumes >= LEAST_VOLUMES_TO_PACE
+        working > BUSY_ABOVE && self.streams.active >= LEAST_VOLUMES_TO_PACE
     }
 }
 
@@ -38,7 +37,7 @@ mod tests {
 
     #[test]
     fn one_hot_volume_among_many_quiet_ones_counts_as_few_streams() {
-        let streams = |hot, quiet| Traffic::of([hot].into_iter().chain([quiet; 29])).streams;
+        let streams = |hot, quiet| Traffic::of([hot].into_iter().chain([quiet; 29])).streams.effective;
         assert_eq!([streams(50, 50), streams(3000, 50), streams(9, 0), streams(0, 0)], [30, 2, 1, 0]);
     }
 

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_device::Device;
+use weir_host::Streams;
 use weir_wire::node::{Class, NodeError};
 
 use super::plan::Contents;
@@ -133,7 +134,7 @@ impl Store {
                 disk.ask_for_checkpoint();
             }
         }
-        self.host.note_streams(catalog.backlog.pieces());
+        self.host.note_streams(Streams::equally_busy(catalog.backlog.pieces()));
         drop((catalog, disks));
         if self.host.buggify() {
             self.destage_older_than(Duration::ZERO);

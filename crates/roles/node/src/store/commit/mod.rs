@@ -257,7 +257,7 @@ impl Store {
         let Some((batch, contents)) = self.next_batch() else { return false };
         let (frames, began) = (batch.encode(mark), self.host.now());
         frames.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
-        let outcome = self.write_frames(&journal, device, &frames).await;
+        let outcome = self.host.promptly(self.write_frames(&journal, device, &frames)).await;
         self.commits.appends.borrow_mut().note_commit(self.host.now() - began);
         if outcome.is_err() {
             self.undo(&frames, contents);

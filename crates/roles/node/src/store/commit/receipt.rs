@@ -83,7 +83,7 @@ impl Store {
             let sequence = receipts.sequence.get();
             let journal = self.journal().expect("calls are refused when their journal is given up");
             let is_written = match journal.permit().and_then(|permit| journal.for_writing(permit)) {
-                Ok(device) => self.write_receipt(&journal, device).await.is_ok(),
+                Ok(device) => self.host.promptly(self.write_receipt(&journal, device)).await.is_ok(),
                 Err(_) => false,
             };
             self.answer_up_to(sequence, is_written);
