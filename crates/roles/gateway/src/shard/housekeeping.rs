@@ -19,6 +19,8 @@ const CHANGED_PAGES_PER_STORED: usize = 4;
 const PAGE_BYTES_PER_BITMAP_BYTE: u64 = 2;
 /// A connection is closed when it has not been used between two checks, which are this many ticks apart.
 const TICKS_PER_IDLE_CHECK: u64 = 240;
+/// A full batch of invalidations goes at once. The rest are a few slots for each node, and not worth a call in every tick.
+const TICKS_PER_INVALIDATION: u64 = 4;
 const TICKS_PER_EXPIRY: u64 = 4;
 /// This is enough to end a round, forget what was used, evict the leaves, and then evict their index pages.
 const MAX_CLOCK_STEPS: usize = 4 * STEPS_PER_ROUND;
@@ -49,7 +51,9 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
         volumes.iter().for_each(|volume| volume.tick());
         volumes.iter().for_each(|volume| routes.give_back_if_needless(volume));
         for cell in &cells {
-            cell.nodes.send_invalidations();
+            if tick % TICKS_PER_INVALIDATION == 0 {
+                cell.nodes.send_invalidations();
+            }
             cell.nodes.review_lateness(TICK);
             notice_returns(routes, cell);
         }
