@@ -15,6 +15,8 @@ use super::node::punctuality::Lags;
 /// Going round more than one node in this many would make the others late.
 const MOST_LATE_ONE_IN: usize = 5;
 const PROBES_PER_REVIEW: u32 = 2;
+/// An overload puts many nodes in doubt, and probing them all in each review would prolong it. See `journal/slack.md`.
+const MOST_PROBED_NODES: usize = 4;
 /// A thread without clients probes nobody after this many reviews, and its verdicts run out.
 const IDLE_AFTER_REVIEWS: u32 = 8;
 
@@ -55,7 +57,11 @@ impl LateNodes {
         if is_in_use && host.buggify() && !nodes.iter().any(|node| node.is_late()) {
             nodes.iter().choose(&mut host.rng()).inspect(|node| node.feign_lateness());
         }
-        for node in nodes.iter().filter(|node| node.renew_watch() && is_in_use) {
+        let mut watched = Vec::from_iter(nodes.iter().filter(|node| node.renew_watch() && is_in_use));
+        if watched.len() > MOST_PROBED_NODES {
+            watched = watched.into_iter().choose_multiple(&mut host.rng(), MOST_PROBED_NODES);
+        }
+        for node in watched {
             let mut rng = host.rng();
             for _ in 0..PROBES_PER_REVIEW {
                 let others = nodes.iter().filter(|it| it.id != node.id && !it.is_ejected() && !it.is_late());
