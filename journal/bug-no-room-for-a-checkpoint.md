@@ -81,9 +81,19 @@ That is far too rare to compare fixes by. But the same cell and volumes with oth
 **The fix** is the last. From 128 pages on, writes may wait for the checkpoint, so it cannot be put off. The cost is that each volume of a full cell may keep that many pages in memory beyond the cache's limit.
 The test is `checkpoints_that_free_nothing_do_not_use_up_the_last_reserve`.
 
+## The recorders' copies took the reserve
+
+**How it showed.** After that fix, of the seeds from 1000 to 2141 only 2086 failed, and it did so in 40 timings of 40. Every node moved its copy of the metadata from flash to a spindle once the cell was full, and the level fell to nothing at once.
+
+**The cause.** The metadata was small. But a copy grew by at least 256 KiB between two compactions, in each of two areas, whatever the node's size. That outgrew a flash device of 1 MiB, and was an eighth of a node of 4 MiB, where the growth reserve is 6%.
+
+**The fix.** The least growth is at most 1/128 of the node. Nodes of 32 MiB and more are as before. The seed then passed in 40 timings of 40, and the same build without the fix failed 10 of 10.
+The test is `the_copies_of_the_metadata_leave_a_very_small_full_cell_its_reserves`.
+
+**Options that were not built.** Keeping room for the copy on every node would cost every cell space for a move that hardly ever happens. Compacting first when the flash is full would not help once the flash has failed.
+
 ## What is left
 
 Seed 93001352, which once had a trim of a clone refused, was never traced, and has since taken another course.
 
-After that fix, of the seeds from 1000 to 2141 only 2086 fails, and it does so in 40 timings of 40. In one that was traced, every node moved its copy of the metadata from flash to a spindle once the cell was full, and the level fell to nothing at once.
-`a_full_cell_takes_overwrites_when_the_copies_of_its_metadata_move_to_the_spindles` is expected to fail.
+A copy that does move to a spindle still takes at least 1/64 of it, up to 1 GiB, and that room had been offered.

@@ -204,9 +204,7 @@ fn checkpoints_that_free_nothing_do_not_use_up_the_last_reserve() {
     (1..=8).for_each(|timing| weir_sim::run_full_with_other_timing(1896, timing));
 }
 
-// P20: the recorders' copies of the metadata outgrow the nodes' flash, and take room that had been offered.
 #[test]
-#[should_panic(expected = "pace")]
-fn a_full_cell_takes_overwrites_when_the_copies_of_its_metadata_move_to_the_spindles() {
+fn the_copies_of_the_metadata_leave_a_very_small_full_cell_its_reserves() {
     run_full(2086);
 }

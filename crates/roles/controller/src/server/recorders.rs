@@ -23,6 +23,7 @@ use weir_wire::recorder::{
 use weir_wire::rpc::{Addressee, Call, Link};
 
 use super::leader::Leader;
+use crate::membership::Membership;
 use crate::recording::{DueRoll, Errand};
 use crate::state::{ControllerState, RecorderEvent};
 
@@ -34,6 +35,9 @@ const SHIP_AGAIN: Backoff = Backoff { first: Duration::from_millis(100), longest
 const LIMIT: Duration = Duration::from_secs(10);
 /// A copy grows by at least this much between two compactions.
 const LEAST_GROWTH_BYTES: u64 = 256 << 10;
+/// On a very small node it is only this part of the node's size. The copy may have to move to a spindle at any time, and
+/// must then leave most of the cell's reserves.
+const NODE_BYTES_PER_GROWTH: u64 = 128;
 
 /// Keeps one task for each node that is to be called.
 pub async fn attend_to_all(leader: Rc<Leader>) {
@@ -256,7 +260,7 @@ impl RecorderLink {
         self.shipping.note_success(self.leader.host.now());
         loop {
             while copy.0.edition() == seal.edition()
-                && !copy.0.is_due_for_compaction(LEAST_GROWTH_BYTES)
+                && !copy.0.is_due_for_compaction(self.least_growth_bytes())
                 && !self.leader.host.buggify()
             {
                 self.ship_next(ballot, &mut copy).await?;
@@ -278,6 +282,13 @@ impl RecorderLink {
             };
             copy = self.complete(ballot, draft).await?;
         }
+    }
+
+    fn least_growth_bytes(&self) -> u64 {
+        let size_in =
+            |nodes: &Membership| Some(nodes[nodes.named(&self.name).ok()?].record.profile.capacity_bytes);
+        let node_bytes = self.leader.look(|state| size_in(state.nodes())).unwrap_or(u64::MAX);
+        LEAST_GROWTH_BYTES.min(node_bytes / NODE_BYTES_PER_GROWTH)
     }
 
     async fn ship_next(&self, ballot: Ballot, copy: &mut Shipped) -> Result<(), Failure> {

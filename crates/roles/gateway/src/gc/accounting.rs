@@ -12,6 +12,7 @@ use weir_host::Instant;
 use weir_wire::control::{Garbage, Renew};
 use weir_wire::versions::{Holding, Keeping, Review};
 
+use super::page_victims::Overhead;
 use super::squeeze_plan::SnapshotExtent;
 use super::victims::{Candidate, GcStats};
 use crate::error::IoError;
@@ -83,7 +84,9 @@ impl Accounting {
             extents.entries_from(self.extents.kept_from()).filter(|entry| entry.stage == Stage::Sealed);
         candidates.extend(sealed.map(|entry| self.candidate(&entry, live_bytes(entry.number), now)));
         candidates.retain(|it| self.holds_what_it_should(it) && !map.uncleanable.contains(&it.number));
-        let stats = GcStats::of(&candidates, policy.copies(), self.needed_summary_slots());
+        let (indexes, index_bytes) = map.stored_indexes();
+        let overhead = Overhead { indexes, index_bytes, summary_slots: self.needed_summary_slots() };
+        let stats = GcStats::of(&candidates, policy.copies(), overhead);
         self.extents.set_garbage(Garbage(stats.reclaimable()));
         let dying: BTreeSet<_> =
             candidates.iter().filter(|extent| extent.is_dying()).map(|extent| extent.number).collect();
@@ -137,6 +140,7 @@ impl Accounting {
             number: entry.number,
             slots: entry.record_slots(),
             live_bytes,
+            pages: self.map.borrow().pages_in(entry.number),
             expansion: entry.scheme.expansion(),
             moved_expansion: if becomes_copies { policy.copies().into() } else { entry.scheme.expansion() },
             saving_by_stripe: stripe

@@ -34,7 +34,8 @@ const MAX_UNSAVED_RECORDS: u32 = 16384;
 /// A volume may always have this many changed pages, or a checkpoint would be for a handful of writes.
 pub const FREE_CHANGED_PAGES: usize = 128;
 /// Pages are stored this many at a time, which is up to 1 MiB. Clients' writes go into the log in between.
-const PAGES_PER_BATCH: usize = 512;
+/// Each batch begins a slot, so the smallest pages must fill theirs exactly.
+const PAGES_PER_BATCH: usize = 2 * page::MAX_PAGES_PER_SLOT as usize;
 /// Encoding a page takes as long as copying or checking about this many bytes.
 const COST_OF_A_PAGE: usize = 16 << 10;
 /// Preparing a cut takes less than this.
@@ -172,7 +173,11 @@ impl Checkpointer {
     pub(super) fn is_due(&self) -> bool {
         let changed = self.map.borrow().changed_pages();
         let was_requested = self.is_requested.get() && changed > 0 && !self.puts_off_requests();
-        was_requested || self.replay_would_be_long() || changed >= MAX_UNSAVED_RECORDS as usize
+        was_requested || self.replay_would_be_long() || self.would_be_long()
+    }
+
+    pub(super) fn would_be_long(&self) -> bool {
+        self.map.borrow().changed_pages() >= MAX_UNSAVED_RECORDS as usize
     }
 
     pub(super) async fn checkpoint_if_due(&self) -> Result<(), IoError> {

@@ -26,7 +26,8 @@ use crate::error::IoError;
 use crate::extents::{Extents, Location, OpenError};
 use crate::fetch::{ExtentReader, Failure, ReadOptions, SLICE_SLOTS};
 use crate::log::Record;
-use crate::map::{Move, OutOfReach, PagedMap, page};
+use crate::map::page::{self, StoredPage};
+use crate::map::{Move, OutOfReach, PagedMap};
 use crate::ownership::Ownership;
 use crate::read::Reader;
 use crate::scheduler::{self, Permit, Scheduler, Urgency};
@@ -101,6 +102,8 @@ struct Round<'a> {
     is_copying_out: bool,
     /// Survivors are the live blocks of the victims. A run of them is gathered, and sorted by address.
     batch: Vec<Survivor>,
+    /// The victims' slots that hold pages of the map. A run of these is gathered too.
+    page_slots: Vec<(Location, Bytes)>,
     output: Option<Output>,
     /// The blocks that have been copied, each with whether it may be on flash.
     moves: Vec<(Move, bool)>,
@@ -200,6 +203,7 @@ impl Cleaner {
             age,
             is_copying_out: victims.iter().any(|victim| !self.extents.keeps(victim.number)),
             batch: Vec::new(),
+            page_slots: Vec::new(),
             output: None,
             moves: Vec::new(),
             heat: None,
@@ -401,6 +405,7 @@ impl Round<'_> {
             while let Some((victim, fetched)) = cleaner.unless_cut(read.next()).await? {
                 let Ok(slots) = fetched else { return Err(cleaner.give_up_reading(victim).await) };
                 cleaner.unless_cut(self.find_survivors(victim, slots)).await??;
+                self.evacuate_pages().await?;
                 *survivors.entry(victim).or_default() += std::mem::take(&mut self.batch).len() as u32;
                 cleaner.map.check_sound()?;
                 cleaner.checkpointer.checkpoint_if_due().await?;
@@ -419,7 +424,9 @@ impl Round<'_> {
             }
             let Ok(slots) = fetched else { return Err(cleaner.give_up_reading(victim).await) };
             cleaner.unless_cut(self.find_survivors(victim, slots)).await??;
-            if self.batch.len() >= RUN_SLOTS as usize || cleaner.ownership.host.buggify() {
+            if self.batch.len().max(self.page_slots.len()) >= RUN_SLOTS as usize
+                || cleaner.ownership.host.buggify()
+            {
                 self.write_batch().await?;
             }
             cleaner.map.check_sound()?;
@@ -474,7 +481,9 @@ impl Round<'_> {
                 Some(Record::Block(block)) if self.is_under_lost_page(block) => {
                     self.in_doubt.insert(victim);
                 }
-                Some(Record::Pages) => self.evacuate_pages(from, &slot[..BLOCK_BYTES]).await?,
+                Some(Record::Pages) => {
+                    self.page_slots.push((from, Bytes::copy_from_slice(&slot[..BLOCK_BYTES])))
+                }
                 _ => {}
             }
             cleaner.make_way_after(nth).await;
@@ -495,25 +504,38 @@ impl Round<'_> {
         on_flash.max(read).unwrap_or(Heat::COLD)
     }
 
-    /// Map pages are not moved. The next checkpoint stores them again.
-    async fn evacuate_pages(&mut self, at: Location, block: &[u8]) -> Result<(), IoError> {
-        for page in page::unpack(block).map_err(|_| IoError::Unreadable)? {
-            loop {
-                let Err(missing) = self.cleaner.map.borrow_mut().evacuate(page.key, at) else { break };
-                if missing.key == page.key {
-                    self.cleaner.map.borrow_mut().install(&page, at).map_err(|_| IoError::Unreadable)?;
-                } else if self.lost_pages.borrow().contains(&missing.location) {
-                    self.in_doubt.insert(at.extent());
-                    break;
-                } else {
-                    self.cleaner
-                        .map
-                        .load_unless_lost(missing, &self.lost_pages, OutOfReach::PassOver)
-                        .await?;
-                }
+    /// Map pages are not moved. The next checkpoint stores them again. They go in order of address, so that each index page
+    /// is stored once even if it takes several checkpoints.
+    async fn evacuate_pages(&mut self) -> Result<(), Stop> {
+        let (cleaner, mut pages) = (self.cleaner, Vec::new());
+        for (nth, (at, block)) in (0..).zip(std::mem::take(&mut self.page_slots)) {
+            pages.extend(page::unpack(&block).map_err(|_| Stop::Failed)?.into_iter().map(|page| (at, page)));
+            cleaner.make_way_after(nth).await;
+        }
+        pages.sort_by_key(|(_, page)| (page.key.blocks().start, page.key.leaf()));
+        for (nth, (at, page)) in (0..).zip(pages) {
+            cleaner.unless_cut(self.evacuate(at, &page)).await??;
+            if cleaner.checkpointer.would_be_long() {
+                cleaner.checkpointer.checkpoint().await?;
             }
+            cleaner.make_way_after(nth).await;
         }
         Ok(())
+    }
+
+    async fn evacuate(&mut self, at: Location, page: &StoredPage) -> Result<(), IoError> {
+        let map = &self.cleaner.map;
+        loop {
+            let Err(missing) = map.borrow_mut().evacuate(page.key, at) else { return Ok(()) };
+            if missing.key == page.key {
+                map.borrow_mut().install(page, at).map_err(|_| IoError::Unreadable)?;
+            } else if self.lost_pages.borrow().contains(&missing.location) {
+                self.in_doubt.insert(at.extent());
+                return Ok(());
+            } else {
+                map.load_unless_lost(missing, &self.lost_pages, OutOfReach::PassOver).await?;
+            }
+        }
     }
 
     fn takes(&self, victim: ExtentNumber) -> bool {
@@ -548,6 +570,7 @@ impl Round<'_> {
     }
 
     async fn write_batch(&mut self) -> Result<(), Stop> {
+        self.evacuate_pages().await?;
         let (cleaner, mut batch) = (self.cleaner, std::mem::take(&mut self.batch));
         if batch.is_empty() {
             return Ok(());

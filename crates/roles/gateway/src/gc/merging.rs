@@ -45,6 +45,7 @@ mod tests {
             live_bytes: u64::from(slots) * BLOCK_BYTES as u64,
             expansion: 3.0,
             moved_expansion: 3.0,
+            pages: Default::default(),
             saving_by_stripe: 0.0,
             age: Duration::ZERO,
             awaits_encoding: false,

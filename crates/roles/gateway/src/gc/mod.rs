@@ -18,6 +18,7 @@ mod cutter;
 mod merging;
 mod output;
 mod pace;
+mod page_victims;
 mod refit;
 mod scatter;
 mod squeeze_plan;

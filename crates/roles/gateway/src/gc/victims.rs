@@ -8,6 +8,8 @@ use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
 
 use super::merging;
+use super::page_victims::{self, Overhead};
+use crate::map::LivePages;
 
 const BLOCK: f64 = BLOCK_BYTES as f64;
 /// A round costs a checkpoint of a few slots, so less garbage than this is left alone, and never reported.
@@ -39,6 +41,7 @@ pub struct Candidate {
     pub slots: u32,
     /// This is never more than the extent's slots hold.
     pub live_bytes: u64,
+    pub pages: LivePages,
     pub expansion: f64,
     /// What its live slots take once they have been moved. It is more for a stripe that would become copies.
     pub moved_expansion: f64,
@@ -97,15 +100,15 @@ pub struct GcStats {
     /// The garbage that lies among live slots, which only cleaning can free.
     pub scattered: f64,
     pub floor: f64,
-    pub summary_slots: u32,
+    pub overhead: Overhead,
 }
 
 impl GcStats {
     /// Adds up the candidates. The slots of the last checkpoint's summary look dead, and another checkpoint would
     /// only replace them.
-    pub fn of(candidates: &[Candidate], copies: u8, summary_slots: u32) -> Self {
-        let floor = (FLOOR_SLOTS + f64::from(summary_slots)) * BLOCK * f64::from(copies);
-        let mut stats = GcStats { floor, summary_slots, ..GcStats::default() };
+    pub fn of(candidates: &[Candidate], copies: u8, overhead: Overhead) -> Self {
+        let floor = (FLOOR_SLOTS + f64::from(overhead.summary_slots)) * BLOCK * f64::from(copies);
+        let mut stats = GcStats { floor, overhead, ..GcStats::default() };
         for extent in candidates {
             stats.live += f64::from(extent.live_slots()) * BLOCK * extent.expansion;
             *if extent.live_bytes == 0 { &mut stats.dead } else { &mut stats.scattered } +=
@@ -170,14 +173,23 @@ pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec
     if excess > 0.0 {
         // Some extent has at least the average share, so this always leaves one.
         let least = (params.allowance / (1.0 + params.allowance) / 2.0).max(LEAST_SHARE);
-        let mut groups = best_first(holding().filter(|extent| extent.dead_share() >= least), excess, params);
+        let are_pages_dear = stats.overhead.most_slots() > FLOOR_SLOTS / 2.0;
+        let (of_pages, mut eligible): (Vec<_>, Vec<_>) = holding()
+            .filter(|extent| extent.dead_share() >= least)
+            .partition(|extent| are_pages_dear && page_victims::holds_mostly_pages(extent));
+        let of_pages = page_victims::choose(of_pages, stats.overhead, params.most_slots);
+        if params.is_room_short && !of_pages.is_empty() {
+            return vec![of_pages];
+        }
+        eligible.extend(of_pages);
+        let mut groups = best_first(eligible.into_iter(), excess, params);
         groups.retain(|group| is_worth_a_round(group));
         return groups;
     }
     let dying = best_first(holding().filter(|extent| params.at_rest && extent.is_dying()), f64::MAX, params);
     // The last summary looks dead, and cleaning its extent would only write it again into the next.
     let dead_slots: f64 = dying.iter().flatten().map(Candidate::dead_slots).sum();
-    if dead_slots >= f64::from(stats.summary_slots) + FLOOR_SLOTS / 2.0 {
+    if dead_slots >= f64::from(stats.overhead.summary_slots) + FLOOR_SLOTS / 2.0 {
         return dying;
     }
     Vec::from_iter(Some(merging::choose(holding(), params)).filter(|small| !small.is_empty()))
@@ -272,6 +284,7 @@ mod tests {
             live_bytes: live_slots * BLOCK_BYTES as u64,
             expansion: 3.0,
             moved_expansion: 3.0,
+            pages: Default::default(),
             saving_by_stripe: 0.0,
             age: Duration::from_secs(age),
             awaits_encoding: false,
@@ -286,7 +299,7 @@ mod tests {
             is_room_short,
             startable_groups: 16,
         };
-        let groups = choose(&candidates, GcStats::of(&candidates, 3, 0), params);
+        let groups = choose(&candidates, GcStats::of(&candidates, 3, Overhead::default()), params);
         groups.iter().map(|group| group.iter().map(|victim| victim.number.0).collect()).collect()
     }
 
@@ -308,6 +321,7 @@ mod tests {
             live_bytes: 800 * BLOCK_BYTES as u64,
             expansion: 1.5,
             moved_expansion: 1.5,
+            pages: Default::default(),
             saving_by_stripe: 0.0,
             age: Duration::from_secs(20),
             awaits_encoding: false,

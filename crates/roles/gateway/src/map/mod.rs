@@ -23,6 +23,7 @@ mod lost_reads;
 mod neighbours;
 pub mod outline;
 pub mod page;
+mod page_counts;
 mod paged;
 mod partial;
 mod pins;
@@ -48,6 +49,7 @@ pub use live_slots::SnapshotMap;
 pub use neighbours::SparePages;
 use page::{Entries, FANOUT, StoredPage};
 pub use page::{Malformed, PageKey};
+pub use page_counts::LivePages;
 pub use paged::{OutOfReach, PagedMap};
 pub use partial::{FRAGMENT_OVERHEAD_BYTES, Overlay, PartialBlocks};
 pub use pins::LeafPin;
@@ -71,6 +73,7 @@ pub struct BlockMap {
     /// Pages come only through [`Self::insert_page`], and go only through [`Self::remove_page`].
     pages: FxHashMap<PageKey, Page>,
     index_count: usize,
+    page_counts: page_counts::PageCounts,
     excerpts: Excerpts,
     rounds: [eviction::Round; Part::ALL.len()],
     changed: BTreeSet<PageKey>,
@@ -345,6 +348,7 @@ impl BlockMap {
             summary.usage.transfer(old, location, [old_bytes, new_bytes])
         });
         outcomes.into_iter().for_each(|outcome| self.record(outcome));
+        self.page_counts.transfer(key, old, location, [old_bytes, new_bytes]);
         self.recount_move(key, old, location, Some([old_bytes, new_bytes]));
         if let PageKey::Leaf(leaf) = key {
             self.change(PageKey::Index(leaf / FANOUT)).entries[within(leaf)] = location;

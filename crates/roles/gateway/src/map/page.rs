@@ -15,6 +15,8 @@ use super::Location;
 /// A page has few enough entries that the worst page fits in a slot.
 pub const FANOUT: u64 = 256;
 
+pub const MAX_PAGES_PER_SLOT: u8 = u8::MAX;
+
 pub type Entries = [Option<Location>; FANOUT as usize];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -142,7 +144,10 @@ pub fn pack<'a>(pages: impl IntoIterator<Item = (PageKey, &'a Entries)>) -> Pack
 
 /// Returns the index of the block that has taken the page, which is a new one if the last was too full.
 fn add_to_last(blocks: &mut Vec<Vec<u8>>, page: &[u8]) -> usize {
-    if blocks.last().is_none_or(|block| block[0] == u8::MAX || block.len() + page.len() > BLOCK_BYTES) {
+    if blocks
+        .last()
+        .is_none_or(|block| block[0] == MAX_PAGES_PER_SLOT || block.len() + page.len() > BLOCK_BYTES)
+    {
         blocks.push(vec![0]);
     }
     let block_index = blocks.len() - 1;

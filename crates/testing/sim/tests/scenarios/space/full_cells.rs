@@ -283,9 +283,7 @@ fn a_full_cell_takes_overwrites_of_a_volume_that_was_written_at_random() {
     check_takes_overwrites_of_blocks_at(4096);
 }
 
-// P20: the cleaner stores the map's pages again and again, and hardly gets to the blocks.
 #[test]
-#[should_panic(expected = "an overwrite was refused or had no answer")]
 fn a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf() {
     check_takes_overwrites_of_blocks_at(16 << 20);
 }
