@@ -261,6 +261,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-no-room-for-a-checkpoint](bug-no-room-for-a-checkpoint.md) (P20): a full cell had no room left for a checkpoint, and admitted new blocks against room that never came back
 - [bug-sparse-volume-on-a-full-cell](bug-sparse-volume-on-a-full-cell.md) (P20): the cleaner of a sparse volume kept moving the map's pages on a full cell, and freed next to nothing
 - [bug-writes-evict-hot-blocks](bug-writes-evict-hot-blocks.md) (F1): writes evicted hot blocks from a cache that held nothing colder
+- [bug-open-extents-take-reserved-room](bug-open-extents-take-reserved-room.md): a volume was refused within its reservation, because another had empty extents open
 - [bug-last-spindle](bug-last-spindle.md) (P4, P29): a node whose last spindle was draining still counted as room
 - [disks-by-command](disks-by-command.md) (L3, P25, P29): only a command changes a node's disks, and none gives up last copies unasked
 - [bug-many-starts](bug-many-starts.md): after 128 starts, intact disks were said to have lost writes

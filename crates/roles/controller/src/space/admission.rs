@@ -17,7 +17,7 @@ use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::extents::Extents;
 use crate::membership::Membership;
-use crate::ownership::Volumes;
+use crate::ownership::{Volume, Volumes};
 use crate::versions::Versions;
 
 /// Writes wait this long before they are refused, in case the shortage is only brief.
@@ -279,6 +279,7 @@ impl SpaceAccounts {
             self.pending_frees_that_may_not_help(nodes)
         };
         level.has_room_to_overwrite = with(sure_bytes - useless_bytes) > level.overwrite_floor_bytes();
+        level.reserved_room_wanted_since.take_if(|_| level.has_room_to_overwrite);
         let has_domains = self.domains > copies.into();
         let has_headroom = has_domains && deficit_bytes == 0;
         let open_bytes = extents.open_raw_bytes().saturating_sub(self.begun_trim_bytes);
@@ -327,8 +328,8 @@ impl SpaceAccounts {
 
     /// Decides whether new blocks must be refused now. Open extents count at their full size, and
     /// may have taken room that status had just offered. So their owners are first told to seal the idle ones.
-    pub fn check_growth(&mut self, now: Instant, policy: Policy) -> Growth {
-        let level = &mut self.levels[Self::index_of(policy.copies())];
+    pub fn check_growth(&mut self, now: Instant, volume: &Volume) -> Growth {
+        let level = &mut self.levels[Self::index_of(volume.record.info.policy.copies())];
         match level.write_admission {
             WriteAdmission::Everything | WriteAdmission::Paused => Growth::NotRefused,
             WriteAdmission::Nothing => Growth::Refused,
@@ -336,7 +337,10 @@ impl SpaceAccounts {
                 let since = *level.growth_wanted_since.get_or_insert(now);
                 level.growth_was_in_sight |= level.could_grow;
                 let timeout = if level.awaits_squeezing { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
-                if !level.growth_was_in_sight || now - since >= timeout {
+                // They may have taken reserved room too, however long others have been refused.
+                let awaits_its_own = volume.is_within_reservation()
+                    && now - *level.reserved_room_wanted_since.get_or_insert(now) < TIMEOUT;
+                if !awaits_its_own && (!level.growth_was_in_sight || now - since >= timeout) {
                     return Growth::Refused;
                 }
                 self.waiting_until = now + WAITING_FOR;

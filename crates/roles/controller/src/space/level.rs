@@ -65,6 +65,8 @@ pub struct Level {
     pub(super) awaits_squeezing: bool,
     /// Since when new blocks have been asked for, without the write admission ever allowing them.
     pub(super) growth_wanted_since: Option<Instant>,
+    /// Since when a volume that is within its reservation has asked for it in vain.
+    pub(super) reserved_room_wanted_since: Option<Instant>,
     /// Whether `could_grow` has held at some time since then. The estimate dips while the extents that a cleaner is
     /// emptying are not yet garbage.
     pub(super) growth_was_in_sight: bool,
@@ -93,6 +95,7 @@ impl Default for Level {
             could_grow: false,
             awaits_squeezing: false,
             growth_wanted_since: None,
+            reserved_room_wanted_since: None,
             growth_was_in_sight: false,
         }
     }

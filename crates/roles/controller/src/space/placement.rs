@@ -124,6 +124,7 @@ impl SpaceAccounts {
                 Some(slots.max(open.waiting_slots.min(wish)))
             }
             _ if grade < least_grade(open.purpose) => None,
+            (Purpose::Writes, Grade::Overwrites) if self.would_hoard_reserved_room(volumes, open) => None,
             // Nobody is waiting for it, so it does not count on garbage that has yet to come back.
             (Purpose::CopyingOut, _) => {
                 let spare_bytes = level.free_bytes.saturating_sub(level.new_data_floor_bytes());

@@ -7,11 +7,14 @@ use std::collections::BTreeSet;
 
 use weir_core::size::Size;
 use weir_core::{Policy, VolumeId};
-use weir_wire::control::WriteAdmission;
+use weir_wire::control::{Open, WriteAdmission};
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::SpaceAccounts;
 use crate::ownership::Volumes;
+
+/// A log has its present extent and its next, and may be sealing one and keeping one for a cut.
+const USUAL_OPEN_EXTENTS: u64 = 4;
 
 impl SpaceAccounts {
     /// It looks at each volume that has a reservation, so it is done once a tick. Writes meanwhile count twice.
@@ -28,6 +31,15 @@ impl SpaceAccounts {
         level.write_admission == WriteAdmission::Overwrites
             && level.has_room_to_overwrite
             && volumes[id].is_within_reservation()
+    }
+
+    /// Whether a log asks for more in advance than it may while room is reserved. It asks for many extents at once if
+    /// openings are slow and it has not heard yet that the cell is full.
+    pub(super) fn would_hoard_reserved_room(&self, volumes: &Volumes, open: &Open) -> bool {
+        let volume = &volumes[open.volume];
+        open.waiting_slots == 0
+            && volume.kept.open_extents >= USUAL_OPEN_EXTENTS
+            && self.level(volume.record.info.policy.copies()).reserved_bytes > 0
     }
 
     /// Whether so many raw bytes could still be written as new data.

@@ -68,7 +68,12 @@ fn volumes_that_are_wholly_reserved_are_overwritten_again_and_again_after_a_snap
 
 #[test]
 fn a_smaller_reservation_gives_about_that_much_and_leaves_the_room_of_the_next() {
-    let cluster = cell(1, &[16; 6]);
+    // In some of these, the hog is refused while it has many extents open that it has yet to write.
+    (1..=24).for_each(check_smaller_reservations);
+}
+
+fn check_smaller_reservations(seed: u64) {
+    let cluster = cell(seed, &[16; 6]);
     let volumes = ["a", "b"].map(|name| cluster.create_volume(name, PLENTY_OF_BLOCKS, copies(3), false));
     ["a", "b"].into_iter().for_each(|name| reserve(&cluster, name, BLOCKS).unwrap());
     let offered = cluster.status().free_bytes["3"] / BLOCK_BYTES as u64;
