@@ -44,6 +44,15 @@ fn least_grade(purpose: Purpose) -> Grade {
     }
 }
 
+fn with_less_flash(nodes: &Membership, bytes: u64) -> Vec<NodeId> {
+    nodes.iter().filter(|(_, node)| node.record.profile.flash_bytes < bytes).map(|(id, _)| id).collect()
+}
+
+fn mean_flash_bytes(nodes: &Membership) -> u64 {
+    let bytes: u64 = nodes.iter().map(|(_, node)| node.record.profile.flash_bytes).sum();
+    bytes / nodes.iter().count().max(1) as u64
+}
+
 impl SpaceAccounts {
     /// Chooses the size and the nodes of a new extent, and says which writes it may take. Returns None if it must wait.
     pub fn allocate(
@@ -252,9 +261,11 @@ impl SpaceAccounts {
         // Only a busy log asks to be apart from its last nodes.
         let last_nodes = open.apart_from.get().map_or(&[][..], Vec::as_slice);
         let least_flash_bytes = if last_nodes.is_empty() { 0 } else { FLASH_PER_BUSY_PIECE * piece_bytes };
-        let outrun = nodes.iter().filter(|(_, node)| node.record.profile.flash_bytes < least_flash_bytes);
-        let outrun = Vec::from_iter(outrun.map(|(id, _)| id));
-        let unwanted = [&open.lagging[..], &self.late_nodes, last_nodes, &outrun];
+        let outrun = with_less_flash(nodes, least_flash_bytes);
+        // The log would wait longer at one of these than at a larger node that lags.
+        let swamped = with_less_flash(nodes, least_flash_bytes.min(mean_flash_bytes(nodes) * 3 / 5));
+        // The last wishes are the first to be given up. A busy log's own gateway knows which nodes are late for it.
+        let unwanted = [&swamped[..], &open.lagging, last_nodes, &outrun, &self.late_nodes];
         let mut left_out = Vec::from_iter(open.avoid.iter().copied().filter(|node| !chosen.contains(node)));
         let nodes = unwanted.into_iter().fold(chosen, |chosen, unwanted| {
             left_out.extend(unwanted);

@@ -147,6 +147,10 @@ impl Nodes {
         self.known.borrow().values().filter(|node| node.is_known_stalled(self)).map(|node| node.id).collect()
     }
 
+    pub fn frozen(&self) -> Vec<NodeId> {
+        self.known.borrow().values().filter(|node| node.seems_frozen()).map(|node| node.id).collect()
+    }
+
     /// Returns the nodes that keep answering later than the others.
     pub fn late(&self) -> Vec<NodeId> {
         self.known.borrow().values().filter(|node| node.is_late()).map(|node| node.id).collect()

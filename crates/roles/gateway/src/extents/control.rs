@@ -17,6 +17,8 @@ pub struct Placed {
     pub metadata_version: MetadataVersion,
     /// The nodes that the gateway asked the controller to avoid.
     pub avoided: Vec<NodeId>,
+    /// It was to avoid these only if that cost no room.
+    pub lagging: Vec<NodeId>,
 }
 
 pub enum OpenError {
@@ -59,6 +61,7 @@ impl Extents {
     ) -> Result<Placed, OpenError> {
         let (ownership, cell) = (&self.ownership, &self.ownership.cell);
         avoid.extend(cell.nodes.stalled());
+        avoid.extend(cell.nodes.frozen());
         let mut lagging = cell.nodes.lagging();
         if ownership.has_ample_room() { &mut avoid } else { &mut lagging }.extend(cell.nodes.late());
         let (volume, epoch, number) = (ownership.info.id, ownership.epoch, self.take_number());
@@ -95,7 +98,7 @@ impl Extents {
                     return Err(OpenError::NoRoomYet);
                 }
                 self.insert(&extent, ownership.host.now());
-                Ok(Placed { extent, grade, metadata_version, avoided: [open.avoid, open.lagging].concat() })
+                Ok(Placed { extent, grade, metadata_version, avoided: open.avoid, lagging: open.lagging })
             }
             Opened::Wait { space } => {
                 cell.set_space(space);

@@ -27,7 +27,7 @@ pub struct Request {
     /// How many of the slots are needed at once.
     pub waiting_slots: u32,
     pub avoid: Vec<NodeId>,
-    /// The nodes of the extent before it, if the log wants to be able to leave any of them at once.
+    /// The nodes of the extent before it, if the log is busy or wants an escape.
     pub apart_from: Vec<NodeId>,
     /// The extent is for the checkpoint of a [cut](super::cut) alone.
     pub is_set_aside: bool,
@@ -121,14 +121,14 @@ impl<C: Copies> Demand<'_, C> {
     fn for_writes(&self, waiting_slots: u32) -> Request {
         let slots = self.rate.extent_slots(self.now, self.most_slots).max(waiting_slots.min(self.most_slots));
         let avoid = self.log.failed_nodes().to_vec();
-        let last = self.log.extents().back().filter(|_| self.wants_escape());
+        let is_fast = self.rate.is_busy() || self.wants_escape();
         Request {
             delay: Duration::ZERO,
             purpose: Purpose::Writes,
             slots,
             waiting_slots,
             avoid,
-            apart_from: last.iter().flat_map(|last| last.copies.nodes()).collect(),
+            apart_from: if is_fast { self.log.last_nodes().to_vec() } else { Vec::new() },
             is_set_aside: false,
         }
     }

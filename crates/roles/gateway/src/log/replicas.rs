@@ -10,6 +10,7 @@ use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, MaybeDone, maybe_done};
 use smallvec::SmallVec;
+use weir_core::slot::SLOT_BYTES;
 use weir_core::{Heat, MetadataVersion, NodeId};
 use weir_host::{Host, Instant, MAX_INLINE_BYTES};
 use weir_wire::control::ExtentState;
@@ -18,7 +19,7 @@ use weir_wire::node::{Append, Flow, Probe};
 use super::OpenCopy;
 use super::open_extent::{Copies, OpenExtent};
 use super::patience::Patience;
-use super::state::Sent;
+use super::state::{MAX_SHARED_APPEND_SLOTS, Sent};
 use crate::cell::{Appending, Lane, Node, Nodes};
 use crate::extents::{Placed, Signer};
 
@@ -30,6 +31,8 @@ pub struct Replicas {
     /// The nodes that the controller was asked to avoid. The extent has a copy on one only if there was no other
     /// way.
     avoided: Vec<NodeId>,
+    /// The nodes that it was to avoid only if that cost no room.
+    lagging: Vec<NodeId>,
     /// This goes with the first append, so that no store from before the extent can pass for the current one.
     metadata_version: Option<MetadataVersion>,
     signer: Option<Arc<Signer>>,
@@ -49,7 +52,7 @@ impl Copies for Replicas {
 
 impl OpenExtent<Replicas> {
     pub fn placed(
-        Placed { extent, grade, metadata_version, avoided }: Placed,
+        Placed { extent, grade, metadata_version, avoided, lagging }: Placed,
         nodes: &Nodes,
         now: Instant,
     ) -> Self {
@@ -65,6 +68,7 @@ impl OpenExtent<Replicas> {
             Replicas {
                 copies,
                 avoided,
+                lagging,
                 metadata_version: Some(metadata_version),
                 signer: Signer::of(&extent).map(Arc::new),
                 unsent: Rc::default(),
@@ -83,15 +87,29 @@ impl OpenExtent<Replicas> {
         !self.copies.avoided.contains(&node)
     }
 
-    /// Whether the log would do better in another extent.
-    pub fn is_unhealthy(&self, nodes: &Nodes, small_slots: u32, now: Instant) -> bool {
+    fn could_avoid_for_free(&self, node: NodeId) -> bool {
+        self.could_avoid(node) && !self.copies.lagging.contains(&node)
+    }
+
+    /// Whether the log would do better in another extent, even if it has to wait for one.
+    pub fn is_unhealthy(&self, nodes: &Nodes, now: Instant) -> bool {
         let view_is_newer = now - self.opened_at > VIEW_LAG;
         self.copies.copies.iter().any(|OpenCopy { node, incarnation, .. }| {
-            let is_lagging =
-                || node.is_lagging(now) && self.is_worth_sealing(small_slots, now) && nodes.most_keep_up();
-            (self.could_avoid(node.id) && (node.is_late() || node.is_known_stalled(nodes) || is_lagging()))
+            (self.could_avoid(node.id) && node.is_known_stalled(nodes))
+                || (node.is_late() && self.could_avoid_for_free(node.id))
                 || (view_is_newer && !node.takes_appends_as(*incarnation))
         })
+    }
+
+    /// Whether a node is behind with its appends, and others would do better.
+    pub fn has_lagging_copy(&self, nodes: &Nodes, now: Instant) -> bool {
+        let lags =
+            |OpenCopy { node, .. }: &OpenCopy| node.is_lagging(now) && self.could_avoid_for_free(node.id);
+        self.copies.copies.iter().any(lags) && nodes.most_keep_up()
+    }
+
+    pub fn has_frozen_copy(&self) -> bool {
+        self.copies.copies.iter().any(|copy| copy.node.seems_frozen() && self.could_avoid(copy.node.id))
     }
 
     /// Sends consecutive entries as one append. A large one is first signed on another thread. It leaves only when its
@@ -135,7 +153,8 @@ impl OpenExtent<Replicas> {
             unanswered,
             longest_at_node: Duration::ZERO,
             sent_at: entries[0].sent_at,
-            is_small: lane == Lane::Urgent,
+            is_urgent: lane == Lane::Urgent,
+            is_small: lane == Lane::Urgent || bytes <= MAX_SHARED_APPEND_SLOTS as usize * SLOT_BYTES,
             others_answered_at: None,
         }
     }
@@ -190,6 +209,8 @@ pub struct Answers {
     sent_at: Instant,
     /// Large appends queue behind each other, so their times say little of a node.
     is_small: bool,
+    /// A backlog of small appends may share the bulk lane with large ones. It may leave a copy, but blames no node.
+    is_urgent: bool,
     /// Since when only one copy has owed its answer.
     others_answered_at: Option<Instant>,
 }
@@ -221,7 +242,7 @@ impl Answers {
                 Poll::Ready(Ok((Ok(appended), _))) => {
                     node.note_appended(appended.room, now);
                     node.note_gathered(appended.gathered.get().copied().unwrap_or_default());
-                    if self.is_small {
+                    if self.is_urgent {
                         let others_took = self.others_answered_at.unwrap_or(now) - self.sent_at;
                         node.compare(
                             Probe::Append,

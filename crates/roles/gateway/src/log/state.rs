@@ -19,7 +19,7 @@ use crate::extents::Location;
 
 pub const MAX_APPEND_SLOTS: u32 = 256;
 /// Writes that are ready together share an append up to this size. A longer one is not worth the copy.
-const MAX_SHARED_APPEND_SLOTS: u32 = 32;
+pub const MAX_SHARED_APPEND_SLOTS: u32 = 32;
 /// A volume may have this much in flight to a node whose window is full. Quiet volumes need no more, so they do not
 /// queue behind the busy ones.
 const MIN_WINDOW_SLOTS: u32 = 8;
@@ -74,6 +74,8 @@ pub struct LogState<C> {
     refusals: u32,
     /// The nodes that caused the last failure.
     failed_nodes: Vec<NodeId>,
+    /// The nodes of the newest extent, which may have ended.
+    last_nodes: Vec<NodeId>,
     /// This is a cut that has been fixed, while records below it are in flight.
     cut: Option<ExtentNumber>,
 }
@@ -89,6 +91,7 @@ impl<C> Default for LogState<C> {
             failures: 0,
             refusals: 0,
             failed_nodes: Vec::new(),
+            last_nodes: Vec::new(),
             cut: None,
         }
     }
@@ -113,6 +116,10 @@ impl<C: Copies> LogState<C> {
 
     pub fn failed_nodes(&self) -> &[NodeId] {
         &self.failed_nodes
+    }
+
+    pub fn last_nodes(&self) -> &[NodeId] {
+        &self.last_nodes
     }
 
     /// Returns the extent of the oldest append in flight, and since when that has held up the log.
@@ -151,6 +158,7 @@ impl<C: Copies> LogState<C> {
         self.close_where(|extent| extent.grade < Grade::Overwrites && !extent.is_set_aside);
         let is_last = self.extents.back().is_none_or(|last| last.number < extent.number);
         assert!(is_last, "the log is replayed in the order of its extents' numbers");
+        self.last_nodes = extent.copies.nodes().collect();
         self.extents.push_back(extent);
     }
 

@@ -26,6 +26,9 @@ pub struct Shape {
     /// Whether each node has a second flash device, to which its journal can move.
     pub has_spare_flash: bool,
     pub spindles: u32,
+    /// Whether only the largest nodes have that much flash and so many spindles, and the others less in proportion.
+    /// From half that size on, flash is then twice as fast.
+    pub has_proportional_disks: bool,
     pub throttle: bool,
     pub gateways: usize,
     pub gateway_threads: Threads,
@@ -64,6 +67,7 @@ impl Shape {
             flash_bytes: 4 * MIB,
             has_spare_flash: false,
             spindles: 1,
+            has_proportional_disks: false,
             throttle: true,
             gateways: 2,
             gateway_threads: Threads::default(),
@@ -83,14 +87,21 @@ impl Shape {
     }
 
     pub(crate) fn disks_of(&self, node: usize) -> Vec<DeviceConfig> {
+        let capacity_bytes = self.capacities[node];
+        let largest = self.capacities.iter().max().filter(|_| self.has_proportional_disks);
+        let share_of = |most: u64| largest.map_or(most, |largest| most * capacity_bytes / largest);
         let disks = LocalDisks {
-            capacity_bytes: self.capacities[node],
-            spindles: self.spindles,
-            flash_bytes: self.flash_bytes,
+            capacity_bytes,
+            spindles: share_of(self.spindles.into()).max(1) as u32,
+            flash_bytes: share_of(self.flash_bytes),
         };
+        let speed = if largest.is_some_and(|&largest| 2 * capacity_bytes >= largest) { 2 } else { 1 };
         let mut files = disks.files_in(
             "",
-            self.throttle.then_some(StandInModel::Flash { iops: 80_000, bytes_per_second: 500_000_000 }),
+            self.throttle.then_some(StandInModel::Flash {
+                iops: 80_000 * speed,
+                bytes_per_second: 500_000_000 * speed,
+            }),
         );
         let spare = files.last().filter(|_| self.has_spare_flash).cloned();
         files.extend(spare.map(|flash| DeviceConfig { path: "flash/spare".into(), ..flash }));
@@ -114,6 +125,7 @@ impl Shape {
             flash_bytes: rng.one_of([1, 2, 4]) * MIB,
             has_spare_flash: rng.random_bool(0.3),
             spindles: rng.one_of([1, 1, 2]),
+            has_proportional_disks: false,
             throttle: rng.random_bool(0.7),
             gateways: rng.random_range(1..=3),
             gateway_threads: rng.one_of(["1", "2", "3", "1-3", "auto"]).parse().expect("these are valid"),

@@ -6,7 +6,9 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::join;
+use futures::stream::FuturesUnordered;
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
@@ -21,12 +23,10 @@ use crate::{Cluster, Machine, Shape};
 
 const SECOND: Duration = Duration::from_secs(1);
 const TERABYTES: [u64; 16] = [48, 48, 48, 48, 48, 32, 24, 24, 16, 16, 12, 12, 8, 8, 4, 4];
-const WINDOW: usize = 16;
 /// Popularity is by groups of this many blocks.
 const GROUP_BLOCKS: u32 = 8;
-const GROUPS: u32 = 1024;
-const READ_GROUPS: u32 = GROUPS * 28 / 100;
-const WRITTEN_GROUPS: u32 = GROUPS * 15 / 100;
+const READ_PERCENT: u32 = 28;
+const WRITTEN_PERCENT: u32 = 15;
 
 /// A way in which a node is late.
 #[derive(Clone, Copy, Debug)]
@@ -71,12 +71,18 @@ struct HotVolume {
     disk: PlainDisk,
     /// Each block's version. A request takes it out while it is under way, so no two meet.
     versions: Vec<Cell<Option<u32>>>,
+    /// Its rate, as a share of the busiest volume's.
+    weight: f64,
 }
 
 pub struct LateTrial {
     pub cluster: Cluster,
     volumes: Vec<HotVolume>,
-    /// This is for each volume.
+    groups: u32,
+    window: usize,
+    /// The exponent of Zipf's law for reads.
+    read_skew: f64,
+    /// This is for the busiest volume.
     pub requests_per_second: u32,
     pub read_share: f64,
 }
@@ -92,17 +98,51 @@ impl LateTrial {
             encode_after: 10 * SECOND,
             ..Shape::of_mebibytes(&TERABYTES.map(|terabytes| terabytes * 64))
         };
-        let (cluster, blocks) = (Cluster::new(seed, shape), GROUPS * GROUP_BLOCKS);
-        let policy = Policy::with_usual_stripe(3).expect("a usual policy");
-        let fill = |gateway| {
-            let name = format!("v{gateway}");
+        Self::filled(Cluster::new(seed, shape), 1024, &vec![1.0; gateways])
+    }
+
+    /// Returns a quarter of the main job, if there are 750 `volumes`: nodes whose disks differ with their size, small volumes
+    /// with a long tail of quiet ones, and a window of 128.
+    pub fn with_long_tail(seed: u64, gateways: usize, volumes: u32) -> Self {
+        let shape = Shape {
+            flash_bytes: 156 * MIB,
+            spindles: 12,
+            has_proportional_disks: true,
+            gateways,
+            map_cache_bytes: 64 * MIB,
+            read_cache_bytes: 16 * MIB,
+            max_extent_slots: 1024,
+            encode_after: 10 * SECOND,
+            ..Shape::of_mebibytes(&TERABYTES.map(|terabytes| terabytes * 61))
+        };
+        let weights = Vec::from_iter((1..=volumes).map(|rank| (2.16 * f64::from(rank).powf(-1.3)).min(1.0)));
+        let trial = Self::filled(Cluster::new(seed, shape), 256, &weights);
+        Self { window: 128, read_skew: 1.4, requests_per_second: 12_000, ..trial }
+    }
+
+    fn filled(cluster: Cluster, groups: u32, weights: &[f64]) -> Self {
+        let (blocks, policy) = (groups * GROUP_BLOCKS, Policy::with_usual_stripe(3).expect("a usual policy"));
+        let fill = |(nth, &weight)| {
+            let name = format!("v{nth}");
             drop(PlainDisk::filled(&cluster, &name, blocks, policy));
             let versions = vec![Cell::new(Some(0)); blocks as usize];
-            HotVolume { disk: PlainDisk::open(&cluster, &name, gateway), versions }
+            HotVolume {
+                disk: PlainDisk::open(&cluster, &name, nth % cluster.shape.gateways),
+                versions,
+                weight,
+            }
         };
-        let volumes = (0..gateways).map(fill).collect();
+        let volumes = weights.iter().enumerate().map(fill).collect();
         cluster.world.run_for(15 * SECOND);
-        Self { cluster, volumes, requests_per_second: 6000, read_share: 0.7 }
+        Self {
+            cluster,
+            volumes,
+            groups,
+            window: 16,
+            read_skew: 1.0,
+            requests_per_second: 6000,
+            read_share: 0.7,
+        }
     }
 
     /// Pauses go on for as long as the task is kept.
@@ -121,14 +161,41 @@ impl LateTrial {
 
     /// Runs the load, and checks every read.
     pub fn load(&self, time: Duration) -> LateFigures {
-        let (host, figures) = (self.cluster.world.host(), RefCell::new(LateFigures::default()));
-        let zipf =
-            |count| WeightedIndex::new((1..=count).map(|rank| 1.0 / f64::from(rank))).expect("weights");
-        let (began, read_set, written_set) = (host.now(), zipf(READ_GROUPS), zipf(WRITTEN_GROUPS));
-        let place_in_window = async |volume: &HotVolume, sent: &Cell<u32>| {
+        let figures = RefCell::default();
+        self.cluster.world.block_on(self.load_into(&figures, time));
+        figures.into_inner()
+    }
+
+    /// Cuts a node off in silence under load, and returns the figures of the second before and of the two after. Then the
+    /// node comes back.
+    pub fn cut_off(&self, node: usize) -> [LateFigures; 2] {
+        let (world, figures) = (&self.cluster.world, RefCell::default());
+        let cut = async {
+            world.host().sleep(2 * SECOND).await;
+            figures.take();
+            world.host().sleep(SECOND).await;
+            world.isolate(&Machine::Node(node).to_string());
+            figures.take()
+        };
+        let (before, ()) = world.block_on(join(cut, self.load_into(&figures, 5 * SECOND)));
+        world.heal();
+        [before, figures.into_inner()]
+    }
+
+    async fn load_into(&self, figures: &RefCell<LateFigures>, time: Duration) {
+        let host = self.cluster.world.host();
+        let zipf = |percent: u32, skew: f64| {
+            let ranks = 1..=self.groups * percent / 100;
+            WeightedIndex::new(ranks.map(|rank| 1.0 / f64::from(rank).powf(skew))).expect("weights")
+        };
+        let (began, read_set, written_set) =
+            (host.now(), zipf(READ_PERCENT, self.read_skew), zipf(WRITTEN_PERCENT, 1.0));
+        let place_in_window = async |volume: &HotVolume, sent: &Cell<f64>| {
             let mut rng = host.rng();
             loop {
-                let due = began + SECOND * sent.replace(sent.get() + 1) / self.requests_per_second;
+                let due = began
+                    + SECOND.mul_f64(sent.replace(sent.get() + 1.0) / volume.weight)
+                        / self.requests_per_second;
                 if due >= began + time {
                     return;
                 }
@@ -137,9 +204,9 @@ impl LateTrial {
                 let (block, version) = loop {
                     let rank = match is_read || rng.random_bool(0.2) {
                         true => read_set.sample(&mut rng) as u32,
-                        false => GROUPS / 2 + written_set.sample(&mut rng) as u32,
+                        false => self.groups / 2 + written_set.sample(&mut rng) as u32,
                     };
-                    let block = rank * 769 % GROUPS * GROUP_BLOCKS + rng.random_range(0..GROUP_BLOCKS);
+                    let block = rank * 769 % self.groups * GROUP_BLOCKS + rng.random_range(0..GROUP_BLOCKS);
                     if let Some(version) = volume.versions[block as usize].take() {
                         break (block, version + u32::from(!is_read));
                     }
@@ -153,9 +220,14 @@ impl LateTrial {
                 if is_read { reads } else { writes }.note(host.now() - due);
             }
         };
-        let sent = vec![Cell::new(0); self.volumes.len()];
-        let places = self.volumes.iter().zip(&sent).flat_map(|volume| [volume; WINDOW]);
-        self.cluster.world.block_on(join_all(places.map(|(volume, sent)| place_in_window(volume, sent))));
-        figures.into_inner()
+        // The volumes do not all begin at the same instant.
+        let sent = Vec::from_iter((0..self.volumes.len()).map(|nth| Cell::new((nth as f64 * 0.618).fract())));
+        let places =
+            self.volumes.iter().zip(&sent).flat_map(|volume| std::iter::repeat_n(volume, self.window));
+        places
+            .map(|(volume, sent)| place_in_window(volume, sent))
+            .collect::<FuturesUnordered<_>>()
+            .count()
+            .await;
     }
 }

@@ -7,23 +7,32 @@ use weir_wire::control::{Open, Opened, Purpose};
 
 use super::rig::{Rig, SLOTS, copies};
 
+/// The nodes from 8 on are small.
+fn pieces_on_small_nodes(apart_from: Vec<NodeId>, lagging: Vec<NodeId>) -> usize {
+    let small_mib = (300 * piece_bytes(SLOTS)) >> 20;
+    let mut rig = Rig::new(&[[4 * small_mib; 8], [small_mib; 8]].concat());
+    let (_, owned) = rig.attach(copies(3));
+    let open = |_| {
+        let apart_from = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, apart_from.clone());
+        let call = Open { apart_from, lagging: lagging.clone(), ..rig.open_call(owned, Purpose::Writes) };
+        let Opened::Extent { extent, .. } = rig.cell.open(call).unwrap() else { panic!("no room") };
+        rig.flush();
+        let pieces = extent.layout.pieces().iter().filter(|piece| piece.node.0 >= 8).count();
+        rig.seal(owned, extent.number, 0).unwrap();
+        pieces
+    };
+    (0..100).map(open).sum::<usize>()
+}
+
 #[test]
 fn a_busy_log_avoids_nodes_whose_journals_it_would_fill() {
-    let pieces_on_small_nodes = |apart_from: Vec<NodeId>| {
-        let small_mib = (300 * piece_bytes(SLOTS)) >> 20;
-        let mut rig = Rig::new(&[[4 * small_mib; 8], [small_mib; 8]].concat());
-        let (_, owned) = rig.attach(copies(3));
-        let open = |_| {
-            let apart_from = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, apart_from.clone());
-            let call = Open { apart_from, ..rig.open_call(owned, Purpose::Writes) };
-            let Opened::Extent { extent, .. } = rig.cell.open(call).unwrap() else { panic!("no room") };
-            rig.flush();
-            let pieces = extent.layout.pieces().iter().filter(|piece| piece.node.0 >= 8).count();
-            rig.seal(owned, extent.number, 0).unwrap();
-            pieces
-        };
-        (0..100).map(open).sum::<usize>()
-    };
-    let [quiet, busy] = [vec![], vec![NodeId(0)]].map(pieces_on_small_nodes);
+    let [quiet, busy] = [vec![], vec![NodeId(0)]].map(|last| pieces_on_small_nodes(last, vec![]));
+    assert!(3 * busy < quiet, "{busy} pieces of a busy log, and {quiet} of a quiet one");
+}
+
+#[test]
+fn large_nodes_that_lag_do_not_drive_a_busy_log_onto_those_whose_journals_it_would_fill() {
+    let quiet = pieces_on_small_nodes(vec![], vec![]);
+    let busy = pieces_on_small_nodes((0..3).map(NodeId).collect(), (3..7).map(NodeId).collect());
     assert!(3 * busy < quiet, "{busy} pieces of a busy log, and {quiet} of a quiet one");
 }

@@ -110,6 +110,7 @@ impl Writer {
             Trailing::No => self.trailing = Trailing::SeenOnce,
             Trailing::SeenOnce => {
                 node.watch();
+                node.suspect();
                 let may_ask = self.openings.may_add()
                     && self.state.extents().len() + self.openings.len() < MAX_EXTENTS_AHEAD;
                 let replacement = self.with_demand(queue, now, |demand| demand.replacement(vec![node.id]));

@@ -249,9 +249,14 @@ impl Writer {
             self.ownership.write_admission() == WriteAdmission::Overwrites || cell.space().under_pressure;
         // A large extent may have been opened before the log became a stream.
         let most_slots = self.stream_extent_slots(now).filter(|_| self.state.has_way_round(&[]));
+        // A node that is merely behind delays a small write less than an opening does, so the next extent is opened first.
+        let may_move = self.state.has_way_round(&[]) || !self.ownership.has_ample_room();
+        let is_busy = self.log.rate.borrow().is_busy();
         self.state.close_where(|extent| {
             most_slots.is_some_and(|most| extent.sent() >= most)
-                || extent.is_unhealthy(&cell.nodes, cell.space().small_extent_slots, now)
+                || extent.is_unhealthy(&cell.nodes, now)
+                || (may_move && is_worth_leaving(extent, &self.ownership, now))
+                || (is_busy && extent.is_unused() && extent.has_frozen_copy())
                 || named.contains(&extent.number)
                 || (extent.is_set_aside && !self.log.cut.is_under_way())
                 || (is_room_short && extent.is_idle_reservation(now))
@@ -304,6 +309,11 @@ impl Writer {
                 self.openings.is_empty().then(|| self.with_demand(queue, now, |demand| demand.next_extent()));
             next.flatten().inspect(|_| queue.note_asking())
         });
+        let request = request.or_else(|| {
+            let (extent, _) = self.state.awaited().filter(|_| self.openings.is_empty())?;
+            is_worth_leaving(extent, &self.ownership, now).then_some(())?;
+            self.with_demand(queue, now, |demand| demand.replacement(Vec::new()))
+        });
         request.map(|request| self.open(request)).is_some()
     }
 
@@ -330,4 +340,9 @@ impl Writer {
     fn open(&mut self, request: Request) {
         self.openings.push(&self.ownership.host, self.extents.clone(), request);
     }
+}
+
+/// Whether one of the extent's nodes is behind, and it holds enough to be sealed for that.
+fn is_worth_leaving(extent: &OpenExtent<Replicas>, Ownership { cell, .. }: &Ownership, now: Instant) -> bool {
+    extent.has_lagging_copy(&cell.nodes, now) && extent.is_worth_sealing(cell.space().small_extent_slots, now)
 }

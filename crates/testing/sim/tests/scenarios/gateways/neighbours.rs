@@ -164,6 +164,27 @@ fn quiet_volumes_stay_quick_beside_random_floods() {
     );
 }
 
+/// Quiet logs leave nodes whose journals the floods have filled, and an opening takes longer than a write may.
+#[test]
+fn a_quiet_volume_does_not_wait_for_a_slow_store_when_a_flood_drives_it_off_its_nodes() {
+    let shape = Shape { flash_bytes: 16 * MIB, max_extent_slots: 1024, ..Shape::of_mebibytes(&[1024; 12]) };
+    let cluster = Cluster::new(1, shape);
+    let host = cluster.world.host();
+    let [quiet, greedy] = ["quiet", "greedy"].map(|name| open_filled(&cluster, name.into(), FLOOD_BYTES));
+    let store_delay = 200 * MILLISECOND;
+    cluster.stores[0].set_faults(|faults| faults.delay = store_delay);
+    let flood = Flood { request_bytes: MIB, depth: 4, is_sequential: true, least_mb_per_second: [0.0; 2] };
+    let _flood = host.spawn_scoped(use_greedily(host.clone(), greedy, flood, true, Rc::default()));
+    let write = |_| {
+        cluster.world.run_for(12 * MILLISECOND);
+        let began = host.now();
+        cluster.wait("a write", quiet.write(0, vec![2; 4096].into())).unwrap();
+        host.now() - began
+    };
+    let slow = Vec::from_iter((0..1000).map(write).skip(100).filter(|&took| took > store_delay / 2));
+    assert!(slow.is_empty(), "{slow:?}");
+}
+
 /// The disks are far quicker than the link, which carries 5 Gbit/s in both directions together.
 #[test]
 fn quiet_volumes_stay_quick_beside_floods_that_fill_the_gateways_network() {

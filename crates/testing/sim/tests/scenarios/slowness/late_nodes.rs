@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use weir_core::Policy;
+use weir_core::slot::BLOCK_BYTES;
 use weir_host::Task;
 use weir_sim::{Cluster, LateFigures, LateTrial, Lateness, Machine, Shape};
 use weir_wire::{Warning, WarningCode};
+use weir_world::Latency;
 
-use crate::{MILLISECOND, SECOND, longest_wait_in_streams, replicated};
+use crate::{MILLISECOND, SECOND, longest_wait_in_streams, plain_client, replicated};
 
 const LARGE_NODE: usize = 2;
 const STUTTER: Lateness = pauses(45, 50);
@@ -137,4 +140,91 @@ fn a_node_that_one_gateway_finds_late_is_named_and_avoided_by_all_until_it_is_pr
     drop(pauses);
     load(9 * SECOND);
     assert_eq!(said(), "");
+}
+
+/// Returns the longest write of so many `writers` of one volume, while each node in turn is cut off in silence.
+fn longest_write_through_cuts(cluster: &Cluster, writers: u64) -> Duration {
+    cluster.create_volume("hot", 16_384, Policy::new(3, None).unwrap(), false);
+    let (client, host) = (plain_client(cluster, 0, "hot"), cluster.world.host());
+    let through_cut = |node| {
+        let end = host.now() + 600 * MILLISECOND;
+        let write = async |block: u64| {
+            let mut longest = Duration::ZERO;
+            while host.now() < end {
+                let began = host.now();
+                client.write(block * BLOCK_BYTES as u64, vec![1; BLOCK_BYTES].into()).await.unwrap();
+                if end - began < 250 * MILLISECOND {
+                    longest = longest.max(host.now() - began);
+                }
+            }
+            longest
+        };
+        let cut = async {
+            host.sleep(400 * MILLISECOND).await;
+            cluster.world.isolate(&Machine::Node(node).to_string());
+        };
+        let (waits, ()) = cluster.world.block_on(join(join_all((0..writers).map(write)), cut));
+        cluster.world.heal();
+        cluster.world.run_for(3 * SECOND);
+        waits
+    };
+    (0..cluster.shape.nodes()).flat_map(through_cut).max().unwrap()
+}
+
+fn distant_nodes(max_extent_slots: u32) -> Cluster {
+    let shape = Shape {
+        throttle: false,
+        flash_bytes: 256 << 20,
+        max_extent_slots,
+        ..Shape::of_mebibytes(&[2048; 8])
+    };
+    let cluster = Cluster::new(1, shape);
+    let latency = Latency::between(2 * MILLISECOND, 2 * MILLISECOND);
+    cluster.world.adjust(|conditions| conditions.network_latency = latency);
+    cluster
+}
+
+#[test]
+fn a_log_with_a_backlog_of_small_writes_leaves_a_silent_copy_before_its_node_has_failed_a_probe() {
+    let waited = longest_write_through_cuts(&distant_nodes(4096), 128);
+    assert!(waited < 60 * MILLISECOND, "{waited:?}");
+}
+
+#[test]
+fn a_log_that_has_left_a_silent_node_moves_into_no_other_extent_there() {
+    let waited = longest_write_through_cuts(&distant_nodes(64), 16);
+    assert!(waited < 50 * MILLISECOND, "{waited:?}");
+}
+
+/// A giant must take a copy of every extent if no room is to be wasted, so the controller does not go round it for free.
+#[test]
+fn a_silent_node_is_soon_left_although_it_was_given_a_copy_while_it_lagged() {
+    let cluster = Cluster::new(
+        1,
+        Shape { max_extent_slots: 256, ..Shape::of_mebibytes(&[[8192; 3].as_slice(), &[128; 12]].concat()) },
+    );
+    let [flood, quiet] = ["flood", "quiet"].map(|name| {
+        cluster.create_volume(name, 4096, Policy::new(3, None).unwrap(), false);
+        plain_client(&cluster, 0, name)
+    });
+    let write = || {
+        let began = cluster.world.elapsed();
+        cluster.wait("a write", quiet.write(0, vec![1; BLOCK_BYTES].into())).unwrap();
+        cluster.world.elapsed() - began
+    };
+    let flooding = cluster.world.host().spawn_scoped(async move {
+        loop {
+            flood.write(0, vec![1; 4096 * BLOCK_BYTES].into()).await.unwrap();
+        }
+    });
+    cluster.world.run_for(2 * SECOND);
+    write();
+    drop(flooding);
+    cluster.world.run_for(SECOND);
+    let through_cut = |giant| {
+        cluster.world.isolate(giant);
+        write()
+    };
+    let waited = through_cut("n0").max(through_cut("n1"));
+    assert!((10 * MILLISECOND..300 * MILLISECOND).contains(&waited), "{waited:?}");
 }
