@@ -62,6 +62,17 @@ The simulator's links have no bandwidth in these runs, so this part rests on rea
 
 A gateway's network card and threads are shared [in another way](floods.md).
 
+## A regression with two causes
+
+The quiet writes' p99 rose from 6.5 ms to between 11 and 15. We suspected five changes to destaging, compaction and streams, and switched each off by itself on a 32-core VM. None helped.
+The simulator had 4.1 ms with the same disks and load, so most of the delay had to be processor time, or the metadata store.
+
+- **Event loops returned free memory themselves.** The allocator has whichever thread comes by do that, once its delay of ten seconds is over. Our own thread for it looked only every two seconds, and so never came first.
+  In a profile of 7 s, every node's loop and the gateway's spent 4 to 40 ms in `madvise` within a few tenths of a second. That was nine tenths of the nodes' time in turns of 3 ms or more.
+  A write needs four loops, so about one in a hundred met such a stop. Floods leave much free memory, and presumably more since the write buffer grew to 64 MiB. Now only that thread returns it, as often as before. No test shows this.
+- **Quiet logs waited for openings.** A log left a crowded journal at once, and its next write then waited for the controller, its store and the recorders. `weir top` put up to two fifths of slow writes' time in the queue.
+  A log now opens its next extent first. With a store that takes 200 ms, 7 of 900 quiet writes had waited for it, and now none does.
+
 ## The stopwatch
 
 | Option | Result |

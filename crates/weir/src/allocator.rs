@@ -2,6 +2,7 @@
 //!
 //! Memory that is returned must be faulted in again, which on a VM costs several microseconds a page. So a process
 //! keeps its free memory for ten seconds while it is working, and returns it all as soon as it falls idle.
+//! That can take tens of milliseconds, so a thread of its own does it. `journal/neighbours.md` has the figures.
 
 use std::time::Duration;
 
@@ -13,7 +14,9 @@ use weir_linux::WithSpareBlocks;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A process is idle if it has used less processor time than this between two checks.
 const IDLE_BELOW: Duration = Duration::from_millis(40);
-const KEPT_WHILE_BUSY: Duration = Duration::from_secs(10);
+const KEPT_WHILE_BUSY_FOR_POLLS: u32 = 5;
+/// After this long, the allocator would have whichever thread comes by return the memory, which is mostly an event loop.
+const LEFT_TO_THE_PURGER_FOR: Duration = Duration::from_secs(3600);
 /// This is `mi_option_purge_delay`, in milliseconds, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
 
@@ -36,12 +39,17 @@ pub fn allow_huge_pages_on_request() {
 /// It must be called before any other thread is started.
 pub fn keep_returning_free_memory() {
     // SAFETY: options may be set while there is only one thread.
-    unsafe { mi_option_set(PURGE_DELAY, KEPT_WHILE_BUSY.as_millis() as _) };
+    unsafe { mi_option_set(PURGE_DELAY, LEFT_TO_THE_PURGER_FOR.as_millis() as _) };
     let purge = || loop {
-        let before = processor_time();
-        std::thread::sleep(POLL_INTERVAL);
+        for _ in 0..KEPT_WHILE_BUSY_FOR_POLLS {
+            let before = processor_time();
+            std::thread::sleep(POLL_INTERVAL);
+            if processor_time() - before < IDLE_BELOW {
+                break;
+            }
+        }
         // SAFETY: any thread may call it at any time. This one has next to no heap of its own to go through.
-        unsafe { mi_collect(processor_time() - before < IDLE_BELOW) };
+        unsafe { mi_collect(true) };
     };
     // Without the thread, the memory is only kept for longer.
     let _ = std::thread::Builder::new().name("purger".into()).spawn(purge);
