@@ -4,7 +4,7 @@
 
 **A wrong guess.** The seed put in an old store twice, and that was taken for the cause. One recovery is enough.
 
-**Cause.** Three of four recorders were cut off just before the store was lost. The leader ran ahead of them, and gave out piece identifiers that only its store had.
+**Cause.** Three of four recorders were cut off just before the store was lost. The leader ran ahead of them, and by its log must have given out piece identifiers that their copies lacked.
 The recovered store had never issued those, and such pieces are kept, because they may belong to a later state.
 
 | Option | Verdict |

@@ -40,6 +40,11 @@ A node that 0.2.0 had in doubt gets its former identity back in its record. Unde
 **That lost acknowledged writes in one scene.** Three nodes had once had the files beneath their mounts added, and had then rejoined with their real disks. After a blackout with late mounts they were let in on those files, and the mounts then hid the writes of three extents.
 The controller kept the identity of each path's file only where 0.2.0 had recorded one, and a rejoin cleared those. It now records them itself until there is a list. Devices are left out, since their names may swap at a reboot.
 
+## A rejoin that did nothing
+
+In random seed 81070075 with `--snapshots` at 9ec14322, `weir node rejoin` succeeded and the node went on waiting for its disks. The node had lost power behind a partition, which healed as the command was given.
+Any heartbeat that arrived after the command counted as proof that the node was a member, even one that its dead process had sent. The command now also needs the node's answer to a call.
+
 ## What a second reading found
 
 - A node stopped reporting its list after the first command that changed it, so L3 was still there unless the node had restarted in between. The first scenario for it showed that.

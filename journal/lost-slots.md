@@ -48,6 +48,8 @@ A search for a flipped bit that makes the checksum fit would have saved them in 
 - **One seed in 120 stalled for good.** Another node restarted during a salvage, and no job followed. A job is abandoned if its checker fails, and nothing queued its repair again, which is now done.
   The first test of that passed without the fix, probably because its node came back before it was missed. `a_salvage_begins_again_after_the_node_that_was_to_check_it_has_been_away` waits until it is suspect, and is stuck for good without the fix.
   The seed itself has taken another course, so this shows a cause with the same symptom, and not that seed again. Seeds 0 to 119 of `--beyond` pass.
+- **A drain destroyed the hope of a stripe.** Old pieces that had been read were dropped once their node or disk was being emptied. That is right for copies, but a stripe's absent piece gives a slot only together with the others.
+  In random seed 81040320 at 9ec14322, a disk was being emptied for a moment, and the block stayed lost although the absent piece was back four seconds later. Those pieces are now kept, and the drain waits. Moving them would need a job that copies damage as it is.
 - **The fix silenced the alarm.** A stalled repair used to page, and a salvaged extent is not degraded. `WeirBlocksLost` now pages.
 
 ## Summaries and bitmaps
@@ -95,7 +97,10 @@ A refit is the first thing that makes a sealed extent longer, and three rules ha
 - A squeeze that was asked for before a refit would leave the repeats out. The controller now drops it, and the owner scans again.
 - The answer to a seal set the extent's length, and could come after the news of the refit.
 
-`weir-sim --upgraded` finishes an upgrade under load with snapshots, so that the random faults meet the refits.
+`weir-sim --upgraded` finishes an upgrade under load with snapshots, so that the random faults meet the refits. Its first 120 seeds passed.
+
+On real processes, 21f389c9 wrote a volume, a clone and six snapshots, some with summaries of over 20 slots. After the finish, 18 of their 32 extents were refitted within seconds.
+Then the first instance of the summaries' first slots and of the bitmaps rotted on every node. All read right, where the build before lost the volume and four snapshots. Each ran once. With stripes and with TLS, only the refit itself was tried there.
 
 ## What is left
 

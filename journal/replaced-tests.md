@@ -421,3 +421,13 @@ The new test is stricter: it keeps every check of the bytes and the 300 s, and w
 |---|---|
 | `a_disk_can_be_given_up_beside_an_open_copy_whose_spindle_was_late` is new, as L3 (b51d1036) | An independent review found, by reading alone, that no test was replaced or loosened. The new one asserts the right behaviour and expects only that refusal, and its passing companion covers a timely spindle and a new term |
 | `a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it` is marked, as F1 (8a46ab99) | An independent review found, by reading alone, that the old test was right, and that [the bug](bug-writes-evict-hot-blocks.md) is in the product and is disclosed. The marked test is **weaker:** seeds 0 to 15 must still pass, but 17 to 31 no longer run, which a separate test for seed 16 would have avoided. All 32 now run again before it asserts, which showed that seed 30 fails too |
+
+## Readers of snapshots, and refits
+
+Nobody else has checked these changes.
+
+| Old | New | Why |
+|---|---|---|
+| In random seeds, any I/O error from a snapshot failed the run | It is judged [as a volume's is](simulator.md): excused only if rot and lost nodes exceeded the policy, and every block must be read right afterwards | Seeds 81070000 and 81070241 with `--snapshots` at 9ec14322 each had a rotten piece beside a lost node, under a policy that survives one failure. The error is then promised. The rule had been made for volumes only |
+| `what_version_9_has_squeezed_is_salvaged_without_a_twin` let gateways run | They are stopped until the salvage is over. It then also checks the refit, and the block's return | A refit would have added the twin first |
+| The controller's tests of squeezing sent bitmaps without twins | They send twins, as gateways do, and expect one more slot | A refit followed each squeeze |

@@ -115,7 +115,7 @@ pub struct Former {
     pub squeezed_from: Option<u32>,
     /// The last salvage had to do without these pieces.
     pub absent: Vec<PieceId>,
-    /// These are not kept, because they were false or in the way of a drain.
+    /// These are not kept, because they were false, or were copies in the way of a drain.
     pub dropped: Vec<PieceId>,
 }
 

@@ -58,16 +58,27 @@ pub fn awaited_nodes(nodes: &Membership, former: &Former) -> impl Iterator<Item 
     absent.map(|piece| piece.node).filter(|&node| !nodes[node].record.forgotten)
 }
 
-/// Returns what is still to be kept of a former layout. A drain does not wait for a piece that has been read.
+/// Returns the pieces of a former stripe that have been read. One that returns gives no lost slot without them.
+pub fn partners_of_absent(former: &Former) -> impl Iterator<Item = Piece> {
+    read_pieces(former).filter(|_| former.layout.scheme().data_pieces() > 1)
+}
+
+fn read_pieces(former: &Former) -> impl Iterator<Item = Piece> {
+    let was_read = |piece: &Piece| !former.absent.contains(&piece.id) && !former.dropped.contains(&piece.id);
+    former.layout.pieces().iter().copied().filter(was_read)
+}
+
+pub fn is_being_drained(nodes: &Membership, piece: Piece) -> bool {
+    nodes[piece.node].record.draining || nodes[piece.node].disks.evacuating.contains(&piece.id)
+}
+
+/// Returns what is still to be kept of a former layout. A drain does not wait for a copy that has been read.
 pub fn worth_keeping(nodes: &Membership, former: &Former) -> Option<Former> {
     awaited_nodes(nodes, former).next()?;
     let mut kept = former.clone();
-    for Piece { id, node } in former.layout.pieces() {
-        let is_drained = nodes[*node].record.draining || nodes[*node].disks.evacuating.contains(id);
-        if is_drained && !former.absent.contains(id) && !former.dropped.contains(id) {
-            kept.dropped.push(*id);
-        }
-    }
+    let is_needless = |piece: &Piece| partners_of_absent(former).all(|partner| partner != *piece);
+    let drained = read_pieces(former).filter(|&piece| is_being_drained(nodes, piece));
+    kept.dropped.extend(drained.filter(is_needless).map(|piece| piece.id));
     Some(kept)
 }
 

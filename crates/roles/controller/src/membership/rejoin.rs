@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use weir_core::DiskId;
 use weir_core::compat::Gate;
+use weir_core::{DiskId, NodeId};
 use weir_host::Instant;
 use weir_wire::control::{Heartbeat, Refusal};
 use weir_wire::disk::DiskReport;
@@ -35,7 +35,7 @@ pub enum Rejoining {
     /// It has leave to join with other disks, and has yet to.
     Allowed,
     /// It is a member. These of its disks are out of service, and are to be replaced by what is at their paths.
-    Joined(Vec<DiskReport>),
+    Joined(NodeId, Vec<DiskReport>),
 }
 
 impl Node {
@@ -123,7 +123,7 @@ impl Membership {
         } else if node.disks.reported_at > Some(given) {
             check(GivenUp::LackedDisks)?;
             let lost = node.disks.reports.iter().filter(|disk| disk.state.is_lost());
-            Ok(Rejoining::Joined(lost.cloned().collect()))
+            Ok(Rejoining::Joined(id, lost.cloned().collect()))
         } else {
             match self.refused.get(name).filter(|(at, _)| *at > given && !node.answers(now)) {
                 Some((_, why)) => Err(refusal!(DiskRefused, "{name} is turned away: {why}").node(name)),

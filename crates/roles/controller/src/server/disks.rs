@@ -6,10 +6,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_wire::admin::{CommandDisk, Outcome};
 use weir_wire::control::NotActive;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState};
+use weir_wire::node::Ping;
 use weir_wire::rejoin::RejoinNode;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -55,7 +56,15 @@ pub async fn rejoin_node(leader: Rc<Leader>, call: RejoinNode) -> Outcome<Vec<Ad
     let lost = loop {
         let is_late = leader.host.now() - given > HEARD_WITHIN;
         match leader.decide(|state| state.rejoin_node(&call, given)) {
-            Ok(Rejoining::Joined(lost)) => break lost,
+            // The heartbeat may have been held up, and be that of a process which has died since.
+            Ok(Rejoining::Joined(node, lost)) if lost.is_empty() => {
+                match pass_on(&leader, node, &call.name, &Ping { gate: Gate::ALWAYS }).await {
+                    Ok(()) => break lost,
+                    Err(silence) if is_late => return Ok(Err(silence)),
+                    Err(_) => leader.unless_deposed(leader.host.sleep(POLL)).await?,
+                }
+            }
+            Ok(Rejoining::Joined(_, lost)) => break lost,
             Ok(Rejoining::Unheard) if is_late => {
                 let silent = refusal!(NodeDown, "{} does not call the controller: start it first", call.name);
                 return leader.confirmed(Err(silent.node(&call.name))).await;

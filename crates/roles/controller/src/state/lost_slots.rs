@@ -1,13 +1,15 @@
 //! What an extent's [lost slots](weir_wire::lost_slots) mean for the rest of the state.
 
 use weir_core::compat::Gate;
-use weir_core::{ExtentId, NodeId};
+use weir_core::{ExtentId, NodeId, Piece};
 use weir_wire::control::{Extent, Refusal};
 use weir_wire::lost_slots::{Losses, Surveyed};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
-use crate::background::{awaited_nodes, former_pieces, formers_of, harms_by_version, worth_keeping};
+use crate::background::{
+    awaited_nodes, former_pieces, formers_of, harms_by_version, partners_of_absent, worth_keeping,
+};
 
 impl ControllerState {
     /// Keeps the pieces of the `new` record's former layouts, and deletes those that only the `old` one had.
@@ -71,9 +73,20 @@ impl ControllerState {
         formers.flat_map(|former| awaited_nodes(&self.nodes, former))
     }
 
+    /// Returns the pieces that must stay where they are for that.
+    pub(super) fn pieces_kept_for_hope(
+        &self,
+        ids: impl Iterator<Item = ExtentId>,
+    ) -> impl Iterator<Item = Piece> {
+        ids.filter_map(|id| self.extents.get(&id)).flat_map(formers_of).flat_map(partners_of_absent)
+    }
+
     /// Fails if the node may have lost slots that are not known to be garbage.
     pub(super) fn check_has_no_lost_slot(&self, name: &str) -> Result<(), AdminError> {
-        let mut nodes = self.nodes_with_hope(self.jobs.salvages.harmed().iter().copied());
+        let harmed = || self.jobs.salvages.harmed().iter().copied();
+        let partners = self.pieces_kept_for_hope(harmed()).map(|piece| piece.node);
+        let mut nodes =
+            self.nodes_with_hope(harmed()).chain(partners.filter(|&node| !self.nodes[node].record.forgotten));
         match nodes.any(|node| self.nodes[node].name() == name) {
             true => Err(refusal!(LastCopy,
                 "{name} may have the last copy of blocks that are lost: start it with all its disks, or add --lose-data to give those up"

@@ -41,7 +41,7 @@ impl Timeline {
     }
 
     /// Panics, unless it is an I/O error that is to be judged later.
-    pub(super) fn note_failure(&self, error: &ClientError, what: String) {
+    pub(crate) fn note_failure(&self, error: &ClientError, what: String) {
         match (error, &mut *self.io_errors.borrow_mut()) {
             (ClientError::Failed { errno: Errno::Io, .. }, Some(errors)) => {
                 errors.push((self.host.now(), what))

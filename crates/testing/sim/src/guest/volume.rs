@@ -22,7 +22,7 @@ pub struct Volume {
     /// This is raised when a client hears that a write is durable.
     pub acknowledged: Signal,
     pub(super) tally: RefCell<Tally>,
-    pub(super) timeline: Rc<Timeline>,
+    pub(crate) timeline: Rc<Timeline>,
     family: Rc<Family>,
     histories: Rc<RefCell<Vec<History>>>,
     /// The lowest [generation](super::Uri) that may still write, and when the newest of its connections was opened

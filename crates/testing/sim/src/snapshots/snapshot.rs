@@ -104,13 +104,18 @@ impl Snapshot {
         true
     }
 
-    /// Returns None for a failure that a reader must expect, and panics at any other.
+    /// Returns None for a failure that a reader must expect, or that is to be judged later. It panics at any other.
     fn tolerate_expected_error<T>(&self, gateway: usize, answer: Result<T, ClientError>) -> Option<T> {
         match answer {
             Ok(answer) => Some(answer),
             Err(ClientError::Disconnected(_)) => None,
             Err(ClientError::Refused(_) | ClientError::Failed { .. }) if self.is_being_deleted.get() => None,
-            Err(error) => panic!("g{gateway} would not read {}: {error}", self.name),
+            Err(error) => {
+                self.volume
+                    .timeline
+                    .note_failure(&error, format!("g{gateway} would not read {}: {error}", self.name));
+                None
+            }
         }
     }
 }

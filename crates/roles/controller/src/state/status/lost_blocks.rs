@@ -7,6 +7,7 @@ use weir_wire::lost_slots::Surveyed;
 use weir_wire::{Warning, warning};
 
 use super::warnings::list;
+use crate::background::is_being_drained;
 use crate::extents::slots;
 use crate::state::ControllerState;
 
@@ -51,7 +52,16 @@ impl ControllerState {
         let places = lengths.clone().zip(ranges).map(|(bytes, it)| format!("{bytes} bytes at {}", it.start));
         let more = if lengths.fold(0, u64::saturating_add) < *lost_bytes { ", and more" } else { "" };
         let until = if info.is_snapshot { "" } else { " until they are overwritten or trimmed" };
-        let nodes = self.nodes_with_hope(needed.iter().filter_map(|&number| lineage.id_of(number)));
+        let extents = || needed.iter().filter_map(|&number| lineage.id_of(number));
+        let in_the_way =
+            self.pieces_kept_for_hope(extents()).filter(|&piece| is_being_drained(&self.nodes, piece));
+        let drained = list(in_the_way.map(|piece| self.nodes[piece.node].name()));
+        let drains = if drained.is_empty() {
+            String::new()
+        } else {
+            format!(" The drain of {drained} waits until those are back or forgotten.")
+        };
+        let nodes = self.nodes_with_hope(extents());
         let nodes = list(nodes.map(|node| self.nodes[node].name()));
         let hope = match nodes.is_empty() {
             true => String::new(),
@@ -61,7 +71,7 @@ impl ControllerState {
             if info.is_flattening && !needed.is_empty() { " Its flattening waits for them." } else { "" };
         let warning = warning!(
             BlocksLost,
-            "The {} has lost {}: {}{more}. Those give errors{until}.{hope}{flattening}",
+            "The {} has lost {}: {}{more}. Those give errors{until}.{hope}{drains}{flattening}",
             info.title(),
             Size(*lost_bytes),
             Vec::from_iter(places).join(", ")

@@ -2,9 +2,11 @@
 
 use std::rc::Rc;
 
+use weir_core::compat::Gate;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::{MaintainNode, ResumeNode};
+use weir_wire::rejoin::RejoinNode;
 use weir_wire::status::NodeState;
 use weir_wire::{ErrorCode, WarningCode};
 use weir_world::Drive;
@@ -51,6 +53,21 @@ fn nodes_without_their_mounts_write_nothing_beneath_them_and_join_once_they_come
             cluster.attach(&volume, 1).write(0..16);
             cluster.wait_until("all to be well", || cluster.status().warnings.is_empty());
         }
+    }
+}
+
+#[test]
+fn a_heartbeat_that_has_outlived_its_node_does_not_pass_for_a_rejoin() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        crate::cut_off(&cluster, Node(0));
+        cluster.world.run_for(SECOND / 2);
+        cluster.process(Node(0)).lose_power();
+        cluster.world.heal();
+        let (gate, name) = (Gate::early(), Node(0).to_string());
+        let outcome =
+            cluster.try_ask(&RejoinNode { gate, name, overwrite: false, even_with_last_copies: false });
+        assert!(!matches!(outcome, Some(Ok(_))), "seed {seed}");
     }
 }
 

@@ -216,15 +216,19 @@ fn an_erased_store_denies_no_attachment_although_the_controllers_have_forgotten_
 #[test]
 fn what_a_repair_has_built_while_nothing_could_be_saved_is_deleted_after_a_recovery() {
     let cluster = Cluster::new(1, Shape::roomy(7));
-    let volume = replicated(&cluster, 3, 2000);
+    let volume = replicated(&cluster, 2, 2000);
+    // With this, the cell does not wait for two recorders after a blackout.
+    let other = cluster.create_volume("other", 8, copies(3), false);
     cluster.attach(&volume, 0).fill(2000);
     cluster.close_volumes();
     cluster.world.run_for(10 * SECOND);
-    (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+    (0..5).for_each(|node| cut_off(&cluster, Node(node)));
     cluster.wait_until("a repair", || cluster.status().counters.pieces_rebuilt > 0);
-    erase_in_a_blackout(&cluster, &[]);
+    erase_in_a_blackout(&cluster, &[5, 6]);
+    cluster.wait_until("the recovery", || recover(&cluster, &[]) == Recovery::Whole);
+    cluster.heal();
     cluster.read_back(&volume, 0);
-    cluster.delete_volume(&volume);
+    [volume, other].iter().for_each(|volume| cluster.delete_volume(volume));
     cluster.check_nothing_is_left();
 }
 

@@ -369,6 +369,30 @@ fn a_stripe_with_too_few_pieces_holds_up_no_drain_no_maintenance_and_no_squeeze(
     cluster.ask(&maintain).unwrap();
 }
 
+/// The piece that returns gives the slot only together with the others of its stripe.
+#[test]
+fn a_lost_slot_of_a_stripe_comes_back_although_another_of_its_nodes_is_being_drained() {
+    for checks_jobs in [false, true] {
+        let cluster = cell(checks_jobs);
+        let disk = settled(&cluster, Policy::with_usual_stripe(2).unwrap());
+        let nodes = cluster.first_extent_nodes();
+        disk.rot(nodes[0], 0);
+        cluster.process(Node(nodes[4])).crash();
+        until_whole(&cluster);
+        assert!(cluster.drain(nodes[1]));
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!(disk.lost(), [0]);
+        let (name, warnings) = (Node(nodes[1]).to_string(), format!("{:?}", cluster.status().warnings));
+
+        cluster.ensure_running(Node(nodes[4]));
+        cluster.wait_until("the block to return", || disk.unreadable().is_empty());
+        assert!(warnings.contains(&format!("The drain of {name} waits")), "{warnings}");
+        cluster.wait_until("the drain", || {
+            cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0)
+        });
+    }
+}
+
 #[test]
 fn a_stripe_with_a_lost_slot_is_narrowed_when_too_few_domains_are_left() {
     for checks_jobs in [false, true] {
