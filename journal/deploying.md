@@ -39,3 +39,38 @@ Half of the guide copied files, made users and wrote udev rules. A package now d
 | The guide's blocks, up to libvirt | Once by hand, on ten containers with their own systemd and addresses. Disks were files under `/srv/weir`, and etcd was installed already. QEMU wrote 32 MiB over TLS. A reinstall left the processes running. The package was then purged from all nine machines, and after they had joined again the data read back |
 | udev's rules, RAID sets and network disks | Never. |
 | The libvirt step, with the package and a hypervisor's key | Once by hand: see [recipes](recipes.md) |
+
+## Under systemd, with Prometheus
+
+The guide's blocks were run again, and then those of [monitoring](../docs/guide/monitoring.md#prometheus-and-its-alerts). There were ten Debian 12 containers, each with its own systemd 252 and address,
+the package of a release build, and no unit edited. Disks were small file systems in memory under `/srv/weir`. Debian's Prometheus 2.42 scraped all twelve processes every 15 s, with the packaged rules.
+Each state was brought about once, on a machine that was overloaded by other work.
+
+| State | Alert | Fired after |
+|---|---|---|
+| The gateway of an attachment is stopped | `WeirGatewayMissing` | 57 s |
+| A standby is stopped | `WeirStandbyDown`, and `WeirProcessNotReady` | 149 s, and 315 s |
+| A firewall keeps one node from a standby | `WeirStandbyUnreached` | 148 s |
+| A member of etcd is stopped | `WeirEtcdMemberDown` | 149 s |
+| Three of the five are stopped | `WeirNoActiveController` | 76 s |
+| A node's disks take 3 s, under load | `WeirSlowNode` | 167 s |
+| The cell is filled until a loss could stop writes | `WeirLossWouldStopWrites` | 108 s from when the warning had lasted for 20 s |
+| It is filled to the end | `WeirWritesRefused`, and `WeirNearlyFull` | 9 s, and 608 s |
+| A disk fails | `WeirDiskLost`, and `WeirDiskErrors` | Within 69 s |
+| A node is stopped, with `--rebuild-after 1m` | `WeirNodeLost` | 68 s |
+| The data grows steadily | `WeirFillingUp` | 177 s, **in a build whose hour of history lasted 20 s.** The real one needs three hours for a trend |
+
+`WeirEtcdNearlyFull`, `WeirBlocksLost`, `WeirRepairStalled`, `WeirSlowReads`, `WeirNeedsAttention` and the two alerts about certificates were not brought to fire there.
+
+A role was frozen with SIGSTOP, and systemd replaced the gateway after 12 s, a node after 28 s, and the active controller and an API server after 57 s each. No watchdog struck otherwise,
+not even in almost two minutes without a majority of etcd. The directory's unit was not run.
+
+| Seen | Done |
+|---|---|
+| The page's example scraped a node on the controller's port, had no gateway, and did not say where the rules are | It has the two blocks that were run |
+| `weir join` with new settings said that the machine "runs" its roles, and HTTP stayed on loopback | It says that they need a restart |
+| Nothing started the keeper of etcd's revocation list again, so a member would have gone on with an old list | The keeper holds one end of a pipe, and the kernel sends etcd SIGTERM when that closes. With the keeper killed, systemd had both back within 8 s. To make the keeper etcd's parent was the alternative, but the process that a supervisor signals would then not be etcd |
+| The page said that every unit has a watchdog, and etcd's has none | The page says so. A member that is being defragmented answers nothing either, and must not be killed |
+| Status warned for a moment that a loss could stop writes, while a cell of 16 GiB was being filled fast and was 49% full | Nothing. Two scrapes of that whole fill had it, and the alert waits for two minutes. The cause was not looked for |
+
+**etcd 3.6 has still not been run.** No package of it was at hand. With 3.5.16 from Debian 13, twenty real tests of revocation and of spare parts passed, once. That 3.6 takes the list as DER rests on reading its source.

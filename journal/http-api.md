@@ -81,9 +81,20 @@ with etcd on a file system in memory, so a real disk adds its syncs. The 30,000 
 | tenants | 4.5 (10) | 14.2 (25) | 6.3 (11) | 10.8 (21) |
 | all pages | 3.6 (4) | 313.0 (350) | 3.1 (3) | 457.4 (486) |
 
+With several cells, each name that was given or taken had the directory list all of that cell's volumes, two or three times. That was 70 to 80 ms at 15,000 in a cell.
+Now a cell's leader remembers the last 4,096 names that have changed, and a list has only those since the directory's last one. The directory keeps a copy of the whole list, so its decisions rest on the same facts as before.
+A list is whole again after a failover at either end, an error, or five quiet minutes. To ask only for the pending names was the alternative, but that misses a cell's own changes, such as a deletion that it has called off.
+One more run with two cells then gave these. In it, a `show` and a `grow` were also a third slower or more with 30,000.
+
+| Request | 10 volumes | 30,000 |
+|---|---|---|
+| create | 25.0 (39) | 46.1 (55) |
+| clone a snapshot | 37.5 (57) | 58.3 (94) |
+| delete | 44.2 (182) | 67.7 (106) |
+
 What still grows with the number of volumes:
 
-- With several cells, each name that is given or taken has the directory list that cell's volumes. That is 70 to 80 ms at 15,000 in a cell, and was so before the API.
+- With several cells, a creation or a deletion still walks over the records in memory, for the cell's room, its marks and the directory's pending names. That was not timed by itself, and is at most the 20 ms above.
 - Capacity, tenants, a quota and a page of the last tenant each go through all volumes on the controller's thread, in about 10 to 17 ms. An index would end that, but a platform asks once a minute.
 
 ## Schemathesis

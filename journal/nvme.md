@@ -83,6 +83,29 @@ runs differ by a third, so the result is only that neither protocol is measurabl
 | 1 MiB writes | 1 | 12 | 232 (190 to 287) | 232 (199 to 273) |
 | 1 MiB writes | 8 | 4 | 556 (535 to 623) | 585 (485 to 728) |
 
+A later build was measured in pairs, on 8 cores of its own beside a busy machine. The ratio is the geometric mean of NVMe over NBD, with its 95% interval. First came ten pairs of 1 s, in turn.
+
+| Requests | Depth | NBD, op/s (range) | NVMe, op/s (range) | Ratio | NVMe with TLS |
+|---|---|---|---|---|---|
+| 4 KiB reads | 1 | 12,000 (8,700 to 16,800) | 11,200 (7,100 to 17,200) | 0.94 (0.69 to 1.28) | 14,100 |
+| 4 KiB reads | 64 | 198,000 (116,000 to 247,000) | 168,000 (88,000 to 208,000) | 0.85 (0.72 to 1.00) | 160,000 |
+| 4 KiB writes | 1 | 10,300 (8,400 to 12,600) | 10,900 (5,000 to 12,500) | 0.93 (0.81 to 1.07) | 10,300 |
+| 4 KiB writes | 64 | 98,000 (76,000 to 116,000) | 104,000 (76,000 to 110,000) | 1.05 (1.00 to 1.11) | 100,000 |
+| 1 MiB reads | 8 | 2,610 (2,500 to 3,750) | 2,680 (2,350 to 3,150) | 1.00 (0.94 to 1.08) | 1,910 |
+| 1 MiB writes | 8 | 1,120 (940 to 1,300) | 1,090 (970 to 1,310) | 1.01 (0.97 to 1.04) | 1,100 |
+
+Another 33 pairs of 0.5 s gave 0.90 (0.78 to 1.03), 0.95 (0.88 to 1.03) and 1.01 (0.94 to 1.09) for the first three rows. **More pairs hardly helped, but running both at once did,** since the noise then hits both.
+Each protocol had a gateway and a volume to itself, and they swapped those after each of 28 runs of 2 s.
+
+| Requests | Depth | Ratio |
+|---|---|---|
+| 4 KiB reads | 1 | 1.01 (0.98 to 1.04) |
+| 4 KiB reads | 64 | 0.95 (0.93 to 0.98) |
+
+So many small reads at once are really a few percent slower. A profile of both at once had a gap of 2.5%, and no place to mend. The gateway spent 7.0 µs on a read over NBD and 7.3 µs over NVMe.
+Two thirds of the difference were in the kernel, and NVMe's parsing and encoding took about 30 ns more than NBD's. A read has 120 bytes of headers in place of 56, and is answered in two units in place of one.
+A host can ask to do without the second, but Linux does not by default, so the benchmark does not either.
+
 Both read their sockets with the same code, and share the batches. **A capsule holds a whole write,** where Linux's target takes 16 KiB, so no write waits a round trip to be asked for.
 What that gains by itself was not measured.
 
