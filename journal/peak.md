@@ -62,6 +62,7 @@ Two runs of builds on the way failed too, with up to 1.9 and 10 cores taken. Hal
 
 **A long backlog may not drain.** In one run without a loss the host took 5 cores for a minute and then none. The cluster went on answering only about 250,000 op/s, with five cores idle.
 Hot volumes then send whole extents in bursts, compaction triples, and the busiest spindle is never idle. The run over TCP ended in a like state. We do not know whether earlier destaging makes this worse.
+[Slack](slack.md) goes on from here.
 
 ## What did not help
 
