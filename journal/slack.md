@@ -99,8 +99,21 @@ A destage moves what the journal has gathered of a piece, so small journals need
 | No receipts at all, which is unsafe; no fills of written blocks | Each within 1 µs, for the loops took more turns |
 | Not holding a commit while a heavy flow has slots left, larger shares for such flows, and keeping bursts in the urgent lane | No change at 300,000 op/s, and no relief at 450,000 |
 | Not probing a node whose appends and reads are evidence enough | There were still 15,000 probes a second after an overload |
+| One codegen unit for each crate, to shrink an idle node | It held 19.8 MiB, where incremental builds had 21 to 22. That leaves no room for TLS or a used heap. Its own memory is 3.4 MiB, and the rest is the program's file, which the kernel maps in large runs |
 
-**Try next.** Longer rounds of destaging while a journal is nearly full would save syncs. A segment without a summary has every record in it logged again, which is most of the 180,000.
+We expected longer rounds of destaging to save syncs. The simulator, which has no limit of processor time, says otherwise. Eight nodes of four spindles and 26 MiB of flash were offered 23,000 writes a second, with one seed.
+
+| Destaging and compaction | Writes carried |
+|---|---|
+| As they are, with up to five pieces in a round | 16,900 |
+| Ten pieces; and with worse ones taken along | 15,100; 13,000 |
+| Three pieces; two | 17,800; 17,900 |
+| The next round is chosen without waiting for a commit | 16,900 |
+| A full journal weighs age as any other does | 16,100 |
+| No log leaves a crowded node | 17,000 |
+| Nearly full segments are compacted only in urgent need | 14,700, with a quarter less written to flash |
+
+**Try next.** Shorter rounds while a journal is nearly full may give 5%. A segment without a summary has every record in it logged again, which is most of the 180,000.
 Rings in shared memory would save most of the 14 µs between roles, but only on one machine, so they were not built.
 
 ## The tuning modules
