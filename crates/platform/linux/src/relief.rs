@@ -19,8 +19,8 @@ const BETWEEN_DECISIONS: Duration = Duration::from_millis(20);
 const FULL_ABOVE: f32 = 0.8;
 const STILL_FULL_ABOVE: f32 = 0.5;
 /// Cores are spare while at most this share of them is wanted. Once they are being spent, our own threads count too.
-const SPARE_BELOW: f32 = 0.4;
-const STILL_SPARE_BELOW: f32 = 0.6;
+const SPARE_BELOW: f32 = 0.33;
+const STILL_SPARE_BELOW: f32 = 0.45;
 /// The share of cores that is wanted is an average of about this many readings.
 const AVERAGED_READINGS: f32 = 4.0;
 /// After a hand-off the loop polls for this long, or its crew would have to wake it with the outcome.
@@ -128,12 +128,12 @@ mod tests {
     #[test]
     fn only_a_full_loop_on_a_mostly_idle_machine_is_relieved() {
         assert!(deserves_relief(false, 0.95, 0.2));
-        assert!(!deserves_relief(false, 0.6, 0.2) && !deserves_relief(false, 0.95, 0.5));
+        assert!(!deserves_relief(false, 0.6, 0.2) && !deserves_relief(false, 0.95, 0.4));
     }
 
     #[test]
     fn relief_outlasts_its_own_effects_but_not_the_load_or_the_idle_cores() {
-        assert!(deserves_relief(true, 0.6, 0.5));
+        assert!(deserves_relief(true, 0.6, 0.4));
         assert!(!deserves_relief(true, 0.3, 0.2) && !deserves_relief(true, 1.0, 0.7));
     }
 
