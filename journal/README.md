@@ -45,6 +45,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [hand-over](hand-over.md): an owner that is asked for its volume while it recovers it, and stalls after a partition
 - [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy, and spreading a stream of writes
 - [fast-tls](fast-tls.md): a cheaper signature, TLS on other threads, TLS 1.2, and what bounds one volume
+- [one-busy-volume](one-busy-volume.md): other threads send for a full loop, prefetching, and the floors for large requests
 - [large-requests](large-requests.md): long reads and writes on a fragmented volume
 
 ## Nodes

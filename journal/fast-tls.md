@@ -79,7 +79,7 @@ The thread that encrypts and sends looked like the bound. So the commit "Encrypt
 | Both, handing off sends from 32 KiB | | | 74,600, 82,300 |
 
 The guess was wrong: the rate followed the client. It spends about 1 ms on a MiB, most of it receiving and decrypting, which one connection does on one thread at a time. Doubling the old rate would leave it 0.7 to 0.8 ms.
-The hand-off that gives a gateway's writes a third costs `weir bench` a fifth of its reads, because that has nothing else to do meanwhile. A faster client has not been tried.
+The hand-off that gives a gateway's writes a third costs `weir bench` a fifth of its reads, because that has nothing else to do meanwhile. A faster client has not been tried. [A later profile](one-busy-volume.md#the-floors) puts the bound at the gateway's sender after all.
 
 ## TLS 1.2
 
