@@ -45,6 +45,11 @@ The controller kept the identity of each path's file only where 0.2.0 had record
 In random seed 81070075 with `--snapshots` at 9ec14322, `weir node rejoin` succeeded and the node went on waiting for its disks. The node had lost power behind a partition, which healed as the command was given.
 Any heartbeat that arrived after the command counted as proof that the node was a member, even one that its dead process had sent. The command now also needs the node's answer to a call.
 
+## Late disks beside an old store or a rejoin
+
+- **A recovery waited for good** (seed 82100083 with `--snapshots`). A recorder started without its disks, and an old store told it the identity of those that it had had before. It then passed over its real disks when they came, and their copy was needed. It now offers those too, as it would at a start.
+- **A node exited** (seed 81110342 at 16328f8d). It was let rejoin while its only spindle was late, and had nothing that it might format. It now waits for that disk.
+
 ## What a second reading found
 
 - A node stopped reporting its list after the first command that changed it, so L3 was still there unless the node had restarted in between. The first scenario for it showed that.

@@ -106,10 +106,12 @@ impl Search {
             let Some((node, founding)) = chosen else { continue };
             found.unopened.iter().for_each(|(path, why)| tracing::error!("cannot open {path}: {why}"));
             self.tried = found.devices_of(node);
+            // A node that is let rejoin may have nothing to begin on until a late disk has come.
+            let awaits_a_disk = founding == Founding::WithAny && !found.unopened.is_empty();
             match self.open(disks, found.devices, node, founding).await {
                 Ok(store) => return Ok(store),
                 Err(DiskError::NoList) => {}
-                Err(error) if error.is_transient() => {
+                Err(error) if error.is_transient() || awaits_a_disk => {
                     tracing::error!(%error, "cannot open the store yet");
                     self.tried.clear();
                     self.host.sleep(OPEN_PAUSE).await;
@@ -131,8 +133,9 @@ impl Search {
         controllers: &Controllers,
         found: &Found,
     ) -> Result<Option<(DiskId, Founding)>, StartError> {
-        let own = self.recorded.as_ref().map(|it| it.identity).or(found.only_identity());
-        if let Some(own) = own.filter(|&own| !found.devices_of(own).is_subset(&self.tried)) {
+        // A store that has gone back may name former disks, and its recovery may need the copy on those that have turned up.
+        let mut own = self.recorded.as_ref().map(|it| it.identity).into_iter().chain(found.only_identity());
+        if let Some(own) = own.find(|&own| !found.devices_of(own).is_subset(&self.tried)) {
             return Ok(Some((own, Founding::Never)));
         }
         // Spare flash holds nothing, and must not lend its identity to blank spindles.

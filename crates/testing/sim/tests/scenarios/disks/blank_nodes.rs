@@ -72,6 +72,25 @@ fn a_heartbeat_that_has_outlived_its_node_does_not_pass_for_a_rejoin() {
 }
 
 #[test]
+fn a_node_that_is_let_rejoin_with_only_its_former_flash_waits_for_its_spindle() {
+    let (cluster, volume) = cluster_with_data(Cluster::new, 16);
+    let former = Vec::from_iter(cluster.drives_of(0, "flash").iter().map(Drive::image));
+    cluster.destroy(0);
+    cluster.heal();
+    cluster.world.run_for(20 * SECOND);
+    cluster.process(Node(0)).lose_power();
+    cluster.drives_of(0, "flash").iter().zip(&former).for_each(|(drive, image)| drive.restore(image));
+    restart_with(&cluster, &[0], "slow", Drive::unplug);
+    let (gate, name) = (Gate::early(), Node(0).to_string());
+    cluster.try_ask(&RejoinNode { gate, name, overwrite: true, even_with_last_copies: true });
+    cluster.world.run_for(10 * SECOND);
+    cluster.heal();
+    cluster.adopt_blank_disks();
+    cluster.settle();
+    cluster.read_back(&volume, 1);
+}
+
+#[test]
 fn nodes_whose_mounts_come_in_a_blackout_hold_nothing_up() {
     let (cluster, volume) = cluster_with_data(Cluster::new, 256);
     restart_with(&cluster, &ALL[..3], "", Drive::unmount);

@@ -119,6 +119,24 @@ fn an_old_store_is_recovered_from_nodes_whose_disks_have_been_replaced_since() {
     }
 }
 
+#[test]
+fn an_old_store_is_recovered_from_a_node_whose_newer_disks_are_mounted_late() {
+    let cluster = Cluster::new(1, patient(3));
+    let volume = written(&cluster, 2);
+    let old = cluster.stores[0].image();
+    cluster.destroy(2);
+    cluster.heal();
+    cluster.world.run_for(20 * SECOND);
+    cluster.black_out();
+    cluster.stores[0].replace(old);
+    cluster.heal_but_for(&[2]);
+    cluster.drives_of(2, "").iter().for_each(|drive| drive.unmount());
+    cluster.ensure_running(Node(2));
+    cluster.world.run_for(10 * SECOND);
+    cluster.heal();
+    assert!(is_read_within(&cluster, &volume, 0, 30 * SECOND), "{:?}", recover(&cluster, &[]));
+}
+
 /// The restored store has other disks on record for it, and the leader has just found it silent.
 #[test]
 fn a_recorder_that_restarts_as_a_recovery_begins_keeps_its_disks_open_for_that() {
