@@ -31,6 +31,7 @@ As a side effect, a false data piece of an unsigned 4+2 stripe is now rebuilt. I
 - An extent's key could never change before. A read that began unsigned may end with slots of either layout, so it is thrown away and repeated.
 - The new pieces of a stripe get no provenance. A restore would otherwise take them for the unsigned extent, without their key.
 - A finding by majority was at first recorded as a disagreement, to be cleared once the examination was complete. One slow piece would then have left the extent unsigned for good. Only a tie is recorded now.
+- An order that got no answer held its room for 20 minutes, however small the extent. Seed 81100187 with `--signed-late` at 16328f8d showed that. The gateway stopped one of its threads 0.1 s after the order, which probably ended the work. The limit now grows with the extent, from one minute.
 
 ## How it was checked
 

@@ -14,3 +14,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.
+
+**A seed that has not been traced.** Seed 1035 with `--upgraded` stalled on a build just before 290f01c6. Two of five nodes were turned away for their disks, the store was not validated after an outage, and both rejoins were refused for last copies.
+A guess is that no inventory is taken until the store is validated, so pieces on two nodes that had been emptied earlier in the term did not count.

@@ -30,8 +30,9 @@ const MAX_FRUITLESS_TRIALS: usize = 16;
 const CHECKPOINTS_PER_STEP: usize = 1024;
 const PAUSE: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_secs(1);
-/// A gateway that keeps its session and does not answer has lost the order.
-const ANSWERED_WITHIN: Duration = Duration::from_secs(1200);
+/// A gateway that keeps its session and does not answer has lost the order. It gets 20 minutes for a largest extent.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(60);
+const TIME_PER_SLOT: Duration = Duration::from_micros(4400);
 
 #[derive(Default)]
 pub struct Refits {
@@ -56,7 +57,7 @@ struct Lack {
 struct Order {
     job: JobId,
     first_piece: PieceId,
-    given_at: Instant,
+    deadline: Instant,
 }
 
 /// Whether the extent is sealed, and its nodes are believed although the cell signs what it writes now.
@@ -160,8 +161,7 @@ impl Refits {
     /// Returns the jobs for which no answer is expected any more.
     pub fn take_unanswered(&mut self, now: Instant, sessions: &Sessions) -> Vec<JobId> {
         let is_over = |session: &SessionId, order: &mut Order| {
-            sessions.get(session).is_none_or(|it| it.steady_for(now).is_none())
-                || now - order.given_at >= ANSWERED_WITHIN
+            sessions.get(session).is_none_or(|it| it.steady_for(now).is_none()) || now >= order.deadline
         };
         self.orders.extract_if(.., is_over).map(|(_, order)| order.job).collect()
     }
@@ -254,7 +254,10 @@ impl Rewrites {
         let first_piece = new_layout.pieces()[0].id;
         let order = Refit { gate, extent: extent.clone(), key, repeats, new_layout, new_slots };
         let job = env.jobs.enter_refit(env.space, id, &order);
-        self.refits.orders.insert(session, Order { job, first_piece, given_at: env.cx.now });
+        self.refits.orders.insert(
+            session,
+            Order { job, first_piece, deadline: env.cx.now + ANSWERED_WITHIN + TIME_PER_SLOT * new_slots },
+        );
         env.sessions.tell(env.cx, session, Notification::Refit(Box::new(order)));
         self.recheck_room(env, repairs);
         Some(())

@@ -91,6 +91,20 @@ fn a_squeeze_that_is_overtaken_by_a_failover_or_a_deletion_leaves_nothing_behind
 }
 
 #[test]
+fn a_small_refit_that_is_never_answered_soon_gives_its_room_back() {
+    let mut frozen = Frozen::new(&[64; 8], copies(3), 1);
+    frozen.ask_as(frozen.snapshot, 0, SlotBitmap::of(SLOTS, 0..100)).unwrap();
+    frozen.rig.run(5.0);
+    frozen.rig.delete_named("v@a");
+    frozen.rig.delete_named("v");
+    let mut takes_room_after = |seconds| {
+        frozen.rig.run(seconds);
+        frozen.rig.cell.status().nodes.iter().any(|node| node.used_bytes > 0)
+    };
+    assert_eq!([takes_room_after(20.0), takes_room_after(60.0)], [true, false]);
+}
+
+#[test]
 fn squeezes_wait_for_a_repair_and_a_squeezed_extent_is_repaired_at_its_new_length() {
     let mut frozen = Frozen::new(&[64; 8], copies(3), 12);
     frozen.ask(0, 100);
