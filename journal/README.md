@@ -98,6 +98,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [rollbacks](rollbacks.md): exposing a store that has lost its last moments
 - [rollback-quorum](rollback-quorum.md): why no rollback lets two gateways serve one volume, after four patches that did not do
 - [leases-on-nodes](leases-on-nodes.md): recorders extend leases while no controller does, short leases, and a design for writes
+- [credit](credit.md): gateways open extents by themselves while no controller answers
 - [recorders](recorders.md): nodes keep a copy of the metadata, so that losing the store loses nothing
 - [controller-owners](controller-owners.md): the controller's state as owners that guard their invariants, and what stays shared
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover

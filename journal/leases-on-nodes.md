@@ -86,7 +86,7 @@ Two kinds of failing seed are left, both seen with `--nvme` on an earlier build,
 
 ## Writes: the design for reserved room
 
-None of this is built. Writes wait when an extent is full, because only the leader opens the next.
+This was the plan. [What was built](credit.md) is simpler, and uses neither the roll nor the recall.
 
 1. The leader gives each session **credit**: a few groups of nodes, each with reserved bytes, a range of piece identifiers and a key. Some group avoids each set of failures that the policy survives. It is saved before it is given, and counts as used room.
 2. When `Open` is overdue, the gateway cuts an extent from its credit, and sends a numbered **note** of it to the recorders. It appends only once those that give a lease have synced that. Seals, and checkpoints that delete nothing, are notes too.

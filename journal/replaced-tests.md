@@ -431,3 +431,8 @@ Nobody else has checked these changes.
 | In random seeds, any I/O error from a snapshot failed the run | It is judged [as a volume's is](simulator.md): excused only if rot and lost nodes exceeded the policy, and every block must be read right afterwards | Seeds 81070000 and 81070241 with `--snapshots` at 9ec14322 each had a rotten piece beside a lost node, under a policy that survives one failure. The error is then promised. The rule had been made for volumes only |
 | `what_version_9_has_squeezed_is_salvaged_without_a_twin` let gateways run | They are stopped until the salvage is over. It then also checks the refit, and the block's return | A refit would have added the twin first |
 | The controller's tests of squeezing sent bitmaps without twins | They send twins, as gateways do, and expect one more slot | A refit followed each squeeze |
+## An owner with credit does not wait
+
+`an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store` took the controller away, and asserted that a write waits. With [credit](credit.md) that write is rightly acknowledged.
+Its cases of version 10 now run on nodes of 4 MiB, which are too small for credit, and every assertion, time and seed is as it was.
+`writes_go_on_while_an_erased_or_old_store_is_recovered` covers the owner that has credit. Nobody but the author has checked this pair yet.

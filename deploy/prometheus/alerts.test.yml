@@ -12,7 +12,7 @@ tests:
         alertname: WeirNoActiveController
         exp_alerts:
           - exp_labels: { severity: page, job: weir }
-            exp_annotations: { summary: No controller is active. Clients' requests wait until one is. }
+            exp_annotations: { summary: No controller is active. Nothing connects or is repaired until one is. }
 
   - name: gateways need no cell, and only the cell whose controllers are gone is named
     interval: 1m
@@ -28,7 +28,7 @@ tests:
         alertname: WeirNoActiveController
         exp_alerts:
           - exp_labels: { severity: page, job: weir, cell: "1" }
-            exp_annotations: { summary: No controller is active. Clients' requests wait until one is. }
+            exp_annotations: { summary: No controller is active. Nothing connects or is repaired until one is. }
 
   - name: a restart is no alarm, and a process that stays unready is
     interval: 1m

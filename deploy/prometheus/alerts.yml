@@ -11,7 +11,7 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: No controller is active. Clients' requests wait until one is.
+          summary: No controller is active. Nothing connects or is repaired until one is.
 
       - alert: WeirProcessNotReady
         expr: up{job="weir"} == 0 or weir_ready == 0

@@ -93,6 +93,7 @@ impl Ownership {
         let Self { volume, epoch, .. } = *self;
         Open {
             checkpoint_slots: Default::default(),
+            notes: Default::default(),
             apart_from: Default::default(),
             volume,
             epoch,

@@ -42,6 +42,7 @@ impl Status {
             converting_bytes: self.converting_bytes + other.converting_bytes,
             space: self.space,
             degraded_bytes: self.degraded_bytes + other.degraded_bytes,
+            credit_bytes: self.credit_bytes.map(|it| it + other.credit_bytes.get().unwrap_or(&0)),
             unrepairable_bytes: self
                 .unrepairable_bytes
                 .map(|it| it + other.unrepairable_bytes.get().unwrap_or(&0)),

@@ -10,6 +10,7 @@ mod cluster_status;
 pub mod codes;
 pub mod control;
 mod controllers;
+pub mod credit;
 pub mod directory;
 pub mod disk;
 pub mod extent_key;

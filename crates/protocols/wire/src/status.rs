@@ -25,6 +25,9 @@ pub struct Status {
     /// About how much new user data will fit if it is given time to be striped, for each number of copies. This is
     /// not a promise.
     pub free_once_striped_bytes: BTreeMap<String, u64>,
+    /// How much clients could write without any controller. It is a part of the free space, and is given back as that is needed.
+    #[serde(default)]
+    pub credit_bytes: Added<10, u64>,
     /// Data that is waiting to be rewritten because its volume's copies or stripe have been changed.
     pub converting_bytes: u64,
     /// Where the raw space goes, for each number of copies.
@@ -344,4 +347,5 @@ counters! {
     pieces_rebuilt,
     reads_from_memory,
     refused_writes,
+    extents_opened_on_credit,
 }

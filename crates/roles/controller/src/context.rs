@@ -6,9 +6,10 @@ use rand::Rng;
 use rand::rngs::{SmallRng, StdRng};
 use serde::Serialize;
 use weir_core::compat::{Added, ClusterVersion};
-use weir_core::{ExtentId, MetadataVersion, NodeId, Term};
+use weir_core::{ExtentId, MetadataVersion, NodeId, PieceId, SessionId, Term};
 use weir_host::Instant;
 use weir_wire::control::{ExtentKey, SigningMethod};
+use weir_wire::credit::ReadNotes;
 use weir_wire::disk::DiskCommand;
 use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Ping, Scrub};
 
@@ -33,6 +34,8 @@ pub enum NodeCommand {
     Inventory { serial: u64 },
     SealAndDelete(SealDeleteBatch),
     Fence { extent: ExtentId, round: u64, call: Fence },
+    FenceNotebook { session: SessionId, credit: PieceId, call: Fence },
+    ReadNotes { session: SessionId, credit: PieceId, call: ReadNotes },
     Build(JobId, Build),
     DryRun(JobId, DryRun),
     DigestPiece(JobId, DigestPiece),

@@ -58,6 +58,7 @@ fn renew(session: SessionId) -> Renew {
         dead_runs: Default::default(),
         relies_on: Default::default(),
         portal: Default::default(),
+        credit: Default::default(),
     }
 }
 

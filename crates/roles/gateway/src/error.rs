@@ -24,6 +24,6 @@ pub enum IoError {
     #[error("the data has been lost with more pieces than its policy survives")]
     Unreadable,
     /// The caller should tell the client. The volume is given to no gateway until an operator accepts its loss.
-    #[error("the volume may have lost writes in a restore of the metadata; see `weir status`")]
+    #[error("the volume may have lost writes together with its metadata; see `weir status`")]
     InDoubt,
 }

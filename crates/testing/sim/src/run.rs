@@ -182,6 +182,9 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     let survivors = snapshots.map_or_else(|| volumes.clone(), |snapshots| snapshots.finish(&cluster, rng));
     finish(&cluster, &survivors, rng);
     let status = cluster.status();
+    if !tight && rng.random() {
+        cluster.check_writes_outlast_an_outage(volumes[0].policy, rng);
+    }
     Report {
         volumes: volumes.iter().map(|volume| volume.tally()).collect(),
         counters: status.counters,

@@ -61,6 +61,7 @@ impl Session {
                     dead_runs: Default::default(),
                     relies_on: Default::default(),
                     portal: Default::default(),
+                    credit: Default::default(),
                 };
                 let started = renewing.host.now();
                 cursor = renewing.controllers.call(&renew).await.ok().map(|renewal| renewal.cursor);
@@ -117,6 +118,7 @@ impl Owner<'_> {
                 lagging: Vec::new(),
                 apart_from: Default::default(),
                 checkpoint_slots: Default::default(),
+                notes: Default::default(),
                 garbage,
             };
             match rig.controllers.call(&open).await? {

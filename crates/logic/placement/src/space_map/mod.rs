@@ -239,6 +239,21 @@ impl SpaceMap {
         self.remove_group(nodes, Group { extents: 1, piece_bytes });
     }
 
+    /// Counts extents on the same nodes, of which one piece each makes up `piece_bytes` in all. None may be larger than
+    /// [the largest](Self::set_largest_piece).
+    pub fn add_many(&mut self, nodes: &[NodeId], extents: u64, piece_bytes: u64) {
+        self.add_group(sorted(nodes.iter().copied()), Group { extents, piece_bytes });
+    }
+
+    /// Undoes an [`Self::add_many`] with the same arguments.
+    pub fn remove_many(&mut self, nodes: &[NodeId], extents: u64, piece_bytes: u64) {
+        self.remove_group(sorted(nodes.iter().copied()), Group { extents, piece_bytes });
+    }
+
+    pub fn free_bytes_on(&self, node: NodeId) -> u64 {
+        self.account(node).map_or(0, Account::free_bytes)
+    }
+
     /// Counts bytes that take room but need no rebuild: a piece awaiting deletion, or one being written.
     pub fn add_transient(&mut self, node: NodeId, bytes: u64) {
         self.account_mut(node).transient_bytes += bytes;

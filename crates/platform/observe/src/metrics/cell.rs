@@ -87,6 +87,8 @@ fn space(metrics: &mut MetricSet, status: &Status) {
         status.free_once_striped_bytes.iter().map(|(copies, &bytes)| ([copies.as_str()], bytes as f64));
     let help = "About how much new user data will fit, once cold data has been striped.";
     metrics.gauges("cell_free_once_striped_bytes", help, ["copies"], striped);
+    let help = "What clients could write if the controllers went away.";
+    metrics.gauge("cell_credit_bytes", help, *status.credit_bytes.get().unwrap_or(&0) as f64);
     let help = "Data that has yet to get its volume's new copies or stripe.";
     metrics.gauge("cell_converting_bytes", help, status.converting_bytes as f64);
 

@@ -48,6 +48,11 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     ("extents_encoded", "controller", "Extents turned into stripes."),
     ("extents_squeezed", "controller", "Extents of snapshots that were rewritten without their dead slots."),
     ("squeezed_bytes", "controller", "Live bytes that squeezing has moved."),
+    (
+        "extents_opened_on_credit",
+        "controller",
+        "Extents that gateways have opened while no controller answered.",
+    ),
     ("pieces_rebuilt", "controller", "Pieces that repair has written."),
     ("refused_writes", "gateway", "Writes that were refused for lack of space."),
     ("reads_from_memory", "gateway", "Reads that were answered from the hot blocks in memory."),

@@ -78,6 +78,7 @@ pub fn status(nodes: usize) -> Status {
         space: [("3".into(), SpaceReport::default())].into(),
         degraded_bytes: 3 * TIB,
         repaired_bytes: TIB,
+        credit_bytes: Default::default(),
         unrepairable_bytes: Default::default(),
         redundancy_bound_seconds: 2881,
         load: ClientLoad::over(Duration::from_millis(20), latencies.clone(), counters),

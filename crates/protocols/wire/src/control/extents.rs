@@ -80,6 +80,8 @@ pub struct Open {
     /// The most that the volume's next checkpoint can take, once it has filled the extent with trims or with blocks that
     /// it has moved. It is left out while room is ample.
     pub checkpoint_slots: Added<10, u32>,
+    /// The notes that must be taken first, if the controller has yet to confirm them.
+    pub notes: Added<10, Box<crate::credit::HandIn>>,
     pub garbage: Garbage,
 }
 

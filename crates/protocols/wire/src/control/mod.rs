@@ -18,6 +18,7 @@ pub use self::extents::*;
 pub use self::nodes::*;
 pub use self::sessions::*;
 pub use self::volumes::*;
+use crate::credit::HandIn;
 pub use crate::extent_key::{ExtentKey, SigningMethod};
 use crate::loss::ReportLoss;
 use crate::lost_slots::Surveyed;
@@ -49,6 +50,7 @@ crate::service! {
         320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,
         321: Release by Gateway => Answer<()>,
         330: Open by Gateway => Answer<Result<Opened, Refusal>>,
+        1100: HandIn by Gateway => Answer<Result<(), Refusal>>,
         331: Seal by Gateway => Answer<Result<(), Refusal>>,
         332: Commit by Gateway => Answer<Result<(), Refusal>>,
         333: Describe by Gateway => Answer<Option<Extent>>,

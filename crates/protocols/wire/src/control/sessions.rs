@@ -11,6 +11,7 @@ use weir_core::{
 
 use super::{Extent, Settings, VolumeInfo};
 use crate::Warning;
+use crate::credit::CreditNews;
 use crate::latency::Latencies;
 use crate::lost_slots::Survey;
 use crate::refit::Refit;
@@ -104,6 +105,8 @@ pub struct Renew {
     pub relies_on: Added<10, Vec<MetadataVersion>>,
     /// Where it serves NVMe/TCP, if it does. A [`Join`] cannot say, since it is sent before the cell's version is known.
     pub portal: Added<10, crate::admin::Portal>,
+    /// The newest credit that the session has been given.
+    pub credit: Added<10, Option<PieceId>>,
 }
 
 impl Renew {
@@ -130,6 +133,7 @@ impl Renew {
             dead_runs: Added::default(),
             relies_on: Added::default(),
             portal: Added::default(),
+            credit: Added::default(),
         }
     }
 }
@@ -168,6 +172,7 @@ pub struct Renewal {
     pub nodes: Option<Vec<NodeView>>,
     /// The nodes that extend the lease if a renewal is overdue.
     pub recorders: Added<10, Option<Roster<String>>>,
+    pub credit: Added<10, CreditNews>,
     pub notifications: Vec<Notification>,
 }
 

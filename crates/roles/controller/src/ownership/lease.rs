@@ -13,6 +13,7 @@
 //!
 //! All that concerns the leases that controllers give. A session may also have one from the recorders, of which silence says
 //! nothing. So its lease has run out only once that has been [recalled](super::recalls) too.
+//! And nobody knows all of its volumes' extents until its [credit](super::credits) has ended, so it lasts until then as well.
 
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ pub struct Lease {
     /// Somebody is waiting for one of the silent gateway's volumes.
     is_hurried: bool,
     pub(super) extension: Extension,
+    pub(super) has_credit: bool,
     /// The gateway is silent, and the store has it that no more than this was left.
     recorded: Option<Duration>,
     limit: Option<Limit>,
@@ -62,7 +64,15 @@ struct Limit {
 impl Lease {
     pub fn new(now: Instant) -> Self {
         let (end, extension) = (now + LONGEST_LEASE, Extension::Impossible);
-        Self { end, given_until: now, is_hurried: false, extension, recorded: None, limit: None }
+        Self {
+            end,
+            given_until: now,
+            is_hurried: false,
+            extension,
+            has_credit: false,
+            recorded: None,
+            limit: None,
+        }
     }
 
     /// The last term had committed and confirmed nothing for `leaderless_interval`.
@@ -162,8 +172,16 @@ impl Lease {
         self.end
     }
 
-    /// After a pause of our own, its renewal may be waiting to be read. So it must have been found silent too.
     pub fn has_run_out(&self, now: Instant) -> bool {
+        self.has_lapsed(now) && !self.has_credit
+    }
+
+    pub(super) fn is_about_to_run_out(&self, now: Instant) -> bool {
+        self.has_lapsed(now) || matches!(self.extension, Extension::BeingRecalled(_))
+    }
+
+    /// After a pause of our own, its renewal may be waiting to be read. So it must have been found silent too.
+    fn has_lapsed(&self, now: Instant) -> bool {
         let end = if self.is_hurried { self.given_until } else { self.end };
         now > end && self.recorded.is_some() && self.extension == Extension::Impossible
     }

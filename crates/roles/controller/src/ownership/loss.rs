@@ -20,6 +20,14 @@ use crate::records::{AcceptedLoss, VolumeRecord};
 const REPORT_COUNTS_FOR: Duration = Duration::from_secs(15);
 
 impl Volumes {
+    /// The volume may have been written in extents of which no record is left.
+    pub fn put_in_doubt(&mut self, cx: &mut Context, id: VolumeId) {
+        if !self[id].record.info.is_snapshot {
+            self.volume_mut(id).record.accepted_loss = Added::always(AcceptedLoss::AWAITED);
+            self.save_volume(cx, id);
+        }
+    }
+
     /// Returns the extent number below which a loss has been accepted. The caller has checked the owner.
     pub fn note_loss(&mut self, now: Instant, report: ReportLoss) -> ExtentNumber {
         let volume = self.volume_mut(report.volume);

@@ -4,6 +4,7 @@ mod adoption;
 mod attachments;
 mod claims;
 mod client_polls;
+mod credits;
 mod evictions;
 mod lease;
 mod limits;
@@ -24,6 +25,7 @@ mod volumes;
 mod writers;
 
 pub use claims::ClaimDecision;
+pub use credits::{CreditRecord, Credits, OpenCredit};
 pub use lease::LONGEST_LEASE;
 pub use notifications::Priority;
 pub use sessions::Sessions;

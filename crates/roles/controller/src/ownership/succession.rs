@@ -24,7 +24,12 @@ const SILENT_AFTER: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_
 const STRAGGLERS_WITHIN: Duration = Duration::from_secs(1);
 
 impl Session {
+    /// Whether the session may be ended before its lease has run out.
     pub(super) fn is_surely_dead(&self, now: Instant) -> bool {
+        self.has_died(now) && !self.lease.has_credit
+    }
+
+    pub(super) fn has_died(&self, now: Instant) -> bool {
         self.reported_dead_at.is_some() && (self.has_hung_up || self.silent_for(now) > SILENT_AFTER)
     }
 
@@ -54,6 +59,12 @@ impl Sessions {
                 tracing::info!(gateway, "a gateway reports that its predecessor is dead");
                 session.reported_dead_at.get_or_insert(now);
             }
+        }
+    }
+
+    pub fn end_if_dead(&mut self, cx: &mut Context, volumes: &mut Volumes, id: SessionId) {
+        if self.get(&id).is_some_and(|session| session.is_surely_dead(cx.now)) {
+            self.end_session(cx, volumes, id);
         }
     }
 

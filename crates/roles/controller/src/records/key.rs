@@ -29,6 +29,8 @@ pub enum Key {
     Session(SessionId),
     /// What is left of a silent session's lease.
     Lease(SessionId),
+    /// The room from which a session opens extents by itself.
+    Credit(SessionId),
     /// A volume that has clients under a session.
     Use(SessionId, VolumeId),
     Volume(VolumeId),
@@ -71,6 +73,7 @@ impl Key {
             ("n", id) => Key::Node(NodeId(id.parse().ok()?)),
             ("s", id) => Key::Session(SessionId(id.parse().ok()?)),
             ("l", id) => Key::Lease(SessionId(id.parse().ok()?)),
+            ("c", id) => Key::Credit(SessionId(id.parse().ok()?)),
             ("u", ids) => {
                 let (session, id) = ids.split_once('/')?;
                 Key::Use(SessionId(session.parse().ok()?), volume(id)?)
@@ -101,6 +104,7 @@ impl fmt::Display for Key {
             Key::Node(id) => write!(f, "n/{id}"),
             Key::Session(id) => write!(f, "s/{id}"),
             Key::Lease(id) => write!(f, "l/{id}"),
+            Key::Credit(id) => write!(f, "c/{id}"),
             Key::Use(session, id) => write!(f, "u/{session}/{id}"),
             Key::Volume(id) => write!(f, "v/{id}"),
             Key::Version(id) => write!(f, "t/{id}"),

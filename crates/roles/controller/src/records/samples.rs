@@ -35,6 +35,7 @@ fn formats_match_their_samples() {
             growth,
             sessions,
             leases,
+            credits,
             uses,
             volumes,
             versions,
@@ -58,6 +59,7 @@ fn formats_match_their_samples() {
         table(samples, "n/1", nodes);
         table(samples, "s/1", sessions);
         table(samples, "l/1", leases);
+        table(samples, "c/1", credits);
         table(samples, "u/1/1.2", uses);
         table(samples, "v/1.2", volumes);
         table(samples, "t/1.2", versions);

@@ -1,9 +1,10 @@
-//! Takes the secrets out of a record, and puts them back. They are extents' keys, and attachments' tokens and keys.
+//! Takes the secrets out of a record, and puts them back. They are the keys of extents and of credits, and attachments' tokens and keys.
 
 use weir_core::compat;
 use weir_wire::control::Extent;
 
 use super::{Key, VolumeRecord};
+use crate::ownership::CreditRecord;
 
 /// Returns the record after `change` has been shown each of its secrets, in a fixed order. It is None if there are none.
 fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u8])) -> Option<Vec<u8>> {
@@ -14,6 +15,11 @@ fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u
             change(&mut secret.0);
             extent.key = extent.key.map(|_| secret);
             Some(compat::encode(&extent))
+        }
+        Key::Credit(_) => {
+            let mut record: CreditRecord = compat::decode(value).ok()?;
+            change(&mut record.credit.key.as_mut()?.0);
+            Some(compat::encode(&record))
         }
         Key::Volume(_) => {
             let mut volume: VolumeRecord = compat::decode(value).ok()?;

@@ -32,6 +32,9 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
             // No client is served under that session, so only the use is left out.
             return Some(ControlCall::Lookup(Lookup { session: Default::default(), ..call }, to));
         }
+        ControlCall::HandIn(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
+            refuse(dispatcher, to, Err(Refusal::SessionEnded));
+        }
         ControlCall::Leave(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
             refuse(dispatcher, to, ());
         }

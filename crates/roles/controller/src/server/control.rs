@@ -151,6 +151,9 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             let seal = |leader: Rc<Leader>| leader.confirmed(leader.decide(|state| state.seal(call)));
             once(leader, move |state| state.answers_owner(volume, epoch), seal)
         }),
+        ControlCall::HandIn(call, to) => {
+            answer_when_saved(dispatcher, to, ControllerState::is_validated, |state| state.hand_in(call))
+        }
         ControlCall::Commit(call, to) => {
             answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.commit(call))
         }
@@ -224,7 +227,15 @@ fn answer_owner<C: Call<Reply = Answer<T>>, T: 'static>(
     (volume, epoch): (VolumeId, Epoch),
     step: impl FnOnce(&mut ControllerState) -> T + 'static,
 ) {
-    let is_ready = move |state: &ControllerState| state.answers_owner(volume, epoch);
+    answer_when_saved(dispatcher, to, move |state| state.answers_owner(volume, epoch), step);
+}
+
+fn answer_when_saved<C: Call<Reply = Answer<T>>, T: 'static>(
+    dispatcher: &Dispatcher,
+    to: Responder<C>,
+    is_ready: impl Fn(&ControllerState) -> bool + 'static,
+    step: impl FnOnce(&mut ControllerState) -> T + 'static,
+) {
     let take = |leader: Rc<Leader>| {
         let reply = try_join(leader.confirmed(leader.decide(step)), leader.saved(()));
         async move {
@@ -301,6 +312,7 @@ fn renew(
     is_relayed: bool,
 ) -> impl Future<Output = Answer<Result<Renewal, Refusal>>> {
     let (session, cursor, seen) = (renew.session, renew.cursor, renew.seen);
+    let held_credit = renew.credit;
     // A successor counts a whole lease from no earlier than this confirmation.
     let arrival = leader.confirmed(leader.decide(|state| state.renew(renew)));
     leader.decide(|state| state.note_path_of_session(session, is_relayed));
@@ -314,7 +326,8 @@ fn renew(
             Ok(lease) => (lease, None),
             // The store is slow. The notifications are taken now, so that they become durable during the same wait.
             Err(_) => {
-                let reply = leader.decide(|state| state.renewal(session, cursor, LeaseGrant::default()));
+                let reply =
+                    leader.decide(|state| state.renewal(session, cursor, held_credit, LeaseGrant::default()));
                 let reply = leader.durable(reply);
                 (arrival.await, Some(reply))
             }
@@ -333,7 +346,9 @@ fn renew(
                 let _ = host
                     .timeout(until(HEARTBEAT_INTERVAL), wake.until(|| priority() > Priority::Quiet))
                     .await;
-                leader.durable(leader.decide(|state| state.renewal(session, cursor, lease))).await?
+                leader
+                    .durable(leader.decide(|state| state.renewal(session, cursor, held_credit, lease)))
+                    .await?
             }
         };
         // A gateway would hold the version of a wrong store against the right one. It takes its first from a grant.

@@ -54,7 +54,7 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
         }
         NodeCommand::Inventory { serial } => {
             let open_incarnations = leader.look(|state| {
-                Added::if_switched_on(state.cluster_version(), state.extents().open_incarnations_of(node))
+                Added::if_switched_on(state.cluster_version(), state.open_incarnations_of(node))
             });
             let answer = ask(&leader, node, &Inventory { metadata_version, open_incarnations }, 0).await;
             leader.decide(|state| state.note_call(node, answer.is_some()));
@@ -85,6 +85,14 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
         NodeCommand::Fence { extent, round, call } => {
             let outcome = ask(&leader, node, &call, 0).await;
             leader.decide(|state| state.fenced(extent, round, call.piece, outcome));
+        }
+        NodeCommand::FenceNotebook { session, credit, call } => {
+            let outcome = ask(&leader, node, &call, 0).await;
+            leader.decide(|state| state.notebook_fenced(session, credit, node, outcome));
+        }
+        NodeCommand::ReadNotes { session, credit, call } => {
+            let outcome = ask(&leader, node, &call, 0).await;
+            leader.decide(|state| state.notes_read((session, credit), node, call, outcome));
         }
         NodeCommand::Build(job, call) => {
             let outcome = match announce(&leader, job).await {

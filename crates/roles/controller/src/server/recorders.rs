@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future::{Either, join3, select, try_join};
 use futures::lock::Mutex;
 use weir_core::MetadataVersion;
+use weir_core::Roster;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_host::{Backoff, Task};
 use weir_metastore::{CopyEnd, MAX_FRAME_BYTES, ReadError, is_genuine_promise, sign_promise};
@@ -178,9 +179,20 @@ impl RecorderLink {
         }
     }
 
-    async fn delegate(&self, due: Option<DueRoll>) -> Result<(), Failure> {
+    async fn delegate(
+        &self,
+        due: Option<DueRoll>,
+        committed: &mut Option<Roster<String>>,
+    ) -> Result<(), Failure> {
+        // A new roster ends every lease of the old one. A leader that has lost its store could give none in their place.
+        let roster = self.leader.look(|state| state.recording().roster().cloned());
+        if roster != *committed {
+            self.leader.leadership.durable().await.map_err(|_| Failure::Outdated)?;
+            *committed = roster;
+        }
         let (errand, mandate) = self.errand().await?;
         let orders = self.leader.look(|state| state.recording().orders_for(&self.name, due));
+        let orders = orders.filter(|orders| Some(&orders.roster) == committed.as_ref());
         let (mandate, orders) = mandate.zip(orders).ok_or(Failure::Outdated)?;
         let reply = self.call(&Delegate { gate: gate(), mandate, orders }, Bytes::new()).await;
         let (answer, _) = reply.inspect_err(|failure| self.note_if_outvoted(errand, failure))?;
@@ -191,6 +203,7 @@ impl RecorderLink {
     /// The orders are repeated now and then, since a recorder that has restarted has no roll.
     async fn keep_delegating(&self) {
         let (leader, mut failures, mut was_told) = (&self.leader, 0, None);
+        let mut committed_roster = None;
         let edition = || leader.look(|state| state.recording().edition_of_orders(&self.name));
         let due = || leader.look(|state| state.recording().roll_due_at(&self.name));
         loop {
@@ -205,7 +218,8 @@ impl RecorderLink {
                         .then_some(roll);
             }
             was_told = told;
-            failures = if self.delegate(confirmed).await.is_ok() { 0 } else { failures + 1 };
+            failures =
+                if self.delegate(confirmed, &mut committed_roster).await.is_ok() { 0 } else { failures + 1 };
             let pause = match failures {
                 0 if due().is_some() => CALL_AGAIN.first,
                 0 => CALL_EVERY,

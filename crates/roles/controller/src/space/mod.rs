@@ -9,9 +9,11 @@
 //! - `shared_trims` keeps room for trims of the blocks that snapshots hold.
 //! - `narrowing` keeps room for the extents that have too many pieces for the failure domains that are left.
 //! - `withdrawals` says whether the cell can do without a node or a disk.
+//! - `credit` finds the room from which gateways open extents by themselves.
 //! - `garbage` decides how much garbage volumes may keep.
 
 mod admission;
+mod credit;
 mod garbage;
 pub mod growth;
 mod level;
@@ -50,6 +52,7 @@ use crate::extents::{piece_bytes, raw_bytes, slots};
 use crate::membership::Membership;
 
 pub use admission::{Backlog, Growth};
+pub use credit::Cover;
 pub use garbage::WriteHistory;
 pub use moves::{Move, planned_node};
 pub use pending_frees::SealDeleteBatch;
@@ -95,6 +98,7 @@ pub struct SpaceAccounts {
     /// Until when some writer is taken to be waiting for space.
     waiting_until: Instant,
     garbage: GarbagePlan,
+    cover_check: credit::CoverCheck,
 }
 
 impl SpaceAccounts {
@@ -137,6 +141,7 @@ impl SpaceAccounts {
             is_tight: false,
             waiting_until: Instant::default(),
             garbage: GarbagePlan::default(),
+            cover_check: Default::default(),
         }
     }
 
@@ -258,6 +263,10 @@ impl SpaceAccounts {
 
     pub fn issue_piece(&mut self, node: NodeId) -> Piece {
         Piece { id: self.piece_ids.issue(), node }
+    }
+
+    pub fn issue_pieces_below(&mut self, end: PieceId) {
+        self.piece_ids.issue_below(end);
     }
 
     /// Returns an identifier above those of all pieces so far.

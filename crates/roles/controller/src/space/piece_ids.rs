@@ -34,6 +34,10 @@ impl PieceIds {
         PieceId(self.next.0 - 1)
     }
 
+    pub fn issue_below(&mut self, end: PieceId) {
+        self.next = self.next.max(end);
+    }
+
     /// Returns an identifier above all that have been issued.
     pub fn next(&self) -> PieceId {
         self.next

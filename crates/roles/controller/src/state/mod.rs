@@ -6,6 +6,7 @@
 
 mod background;
 mod calls;
+mod credit;
 mod directory;
 mod disks;
 mod evictions;
@@ -50,7 +51,7 @@ use crate::clock::CellClock;
 use crate::context::{Context, Effects, OWN_PAUSE};
 use crate::extents::Extents;
 use crate::membership::{Membership, SaveTicket};
-use crate::ownership::{Sessions, Tenants, Trash, Volumes};
+use crate::ownership::{Credits, Sessions, Tenants, Trash, Volumes};
 use crate::recording::Recording;
 use crate::records::VolumeRecord;
 use crate::space::growth::Growth;
@@ -88,6 +89,7 @@ pub struct ControllerState {
     recovery: RecoveryState,
 
     sessions: Sessions,
+    credits: Credits,
     volumes: Volumes,
     /// The volumes with a change that clients must not learn of before this ticket has been saved.
     unsaved_volumes: BTreeMap<VolumeId, SaveTicket>,
@@ -172,6 +174,7 @@ impl ControllerState {
                 leaderless_interval,
                 has_recorders,
             ),
+            credits: Credits::new(records.credits),
             volumes: Volumes::default(),
             unsaved_volumes: BTreeMap::new(),
             unsaved_writes: BTreeMap::new(),
@@ -198,6 +201,7 @@ impl ControllerState {
         };
         state.scrubbing.recall_wrong_parity(&mut state.cx, &mut state.nodes);
         state.sessions.inherit_uses(now, records.uses);
+        state.credits.keys().for_each(|&id| state.sessions.set_has_credit(id, true));
         state.resume(records.volumes);
         state
     }
@@ -262,6 +266,7 @@ impl ControllerState {
         self.repairs.observe_clients(self.cx.now, &self.space, &self.jobs, &self.counters, &self.latencies);
         self.with_repairs(|repairs, env| repairs.watch_repairs(env));
         self.space.watch_room(self.cx.now, &mut self.volumes);
+        self.watch_credits();
         self.rebalance();
         self.dispatch();
     }

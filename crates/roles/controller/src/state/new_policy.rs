@@ -17,7 +17,8 @@ const SEALED_WITHIN: Duration = Duration::from_secs(2);
 impl ControllerState {
     /// Whether no gateway that this store knows of can add to the volume under an earlier policy.
     pub fn is_policy_in_force(&self, id: VolumeId) -> bool {
-        !self.may_go_by_old_policy(id) || !self.rewrites.conversions().has_open_extents_of(id)
+        !self.may_go_by_old_policy(id)
+            || !self.rewrites.conversions().has_open_extents_of(id) && !self.has_credit_for_old_policy(id)
     }
 
     fn may_go_by_old_policy(&self, id: VolumeId) -> bool {
@@ -29,6 +30,11 @@ impl ControllerState {
     pub(super) fn apply_policies_of(&mut self, keepers: impl IntoIterator<Item = VolumeId>) {
         let keepers = Vec::from_iter(keepers);
         for &keeper in &keepers {
+            if let Some(owner) =
+                self.volumes[keeper].record.owner.filter(|_| self.has_credit_for_old_policy(keeper))
+            {
+                self.end_credit(owner, "a volume has a new policy");
+            }
             self.rewrites.unsorted.add(self.versions.tree()[keeper].kept_spans());
         }
         self.sort_a_slice();

@@ -110,10 +110,19 @@ impl ControllerState {
         let first = names.first().filter(|_| self.is_validated())?;
         let which =
             if names.len() > 1 { format!("{first} and {} more", names.len() - 1) } else { (*first).into() };
+        let (why, remedy) = match self.cell.has_been_restored() {
+            true => (
+                "The cell may have gone on after the backup that was restored",
+                "Restore a later backup, or go",
+            ),
+            false => {
+                ("A gateway was lost together with most of the nodes that held its notes", "You can only go")
+            }
+        };
         let warning = warning!(
             LossAwaitsAcceptance,
-            "The cell may have gone on after the backup that was restored, so {which} may have lost writes, and every \
-             request gets an error. Restore a later backup, or go on without those writes: run \
+            "{why}, so {which} may have lost writes, and every \
+             request gets an error. {remedy} on without those writes: run \
              `weir volume accept-loss {first}`, which takes several names."
         );
         Some(names.iter().take(MAX_SUBJECTS).fold(warning, |warning, name| warning.volume(name)))

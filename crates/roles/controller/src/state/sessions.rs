@@ -1,7 +1,7 @@
 //! Gateways' renewals and claims, as far as they reach beyond sessions and volumes.
 
 use weir_core::compat::Added;
-use weir_core::{MetadataVersion, Policy, SessionId};
+use weir_core::{MetadataVersion, PieceId, Policy, SessionId};
 use weir_host::Instant;
 use weir_wire::control::{
     Claim, Claimed, Cursor, ExtentState, Grant, LeaseGrant, Notification, Origin, Refusal, Renew, Renewal,
@@ -101,6 +101,7 @@ impl ControllerState {
 
     pub fn end_dead_sessions(&mut self, have_hung_up: impl Fn(SessionId) -> bool) {
         self.sessions.end_dead_sessions(&mut self.cx, &mut self.volumes, have_hung_up);
+        self.end_credits_of_dying_sessions();
     }
 
     /// Returns the answer to a renewal that came with `cursor`.
@@ -108,6 +109,7 @@ impl ControllerState {
         &mut self,
         session: SessionId,
         cursor: Option<Cursor>,
+        held_credit: Added<10, Option<PieceId>>,
         lease: LeaseGrant,
     ) -> Result<Renewal, Refusal> {
         let space = self.space.summary();
@@ -124,6 +126,7 @@ impl ControllerState {
             space,
             nodes: (!knows_nodes).then(|| self.nodes.views(self.space.settings().cluster_version)),
             recorders: Added::if_switched_on(self.cell.cluster_version(), self.recording().roster().cloned()),
+            credit: held_credit.map(|held| self.credit_news(session, held)),
             notifications,
         })
     }
@@ -162,6 +165,9 @@ impl ControllerState {
         }
         if self.volumes.is_in_doubt(claim.volume) {
             return Err(Refusal::in_doubt());
+        }
+        if self.has_credits_of_a_backup() {
+            return Ok(Claimed::Wait);
         }
         let new_writers = match self.volumes.decide_claim(&mut self.cx, &mut self.sessions, claim) {
             ClaimDecision::Answer(answer) => return Ok(answer),

@@ -150,6 +150,7 @@ impl ControllerState {
         self.nodes.review_validation(&mut self.cx, &self.cell, &self.volumes);
         if !was_validated && self.is_validated() {
             self.finish_restore_if_nothing_is_lost();
+            self.go_on_ending_credits();
             self.nodes.start_inventories(&mut self.cx, &self.cell);
         }
     }

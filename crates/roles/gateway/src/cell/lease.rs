@@ -13,6 +13,8 @@ pub struct Lease {
     until: [Instant; 2],
     /// When the last renewal was sent that a controller has answered with a whole lease, and how long that was.
     renewed: Option<(Instant, Duration)>,
+    /// When a controller last answered a renewal, with whatever lease.
+    pub answered_at: Instant,
 }
 
 impl Lease {
@@ -32,7 +34,7 @@ impl Lease {
                 renewed = renewed.max(Some((sent_at, grant.lasts)).filter(|_| grant.lasts >= SHORT_LEASE));
             }
         }
-        Self { session, until, renewed }
+        Self { session, until, renewed, answered_at: now }
     }
 
     /// Returns the lease once a quorum of recorders has extended it. That revives one which has run out.

@@ -14,6 +14,7 @@ mod reference_probe;
 mod rtt;
 mod shared;
 mod unsaved_grants;
+mod wallet;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -26,12 +27,16 @@ pub use lease::Lease;
 pub use node::{Appending, HeatListener, Lane, Listening, Node};
 pub use nodes::Nodes;
 pub use shared::SharedCell;
+pub use wallet::{Account, Wish};
 use weir_core::compat::ClusterVersion;
-use weir_core::{ExtentId, Labels, MetadataVersion, Policy, SessionId};
+use weir_core::{ExtentId, Labels, MetadataVersion, Policy, SessionId, VolumeId};
 use weir_host::{Host, Instant, Signal};
-use weir_wire::control::{Settings, Space, WriteAdmission};
+use weir_wire::control::{Answer, Settings, Space, WriteAdmission};
+use weir_wire::rpc::Call;
 use weir_wire::status::Counters;
 
+/// A leader answers renewals more often than this, even when it has to find out that its recorders cannot save.
+const CONTROLLERS_AWAY_AFTER: Duration = Duration::from_millis(1600);
 /// Room seems scarce for up to this long while extents have yet to be sealed, and garbage to be reported.
 const BRIEF_SCARCITY: Duration = Duration::from_secs(5);
 
@@ -109,9 +114,25 @@ impl CellClient {
         self.lease_changed.until(|| !must_wait()).await;
     }
 
+    /// Makes a call that may change a volume's extents or its owner, once the controller knows of all those extents.
+    pub async fn call_about<C, T>(&self, volume: VolumeId, call: &C) -> T
+    where
+        C: Call<Reply = Answer<T>> + Clone + Send,
+        T: Send + 'static,
+    {
+        self.shared.wallet.handed_in(volume).await;
+        self.controllers.call(call).await
+    }
+
     /// Whether renewals are being answered promptly, which shows that other calls to the controller would be.
     pub fn is_controller_prompt(&self) -> bool {
         self.lease.get().is_some_and(|lease| lease.was_just_renewed(self.latency.read_clock()))
+    }
+
+    pub fn are_controllers_away(&self) -> bool {
+        self.lease
+            .get()
+            .is_some_and(|lease| self.latency.read_clock() - lease.answered_at >= CONTROLLERS_AWAY_AFTER)
     }
 
     /// Returns the session that has not ended as far as we know, though its lease may have run out.

@@ -10,12 +10,14 @@ use weir_wire::usage::Tally;
 
 use super::ControllerProxy;
 use super::unsaved_grants::UnsavedGrants;
+use super::wallet::Wallet;
 
 const UNPOISONED: &str = "nothing that holds the lock panics";
 
 pub struct SharedCell {
     pub id: CellId,
     pub(super) controllers: ControllerProxy,
+    pub wallet: Wallet,
     store: Mutex<Option<StoreId>>,
     seen: Mutex<Option<MetadataVersion>>,
     unsaved_grants: Mutex<UnsavedGrants>,
@@ -26,8 +28,8 @@ pub struct SharedCell {
 
 impl SharedCell {
     pub fn new(id: CellId, controllers: ControllerProxy) -> Self {
-        let (store, seen, unsaved_grants, totals, tallies) = Default::default();
-        Self { id, controllers, store, seen, unsaved_grants, totals, tallies }
+        let (wallet, store, seen, unsaved_grants, totals, tallies) = Default::default();
+        Self { id, controllers, wallet, store, seen, unsaved_grants, totals, tallies }
     }
 
     /// Returns the newest metadata version that any thread has seen.

@@ -19,6 +19,10 @@ impl UnsavedGrants {
         self.0.push(Reliance { session, version, is_confirmed: false });
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn awaits_renewal(&self, session: SessionId, version: MetadataVersion) -> bool {
         self.0.iter().any(|it| (it.session, it.version) == (session, version) && !it.is_confirmed)
     }

@@ -4,6 +4,7 @@
 mod extension;
 mod locator;
 mod membership;
+mod notes;
 mod renewal;
 mod turns;
 

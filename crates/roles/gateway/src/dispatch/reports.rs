@@ -57,6 +57,7 @@ impl Dispatcher {
                 dead_runs: _,
                 relies_on: _,
                 portal: _,
+                credit: _,
             } = part;
             renew.garbage.extend(garbage);
             renew.dying.extend(dying);

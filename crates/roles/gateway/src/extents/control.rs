@@ -28,15 +28,17 @@ pub enum OpenError {
     Full(WriteAdmission),
     /// The caller should refuse the clients that wait for an extent for this purpose.
     Nowhere(Purpose),
+    /// The caller should ask again at once. This extent may have been opened all the same, and must be sealed empty.
+    GivenUp(ExtentNumber),
     /// The caller should stop, because the volume has closed.
     Closed,
 }
 
 /// Lists an extent as being opened, until it is dropped.
-struct Opening<'a>(&'a Extents, ExtentNumber);
+pub(super) struct Opening<'a>(&'a Extents, ExtentNumber);
 
 impl<'a> Opening<'a> {
-    fn begin(extents: &'a Extents, number: ExtentNumber) -> Self {
+    pub(super) fn begin(extents: &'a Extents, number: ExtentNumber) -> Self {
         extents.being_opened.borrow_mut().push(number);
         Self(extents, number)
     }
@@ -70,6 +72,7 @@ impl Extents {
         }
         // Openings may overlap. One that is overtaken on its way to the controller is merely told to wait.
         let _under_way = Opening::begin(self, number);
+        let notes = cell.shared.wallet.owed_for(volume, cell.seen());
         let open = Open {
             volume,
             epoch,
@@ -81,10 +84,16 @@ impl Extents {
             lagging,
             apart_from: Added::if_switched_on(cell.settings().cluster_version, apart_from),
             checkpoint_slots: self.checkpoint_slots_after(slots),
+            notes: notes.map(|notes| Added::new(notes.gate, Box::new(notes))).unwrap_or_default(),
             garbage: self.garbage(),
         };
         let seen = cell.seen();
-        let opened = ownership.change(&open).await.map_err(|_| OpenError::Closed)?;
+        // With a slow store, a write would otherwise wait for one commit after another.
+        let opened = match open.notes.get() {
+            Some(_) => ownership.change_at_once(&open).await,
+            None => ownership.change(&open).await,
+        };
+        let opened = opened.map_err(|_| OpenError::Closed)?;
         self.last_opening_was_refused.set(!matches!(opened, Opened::Extent { .. }));
         match opened {
             Opened::Extent { extent, grade, space, garbage_weight, metadata_version } => {

@@ -1,6 +1,7 @@
 //! What an owner knows of its volume's extents, and how it has the controller open and seal them.
 
 mod control;
+mod credit;
 mod descriptions;
 mod signer;
 mod table;
@@ -40,6 +41,8 @@ pub struct Extents {
     pub moved: Signal,
     last_opening_was_refused: Cell<bool>,
     next: Cell<ExtentNumber>,
+    /// How many notes have been made under this epoch.
+    drawn: Cell<u64>,
     /// No extent that the cleaner has opened under this epoch has this number or a higher one.
     above_cleaners_outputs: Cell<ExtentNumber>,
     /// How much space cleaning could free. Every call that changes an extent reports this to the controller.
@@ -101,6 +104,7 @@ impl Extents {
             being_opened: RefCell::default(),
             opening_ended: Signal::default(),
             moved: Signal::default(),
+            drawn: Cell::new(0),
             last_opening_was_refused: Cell::new(false),
             garbage: Cell::default(),
             garbage_weight: Cell::new(1.0),

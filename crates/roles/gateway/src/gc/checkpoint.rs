@@ -3,10 +3,12 @@
 //! Until the commit, the last checkpoint is the one that counts, and all that it needs is still there.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures::future::{Either, select};
 use futures::{StreamExt, stream};
 use tokio::sync::{Mutex, MutexGuard};
 use weir_core::compat::Added;
@@ -38,6 +40,7 @@ pub const FREE_CHANGED_PAGES: usize = 128;
 const PAGES_PER_BATCH: usize = 2 * page::MAX_PAGES_PER_SLOT as usize;
 /// Encoding a page takes as long as copying or checking about this many bytes.
 const COST_OF_A_PAGE: usize = 16 << 10;
+const LOOK_FOR_REQUESTS_EVERY: Duration = Duration::from_millis(100);
 /// Preparing a cut takes less than this.
 const CUT_PREPARED_WITHIN: Duration = Duration::from_millis(100);
 
@@ -188,12 +191,40 @@ impl Checkpointer {
     /// stored that are not.
     pub async fn checkpoint(&self) -> Result<(), IoError> {
         let _lock = self.lock().await;
-        let _permit = self.scheduler.admit_metadata(self.ownership.info.size_bytes).await;
-        self.check_sound()?;
-        let commit = self.store(self.begin(self.log.applied()), Destination::Log).await?;
-        self.ownership.change(&commit).await?;
-        self.note_committed();
-        Ok(())
+        let mut uncommitted: Option<Commit> = None;
+        loop {
+            let permit = self.scheduler.admit_metadata(self.ownership.info.size_bytes).await;
+            self.check_sound()?;
+            let mut commit = self.store(self.begin(self.log.applied()), Destination::Log).await?;
+            if let Some(earlier) = uncommitted {
+                commit.delete.extend(earlier.delete);
+                self.note_committed();
+            }
+            if let Either::Left((answer, _)) =
+                select(pin!(self.ownership.change(&commit)), pin!(self.another_is_needed(permit))).await
+            {
+                return answer.map(|()| self.note_committed());
+            }
+            uncommitted = Some(commit);
+        }
+    }
+
+    /// Whether pages must be stored, so that they can be evicted, although no controller can commit them.
+    pub fn is_needed_without_controller(&self) -> bool {
+        self.is_requested.get() && self.ownership.lives_on_credit()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.try_lock().is_err()
+    }
+
+    /// Returns once a checkpoint that waits for its commit should give way to the next, which is then committed in its place.
+    async fn another_is_needed<P>(&self, permit: P) {
+        let mut permit = Some(permit);
+        while !self.is_needed_without_controller() {
+            permit.take_if(|_| self.ownership.lives_on_credit());
+            self.ownership.host.sleep(LOOK_FOR_REQUESTS_EVERY).await;
+        }
     }
 
     /// Takes the lock that must be held from the beginning of a checkpoint until it has been committed.

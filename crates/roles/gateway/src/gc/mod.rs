@@ -172,7 +172,7 @@ impl Collector {
     pub fn tick(&self) {
         let (host, is_under_pressure, at_rest) =
             (&self.ownership.host, self.is_under_pressure(), self.is_at_rest());
-        if at_rest && self.log.has_open_extents() {
+        if at_rest && self.log.has_open_extents() && !self.ownership.lives_on_credit() {
             self.log.quiesce();
         }
         let is_over_allowance = self.extents.garbage().0 > 0 && (!at_rest || is_under_pressure);

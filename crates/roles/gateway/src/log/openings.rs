@@ -92,7 +92,8 @@ impl Openings {
     pub fn push(&mut self, host: &Host, extents: Rc<Extents>, request: Request) {
         let Request { delay, purpose, slots, waiting_slots, avoid, apart_from, is_set_aside } = request;
         let open =
-            async move { extents.open(purpose, slots, waiting_slots, avoid, apart_from).await }.boxed_local();
+            async move { extents.open_for_log(purpose, slots, waiting_slots, avoid, apart_from).await }
+                .boxed_local();
         let likely_slots = self.cut_down_to.map_or(slots, |most| slots.min(most.max(waiting_slots)));
         let is_delayed = !delay.is_zero();
         let answer = if is_delayed { host.sleep(delay).then(|()| open).boxed_local() } else { open };

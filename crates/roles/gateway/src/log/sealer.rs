@@ -3,6 +3,8 @@
 //! The log does not wait for this. Whatever an unsealed extent holds beyond its acknowledged length is also the
 //! first thing in the next one, so a replay of both gives the same map.
 
+use weir_core::ExtentNumber;
+
 use super::Log;
 use super::open_extent::{Copies, OpenExtent};
 use crate::error::IoError;
@@ -11,8 +13,17 @@ use crate::extents::Extents;
 impl Log {
     /// Queues an extent to be sealed at its acknowledged length.
     pub(super) fn seal(&self, extent: &OpenExtent<impl Copies>) {
-        self.to_seal.borrow_mut().push((extent.number, extent.acknowledged()));
+        self.seal_at(extent.number, extent.acknowledged());
+    }
+
+    pub(super) fn seal_at(&self, number: ExtentNumber, slots: u32) {
+        self.to_seal.borrow_mut().push((number, slots));
         self.for_sealer.raise();
+    }
+
+    /// Returns the length of the last extent that has been written and is yet to be sealed.
+    pub(super) fn last_unsealed_slots(&self) -> u32 {
+        self.to_seal.borrow().iter().map(|&(_, slots)| slots).rfind(|&slots| slots > 0).unwrap_or(0)
     }
 
     /// Waits until the writer has finished some extents, and seals them.

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use activity::RecentRequests;
@@ -27,7 +28,7 @@ use weir_wire::node::Flow;
 use weir_wire::rpc::Call;
 use weir_wire::slow::Stage;
 
-use crate::cell::{CellClient, Lane};
+use crate::cell::{Account, CellClient, Lane};
 use crate::error::IoError;
 use crate::stopwatch;
 
@@ -208,7 +209,11 @@ impl Ownership {
         &self,
         call: &C,
     ) -> Result<T, IoError> {
-        match select(pin!(self.closed()), pin!(self.cell.controllers.call(call))).await {
+        self.unless_closed(self.cell.controllers.call(call)).await
+    }
+
+    async fn unless_closed<T>(&self, call: impl Future<Output = T>) -> Result<T, IoError> {
+        match select(pin!(self.closed()), pin!(call)).await {
             Either::Left(_) => Err(IoError::Closed),
             Either::Right((reply, _)) => Ok(reply),
         }
@@ -216,6 +221,18 @@ impl Ownership {
 
     /// Asks for a change that is conditional on the epoch. A refusal closes the volume.
     pub async fn change<C: Call<Reply = Answer<Result<T, Refusal>>> + Clone + Send, T: Send + 'static>(
+        &self,
+        call: &C,
+    ) -> Result<T, IoError> {
+        self.unless_closed(self.cell.shared.wallet.handed_in(self.info.id)).await?;
+        self.change_at_once(call).await
+    }
+
+    /// Does the same without waiting for the volume's notes to be handed in, so the call must carry them.
+    pub async fn change_at_once<
+        C: Call<Reply = Answer<Result<T, Refusal>>> + Clone + Send,
+        T: Send + 'static,
+    >(
         &self,
         call: &C,
     ) -> Result<T, IoError> {
@@ -253,6 +270,22 @@ impl Ownership {
     /// Whether the cell takes new blocks, and is in no hurry to have garbage back.
     pub fn has_ample_room(&self) -> bool {
         self.takes_new_blocks() && !self.cell.space().under_pressure
+    }
+
+    /// Returns the session's credit while no controller answers, if the log may use it. A store that is recovered may lack an
+    /// unsaved grant, so nothing is written under one.
+    pub fn credit(&self) -> Option<Arc<Account>> {
+        let may_draw = self.cell.are_controllers_away()
+            && self.phase() == Phase::Serving
+            && self.is_leased()
+            && self.has_ample_room()
+            && self.cell.shared.unsaved_grants().is_empty();
+        may_draw.then(|| self.cell.shared.wallet.account_of(self.session)).flatten()
+    }
+
+    /// No extent can be sealed meanwhile, so the rest of one that is left early is wasted.
+    pub fn lives_on_credit(&self) -> bool {
+        self.credit().is_some()
     }
 
     pub fn refuses_shared_trims(&self) -> bool {

@@ -443,7 +443,8 @@ impl Route {
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen(), claimant };
         // It stays astray if nobody waits for the answer.
         let (earlier, asked_at) = (self.claims.replace(Claims::Astray(session)), self.host.now());
-        let claimed = cell.controllers.call(&claim).await;
+        let former = self.owned().map(|volume| (volume.extents.drawn(), volume));
+        let claimed = cell.call_about(self.info.id, &claim).await;
         let waited = self.host.now() - asked_at;
         if let Ok(Claimed::Granted(grant)) = &claimed
             && let Some(&Some(version)) = grant.unsaved_version.get()
@@ -456,6 +457,13 @@ impl Route {
             cell.observe_version(grant.metadata_version, claim.seen);
             self.limits.learn(&grant.info);
             self.disconnect_clients_if_deleted();
+        }
+        // The grant may lack the extents that the former epoch has opened on credit since we asked.
+        if let (Ok(Claimed::Granted(_)), Some((drawn, former))) = (&claimed, former)
+            && former.extents.drawn() != drawn
+        {
+            former.ownership.close();
+            return Ok(None);
         }
         let owner = match claimed {
             _ if cell.session() != Some(session) => return Ok(None),
@@ -539,7 +547,7 @@ impl Route {
             }
             None => {}
         }
-        self.cell.controllers.call(&Release { volume: self.info.id, epoch }).await;
+        self.cell.call_about(self.info.id, &Release { volume: self.info.id, epoch }).await;
         self.released.set(Some(epoch));
         self.claims.update(Claims::after_loss);
     }

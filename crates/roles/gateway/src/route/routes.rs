@@ -136,7 +136,7 @@ impl Routes {
         async move {
             match route {
                 Some(route) => route.hand_over(epoch).await,
-                None => cell.controllers.call(&Release { volume, epoch }).await,
+                None => cell.call_about(volume, &Release { volume, epoch }).await,
             }
         }
     }

@@ -26,11 +26,14 @@ impl FlashCache {
             .next_multiple_of(bytes.next_power_of_two().div_ceil(8))
             .max(least)
             .next_multiple_of(BLOCK_BYTES);
+        let shard =
+            || self.shards.borrow().iter().map(|it| it.0.clone()).find(|it| it.region.identity == device);
+        if let Some(shard) = shard() {
+            let _ = self.host.timeout(LOOK_AGAIN_AFTER, shard.save_index_if_small()).await;
+        }
         self.lent_bytes.borrow_mut().insert(device, ample.min(room.size_bytes()));
 
-        let shard =
-            self.shards.borrow().iter().map(|it| it.0.clone()).find(|it| it.region.identity == device);
-        if let Some(shard) = shard {
+        if let Some(shard) = shard() {
             shard.is_retired.set(true);
             self.left_credit.borrow_mut().insert(device, shard.cache.borrow().credit_for_written());
             shard.unwritten.take().into_iter().for_each(|(run, _)| shard.fill(&[run], run.first, None));

@@ -29,6 +29,13 @@ impl Shard {
         }
     }
 
+    /// Saves the index now, if that takes only one write. An empty one may be about to be restored.
+    pub(super) async fn save_index_if_small(&self) {
+        if self.layout.saved_pages <= PAGES_PER_WRITE && self.cache.borrow().cached_slots() > 0 {
+            self.save_index().await;
+        }
+    }
+
     async fn save_index(&self) {
         let mut next = Some(SavedPosition::default());
         for first in (0..self.layout.saved_pages).step_by(PAGES_PER_WRITE as usize) {

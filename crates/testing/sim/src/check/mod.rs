@@ -1,5 +1,6 @@
 //! A checker for each promise. They see only what a client or an operator could.
 
+mod credit;
 pub mod cut;
 pub mod damage;
 pub mod history;

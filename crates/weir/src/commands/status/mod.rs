@@ -159,6 +159,7 @@ mod tests {
             space: [("2".into(), space), ("3".into(), space)].into(),
             degraded_bytes: 3 * TIB,
             repaired_bytes: TIB,
+            credit_bytes: Default::default(),
             unrepairable_bytes: Default::default(),
             redundancy_bound_seconds: 2881,
             ..Status::default()

@@ -38,10 +38,11 @@ pub fn render(status: &Status) -> String {
         format!("{} with {copies} copies", paint(style.bold(), Size(space.writable_bytes)))
     });
     let mut text = format!(
-        "{}  {}\n{}\n",
+        "{}  {}\n{}{}\n",
         paint(BOLD, "Free"),
         free.collect::<Vec<_>>().join(", or "),
-        once_striped(status)
+        once_striped(status),
+        credit(status)
     );
     for (copies, space) in &status.space {
         text += &format!("{}  {}\n", paint(DIM, format_args!("{copies} copies")), bar(space));
@@ -67,6 +68,15 @@ fn once_striped(status: &Status) -> String {
     }
     let sizes = Vec::from_iter(status.free_once_striped_bytes.values().map(|&bytes| Size(bytes).to_string()));
     format!("      About {} will fit, given time for cold data to be striped.\n", sizes.join(" or "))
+}
+
+fn credit(status: &Status) -> String {
+    match status.credit_bytes.get() {
+        None | Some(0) => String::new(),
+        Some(&bytes) => {
+            format!("      Gateways have credit to write {} without a controller.\n", Size(bytes))
+        }
+    }
 }
 
 fn total(space: &SpaceReport) -> u64 {

@@ -183,6 +183,7 @@ impl ControllerState {
             }
             wait
         }));
+        warnings.extend(self.unread_notes_warning());
         if live().next().is_none() {
             self.warn_of_open_extents(warnings);
             let unconverted = self.volumes_of(self.rewrites.conversions().open_extents());

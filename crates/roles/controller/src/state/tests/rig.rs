@@ -357,6 +357,20 @@ impl Rig {
                 let outcome = node.fenced.filter(|_| is_alive).map(Ok);
                 self.cell.fenced(extent, round, call.piece, outcome)
             }
+            NodeCommand::FenceNotebook { session, credit, .. } => {
+                let (slots, acknowledged_slots, recalls_deletion, asked_for, is_sealed) = Default::default();
+                let empty = Fenced {
+                    slots,
+                    acknowledged_slots,
+                    is_authoritative: true,
+                    intact: true,
+                    recalls_deletion,
+                    asked_for,
+                    is_sealed,
+                };
+                self.cell.notebook_fenced(session, credit, id, is_alive.then_some(Ok(empty)))
+            }
+            NodeCommand::ReadNotes { .. } => unreachable!("these gateways make no notes"),
             NodeCommand::Build(job, build) => self.builds.push((id, job, build)),
             NodeCommand::DryRun(job, call) => {
                 let digest = Digest([u8::from(node.misdeed == Some(Misdeed::ExpectsFalsePieces)); 32]);

@@ -88,7 +88,7 @@ impl Writer {
 
     fn look_again_by(&mut self, latest: Instant, now: Instant) {
         let at = latest.min(match self.trailing {
-            Trailing::No if self.log.rate.borrow().is_busy() => self
+            Trailing::No if self.is_impatient() => self
                 .last_copy()
                 .map_or(now + self.patience.margin(), |(_, patience_ends_at)| patience_ends_at),
             Trailing::SeenOnce => now + SECOND_LOOK_AFTER,
@@ -97,8 +97,12 @@ impl Writer {
         self.timer = Some((at, self.ownership.host.sleep_until(at)));
     }
 
+    fn is_impatient(&self) -> bool {
+        self.log.rate.borrow().is_busy() && !self.ownership.lives_on_credit()
+    }
+
     fn last_copy(&self) -> Option<(&Rc<Node>, Instant)> {
-        self.answers.front().filter(|_| self.log.rate.borrow().is_busy())?.last_copy(&self.patience)
+        self.answers.front().filter(|_| self.is_impatient())?.last_copy(&self.patience)
     }
 
     fn look_at_last_copy(&mut self, queue: &Queue, now: Instant) {

@@ -106,7 +106,7 @@ impl Writer {
         queue: &mut Queue,
         now: Instant,
     ) -> Result<(), IoError> {
-        self.was_refused_during_cut |= answer.is_err();
+        self.was_refused_during_cut |= !matches!(answer, Ok(_) | Err(OpenError::GivenUp(_)));
         match answer {
             Ok(placed) => {
                 self.log.has_nowhere_to_go.set(false);
@@ -130,6 +130,7 @@ impl Writer {
                 self.refuse_clients(queue, purpose);
                 self.events.push(Event::WaitingForRoom);
             }
+            Err(OpenError::GivenUp(number)) => self.log.seal_at(number, 0),
             Err(OpenError::Closed) => return Err(IoError::Closed),
         }
         if self.ownership.refuses_shared_trims() {
@@ -337,7 +338,12 @@ impl Writer {
         })
     }
 
-    fn open(&mut self, request: Request) {
+    fn open(&mut self, mut request: Request) {
+        // Extents that stay open are a burden to the next owner, so they grow for as long as they are filled.
+        if self.ownership.lives_on_credit() && !request.is_set_aside {
+            let grown_slots = self.log.last_unsealed_slots() / 8 * 9;
+            request.slots = request.slots.max(grown_slots.min(self.ownership.max_extent_slots()));
+        }
         self.openings.push(&self.ownership.host, self.extents.clone(), request);
     }
 }

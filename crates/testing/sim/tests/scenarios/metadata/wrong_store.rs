@@ -34,7 +34,9 @@ fn assert_accepted(cluster: &Cluster) {
 #[test]
 fn an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store() {
     for (seed, recovers) in in_both_versions(0..24) {
-        let cluster = recovering_if(recovers, seed, Shape::roomy(NODES));
+        // With room for credit, the owner would not be waiting.
+        let shape = if recovers { Shape::of_mebibytes(&[4; NODES]) } else { Shape::roomy(NODES) };
+        let cluster = recovering_if(recovers, seed, shape);
         let volume = replicated(&cluster, 3, 8);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..8);

@@ -67,6 +67,18 @@ fn reads_go_on_without_controllers_or_their_store_and_the_guest_writes_again_aft
 }
 
 #[test]
+fn reads_go_on_when_a_leader_without_its_store_would_replace_a_recorder() {
+    for node in 0..8 {
+        let cluster = Cluster::new(node as u64, Shape { rebuild_after: 2 * SECOND, ..shape(8) });
+        let (_, guest) = in_use(&cluster);
+        cluster.stores[0].set_faults(|faults| faults.down = true);
+        cluster.process(Node(node)).lose_power();
+        cluster.world.run_for(20 * SECOND);
+        assert!(reads_within(&cluster, &guest, 2 * SECOND), "without n{node}");
+    }
+}
+
+#[test]
 fn reads_go_on_while_an_erased_store_is_recovered() {
     let cluster = Cluster::new(1, shape(7));
     let (_, guest) = in_use(&cluster);

@@ -1,6 +1,7 @@
 //! A volume's log passes to a new owner.
 
 mod blackout;
+mod credit;
 mod extended_leases;
 mod hand_over;
 mod late_claims;

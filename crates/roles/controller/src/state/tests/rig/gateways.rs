@@ -56,13 +56,14 @@ impl Rig {
             dead_runs: Default::default(),
             relies_on: Default::default(),
             portal: Default::default(),
+            credit: Default::default(),
         }
     }
 
     pub fn renew(&mut self, session: SessionId) -> Result<(), Refusal> {
         let lease = self.cell.renew(self.renewal_call(session))?;
         let (cursor, notifications) = self.gateways.entry(session).or_default();
-        let renewal = self.cell.renewal(session, *cursor, lease)?;
+        let renewal = self.cell.renewal(session, *cursor, Default::default(), lease)?;
         *cursor = Some(renewal.cursor);
         for notification in &renewal.notifications {
             if let &Notification::ListClients(poll, ..) = notification {
@@ -127,6 +128,7 @@ impl Rig {
             lagging: vec![],
             apart_from: Default::default(),
             checkpoint_slots: Default::default(),
+            notes: Default::default(),
             garbage,
         }
     }

@@ -1,0 +1,229 @@
+//! The sessions' [credits](weir_wire::credit), and how one is ended.
+//!
+//! That a credit is ending is recorded before any notebook is fenced, so that no later leader takes it for a good one. The
+//! holders' answers are not recorded, and a new leader asks again.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::log_end::{Answer, FencedCopy, Trust};
+use weir_core::{NodeId, PieceId, SessionId};
+use weir_host::Instant;
+use weir_wire::control::Extent;
+use weir_wire::credit::{Credit, Group, MAX_NOTES_PER_CALL, Note, ReadNotes, are_all_notes_taken};
+use weir_wire::node::{Fence, Holding};
+
+use super::Sessions;
+use crate::context::{Context, NodeCommand};
+use crate::membership::{Membership, SaveTicket};
+use crate::records::Key;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(80);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreditRecord {
+    pub credit: Credit,
+    /// The session's share of the spare room when the credit was given. Not all of that may have found a place.
+    pub share_bytes: u64,
+    pub is_ending: bool,
+    /// The holders that are not waited for.
+    pub given_up: Vec<NodeId>,
+}
+
+pub struct OpenCredit {
+    pub record: CreditRecord,
+    /// It is shown to its gateway once this has been saved. One of an earlier term has none.
+    pub ticket: Option<SaveTicket>,
+    holders: BTreeMap<NodeId, Holder>,
+}
+
+/// How far a holder has been heard about a credit that is ending.
+struct Holder {
+    answer: Answer,
+    /// There is none while a call is under way.
+    ask_at: Option<Instant>,
+}
+
+/// It dereferences to the table of credits for reading.
+pub struct Credits {
+    all: BTreeMap<SessionId, OpenCredit>,
+    pub review_at: Instant,
+}
+
+impl Deref for Credits {
+    type Target = BTreeMap<SessionId, OpenCredit>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.all
+    }
+}
+
+impl OpenCredit {
+    fn answer_of(&self, node: NodeId) -> Answer {
+        match self.holders.get(&node).map_or(Answer::Silent, |holder| holder.answer) {
+            Answer::Silent if self.record.given_up.contains(&node) => Answer::MarkedLost,
+            answer => answer,
+        }
+    }
+
+    pub fn silent_holders(&self) -> impl Iterator<Item = NodeId> {
+        let holders = self.record.credit.notebook().map(|(piece, _)| piece.node);
+        holders.filter(|&node| self.answer_of(node) == Answer::Silent)
+    }
+
+    /// A node may lie. So none is taken at its word alone while others that are running have yet to answer.
+    pub fn has_all_notes(&self, now: Instant, nodes: &Membership) -> bool {
+        let awaits_any = self.holders.iter().any(|(&id, it)| it.ask_at.is_none() && nodes[id].answers(now));
+        let answer_of = |node| match self.answer_of(node) {
+            Answer::Fenced(copy) if copy.slots > self.record.credit.notes && !nodes[node].answers(now) => {
+                Answer::Silent
+            }
+            Answer::Fenced(copy) if awaits_any => {
+                Answer::Fenced(FencedCopy { trust: copy.trust.min(Trust::Intact), ..copy })
+            }
+            answer => answer,
+        };
+        let Credit { holders, notes, .. } = &self.record.credit;
+        self.record.is_ending && are_all_notes_taken(holders, *notes, answer_of)
+    }
+
+    /// Whether a whole quorum has lost its notebooks, which is more than any policy survives.
+    pub fn may_have_lost_notes(&self) -> bool {
+        let has_lost =
+            |answer: Answer| answer != Answer::Silent && !answer.fenced().is_some_and(|it| it.is_believed());
+        self.record.credit.holders.is_saved(|&node| has_lost(self.answer_of(node)))
+    }
+}
+
+impl Credits {
+    pub fn new(records: BTreeMap<SessionId, CreditRecord>) -> Self {
+        let open = |(id, record)| (id, OpenCredit { record, ticket: None, holders: BTreeMap::new() });
+        Self { all: records.into_iter().map(open).collect(), review_at: Instant::default() }
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = &Group> + Clone {
+        self.all.values().flat_map(|open| &open.record.credit.groups)
+    }
+
+    pub fn bytes_on(&self, node: NodeId) -> u64 {
+        self.groups().filter(|group| group.nodes.contains(&node)).map(|group| group.piece_bytes).sum()
+    }
+
+    pub fn give(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: SessionId,
+        record: CreditRecord,
+        ticket: SaveTicket,
+    ) {
+        cx.put(Key::Credit(id), &record);
+        sessions.set_has_credit(id, true);
+        let former =
+            self.all.insert(id, OpenCredit { record, ticket: Some(ticket), holders: BTreeMap::new() });
+        assert!(former.is_none(), "a session has one credit at a time");
+    }
+
+    /// Returns whether that is news.
+    pub fn begin_to_end(&mut self, cx: &mut Context, id: SessionId) -> bool {
+        let Some(open) = self.all.get_mut(&id).filter(|open| !open.record.is_ending) else { return false };
+        open.record.is_ending = true;
+        cx.put(Key::Credit(id), &open.record);
+        true
+    }
+
+    /// Fences the notebooks of the holders that have not answered, and reads those that have more notes.
+    pub fn ask_holders(&mut self, cx: &mut Context, nodes: &Membership, session: SessionId) {
+        let Some(OpenCredit { record, holders, .. }) = self.all.get_mut(&session) else { return };
+        let Credit { gate, id: credit, notes: taken, .. } = record.credit;
+        for (piece, incarnation) in record.credit.notebook().filter(|_| record.is_ending) {
+            let holder =
+                holders.entry(piece.node).or_insert(Holder { answer: Answer::Silent, ask_at: Some(cx.now) });
+            let command = match holder.answer {
+                Answer::Silent => {
+                    let call = Fence { piece: piece.id, incarnation, restoration: Default::default() };
+                    NodeCommand::FenceNotebook { session, credit, call }
+                }
+                Answer::Fenced(copy) if copy.slots > taken => {
+                    let count = (copy.slots - taken).min(MAX_NOTES_PER_CALL);
+                    NodeCommand::ReadNotes {
+                        session,
+                        credit,
+                        call: ReadNotes { gate, piece: piece.id, at: taken, count },
+                    }
+                }
+                Answer::Fenced(_) | Answer::MarkedLost => continue,
+            };
+            if holder.ask_at.take_if(|at| *at <= cx.now && nodes[piece.node].answers(cx.now)).is_some() {
+                cx.send(piece.node, command);
+            }
+        }
+    }
+
+    /// Takes the end of a call to a holder, and its new answer if that has changed.
+    pub fn note_reply(&mut self, now: Instant, id: SessionId, node: NodeId, answer: Option<Answer>) {
+        if let Some(holder) = self.all.get_mut(&id).and_then(|open| open.holders.get_mut(&node)) {
+            holder.ask_at = Some(if answer == Some(Answer::Silent) { now + ASK_AGAIN_AFTER } else { now });
+            if holder.answer != Answer::MarkedLost {
+                holder.answer = answer.unwrap_or(holder.answer);
+            }
+        }
+    }
+
+    pub fn give_up_holder(&mut self, cx: &mut Context, id: SessionId, node: NodeId) {
+        if let Some(open) = self.all.get_mut(&id).filter(|open| open.silent_holders().any(|it| it == node)) {
+            open.record.given_up.push(node);
+            cx.put(Key::Credit(id), &open.record);
+        }
+    }
+
+    /// Takes those of the notes from the `first` on that are new, and returns each with its extent.
+    pub fn take_notes(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        first: u32,
+        notes: &[Note],
+    ) -> Vec<(Note, Extent)> {
+        let Some(OpenCredit { record, .. }) = self.all.get_mut(&id) else { return Vec::new() };
+        let new = record.credit.notes.checked_sub(first).and_then(|known| notes.get(known as usize..));
+        let Some(new) = new.filter(|new| !new.is_empty()) else { return Vec::new() };
+        let extents = new.iter().filter_map(|&note| Some((note, record.credit.take(note)?))).collect();
+        cx.put(Key::Credit(id), record);
+        extents
+    }
+
+    pub fn end(
+        &mut self,
+        cx: &mut Context,
+        nodes: &Membership,
+        sessions: &mut Sessions,
+        id: SessionId,
+    ) -> OpenCredit {
+        let ended = self.all.remove(&id).filter(|open| open.has_all_notes(cx.now, nodes));
+        cx.delete(Key::Credit(id));
+        cx.wake();
+        sessions.set_has_credit(id, false);
+        ended.expect("a credit ends only once all its notes have been taken")
+    }
+
+    /// Takes out of an inventory the pieces that notes may yet claim, so that they are not deleted as orphans.
+    pub fn sift_inventory(&self, held: &mut Vec<Holding>) {
+        let ranges = self.all.values().map(|open| open.record.credit.pieces());
+        let ends: BTreeMap<PieceId, PieceId> = ranges.map(|range| (range.start, range.end)).collect();
+        held.retain(|it| ends.range(..=it.piece).next_back().is_none_or(|(_, &end)| it.piece >= end));
+    }
+}
+
+impl Sessions {
+    pub fn set_has_credit(&mut self, id: SessionId, has_credit: bool) {
+        self.all.entry(id).and_modify(|session| session.lease.has_credit = has_credit);
+    }
+
+    /// Whether the session is about to end, or would have but for its credit.
+    pub fn is_about_to_end(&self, now: Instant, id: SessionId) -> bool {
+        self.get(&id).is_none_or(|session| session.has_died(now) || session.lease.is_about_to_run_out(now))
+    }
+}

@@ -1,0 +1,208 @@
+//! The gateway's [credit](weir_wire::credit) in one cell, and the notes that it has made. All threads share it.
+//!
+//! A shard draws an extent here. The main thread then [sends its note](crate::discovery) to the holders and to the controller.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use weir_core::{ExtentNumber, MetadataVersion, NodeId, PieceId, Policy, SessionId, VolumeId, slot};
+use weir_host::{Instant, SharedSignal};
+use weir_wire::control::Extent;
+use weir_wire::credit::{Credit, CreditNews, HandIn, MAX_NOTES_PER_CALL, Note};
+
+const UNPOISONED: &str = "nothing that holds the lock panics";
+/// Once the holders have saved nothing for this long, further notes would only use up the credit.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+const LEAST_SLOTS: u32 = 16;
+
+/// The newest credit, and any earlier ones that have notes to hand in.
+#[derive(Default)]
+pub struct Wallet(Mutex<Vec<Arc<Account>>>);
+
+/// One credit.
+pub struct Account {
+    pub session: SessionId,
+    book: Mutex<Book>,
+    changed: SharedSignal,
+    /// Every volume may be waiting for the controller, and is not woken by each note.
+    answered: SharedSignal,
+}
+
+pub struct Book {
+    pub credit: Credit,
+    pub notes: Vec<Note>,
+    /// How many of the notes each holder has.
+    held: BTreeMap<NodeId, u32>,
+    /// How many a quorum has.
+    saved: u32,
+    /// When that last rose, or last had every note.
+    saved_at: Instant,
+    pub handed_in: u32,
+    /// For each volume, how many notes there were after its last.
+    last_of: BTreeMap<VolumeId, u32>,
+    /// Whether the last renewal has named this credit.
+    is_good: bool,
+    /// Its session has ended, or has another credit.
+    is_over: bool,
+}
+
+/// What a log wants of an extent.
+pub struct Wish<'a> {
+    pub volume: VolumeId,
+    pub copies: u8,
+    pub slots: u32,
+    /// Returns how unwelcome a node is, or None if it cannot be used.
+    pub dislike_of: &'a dyn Fn(NodeId) -> Option<u32>,
+}
+
+impl Wallet {
+    fn accounts(&self) -> MutexGuard<'_, Vec<Arc<Account>>> {
+        self.0.lock().expect(UNPOISONED)
+    }
+
+    pub fn account_of(&self, session: SessionId) -> Option<Arc<Account>> {
+        self.accounts().last().filter(|account| account.session == session).cloned()
+    }
+
+    pub fn held_by(&self, session: SessionId) -> Option<PieceId> {
+        self.account_of(session).map(|account| account.book().credit.id)
+    }
+
+    /// Takes what a renewal says, and returns the account if it is new. No credit is taken twice, since that would use its
+    /// pieces again.
+    pub fn take_news(&self, session: SessionId, news: CreditNews) -> Option<Arc<Account>> {
+        let credit = match news {
+            CreditNews::New(credit) if self.held_by(session) < Some(credit.id) && credit.notes == 0 => {
+                *credit
+            }
+            news => {
+                self.account_of(session)?.book().is_good = matches!(news, CreditNews::Same);
+                return None;
+            }
+        };
+        self.close();
+        let (notes, held, saved, saved_at, handed_in, last_of) = Default::default();
+        let book =
+            Book { credit, notes, held, saved, saved_at, handed_in, last_of, is_good: true, is_over: false };
+        let account = Arc::new(Account {
+            session,
+            book: book.into(),
+            changed: SharedSignal::default(),
+            answered: SharedSignal::default(),
+        });
+        let mut accounts = self.accounts();
+        accounts.retain(|account| !account.book().is_settled());
+        accounts.push(account.clone());
+        Some(account)
+    }
+
+    /// Nothing more is drawn on the present credit.
+    pub fn close(&self) {
+        self.accounts().last().inspect(|account| account.change(|book| book.is_over = true));
+    }
+
+    /// Returns the accounts that have notes of the volume to hand in, and how many notes that takes of each.
+    fn debts_of(&self, volume: VolumeId) -> Vec<(Arc<Account>, u32)> {
+        let debt = |account: &Arc<Account>| {
+            let book = account.book();
+            book.last_of
+                .get(&volume)
+                .filter(|&&last| last > book.handed_in)
+                .map(|&last| (account.clone(), last))
+        };
+        self.accounts().iter().filter_map(debt).collect()
+    }
+
+    /// Returns a call with all the notes that the volume owes, if it owes any and they fit in one.
+    pub fn owed_for(&self, volume: VolumeId, seen: Option<MetadataVersion>) -> Option<HandIn> {
+        let [(account, last)] = &self.debts_of(volume)[..] else { return None };
+        Some(account.next_hand_in(seen)).filter(|call| call.end() >= *last)
+    }
+
+    /// Returns once the controller has saved every note that has been made of the volume so far. Any call that changes the
+    /// volume must wait for that, or the controller might end its epoch or pass over an extent's number.
+    pub async fn handed_in(&self, volume: VolumeId) {
+        for (account, last) in self.debts_of(volume) {
+            account.answered.until(|| account.book().handed_in >= last).await;
+        }
+    }
+}
+
+impl Account {
+    pub fn book(&self) -> MutexGuard<'_, Book> {
+        self.book.lock().expect(UNPOISONED)
+    }
+
+    pub fn change<T>(&self, change: impl FnOnce(&mut Book) -> T) -> T {
+        let outcome = change(&mut self.book());
+        self.changed.raise();
+        outcome
+    }
+
+    pub fn next_hand_in(&self, seen: Option<MetadataVersion>) -> HandIn {
+        let Book { credit, notes, handed_in, .. } = &*self.book();
+        let notes = notes[*handed_in as usize..].iter().take(MAX_NOTES_PER_CALL as usize).copied().collect();
+        HandIn { gate: credit.gate, session: self.session, seen, credit: credit.id, first: *handed_in, notes }
+    }
+
+    pub fn note_handed_in(&self, notes: u32) {
+        self.change(|book| book.handed_in = notes);
+        self.answered.raise();
+    }
+
+    pub async fn until(&self, holds: impl Fn(&Book) -> bool) {
+        self.changed.until(|| holds(&self.book())).await;
+    }
+}
+
+impl Book {
+    pub fn is_settled(&self) -> bool {
+        self.is_over && self.handed_in == self.credit.notes
+    }
+
+    /// Returns the note for the group that suits best. Of equal ones it is that with the most room, so that a failure finds
+    /// as much left in each.
+    pub fn choose(&self, now: Instant, number: ExtentNumber, wish: &Wish) -> Option<Note> {
+        let Credit { gate, ref groups, ref widened, notes, most_notes, .. } = self.credit;
+        let is_stuck = self.saved < notes && now - self.saved_at >= STUCK_AFTER;
+        if !self.is_good || self.is_over || is_stuck || notes >= most_notes {
+            return None;
+        }
+        let copies = if widened.contains(&wish.volume) { Policy::COPIES[1] } else { wish.copies };
+        let usable = groups.iter().zip(0..).filter_map(|(group, index)| {
+            let dislikes = group.nodes.get(..copies.into())?.iter().map(|&node| (wish.dislike_of)(node));
+            let merit = (std::cmp::Reverse(dislikes.sum::<Option<u32>>()?), group.piece_bytes, index);
+            (group.piece_bytes >= slot::piece_bytes(LEAST_SLOTS)).then_some(merit)
+        });
+        let (_, bytes, group) = usable.max()?;
+        let fitting_slots = (bytes - bytes % slot::BLOCK_BYTES as u64) / slot::SLOT_BYTES as u64;
+        let slots = fitting_slots.min(wish.slots.into()) as u32;
+        Some(Note { gate, volume: wish.volume, number, group, copies, slots })
+    }
+
+    /// Makes a note. Returns its extent, which may be used once the returned number of notes [has been saved](Self::has_saved).
+    pub fn draw(&mut self, now: Instant, number: ExtentNumber, wish: &Wish) -> Option<(Extent, u32)> {
+        let note = self.choose(now, number, wish)?;
+        if self.saved == self.credit.notes {
+            self.saved_at = now;
+        }
+        let extent = self.credit.take(note);
+        self.notes.push(note);
+        self.last_of.insert(note.volume, self.credit.notes);
+        Some((extent?, self.credit.notes))
+    }
+
+    pub fn has_saved(&self, notes: u32) -> bool {
+        self.saved >= notes
+    }
+
+    pub fn note_held(&mut self, now: Instant, holder: NodeId, notes: u32) {
+        self.held.insert(holder, notes);
+        let is_saved =
+            |notes: &&u32| self.credit.holders.is_saved(|holder| self.held.get(holder) >= Some(notes));
+        if let Some(&saved) = self.held.values().filter(is_saved).max().filter(|&&saved| saved > self.saved) {
+            (self.saved, self.saved_at) = (saved, now);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Run with `--nocapture` to see the size of each search, and the steps that expose each flaw.
+
+use stateright::{Checker, HasDiscoveries, Model};
+use weir_model::credit::{Crediting, Flaw, REPLAYS_ALL};
+
+fn two_extents() -> Crediting {
+    Crediting::new(&[&[0, 1]], 2)
+}
+
+fn changing() -> Crediting {
+    Crediting::new(&[&[0, 1, 2], &[2, 3, 4]], 1)
+}
+
+fn assert_holds(model: Crediting) {
+    let checker = model.checker().threads(4).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn no_extent_is_lost_whichever_of_two_is_opened_on_credit() {
+    assert_holds(two_extents());
+}
+
+#[test]
+fn no_extent_is_lost_among_four_holders() {
+    assert_holds(Crediting::new(&[&[0, 1, 2, 3]], 1));
+}
+
+#[test]
+fn no_extent_is_lost_when_a_credit_with_other_holders_follows() {
+    assert_holds(changing());
+}
+
+#[test]
+fn every_planted_flaw_loses_an_extent() {
+    use Flaw::*;
+    for flaw in [
+        WritesBeforeAQuorumHasTheNote,
+        EndsTheSessionBeforeTheCredit,
+        ReadsWithoutAFence,
+        HearsOneHolderTooFew,
+        TrustsARestartedHolder,
+        BelievesAWipedHolder,
+        HoldersIgnoreTheirIncarnation,
+        AsksThePresentRecorders,
+        OpensBeforeHandingIn,
+        ReleasesBeforeHandingIn,
+        ConfirmsAnUnsavedHandIn,
+        ShowsAnUnsavedCredit,
+        TakesAnOvertakenGrant,
+    ] {
+        let mut model = if flaw == OpensBeforeHandingIn { two_extents() } else { changing() };
+        model.flaw = Some(flaw);
+        let checker = model.checker().finish_when(HasDiscoveries::AnyFailures);
+        let path = checker.spawn_bfs().join().discovery(REPLAYS_ALL);
+        println!("{flaw:?}: {:?}", path.unwrap_or_else(|| panic!("{flaw:?} does no harm")).into_actions());
+    }
+}

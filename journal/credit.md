@@ -1,0 +1,72 @@
+# Credit: writes without a controller
+
+## The problem
+
+With [leases on nodes](leases-on-nodes.md), reads outlasted the control plane. Busy writers still stopped after 5 to 11 s, when their open extents were full, and a guest that reads and writes then stops altogether.
+[The design page](../docs/design/credit.md) says what was built.
+
+## The options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| Open spare extents ahead, for each volume | Later extents overtake their numbers. Every takeover must fence them all, and an idle volume's room is of no use to a busy one |
+| Blank extents for each session, whose first slot names the volume | It needs no notes. But a takeover must fence every blank, so after a blackout one late node holds up all volumes of every gateway. Blanks of one size also waste most of their room on idle volumes |
+| Notes in the recorders' memory | A blackout during the outage loses acknowledged writes |
+| Notes beside the recorders' copy, closed by the recall of the lease | This was [the plan](leases-on-nodes.md#writes-the-design-for-reserved-room). It needs a new format on the nodes, and notes must be carried through each change of recorders |
+| Notes in an ordinary extent with three copies | It stops when one of its nodes fails, which is the case that this is for |
+| **Notes in an ordinary open piece on each recorder of the day, counted by their quorum** | Appends, fences, incarnations and "intact" are as they were. The node gains one call, which reads notes. The holders of a credit never change, and a change of recorders just brings a new credit |
+
+Safety then owes nothing to leases or clocks. One condition, that a lease has not run out while its session has credit, makes claims, rescues, detaches and evictions wait for the notes.
+
+## Smaller choices
+
+- **Seals are not notes.** What an unsealed extent holds beyond its acknowledged length is also the first thing in the next, so a replay needs no seal. The price is many open extents.
+- **Checkpoints are not notes.** One is stored when changed pages must leave memory, and the last is committed with the deletions of all. The price is a long replay if the gateway dies.
+- **Credit is not in the space map.** As open extents it would have lowered the reported free space and made cleaners hurry. It is added only for the length of a check.
+- **Its size follows the spare room, and not the rate of writes.** It costs nothing, and a rate from before the outage says little of the peak during it.
+- **An overdue opening is given up, and the next one draws.** If it drew itself, its new number could be overtaken by a later opening that the controller does answer.
+- **A note has no epoch.** A late claim can begin an epoch that the gateway never hears of, and it goes on writing under the old one.
+- **A gateway discards a grant of its own volume if it has made a note since it asked.** That grant may lack the extent.
+- **A log that leaves a late node does not use credit** while a controller answers. Each use would replace the credit, and the log already has its escape.
+  On credit it does not leave a copy that only trails, and keeps its extents open at rest, since nothing gives the rest of an extent back.
+
+## The model
+
+It has one volume, two credits with different holders, any number of leaders that fence, a store that loses what was unsaved, and a holder that restarts as it was, rolled back or wiped. It runs the product's rule for ending a credit.
+It has no leases: a session may end at any moment. The rules held at the first run, and all 13 planted flaws are caught.
+
+With two extents, the search had 8,317,054 states for four holders and 28,990,714 for a change of holders. That ran once, in 320 s. The tests use one extent for those, and two extents with two holders.
+Notes that ride on an opening came later. They are a hand-in and an opening in one commit, and are not in the model.
+
+## What the simulator found
+
+| Found | Now |
+|---|---|
+| **Older bytes.** A store was restored from itself after a write on credit. The restore dropped the credits with the sessions | A backup keeps its credits, and their notes are taken before any grant |
+| With a store that takes 1 s for each request, writes waited 2.2 to 2.3 s. Late renewals counted as an outage, and the next opening waited for the hand-in and then for itself | Credit is used after 1.6 s with no answer at all, and an opening carries the notes that it must follow. The two were not tried apart |
+| Recorders without flash take no appends, and cannot answer a fence after a restart. A takeover waited for them for good | They are no holders |
+| `metadata dismiss` gave a holder up although its disks were only late. With two destroyed nodes that made a lost quorum, and a sound volume gave errors | Only `node forget`, or a node's own word that it has other disks, gives a holder up |
+| A change of policy waited up to 0.5 s for a credit with the old number of copies | That credit is ended at once |
+| **An older bug:** a leader that had lost its store replaced a dead recorder in memory. Its orders named the new roster, so every recorder dropped its roll, and reads stopped | Orders name only a roster that has been committed |
+| **An older bug:** when a recorder's copy grew, its flash cache lost the last half second of promotions, which were the blocks just rewarmed | A small index is saved first |
+| A volume that has moved to another thread needs a controller for its next write, since its permit stays behind | It is open, and in the manual |
+
+Three scenarios of a late node failed when credit drew on the controller's random numbers, with 31 to 57% of writes slow at first. They pass since credit has numbers of its own. So they hold only for some placements.
+
+## Results
+
+These ran on real processes with etcd and eight nodes of 1 to 4 GiB, in the test profile on an overloaded machine. Four volumes made 800 writes and 900 reads a second.
+
+| Fault, for 300 s, with a largest node killed halfway | Longest wait | Read through another gateway, with the owner frozen | Runs |
+|---|---|---|---|
+| All controllers are killed | Under 0.05 s | Every block was right | 1 |
+| Two of three etcd members are killed | Under 0.05 s | Every block was right | 1 |
+
+## What is not known
+
+- An hour at 300,000 op/s has not been run. By the sizes alone it fits, if the cell has 3 TB of spare room. A credit has at most 131,072 notes.
+- How long a takeover takes after such an hour, and how much memory its replay needs.
+- What the check of the cover costs the leader with a thousand gateways.
+- Groups are spread so that some outlast any one failure. In a small cell, two failures may leave none.
