@@ -14,7 +14,7 @@ pub use hot_blocks::HotBlocks;
 pub use locality::{Counted, Locality, Prefetch};
 pub use neighbours::{Elsewhere, prefetches_for, promotion_for};
 pub use read_counts::ReadCounts;
-pub use streams::{ReadAheadHits, Streams, Stride};
+pub use streams::{ReadAheadHits, Streams, Stride, ZONE_BLOCKS};
 use weir_core::Heat;
 
 /// A granule is 32 KiB. Reads are counted by the granule, and a miss promotes at least its granule, since a

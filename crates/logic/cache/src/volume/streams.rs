@@ -19,6 +19,9 @@ const NARROW_RUNS: usize = 16;
 /// Any other gets several wide ones, so that each spindle finds its next read waiting, and need not seek for it.
 const WIDE_BLOCKS: (u64, u64) = (1024, 4096);
 const WIDE_WINDOWS: u64 = 4;
+/// A volume that is backed up keeps its recent writes together in aligned zones of this size. So a reader that keeps
+/// waiting for spindles gets a zone in each window.
+pub const ZONE_BLOCKS: u64 = 8192;
 /// The first of these is enough for a stream from flash. It grows to the second while the reader waits for spindles.
 const MOST_AHEAD_BLOCKS: (u64, u64) = (6144, 24576);
 /// A reader that jumps within this time of being far read ahead of is likely to be as fast where it lands.
@@ -101,10 +104,13 @@ impl<W: Clone> Streams<W> {
             return None;
         }
         let claim = stream.claim(blocks, next_start);
-        while let Some((next, stride)) = stream.window_due_after(blocks)
-            && let Some(window) = read_ahead(next.clone(), stride)
-        {
-            stream.windows.push((next, window));
+        let mut open = |stream: &Stream<W>, may_be_zone| {
+            let (next, stride) = stream.window_due_after(blocks, may_be_zone)?;
+            Some((next.clone(), read_ahead(next, stride)?))
+        };
+        // Among many streams there may be no memory for a whole zone.
+        while let Some(window) = open(stream, true).or_else(|| open(stream, false)) {
+            stream.windows.push(window);
         }
         Some(claim)
     }
@@ -179,11 +185,12 @@ impl<W: Clone> Stream<W> {
         if claimed == blocks.end - blocks.start { claim } else { ReadAheadHits::new() }
     }
 
-    fn window_due_after(&self, blocks: &Range<u64>) -> Option<(Range<u64>, Stride)> {
+    fn window_due_after(&self, blocks: &Range<u64>, may_be_zone: bool) -> Option<(Range<u64>, Stride)> {
         let from = self.windows.last().map_or(blocks.end + HEAD_START_BLOCKS, |(held, _)| held.end);
         let wanted = self.wanted_ahead();
         let is_wide = wanted > WIDE_BLOCKS.0;
         let (ahead, size) = match is_wide {
+            true if may_be_zone && wanted > ZONE_BLOCKS => (wanted, ZONE_BLOCKS - from % ZONE_BLOCKS),
             true => (wanted, (1u64 << (wanted / WIDE_WINDOWS).ilog2()).clamp(WIDE_BLOCKS.0, WIDE_BLOCKS.1)),
             false => (NARROW_BLOCKS, NARROW_BLOCKS),
         };
@@ -259,6 +266,22 @@ mod tests {
             most.div_ceil(256)
         };
         assert_eq!([most_ahead(2, false), most_ahead(2, true), most_ahead(100, true)], [24, 96, 9]);
+    }
+
+    #[test]
+    fn a_reader_that_keeps_waiting_gets_whole_zones_or_smaller_windows_if_memory_is_short() {
+        let last_window = |most_blocks: u64| {
+            let (mut streams, mut last) = (Streams::default(), 0..0);
+            for step in 0..1000 {
+                streams.follow(&(step * 256..(step + 1) * 256), Instant(0), |window, _| {
+                    (window.end - window.start <= most_blocks).then(|| last = window)
+                });
+                streams.note_wait_for(step * 256);
+            }
+            last
+        };
+        assert_eq!(last_window(ZONE_BLOCKS), 34 * ZONE_BLOCKS..35 * ZONE_BLOCKS);
+        assert!(last_window(ZONE_BLOCKS / 2).start > 1000 * 256);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod attachments;
+mod backups;
 mod claims;
 mod client_polls;
 mod credits;

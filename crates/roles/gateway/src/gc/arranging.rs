@@ -135,29 +135,42 @@ impl Cleaner {
         mapped.filter(|(_, at)| !at.is_lost() && self.extents.keeps(at.extent())).collect()
     }
 
-    /// Moves the blocks of the leaves into a new extent, or into several if the controller grants only small ones.
     async fn arrange(&self, leaves: &[(u64, Spread)]) -> Result<(), Stop> {
         let _permit = self.wait_for_permit(RUN_SLOTS).await?.ok_or(Stop::Failed)?;
-        let mut rest = &self.unless_cut(self.blocks_to_arrange(leaves)).await??[..];
+        let leaves = Vec::from_iter(leaves.iter().map(|&(leaf, _)| leaf));
+        let mut movable = self.unless_cut(self.movable_blocks_of(&leaves)).await??;
+        movable.retain(|blocks| spread_of(blocks).is_some());
+        self.move_in_order(&movable.concat(), Self::may_arrange).await
+    }
+
+    /// Moves the blocks into a new extent, or into several if the controller grants only small ones.
+    pub(super) async fn move_in_order(
+        &self,
+        mut rest: &[(u64, Location)],
+        may_go_on: fn(&Self) -> bool,
+    ) -> Result<(), Stop> {
         while !rest.is_empty() {
             let placed =
                 self.extents.open(Purpose::CopyingOut, rest.len() as u32, 0, Vec::new(), Vec::new()).await?;
             let mut output = Output::new(&placed.extent, &self.ownership.cell.nodes);
             let blocks;
             (blocks, rest) = rest.split_at(rest.len().min(output.room() as usize));
-            let (age, moves) = (self.mean_age(blocks), self.copy_in_order(blocks, &mut output).await);
+            let (age, moves) =
+                (self.mean_age(blocks), self.copy_in_order(blocks, &mut output, may_go_on).await);
             self.conclude(&output, moves.as_deref().unwrap_or_default(), age).await?;
             moves?;
         }
         Ok(())
     }
 
-    /// Passes over a leaf whose movable blocks are not scattered.
-    async fn blocks_to_arrange(&self, leaves: &[(u64, Spread)]) -> Result<Vec<(u64, Location)>, IoError> {
-        let ranges = leaves.iter().map(|&(leaf, _)| PageKey::Leaf(leaf).blocks());
+    /// Reads the leaves, and returns the movable blocks of each.
+    pub(super) async fn movable_blocks_of(
+        &self,
+        leaves: &[u64],
+    ) -> Result<Vec<Vec<(u64, Location)>>, IoError> {
+        let ranges = leaves.iter().map(|&leaf| PageKey::Leaf(leaf).blocks());
         let _pins = self.map.pin_what_is_left(ranges, &RefCell::default(), OutOfReach::PassOver).await?;
-        let movable = leaves.iter().map(|&(leaf, _)| self.movable_blocks(leaf));
-        Ok(movable.filter(|blocks| spread_of(blocks).is_some()).flatten().collect())
+        Ok(leaves.iter().map(|&leaf| self.movable_blocks(leaf)).collect())
     }
 
     fn mean_age(&self, blocks: &[(u64, Location)]) -> Duration {
@@ -172,10 +185,11 @@ impl Cleaner {
         &self,
         blocks: &[(u64, Location)],
         output: &mut Output,
+        may_go_on: fn(&Self) -> bool,
     ) -> Result<Vec<(Move, bool)>, Stop> {
         let mut moves = Vec::new();
         for run in blocks.chunks(RUN_SLOTS as usize) {
-            if !self.may_arrange() {
+            if !may_go_on(self) {
                 return Err(Stop::Failed);
             }
             let slots = self.unless_cut(self.read_scattered(run)).await?;

@@ -6,6 +6,7 @@
 //! cleaning](cut_priority). A snapshot has a [`squeezer`] instead, and a head gives up its share in what snapshots
 //! keep by [`copying_out`]. A volume that makes garbage faster than it is cleaned is held to a [`pace`].
 //! The same task puts blocks that overwrites have [scattered](scatter) back in order, which is [`arranging`].
+//! For the sake of backups it also does some [`sorting`].
 
 mod accounting;
 mod arranging;
@@ -21,11 +22,13 @@ mod pace;
 mod page_victims;
 mod refit;
 mod scatter;
+mod sorting;
 mod squeeze_plan;
 mod squeezer;
 mod victims;
+mod zones;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,6 +43,7 @@ use victims::{Candidate, GcParams, GcStats};
 use weir_core::Scheme;
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Instant;
+use zones::Zones;
 
 use crate::error::IoError;
 use crate::extents::Extents;
@@ -90,6 +94,7 @@ pub struct Collector {
     is_putting_off: Cell<bool>,
     next_look_at: Cell<Instant>,
     next_arranging_at: Cell<Instant>,
+    zones: RefCell<Zones>,
 }
 
 enum Step {
@@ -119,6 +124,7 @@ impl Collector {
             is_putting_off: Cell::new(false),
             next_look_at: Cell::default(),
             next_arranging_at: Cell::default(),
+            zones: RefCell::default(),
         }
     }
 
@@ -179,6 +185,7 @@ impl Collector {
         let is_time_to_look = host.now() >= self.next_look_at.get() || is_under_pressure;
         if self.was_at_rest.replace(at_rest) != at_rest
             || (is_time_to_look && (self.is_putting_off.get() || is_over_allowance))
+            || self.is_sorting_due()
             || host.buggify()
         {
             self.wake();
@@ -295,6 +302,7 @@ impl Collector {
         let is_checkpoint_due = dead_goes_first
             || was_requested
             || self.checkpointer.replay_would_be_long()
+            || (overrun < 1.0 && self.sort().await?)
             || ((params.at_rest || victims.is_empty()) && self.arrange(stats, params.at_rest).await?);
         if !is_checkpoint_due {
             if victims.is_empty() {

@@ -29,6 +29,13 @@ pub fn are_read_together(one: Location, next: Location) -> bool {
         && next.slot() - one.slot() <= MAX_GAP_SLOTS
 }
 
+/// Returns how many reads it takes to get all of these slots.
+pub fn seeks_of(locations: impl Iterator<Item = Location>) -> usize {
+    let mut locations = Vec::from_iter(locations);
+    locations.sort_unstable();
+    locations.chunk_by(|&one, &next| are_read_together(one, next)).count()
+}
+
 /// How the blocks of a scattered leaf lie.
 #[derive(Clone, Copy)]
 pub struct Spread {
@@ -39,10 +46,9 @@ pub struct Spread {
 impl Spread {
     /// Returns `None` unless these blocks of one leaf are scattered.
     pub fn of(locations: impl Iterator<Item = Location>) -> Option<Self> {
-        let mut locations = Vec::from_iter(locations.filter(|at| !at.is_lost()));
-        locations.sort_unstable();
-        let seeks = locations.chunk_by(|&one, &next| are_read_together(one, next)).count();
-        (seeks >= LEAST_SEEKS).then_some(Self { seeks: seeks as u16, blocks: locations.len() as u16 })
+        let mut blocks = 0;
+        let seeks = seeks_of(locations.filter(|at| !at.is_lost()).inspect(|_| blocks += 1));
+        (seeks >= LEAST_SEEKS).then_some(Self { seeks: seeks as u16, blocks })
     }
 }
 

@@ -287,6 +287,7 @@ impl Volume {
             match Record::of(slot, self.ownership.info.id) {
                 Some(Record::Block(block)) => {
                     let old = self.map.borrow_mut().set_or_defer(block, first.plus(index as u32));
+                    self.collector.note_written(block);
                     self.reader.note_written(block, first.plus(index as u32), slot);
                     // Records that are replayed come without heat. Their old versions were invalidated long ago.
                     old.filter(|_| !heat.is_empty()).inspect(|&old| self.reader.invalidate(block, old, true));

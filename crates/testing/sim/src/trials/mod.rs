@@ -3,6 +3,7 @@
 mod aged;
 mod boot;
 mod late;
+mod nightly;
 mod plain_disk;
 mod rebuild;
 mod retention;
@@ -10,5 +11,6 @@ mod retention;
 pub use aged::{AgedSecond, AgedTrial};
 pub use boot::{BootFigures, BootTrial};
 pub use late::{LateFigures, LateTrial, Lateness, Waits};
+pub use nightly::{NightlyFigures, NightlyTrial};
 pub use rebuild::{RebuildFigures, RebuildTrial};
 pub use retention::{RetentionFigures, RetentionTrial};

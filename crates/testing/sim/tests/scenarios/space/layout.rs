@@ -5,7 +5,7 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::Machine::Gateway;
-use weir_sim::{Cluster, Guest, Shape, Volume};
+use weir_sim::{Cluster, Guest, Shape, Snapshot, Volume};
 
 use crate::{MILLISECOND, SECOND};
 
@@ -106,4 +106,73 @@ fn writes_trims_snapshots_and_crashes_at_any_step_of_arranging_lose_and_revive_n
         cluster.attach(&volume, 1).verify(0..BLOCKS);
     }
     assert!(interrupted >= 3, "only {interrupted} steps fell within the round");
+}
+
+const ZONE_BLOCKS: u32 = 8192;
+const STRAYS: u32 = 20;
+
+/// Returns a volume with a snapshot, which has been read from end to end if it `is_backed_up`. Since then each leaf of its
+/// first zone has had one small write, and those lie far apart in the log.
+fn day_after_a_snapshot(seed: u64, is_backed_up: bool) -> (Cluster, Rc<Volume>, Rc<Snapshot>) {
+    let shape = Shape { max_extent_slots: 2048, encode_after: 5 * SECOND, ..Shape::of_mebibytes(&[256; 7]) };
+    let cluster = Cluster::new(seed, shape);
+    let volume = cluster.create_volume("disk", 2 * ZONE_BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
+    let guest = cluster.attach(&volume, 0);
+    assert_eq!(guest.fill(BLOCKS), BLOCKS);
+    let monday = cluster.snapshot(&volume, "monday");
+    if is_backed_up {
+        cluster.verify_snapshot(&monday, 1);
+    }
+    cluster.world.run_for(30 * SECOND);
+    guest.write(ZONE_BLOCKS..ZONE_BLOCKS + 1024);
+    for nth in 0..STRAYS {
+        guest.write(nth * 256..nth * 256 + 4);
+        guest.write(ZONE_BLOCKS + 1024 + nth * 40..ZONE_BLOCKS + 1024 + (nth + 1) * 40);
+    }
+    drop(guest);
+    (cluster, volume, monday)
+}
+
+#[test]
+fn only_a_volume_that_is_backed_up_has_its_own_blocks_sorted_and_none_of_its_snapshots() {
+    let moved_blocks = |is_backed_up| {
+        let (cluster, volume, _) = day_after_a_snapshot(1, is_backed_up);
+        let guest = cluster.attach(&volume, 0);
+        cluster.world.run_for(60 * SECOND);
+        guest.verify(0..BLOCKS);
+        cluster.status().counters.cleaned_bytes as u32 / BLOCK_BYTES as u32
+    };
+    let [without_backup, with_backup] = [false, true].map(moved_blocks);
+    assert_eq!(without_backup, 0);
+    // The cleaner may move some more afterwards.
+    assert!((4 * STRAYS..BLOCKS / 2).contains(&with_backup), "{with_backup}");
+}
+
+#[test]
+fn writes_trims_snapshots_and_crashes_at_any_step_of_sorting_lose_and_revive_nothing() {
+    for step in 0..9 {
+        let (cluster, volume, monday) = day_after_a_snapshot(step.into(), true);
+        let guest = cluster.attach(&volume, 0);
+        cluster.world.run_for(6 * SECOND);
+        let opened = cluster.status().counters.extents_opened;
+        let has_begun = |_| {
+            cluster.world.run_for(10 * MILLISECOND);
+            cluster.status().counters.extents_opened > opened
+        };
+        assert!((0..2000).any(has_begun));
+        cluster.world.run_for(step * 8 * MILLISECOND);
+        for first in (0..BLOCKS).step_by(512) {
+            guest.write(first..first + 1);
+            guest.trim(first + 2..first + 3);
+        }
+        match step % 3 {
+            0 => cluster.process(Gateway(0)).crash(),
+            1 => cluster.verify_snapshot(&cluster.snapshot(&volume, "tuesday"), 1),
+            _ => cluster.delete_snapshot(&monday),
+        }
+        cluster.world.run_for(30 * SECOND);
+        assert!(step % 3 < 2 || cluster.status().counters.cleaned_bytes > 0, "nothing was sorted");
+        drop(guest);
+        cluster.attach(&volume, 1).verify(0..BLOCKS);
+    }
 }
