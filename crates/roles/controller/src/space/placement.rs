@@ -264,8 +264,12 @@ impl SpaceAccounts {
         let outrun = with_less_flash(nodes, least_flash_bytes);
         // The log would wait longer at one of these than at a larger node that lags.
         let swamped = with_less_flash(nodes, least_flash_bytes.min(mean_flash_bytes(nodes) * 3 / 5));
+        // In a full cell cleaners would empty such a node within a minute, and fill the others until no piece fits in one run.
+        let takes_slow_nodes = matches!(open.purpose, Purpose::Cleaning { .. }) && self.is_tight();
+        let [lagging, late] =
+            [&open.lagging, &self.late_nodes].map(|slow| if takes_slow_nodes { &[] } else { &slow[..] });
         // The last wishes are the first to be given up. A busy log's own gateway knows which nodes are late for it.
-        let unwanted = [&swamped[..], &open.lagging, last_nodes, &outrun, &self.late_nodes];
+        let unwanted = [&swamped[..], lagging, last_nodes, &outrun, late];
         let mut left_out = Vec::from_iter(open.avoid.iter().copied().filter(|node| !chosen.contains(node)));
         let nodes = unwanted.into_iter().fold(chosen, |chosen, unwanted| {
             left_out.extend(unwanted);
