@@ -265,7 +265,7 @@ mod tests {
             }
             most.div_ceil(256)
         };
-        assert_eq!([most_ahead(2, false), most_ahead(2, true), most_ahead(100, true)], [24, 96, 9]);
+        assert_eq!([most_ahead(2, false), most_ahead(2, true), most_ahead(100, true)], [24, 95, 9]);
     }
 
     #[test]

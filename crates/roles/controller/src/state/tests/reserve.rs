@@ -221,3 +221,22 @@ fn trims_use_the_last_reserve_rather_than_wait_for_stripes_that_have_no_place() 
     let level = rig.cell.space.level(3);
     assert!(level.free_bytes < level.last_bytes());
 }
+
+#[test]
+fn cleaners_go_round_a_lagging_node_only_while_room_is_ample() {
+    let is_used = |is_full| {
+        let mut rig = Rig::new(&[256; 8]);
+        let (_, owned) = rig.attach(copies(2));
+        let lagging = rig.write(owned, 1)[0].layout.pieces()[0].node;
+        if is_full {
+            rig.fill(owned);
+        }
+        let uses_it = |_: &u32| {
+            let call = Open { lagging: vec![lagging], ..rig.open_call(owned, CLEANING) };
+            let Opened::Extent { extent, .. } = rig.cell.open(call).unwrap() else { panic!("no room") };
+            extent.layout.nodes().any(|node| node == lagging)
+        };
+        (0..16).filter(uses_it).count() > 0
+    };
+    assert_eq!([false, true].map(is_used), [false, true]);
+}
