@@ -6,8 +6,10 @@ use weir_host::Instant;
 
 /// The share of the spare room that garbage may fill. The rest absorbs bursts of writes.
 pub(super) const GARBAGE_SHARE: f64 = 0.8;
-/// A loss that has not happened never brings the allowance below this, since cleaning would cost too much.
+/// Losses that have not happened bring the allowance no lower than this, since cleaning would cost too much.
 const LEAST_PLANNED_ALLOWANCE: f64 = 0.25;
+/// A single loss is routine, so it may bring the allowance down to this, if that is enough to keep writes going through it.
+const LEAST_ALLOWANCE_FOR_ONE_LOSS: f64 = 0.125;
 /// No volume has a use for more. The limit keeps a nearly empty cell's allowance from taking long to fall.
 const MAX_ALLOWANCE: f64 = 4.0;
 /// While there is room, the allowance falls by no more than a factor of e in this long, so that volumes do not all
@@ -24,6 +26,8 @@ pub struct SpareRoom {
     /// The room after the worst loss that both the policy and the live data would survive. It is None if there is no
     /// such loss.
     pub after_loss_bytes: Option<u64>,
+    /// The room above the growth reserve after the loss of the largest failure domain.
+    pub after_one_loss_bytes: u64,
 }
 
 /// The condition of the cell, which decides how fast the allowance may fall.
@@ -78,10 +82,13 @@ impl GarbageAllowance {
     ) -> f64 {
         let ratio_for = |bytes: u64| GARBAGE_SHARE * bytes as f64 / live_bytes.max(1) as f64;
         let fits_now = rooms.iter().map(|room| ratio_for(room.now_bytes)).fold(MAX_ALLOWANCE, f64::min);
+        let least_for = |room: &SpareRoom| match room.after_one_loss_bytes as f64 / live_bytes.max(1) as f64 {
+            ratio @ LEAST_ALLOWANCE_FOR_ONE_LOSS..LEAST_PLANNED_ALLOWANCE => ratio,
+            _ => LEAST_PLANNED_ALLOWANCE,
+        };
         let fits_after_loss = rooms
             .iter()
-            .filter_map(|room| room.after_loss_bytes)
-            .map(|bytes| ratio_for(bytes).max(LEAST_PLANNED_ALLOWANCE))
+            .filter_map(|room| Some(ratio_for(room.after_loss_bytes?).max(least_for(room))))
             .fold(MAX_ALLOWANCE, f64::min);
         let target = fits_now.min(fits_after_loss) * self.backoff;
 
@@ -108,7 +115,11 @@ mod tests {
         room: (u64, Option<u64>),
         condition: CellCondition,
     ) -> f64 {
-        let room = SpareRoom { now_bytes: room.0, after_loss_bytes: room.1 };
+        let room = SpareRoom {
+            now_bytes: room.0,
+            after_loss_bytes: room.1,
+            after_one_loss_bytes: room.1.unwrap_or(0),
+        };
         allowance.decide(Instant::default() + Duration::from_secs(seconds), &[room], LIVE_BYTES, condition)
     }
 
@@ -119,6 +130,11 @@ mod tests {
     #[test]
     fn garbage_leaves_the_room_that_a_loss_would_take() {
         assert_eq!([first_decision((2000, Some(500))), first_decision((2000, None))], [0.5, 2.0]);
+    }
+
+    #[test]
+    fn a_single_loss_is_planned_for_even_if_that_leaves_little_room_for_garbage() {
+        assert_eq!(first_decision((250, Some(120))), 0.15);
     }
 
     #[test]

@@ -114,6 +114,7 @@ impl SpaceAccounts {
                 now_bytes: spare_bytes
                     .min(((spare_bytes - beside_bytes) as f64 / allowance::GARBAGE_SHARE) as u64),
                 after_loss_bytes: capacities.find_map(|&bytes| raw(bytes).checked_sub(live_bytes)),
+                after_one_loss_bytes: raw(level.capacity_after_losses[0]).saturating_sub(live_bytes),
             });
         }
         let condition = match (is_short_of_room, backlog.degraded_bytes) {
