@@ -49,7 +49,15 @@ fuzz_target!(|steps: Vec<Step>| {
             opened: None,
             heat: vec![heat],
         }),
-        model(&Put { piece, capacity_slots, at: 0, last: true, class, heat: vec![] }),
+        model(&Put {
+            piece,
+            capacity_slots,
+            at: 0,
+            last: true,
+            class,
+            heat: vec![],
+            is_urgent: Default::default(),
+        }),
         model(&Read {
             flow: Default::default(),
             piece,

@@ -61,6 +61,7 @@ fn sound_disks(version: ClusterVersion) -> [DriveImage; 3] {
             last: true,
             class: Class::Repair,
             heat: vec![],
+            is_urgent: Default::default(),
         };
         link.call_with(&put, slots(whole, 0..SLOTS)).await.unwrap().0.unwrap();
         for piece in [sealed, open] {

@@ -157,6 +157,11 @@ impl Device {
         self.0.dispatcher.set_journal_fill(fill);
     }
 
+    /// Raises the share of [`Class::Background`] for a few seconds.
+    pub fn hurry_background_work(&self) {
+        self.0.dispatcher.hurry_background_work();
+    }
+
     pub fn injected_faults(&self) -> &InjectedFaults {
         &self.0.faults
     }

@@ -137,6 +137,7 @@ async fn write(
             last: row.piece_slots.end == capacity_slots,
             class: build.class,
             heat: carried_heat.of(target.index.into(), row.piece_slots.clone()),
+            is_urgent: Default::default(),
         };
         target::put(shared, target, put, unit)
     });

@@ -132,6 +132,7 @@ async fn fill_spindles(link: &Link, piece_slots: u32) -> anyhow::Result<()> {
             last: true,
             class: Class::Repair,
             heat: Vec::new(),
+            is_urgent: Default::default(),
         };
         link.call_with(&put, slot.clone())
     };

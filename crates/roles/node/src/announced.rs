@@ -48,8 +48,15 @@ mod tests {
     #[test]
     fn a_piece_may_be_written_only_as_it_was_announced_and_only_once() {
         let (piece, now) = (PieceId(1), Instant(0));
-        let put =
-            Put { piece, capacity_slots: 8, at: 0, last: false, class: Class::Repair, heat: Vec::new() };
+        let put = Put {
+            piece,
+            capacity_slots: 8,
+            at: 0,
+            last: false,
+            class: Class::Repair,
+            heat: Vec::new(),
+            is_urgent: Default::default(),
+        };
         let mut announced = Announced::default();
         assert!(announced.admit(now, "n1", &put).is_err());
 

@@ -164,6 +164,7 @@ pub async fn put(link: &Link, piece: u64, class: Class, slots: Bytes) -> Result<
         last: true,
         class,
         heat: Vec::new(),
+        is_urgent: Default::default(),
     };
     Ok(link.call_with(&put, slots).await.map_err(|error| anyhow!("{error}"))?.0?)
 }

@@ -133,6 +133,10 @@ impl<J: Merge> Scheduler<J> {
         self.shares.journal_fill = fill;
     }
 
+    pub fn hurry_background_work(&mut self) {
+        self.shares.hurry_background_work();
+    }
+
     /// Queues a request. A sync has an empty range.
     pub fn push(&mut self, op: Op, priority: Priority, range: Range<u64>, job: J, now: Instant) {
         if priority.class == Class::Client {

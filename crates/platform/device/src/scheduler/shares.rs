@@ -25,6 +25,10 @@ const MAX_BACKGROUND_SHARE: f32 = 0.85;
 /// Destaging keeps up to this share even during a repair, because a full journal stops clients' writes, and
 /// their reads wait behind those.
 const MIN_DESTAGE_SHARE: f32 = 0.35;
+/// A crowded cell's cleaners need about half of the spindles' time, and one backup can ask for all of it. So they get up to
+/// this share, as far as other background work leaves it, for so many of the device's busy seconds after each has asked.
+const HURRIED_SHARE: f32 = 0.7;
+const HURRIED_SECONDS: f32 = 5.0;
 
 /// The class that gets the next slice, and on what terms.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +48,7 @@ impl Grant {
 pub struct Shares {
     /// How full the journal is, from 0 to 1. The share of destaging rises with it.
     pub journal_fill: f32,
+    hurried_seconds_left: f32,
     grace: f32,
     owed: [f32; CLASSES.len()],
     /// What clients owe to background work as a whole. It is negative if that has had more than its share at
@@ -56,11 +61,16 @@ impl Shares {
     pub fn new(grace: Duration) -> Self {
         Self {
             journal_fill: 0.0,
+            hurried_seconds_left: 0.0,
             grace: grace.as_secs_f32(),
             owed: [0.0; CLASSES.len()],
             owed_by_clients: 0.0,
             last_was_guaranteed: false,
         }
+    }
+
+    pub fn hurry_background_work(&mut self) {
+        self.hurried_seconds_left = HURRIED_SECONDS;
     }
 
     /// Chooses the class of the next slice. `holder` is the class whose transfer the device is in the middle
@@ -101,6 +111,7 @@ impl Shares {
     /// Accounts for the time that the device spent on a slice.
     pub fn charge(&mut self, grant: Grant, service: Duration, waits: impl Fn(Class) -> bool) {
         let service = service.as_secs_f32();
+        self.hurried_seconds_left = (self.hurried_seconds_left - service).max(0.0);
         let shares = self.shares(|class| class == grant.class || waits(class));
         self.owed.iter_mut().zip(shares).for_each(|(owed, share)| *owed += share * service);
         self.owed_by_clients += shares.iter().sum::<f32>() * service;
@@ -133,6 +144,11 @@ impl Shares {
         for (class, least) in [(Class::Destage, MIN_DESTAGE_SHARE), (Class::Background, 0.0)] {
             let excess = (shares.iter().sum::<f32>() - MAX_BACKGROUND_SHARE).max(0.0);
             shares[class as usize] -= excess.min((shares[class as usize] - least).max(0.0));
+        }
+        if self.hurried_seconds_left > 0.0 && is_active(Class::Background) {
+            let left = MAX_BACKGROUND_SHARE - shares.iter().sum::<f32>();
+            let share = &mut shares[Class::Background as usize];
+            *share = HURRIED_SHARE.min(*share + left.max(0.0));
         }
         shares
     }

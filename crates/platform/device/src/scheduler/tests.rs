@@ -112,6 +112,17 @@ fn every_class_gets_its_share_of_a_saturated_spindle_and_clients_keep_theirs() {
 }
 
 #[test]
+fn hurried_cleaning_gets_more_at_the_cost_of_clients_but_not_of_repair_and_only_for_a_while() {
+    let mut bench = Bench::spindle();
+    bench.scheduler.hurry_background_work();
+    let classes = [Class::Client, Class::Repair, Class::Background];
+    let promised = bench.scheduler.shares.shares(|class| classes.contains(&class));
+    assert!(promised[Class::Repair as usize] == 0.3 && promised[Class::Background as usize] > 0.5);
+    let got = bench.saturate(&classes);
+    assert!((0.17..0.2).contains(&got[Class::Background as usize]), "{got:?}");
+}
+
+#[test]
 fn repair_takes_its_share_from_clients_and_no_more_and_seeks_once_for_each_request() {
     for (class, share) in [(Class::Repair, 0.3), (Class::UrgentRepair, 0.45)] {
         let mut bench = Bench::spindle();

@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, join_all, select};
 use futures::{Stream, StreamExt, stream};
+use weir_core::compat::Added;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{ExtentNumber, Heat};
 use weir_host::Instant;
@@ -555,6 +556,9 @@ impl Round<'_> {
             cleaner.too_many_slots.set(Some(first_slots).filter(|_| !self.is_copying_out))
         })?;
         let output = self.output.insert(Output::new(&placed.extent, &cell.nodes));
+        if !self.is_copying_out && cell.space().crowding() > 0.0 {
+            output.is_urgent = Added::if_switched_on(cell.settings().cluster_version, ());
+        }
         // A stripe that has the full size is filled, since no cleaning gets back the padding of one that falls short.
         let is_filled = output.room() >= cell.settings().max_extent_slots
             && (placed.extent.layout.scheme().data_pieces() > 1 || !cell.space().under_pressure);

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::try_join_all;
+use weir_core::compat::Added;
 use weir_core::{ExtentNumber, Geometry, Heat, Layout, PieceId, Scheme, Stripe};
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, Put};
@@ -21,6 +22,8 @@ pub struct Unwritten;
 
 pub struct Output {
     pub number: ExtentNumber,
+    /// See [`Put::is_urgent`].
+    pub is_urgent: Added<10, ()>,
     scheme: Scheme,
     signer: Option<Signer>,
     pieces: Vec<(PieceId, Rc<Node>)>,
@@ -48,6 +51,7 @@ impl Output {
     pub fn as_given(number: ExtentNumber, layout: &Layout, capacity_slots: u32, nodes: &Nodes) -> Self {
         Self {
             number,
+            is_urgent: Added::default(),
             scheme: layout.scheme(),
             signer: None,
             pieces: layout.pieces().iter().map(|piece| (piece.id, nodes.get(piece.node))).collect(),
@@ -125,7 +129,15 @@ impl Output {
             (self.scheme.piece_slots(self.capacity_slots), self.scheme.piece_slots(self.written_slots));
         let put = async |((piece, node), (unit, heat)): (&(_, Rc<Node>), (_, Vec<_>))| {
             let heat = if heat.iter().any(|&heat| heat > Heat::COLD) { heat } else { Vec::new() };
-            let put = Put { piece: *piece, capacity_slots, at, last, class: Class::Background, heat };
+            let put = Put {
+                piece: *piece,
+                capacity_slots,
+                at,
+                last,
+                class: Class::Background,
+                heat,
+                is_urgent: self.is_urgent,
+            };
             match node.while_responsive(node.call_in(Lane::Bulk, &put, unit)).await {
                 Some(Ok((Ok(()), _))) => Ok(()),
                 Some(Err(_)) => {

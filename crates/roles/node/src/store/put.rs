@@ -4,6 +4,7 @@
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
+use weir_device::Device;
 use weir_wire::node::{NodeError, Put};
 
 use super::disk::{Disk, WritePermit};
@@ -61,6 +62,9 @@ impl Store {
         let mut catalog = self.catalog.borrow_mut();
         let piece = catalog.accept_put(put, count)?;
         let disk = self.disk_with(piece.spindle).expect("a piece's spindle is known");
+        if put.is_urgent.get().is_some() {
+            self.disks.borrow().iter().flat_map(|disk| &disk.device).for_each(Device::hurry_background_work);
+        }
         let runs = vec![self.salt().apply(put.piece, put.at, slots)];
         let slots = SaltedSlots { salt: self.salt(), piece: put.piece, first: put.at, runs };
 

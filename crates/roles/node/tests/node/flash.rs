@@ -143,6 +143,7 @@ fn flash_caches_a_piece_of_an_unreachable_node() {
         last: true,
         class: Class::Background,
         heat: Vec::new(),
+        is_urgent: Default::default(),
     };
     rig.wait(rig.link.call_with(&put, slots(1, 0..16))).unwrap();
     assert_eq!(rewarm(&rig, 13..15), (Ok(()), slots(1, 5..6)));

@@ -215,7 +215,15 @@ impl Rig {
 
     pub fn send_put(&self, piece: u64, capacity_slots: u32, indices: Range<u32>, last: bool) -> Pending<Put> {
         let (at, class) = (indices.start, Class::Background);
-        let put = Put { piece: PieceId(piece), capacity_slots, at, last, class, heat: Vec::new() };
+        let put = Put {
+            piece: PieceId(piece),
+            capacity_slots,
+            at,
+            last,
+            class,
+            heat: Vec::new(),
+            is_urgent: Default::default(),
+        };
         self.link.call_with(&put, slots(piece, indices))
     }
 
