@@ -28,6 +28,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [cleaning-when-full](cleaning-when-full.md): many extents at once, long runs, and pacing the writers
 - [nearly-full-cells](nearly-full-cells.md): where the last room goes, and hot volumes behind a slow store
 - [layout](layout.md): putting a scattered volume back in order
+- [sorting-for-backups](sorting-for-backups.md): making backups of nightly snapshots fast, without copying what they share
 - [garbage-allowance](garbage-allowance.md): how much garbage a cell can afford, and which volumes get it
 - [gateway-threads](gateway-threads.md): shards under one session, and moving a volume with its clients
 - [overload](overload.md): why lateness everywhere is not taken for failure

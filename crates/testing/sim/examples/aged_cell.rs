@@ -1,7 +1,7 @@
 //! The main job in a cell's third year: 80% full and overwritten, with requests of mixed sizes, a backup and a lost node.
 //!
 //! It prints what happened in each ten seconds, and fails unless the load's last two fifths kept to the limits of the main
-//! job. It takes over six minutes, and about 25 GiB. `--help` lists the sizes, skews and fills that can be changed.
+//! job. It takes over six minutes, and over 32 GiB of memory. `--help` lists the sizes, skews and fills that can be changed.
 //!
 //!     cargo run --release -p weir-sim --example aged_cell
 

@@ -1,0 +1,35 @@
+# Backups of nightly snapshots
+
+With a snapshot every night, nearly all of a volume's blocks are shared, and [arranging](layout.md) may not move those. So a full backup paid a seek for every old write.
+A volume that gets full backups now sorts each day's blocks by address before the snapshot freezes them. No shared block is copied.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Copy shared blocks | Built once. It [doubled the snapshots' space](layout.md#snapshots), and each copy shows as changed in an incremental backup |
+| The same within a budget of an eighth of the volume | Not built. With seven snapshots that orders 1.8% a day, while 5% is scattered |
+| Store a permutation when an extent is squeezed | Not built. It orders only one extent, and a slow volume's day is hundreds of them |
+| Read gigabytes ahead, into the nodes' flash | Not built. Nightly backups of the fleet would write its flash nine times a day |
+| **Sort what the volume still keeps, in zones of 32 MiB** | Chosen. A zone then takes a seek for each day, and one for each write that was still unsorted that night |
+
+Arranging did some of this already, but only for a mebibyte that got four writes in one day. A zone is as large as read-ahead can afford, and windows are now aligned to zones, since one that lies across two pays for both.
+
+## What bounds the cost
+
+A zone is sorted when that saves eight seeks, and one for each 128 KiB that it moves. Fetching an unsorted write takes a seek, and the moving adds about a third to that. The next backup saves that seek, and so does each later one.
+Without full backups it would be pure waste: by computation about a fifth of the fleet's spindle time. An incremental backup reads each write once, so it gains nothing either.
+
+A snapshot may be served by another gateway than its volume. But its owner already reports its traffic, so the controller adds up the long reads, and tells the volume's owner with each new extent.
+
+## Measured
+
+In the simulator, `nightly_backup --volume-mib 512` read 236 MiB/s with sorting and 99 without, in one seed. The nodes used 2.28 and 2.23 times the volume.
+
+## Left open
+
+- That a volume is backed up is not stored. After a failover, the writes until the next backup stay unsorted.
+- A new owner has not counted the earlier writes, so it sorts a zone only after eight more.
+- Nothing mends what a snapshot has frozen unsorted, except being overwritten.
+- Many backups through one gateway share 256 MiB of read-ahead. Beyond about four, they get less than a zone at a time.
+- The runs that status shows do not fall with sorting, since it brings runs together and does not join them.
