@@ -92,8 +92,27 @@ The test is `the_copies_of_the_metadata_leave_a_very_small_full_cell_its_reserve
 
 **Options that were not built.** Keeping room for the copy on every node would cost every cell space for a move that hardly ever happens. Compacting first when the flash is full would not help once the flash has failed.
 
+## Garbage that nobody reports
+
+**How it showed.** After that fix, one of 960 seeds failed, among 3000 to 3159 and 4000 to 4799. In 4170 a trim of shared blocks was refused. At rest the cell had 99 slots free and the volume reported no garbage, where new data should have stopped at 228.
+Then 93001352 came back with another timing, and had an overwrite refused at 56 slots.
+
+**The cause,** as far as we know it. A volume neither reports nor cleans its first 19 slots of garbage, and can gain them after the cell is full. These cells have 136 slots for overwrites, and up to four volumes. We inferred that, and did not add up where the room went.
+
+**The fix.** New data leaves 24 slots for each volume, as far as those exceed a quarter of the room for overwrites. It is capped at six extents, and takes nothing from a real cell of up to 21 volumes. Where extents have their full size, it takes over 20,000 volumes to begin.
+
+| Timings of 30 that fail | Before | After |
+|---|---|---|
+| 4170 | 6, and 10 in an earlier build | 0 |
+| 93001352 | 5 | 2 |
+
+The test is `a_very_small_full_cell_takes_trims_of_shared_blocks`.
+
 ## What is left
 
-Seed 93001352, which once had a trim of a clone refused, was never traced, and has since taken another course.
+Those last two timings were not traced. A guess is the page that each piece takes, since cleaning there leaves extents of 11 to 13 slots. The cell's largest extent has 16 slots, where a real one has 256 or more.
+`a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` is expected to fail.
+
+In none of the 960 seeds did a checkpoint lack room for good, so the three classes and their assertion were still not built. The assertion could not hold yet either, for [the three reasons above](#gateways-ask-for-the-room).
 
 A copy that does move to a spindle still takes at least 1/64 of it, up to 1 GiB, and that room had been offered.

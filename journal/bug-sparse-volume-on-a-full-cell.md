@@ -54,4 +54,6 @@ These are simulated runs on six nodes of 96 MiB, which took about 88,000 blocks.
 
 Two more seeds of the first kind took 156 and 171 a second over 200 batches, with waits of 4.6 and 3.1 s. The dense volume took 292 a second, with a wait of 1.7 s. With all three changes, every idle cell wrote nothing.
 
+The tester's case was then run on real processes, with debug builds on a busy machine. The old build stalled after 3,008 overwrites, in one run. The new one took 8,000 in 52 and 54 s, in two runs, with waits of 3.4 and 3.8 s, and every block read back right.
+
 **The cost.** The garbage that waits for its set is still reported, so blocks are cleaned a little harder in its place. A round may hold 16,384 changed pages, or 34 MB, beyond the cache's limit.

@@ -208,3 +208,15 @@ fn checkpoints_that_free_nothing_do_not_use_up_the_last_reserve() {
 fn the_copies_of_the_metadata_leave_a_very_small_full_cell_its_reserves() {
     run_full(2086);
 }
+
+#[test]
+fn a_very_small_full_cell_takes_trims_of_shared_blocks() {
+    (0..4).for_each(|timing| weir_sim::run_full_with_other_timing(4170, timing));
+}
+
+// P20: in about one timing of fifteen, the room for overwrites goes, and no garbage is reported in its place.
+#[test]
+#[should_panic(expected = "pace")]
+fn a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing() {
+    (1..200).for_each(|timing| weir_sim::run_full_with_other_timing(93001352, timing));
+}

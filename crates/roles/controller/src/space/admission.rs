@@ -103,6 +103,7 @@ impl SpaceAccounts {
     pub fn watch_room(&mut self, now: Instant, volumes: &mut Volumes) {
         self.watch_garbage(now, volumes, now < self.waiting_until);
         self.keep_room_for_shared_trims(volumes);
+        self.levels.iter_mut().for_each(|level| level.keep_room_for_uncleaned(volumes.heads()));
         self.keep_room_for_reservations(volumes);
         self.read_levels();
     }

@@ -25,6 +25,7 @@ use weir_wire::control::{Open, WriteAdmission};
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A volume may hold this much garbage that is too little to clean or to report.
 const GC_FLOOR_SLOTS: u32 = 16;
+const MOST_UNCLEANED_EXTENTS: u64 = 8;
 
 /// The state of the cell for one number of copies. Bytes are those of one copy.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +51,8 @@ pub struct Level {
     pub(super) shared_trim_bytes: u64,
     /// Whether that is gone, and what is left is needed for overwrites or for other trims.
     pub(super) is_scarce: bool,
+    /// The room that is kept for garbage that is too little to clean, beyond what the growth reserve allows for.
+    uncleaned_bytes: u64,
     /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
     pub(super) capacity_after_losses: [u64; 2],
     pub write_admission: WriteAdmission,
@@ -87,6 +90,7 @@ impl Default for Level {
             has_room_to_overwrite: false,
             shared_trim_bytes: 0,
             is_scarce: false,
+            uncleaned_bytes: 0,
             capacity_after_losses: [0; 2],
             write_admission: WriteAdmission::Paused,
             shortage: None,
@@ -104,6 +108,16 @@ impl Default for Level {
 impl Level {
     pub(super) fn note_fault(&mut self, now: Instant) {
         self.fault_at.get_or_insert(now);
+    }
+
+    /// Once the cell is full, each volume may still gain some garbage that it neither reports nor cleans. That may take a
+    /// quarter of the room for overwrites, which is plenty unless the cell is very small. Of very many volumes, most are idle.
+    pub(super) fn keep_room_for_uncleaned(&mut self, volumes: usize) {
+        let overwrite_bytes = self.growth_bytes - self.gc_bytes;
+        self.uncleaned_bytes = (volumes as u64 * OWN_MAP_BYTES)
+            .min(overwrite_bytes)
+            .min(MOST_UNCLEANED_EXTENTS * self.extent_bytes)
+            .saturating_sub(overwrite_bytes / 4);
     }
 
     /// Returns the last reserve. In a small cell it takes more than half to clean a largest extent.
@@ -162,6 +176,7 @@ impl Level {
         let slots = slot::slots_in(
             self.reachable_bytes
                 .saturating_sub(self.growth_bytes + gc_floor_bytes)
+                .saturating_sub(self.uncleaned_bytes)
                 .saturating_sub(self.shared_trim_bytes)
                 .saturating_sub(self.reserved_bytes),
             extent_slots,
@@ -171,7 +186,7 @@ impl Level {
 
     /// Returns the free bytes that new data must leave.
     pub(super) fn new_data_floor_bytes(&self) -> u64 {
-        (self.growth_bytes + self.conversion_bytes)
+        (self.growth_bytes + self.conversion_bytes + self.uncleaned_bytes)
             .saturating_add(self.shared_trim_bytes)
             .saturating_add(self.reserved_bytes)
     }
@@ -193,7 +208,8 @@ impl Level {
     }
 
     pub(super) fn tight_bytes(&self) -> u64 {
-        (self.growth_bytes + self.growth_bytes / 2).saturating_add(self.shared_trim_bytes)
+        (self.growth_bytes + self.growth_bytes / 2 + self.uncleaned_bytes)
+            .saturating_add(self.shared_trim_bytes)
     }
 
     /// Whether new blocks are about to be refused, so that all that can be encoded should be.
