@@ -108,11 +108,20 @@ Then 93001352 came back with another timing, and had an overwrite refused at 56 
 
 The test is `a_very_small_full_cell_takes_trims_of_shared_blocks`.
 
+## Two checkpoints that each stopped halfway
+
+**How it showed.** With that fix, seed 15 of `full_cells_end_every_request_and_take_overwrites` failed, in 2 timings of 20. An earlier build had passed all 20, and we do not know whether that was chance.
+With about 16 slots left, a checkpoint that needed 17 or more took them all. Another volume's needed 8, and could not begin. The cell had over 200 slots of garbage.
+
+**The fix.** A checkpoint whose stated size exceeds the free room does not get the last reserve while others are drawing on it. That size is a worst case, so it may try after a second in which nobody has. One timing of the 20 still fails, which is too small a sample to size the gain.
+
 ## What is left
 
-Those last two timings were not traced. A guess is the page that each piece takes, since cleaning there leaves extents of 11 to 13 slots. The cell's largest extent has 16 slots, where a real one has 256 or more.
+That timing is number 19. A round in that cell can cost a checkpoint of 19 slots and free only a few, so the reserve drains until later checkpoints free the earlier ones.
+
+The two timings of 93001352 had a clone's trim refused, and were not traced. A guess is the page that each piece takes, since cleaning there leaves extents of 11 to 13 slots. The cell's largest extent has 16 slots, where a real one has 256 or more.
 `a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` is expected to fail.
 
-In none of the 960 seeds did a checkpoint lack room for good, so the three classes and their assertion were still not built. The assertion could not hold yet either, for [the three reasons above](#gateways-ask-for-the-room).
+The three classes and their assertion were still not built. The assertion could not hold yet, as seed 15 shows, and for [the three reasons above](#gateways-ask-for-the-room).
 
 A copy that does move to a spindle still takes at least 1/64 of it, up to 1 GiB, and that room had been offered.

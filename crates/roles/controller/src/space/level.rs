@@ -145,6 +145,10 @@ impl Level {
         (self.extent_bytes / 4).max(self.asked_checkpoint_bytes.min(self.extent_bytes * 3 / 4))
     }
 
+    pub(super) fn can_checkpoint(&self) -> bool {
+        self.free_bytes >= self.asked_checkpoint_bytes
+    }
+
     pub(super) fn can_clean(&self, live_slots: u32) -> bool {
         self.free_bytes >= slot::piece_bytes(live_slots) + self.checkpoint_bytes()
     }

@@ -39,10 +39,9 @@ use garbage::GarbagePlan;
 use level::Level;
 use pending_frees::PendingFrees;
 use refusals::Waits;
-use reserve::ReserveGrant;
 use weir_core::compat::ClusterVersion;
 use weir_core::spindle::entries_on_equal_spindles;
-use weir_core::{NodeId, Piece, PieceId, Policy, Scheme};
+use weir_core::{NodeId, Piece, PieceId, Policy, Scheme, VolumeId};
 use weir_host::Instant;
 use weir_placement::{Movable, NoGain, NodeSpec, Nodes, PieceMove, ProtectedScheme, SpaceMap, Tables};
 use weir_wire::control::{Extent, Settings, Space, WriteAdmission};
@@ -91,7 +90,9 @@ pub struct SpaceAccounts {
     /// There is one level for each number of copies.
     levels: [Level; 2],
     waits: [Waits; 2],
-    reserve_grant: Option<ReserveGrant>,
+    reserve_grant: Option<VolumeId>,
+    /// When any volume last drew on the last reserve.
+    reserve_drawn_at: Instant,
     /// The raw bytes that have entered or left the space map since the levels were read from it.
     changed_bytes: u64,
     is_tight: bool,
@@ -137,6 +138,7 @@ impl SpaceAccounts {
             waits: Default::default(),
             levels: [Level::default(); 2],
             reserve_grant: None,
+            reserve_drawn_at: Instant::default(),
             changed_bytes: 0,
             is_tight: false,
             waiting_until: Instant::default(),

@@ -29,12 +29,6 @@ const IDLE_GRANT: Duration = Duration::from_secs(1);
 /// However many volumes there are, repair leaves no more than this for their checkpoints. Most of so many are idle.
 const MOST_EXTENTS_FOR_MAPS: u64 = 4;
 
-#[derive(Clone, Copy)]
-pub struct ReserveGrant {
-    to: VolumeId,
-    drawn_at: Instant,
-}
-
 /// What a new extent may take.
 pub struct Limits {
     pub mode: Mode,
@@ -86,6 +80,14 @@ impl SpaceAccounts {
         }
         let floor: fn(&Level) -> u64 = match open.purpose {
             _ if !self.is_tight() => return SmallVec::new(),
+            // One that stopped halfway would keep all others out. Its size is a worst case, so it may try once they have stopped.
+            Purpose::Gc
+                if !level.can_checkpoint()
+                    && self.reserve_grant != Some(open.volume)
+                    && self.is_reserve_busy(now) =>
+            {
+                return SmallVec::new();
+            }
             Purpose::Gc => |_| 0,
             // A victim that is left half moved has taken room, and gives none back.
             Purpose::Cleaning { .. }
@@ -183,7 +185,7 @@ impl SpaceAccounts {
     }
 
     pub(super) fn grant_reserve(&mut self, now: Instant, volumes: &Volumes, to: VolumeId) {
-        self.reserve_grant = Some(ReserveGrant { to, drawn_at: now });
+        (self.reserve_grant, self.reserve_drawn_at) = (Some(to), now);
         // No reserve is sized for what a log must write again.
         if volumes[to].is_recovering_log {
             self.note_fault(now);
@@ -191,17 +193,16 @@ impl SpaceAccounts {
     }
 
     pub fn end_reserve_grant(&mut self, volume: VolumeId) {
-        self.reserve_grant.take_if(|reserve_grant| reserve_grant.to == volume);
+        self.reserve_grant.take_if(|to| *to == volume);
     }
 
     fn is_reserve_granted_to_another(&self, now: Instant, volumes: &Volumes, asker: VolumeId) -> bool {
-        let is_in_use = |reserve_grant: ReserveGrant| {
-            let holder = volumes.get(reserve_grant.to);
-            holder.is_some_and(|volume| {
-                volume.kept.open_extents > 0 || now - reserve_grant.drawn_at < IDLE_GRANT
-            })
-        };
-        self.reserve_grant.is_some_and(|reserve_grant| reserve_grant.to != asker && is_in_use(reserve_grant))
+        let holder = self.reserve_grant.filter(|&to| to != asker).and_then(|to| volumes.get(to));
+        holder.is_some_and(|volume| volume.kept.open_extents > 0 || self.is_reserve_busy(now))
+    }
+
+    fn is_reserve_busy(&self, now: Instant) -> bool {
+        now - self.reserve_drawn_at < IDLE_GRANT
     }
 
     /// Whether the headroom is broken. Refusing background work would then only keep it broken.
