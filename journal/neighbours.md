@@ -73,6 +73,10 @@ The simulator had 4.1 ms with the same disks and load, so most of the delay had 
 - **Quiet logs waited for openings.** A log left a crowded journal at once, and its next write then waited for the controller, its store and the recorders. `weir top` put up to two fifths of slow writes' time in the queue.
   A log now opens its next extent first. With a store that takes 200 ms, 7 of 900 quiet writes had waited for it, and now none does.
 
+**The scenario has not been shown to pass since.** The second change alone did not help on a 32-core VM that also ran three large simulations: 20 and 23 ms with it, and 13 and 15 without, though the floods wrote a quarter more with it.
+With both, a profile had no `madvise` among the loops' long turns, and no turn of 6 ms. Four shortened runs on eight cores of a busy machine still had 11 to 19 ms, mostly at the journals and on the way.
+Eight cores [had been too few before](floods.md#figures), so those runs settle nothing.
+
 ## The stopwatch
 
 | Option | Result |
