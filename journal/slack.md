@@ -3,6 +3,7 @@
 [`peak` passed](peak.md) at 76 µs an operation, but failed whenever the host took a core away, and a long backlog might never drain.
 We made a budget, and found that **a turn of a loop is the largest thing that can be saved.** Loops now pause longer while cores are short, and a commit no longer waits out those pauses.
 The cleaner skips dead slots, probes are bounded, and a gateway takes about half the memory.
+An operation now takes about 65 µs. **The goals of 60 µs, of a pass over TCP and of half as much again are all missed.**
 
 **How we measured.** A temporary patch counted events, and gave each change a switch that a running cluster read once a second. The machine was a 32-core AMD EPYC VM with files on tmpfs,
 and the load ran on it too. Unless it says otherwise, a row is one window of 5 or 6 s of `peak`'s load, without the loss of a node. Only rows of one table come from one cluster.
@@ -78,6 +79,17 @@ We had other threads spin for 15 to 20 s, and watched what followed at 300,000 o
 
 **An operation costs more in a backlog,** 83 µs in place of 73, which was more than the machine had to spare. Full journals triple compaction's moves. A quarter of the nodes come into doubt on every thread, and probes become a fifth of all calls.
 Logs leave crowded nodes, which doubles the openings. Cleaners that are behind are no longer paced, and take seeks from destaging. And the hot volumes, whose operations are the cheapest, are the ones that are held back.
+
+## The runs
+
+These have all the changes, and the host took no more than 0.1 cores. Neither `peak` without either option nor `peak-two-copies` was run as written.
+
+| As written, one run each | Op/s | µs | MiB | Reads over 10 ms: before, from the kill, afterwards | Write p99 | |
+|---|---|---|---|---|---|---|
+| `peak` over TCP | 299,908 | 74 | 3,797 | 0.73, **1.05**, 0.69% | 17.2 ms | **failed** |
+| `peak` at 1.25 times its rate | 374,942 | 62 | 4,162 | **1.9, 11, 5.1%** | **118 ms** | **failed** |
+
+Before the loss, earlier builds had 0.50 to 0.54% of slow reads without TCP. The longer pauses explain about 0.04 of the difference, since they push more misses past 10 ms. We do not know whether TCP explains the rest.
 
 ## Half as much again
 
