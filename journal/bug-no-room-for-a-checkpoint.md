@@ -117,11 +117,11 @@ With about 16 slots left, a checkpoint that needed 17 or more took them all. Ano
 
 ## What is left
 
-That timing is number 19. A round in that cell can cost a checkpoint of 19 slots and free only a few, so the reserve drains until later checkpoints free the earlier ones.
+That timing is number 19. There no checkpoint was stuck, but with 28 slots free all three cleaners were refused for a minute, though some of their victims should have fitted. A round in that cell can cost a checkpoint of 19 slots and free only a few, so the reserve drains until later checkpoints free the earlier ones.
 
 The two timings of 93001352 had a clone's trim refused, and were not traced. A guess is the page that each piece takes, since cleaning there leaves extents of 11 to 13 slots. The cell's largest extent has 16 slots, where a real one has 256 or more.
 `a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` is expected to fail.
 
-The three classes and their assertion were still not built. The assertion could not hold yet, as seed 15 shows, and for [the three reasons above](#gateways-ask-for-the-room).
+The three classes and their assertion were still not built. The assertion could not hold yet, for [the three reasons above](#gateways-ask-for-the-room).
 
 A copy that does move to a spindle still takes at least 1/64 of it, up to 1 GiB, and that room had been offered.
