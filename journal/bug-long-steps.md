@@ -44,3 +44,26 @@ Draining a 48 TB node among 1.9 million extents still cost one or two failovers 
 
 **An independent review** found two faults, which are mended and have tests in the same file. Remains kept a volume's open extents, and the controller panicked when it came to seal one whose
 creator was gone. Those are now deleted at once. And one bad piece in a tick that was full had its whole node visited again, so a stream of them kept every tick full. A few are now always looked at directly.
+
+## The commands, measured at last
+
+We had taken the grant for the worst step that was left, and had planned a protocol of pages for it. `true_size long-steps commands` showed that it is the shortest.
+It pings the leader every 5 ms, in a cell of 128 nodes whose largest volume has 81,920 stripes. These are the longest waits, in ms, on 24 cores with a load of 50 to 100. No run had a needless failover.
+
+| | 8 racks, 80 to 84% full, three runs before | The same afterwards, one run | 128 domains, 93% full, one run afterwards |
+|---|---|---|---|
+| Opening the volume | 52, 68, 55 | 78 | 103 |
+| A new policy for it | 183, 234, 194 | 270 | 215 |
+| Draining a largest node | 771, 824, 934 | 347 | 190 |
+| The leader's death, in s | 5, 3, 3 | 3 | 2 |
+
+**The drain was not slow for its dry run,** which those cells did not need. A profile put 29 of its 42 samples, and 88 of the 123 of a new term, in the deep rows of the demand.
+Each row is counted when a search first needs it, and each count scanned all 1.5 million groups. The space map now also sums extents by their sets of domains, of which eight racks have 28.
+It gives that up beyond 65,536 sets, where it would only double the memory. The leader's death, printed in whole seconds on a busier machine, did not show the gain that the profile promised.
+
+**The dry run itself** plans a move for each piece, at about 13 µs, so it would take 1.7 s for a full node of 48 TB. Above 8,192 pieces it now runs on another thread, on a copy of the space map, while the command's caller asks again.
+Slices were the other choice, but they need the same copy. The outcome holds for 15 s, and only while the members, their sizes and the numbers of copies in use are the same.
+It misses what is written meanwhile, which is a few GB at the peak, and a dry run holds back three more pieces on each node than placement does. A drain gives up no piece before it has been rebuilt, so a wrong outcome costs headroom and no data.
+A unit test covers that path, but no run at true size is known to have taken it.
+
+What is left grows with one volume and its snapshots, apart from the start of a term and the copy of the space map.

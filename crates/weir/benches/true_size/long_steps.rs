@@ -1,15 +1,15 @@
 //! One large event in a full cell must be got through, and must not make its controllers depose each other for ever.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::Rng;
-use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, VolumeId, slot};
+use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Policy, Scheme, VolumeId, slot};
 use weir_host::Host;
-use weir_wire::admin::DeleteVolumes;
-use weir_wire::control::{Extent, ExtentState, Origin};
+use weir_wire::admin::{ChangePolicy, DeleteVolumes, DrainNode, ResumeNode};
+use weir_wire::control::{Extent, ExtentState, Origin, Ping};
 use weir_wire::status::{NodeState, Status};
 
 use crate::cell::FIRST_PIECE;
@@ -18,8 +18,9 @@ use crate::owner::Session;
 use crate::rig::Rig;
 
 const VOLUMES: usize = 3000;
+/// The first volume has this many of the stripes, which is 64 TiB and a quarter as much garbage.
+const LARGEST_VOLUME_STRIPES: usize = 80 << 10;
 const REBUILD_AFTER: Duration = Duration::from_secs(60);
-const SETTINGS: &str = "failure_domain = \"rack\"\nkeep_deleted = \"15s\"";
 const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -30,6 +31,8 @@ enum Event {
     RackAlone,
     /// Some of the volumes are deleted, and the time for which they are kept runs out
     Purge,
+    /// A volume of the largest size is opened and given a new policy, and a largest node is drained and resumed
+    Commands,
 }
 
 #[derive(clap::Args)]
@@ -37,6 +40,8 @@ pub struct Flags {
     event: Event,
     #[arg(long, default_value_t = 128)]
     nodes: usize,
+    #[arg(long, default_value = "rack")]
+    failure_domain: String,
     #[arg(long, default_value_t = 70)]
     percent_full: u64,
     #[arg(long, default_value_t = 50)]
@@ -47,7 +52,8 @@ pub struct Flags {
 }
 
 pub async fn run(host: &Host, flags: Flags) -> Result<()> {
-    let rig = Rig::start_with(host, true, 1, flags.nodes, REBUILD_AFTER, SETTINGS).await?.remove(0);
+    let settings = format!("failure_domain = \"{}\"\nkeep_deleted = \"15s\"", flags.failure_domain);
+    let rig = Rig::start_with(host, true, 1, flags.nodes, REBUILD_AFTER, &settings).await?.remove(0);
     let volumes = rig.create_volumes(0..VOLUMES, "--size 1TiB --copies 3 --stripe 4+2").await?;
     rig.plant(stripes(&rig, flags.percent_full, &volumes)?).await?;
     rig.all_up().await;
@@ -62,6 +68,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     );
 
     match flags.event {
+        Event::Commands => return give_commands(&rig, &session, volumes[0], &before).await,
         Event::Rack => {
             rig.fleet.nodes.iter().step_by(RACKS).for_each(|node| node.is_silent.store(true, Relaxed));
             rig.cluster.kill(&before.active_controller)?;
@@ -81,7 +88,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     }
     let is_over = |status: &Status| match flags.event {
         Event::Rack | Event::RackAlone => status.nodes.iter().any(|node| node.state == NodeState::Lost),
-        Event::Purge => status.deleted.volumes == 0,
+        Event::Purge | Event::Commands => status.deleted.volumes == 0,
     };
 
     let (began, mut last) = (host.now(), before.clone());
@@ -105,6 +112,42 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     }
 }
 
+async fn give_commands(rig: &Rig, session: &Session, largest: VolumeId, before: &Status) -> Result<()> {
+    timed(rig, "opening", session.claim(rig, largest)).await?.release().await;
+    for stripe in ["4+1", "4+2"] {
+        let policy = Policy::new(if stripe == "4+1" { 2 } else { 3 }, Some(stripe.parse()?))?;
+        let call = ChangePolicy { name: "v0".into(), policy, seen: Default::default() };
+        println!("  {:?}", timed(rig, "a new policy", rig.controllers.call(&call)).await);
+    }
+    let largest = before.nodes.iter().max_by_key(|node| node.capacity_bytes).expect("there are nodes");
+    let name = || largest.name.clone();
+    println!("  {:?}", timed(rig, "a drain", rig.controllers.call(&DrainNode { name: name() })).await);
+    println!("  {:?}", timed(rig, "resuming", rig.controllers.call(&ResumeNode { name: name() })).await);
+    let failovers = rig.status().await.term.0 - before.term.0;
+    ensure!(failovers == 0, "the commands cost {failovers} failovers");
+
+    timed(rig, "the leader's death", async { rig.cluster.kill(&before.active_controller) }).await?;
+    let failovers = rig.status().await.term.0 - before.term.0;
+    ensure!(failovers == 1, "the leader's death cost {failovers} failovers");
+    Ok(())
+}
+
+/// Prints the longest that a ping waited during `event`, or during the work that followed from it.
+async fn timed<T>(rig: &Rig, what: &str, event: impl Future<Output = T>) -> T {
+    let (host, mut longest) = (&rig.host, Duration::ZERO);
+    let pings = async {
+        loop {
+            let sent = host.now();
+            rig.controllers.call(&Ping).await;
+            longest = longest.max(host.now() - sent);
+            host.sleep(SECOND / 200).await;
+        }
+    };
+    let (outcome, _) = futures::join!(event, host.timeout(15 * SECOND, pings));
+    println!("{what}: a ping has waited {longest:.0?}");
+    outcome
+}
+
 /// Returns 4+2 stripes of 1 GiB, each in six racks.
 fn stripes(
     rig: &Rig,
@@ -118,13 +161,15 @@ fn stripes(
     let lots: Vec<_> =
         nodes.flat_map(|(node, id)| vec![NodeId(id); node.profile.spindles as usize]).collect();
     let mut rng = rig.host.rng();
-    Ok((0..count).zip(volumes.iter().cycle()).map(move |(index, &volume)| {
+    let owners = std::iter::repeat_n(&volumes[0], LARGEST_VOLUME_STRIPES).chain(volumes[1..].iter().cycle());
+    let mut numbers = BTreeMap::<VolumeId, u64>::new();
+    Ok((0..count).zip(owners).map(move |(index, &volume)| {
         let mut racks = BTreeSet::new();
         let drawn = std::iter::repeat_with(|| lots[rng.random_range(0..lots.len())]);
         let apart = drawn.filter(|node| racks.insert(node.0 as usize % RACKS)).take(6);
         let pieces = apart.zip(FIRST_PIECE + 6 * index..).map(|(node, id)| Piece { id: PieceId(id), node });
         let extent = Extent {
-            number: ExtentNumber(1 + index / volumes.len() as u64),
+            number: ExtentNumber(*numbers.entry(volume).and_modify(|number| *number += 1).or_insert(1)),
             origin: Origin::Log,
             state: ExtentState::Sealed { slots },
             version: 1,

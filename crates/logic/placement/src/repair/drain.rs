@@ -14,19 +14,20 @@ const PIECES_HELD_BACK_IN_DRY_RUN: u64 = 4;
 impl SpaceMap {
     /// Whether the other members could take all that `node` holds, and keep their headroom.
     pub fn can_drain(&self, node: NodeId) -> Result<(), Refusal> {
+        self.can_plainly_drain(node).unwrap_or_else(|| self.clone().try_drain(node))
+    }
+
+    /// Answers the same question, unless that takes a dry run.
+    pub fn can_plainly_drain(&self, node: NodeId) -> Option<Result<(), Refusal>> {
         let staying: Vec<_> =
             self.members().map(|(member, _)| member).filter(|&member| member != node).collect();
         let (members, needed) = (self.domains_of(&staying).len(), self.widest() + 1);
         if members < needed {
-            return Err(Refusal::TooFewDomains { needed, members });
+            return Some(Err(Refusal::TooFewDomains { needed, members }));
         }
-        // This check assumes the worst target for every piece. Only if it fails is there a dry run, on a
-        // copy.
-        if Headroom::new(self, WhatIf { without: &[node], ..WhatIf::default() }).deficit_bytes() == 0 {
-            return Ok(());
-        }
-        let (dry_run, stranded_bytes) = self.after_drain(node);
-        dry_run.check_dry_run(stranded_bytes)
+        // This check assumes the worst target for every piece.
+        let at_worst = WhatIf { without: &[node], ..WhatIf::default() };
+        (Headroom::new(self, at_worst).deficit_bytes() == 0).then_some(Ok(()))
     }
 
     fn check_dry_run(&self, stranded_bytes: u64) -> Result<(), Refusal> {
@@ -42,13 +43,18 @@ impl SpaceMap {
         self.account(node).map_or(0, |account| account.capacity_bytes)
     }
 
-    /// Returns a copy on which `node` has been drained, and the bytes that found no target.
-    pub fn after_drain(&self, node: NodeId) -> (Self, u64) {
-        let mut dry_run = self.clone();
-        self.members().for_each(|(member, _)| dry_run.set_availability(member, Availability::Accepting));
-        dry_run.set_availability(node, Availability::Gone);
-        let stranded_bytes = dry_run.rebuild_everything();
-        (dry_run, stranded_bytes)
+    /// Makes a dry run: moves the node's pieces in this map, which must be a copy, and checks what comes of that.
+    pub fn try_drain(&mut self, node: NodeId) -> Result<(), Refusal> {
+        for (member, _) in self.member_capacities() {
+            self.set_availability(member, Availability::Accepting);
+        }
+        self.set_availability(node, Availability::Gone);
+        let stranded_bytes = self.rebuild_everything();
+        self.check_dry_run(stranded_bytes)
+    }
+
+    pub fn member_capacities(&self) -> Vec<(NodeId, u64)> {
+        self.members().map(|(member, account)| (member, account.capacity_bytes)).collect()
     }
 
     /// Returns a copy on which `node` has `bytes` less, if the cluster would keep its headroom. Whatever no longer fits

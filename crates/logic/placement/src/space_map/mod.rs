@@ -377,12 +377,16 @@ impl SpaceMap {
     pub(crate) fn demand_row_below(&self, width: usize, unit: Unit, set: &DomainSet) -> Vec<u64> {
         let holds = |nodes: &Nodes, domain| nodes.iter().any(|&node| self.domain_of(node) == domain);
         let rows = self.narrower_than(width).map(|(width, of_width)| {
+            let amount = |group: &Group| unit.of(group.extents, group.piece_bytes);
+            if let Some(sets) = &of_width.by_domains {
+                let extents = sets.iter().map(|(domains, group)| (domains.clone(), amount(group)));
+                return of_width.demand(unit).row(set, extents);
+            }
             let groups = self
                 .groups
                 .iter()
                 .filter(|(nodes, _)| nodes.len() == width && set.iter().all(|&domain| holds(nodes, domain)));
-            let extents = groups
-                .map(|(nodes, group)| (self.domains_of(nodes), unit.of(group.extents, group.piece_bytes)));
+            let extents = groups.map(|(nodes, group)| (self.domains_of(nodes), amount(group)));
             of_width.demand(unit).row(set, extents)
         });
         let add = |mut sum: Vec<u64>, row: Vec<u64>| {

@@ -1,10 +1,14 @@
 //! The sums over the extents that have one number of pieces. They are kept apart, so that the headroom can leave out
 //! those that are [being narrowed](crate::Narrowing) without counting anything again.
 
+use rustc_hash::FxHashMap;
 use weir_core::NodeId;
 
 use super::demand::{Demand, DomainSet};
 use super::{Group, Unit};
+
+/// Beyond this, the sets of domains are not much fewer than the extents, and are not worth their memory.
+const MAX_DOMAIN_SETS: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct OfWidth {
@@ -13,11 +17,14 @@ pub(super) struct OfWidth {
     on_nodes: Vec<Group>,
     /// There is one for each [`Unit`].
     demands: [Demand; 2],
+    /// The extents by their failure domains, unless those sets have once been too many. A million extents in eight racks
+    /// make 28 sets.
+    pub by_domains: Option<FxHashMap<DomainSet, Group>>,
 }
 
 impl OfWidth {
     pub fn new(domains: usize) -> Self {
-        let mut new = Self::default();
+        let mut new = Self { by_domains: Some(FxHashMap::default()), ..Self::default() };
         new.grow_to(domains);
         new
     }
@@ -33,6 +40,14 @@ impl OfWidth {
             sum.piece_bytes = sum.piece_bytes.strict_add_signed(sign * group.piece_bytes.cast_signed());
         };
         apply(&mut self.total);
+        if let Some(sets) = &mut self.by_domains {
+            let sum = sets.entry(domains.clone()).or_default();
+            apply(sum);
+            if sum.extents == 0 {
+                sets.remove(domains);
+            }
+        }
+        self.by_domains.take_if(|sets| sets.len() > MAX_DOMAIN_SETS);
         for &NodeId(node) in nodes {
             self.on_nodes.resize(self.on_nodes.len().max(node as usize + 1), Group::default());
             apply(&mut self.on_nodes[node as usize]);

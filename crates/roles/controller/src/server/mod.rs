@@ -4,6 +4,7 @@ mod admin;
 mod authorization;
 mod commands;
 mod control;
+mod cordons;
 mod disks;
 mod editions;
 mod evictions;

@@ -8,12 +8,13 @@
 //! - `refusals` ends the wait of clients for whom no extent can be placed.
 //! - `shared_trims` keeps room for trims of the blocks that snapshots hold.
 //! - `narrowing` keeps room for the extents that have too many pieces for the failure domains that are left.
-//! - `withdrawals` says whether the cell can do without a node or a disk.
+//! - `withdrawals` says whether the cell can do without a node or a disk, and `drain_trial` makes the dry run for that.
 //! - `credit` finds the room from which gateways open extents by themselves.
 //! - `garbage` decides how much garbage volumes may keep.
 
 mod admission;
 mod credit;
+mod drain_trial;
 mod garbage;
 pub mod growth;
 mod level;
@@ -35,6 +36,7 @@ mod withdrawals;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use drain_trial::LongTrial;
 use garbage::GarbagePlan;
 use level::Level;
 use pending_frees::PendingFrees;
@@ -52,6 +54,7 @@ use crate::membership::Membership;
 
 pub use admission::{Backlog, Growth};
 pub use credit::Cover;
+pub use drain_trial::{BeforeDrain, DrainOutcome};
 pub use garbage::WriteHistory;
 pub use moves::{Move, planned_node};
 pub use pending_frees::SealDeleteBatch;
@@ -100,6 +103,7 @@ pub struct SpaceAccounts {
     waiting_until: Instant,
     garbage: GarbagePlan,
     cover_check: credit::CoverCheck,
+    long_trial: Option<LongTrial>,
 }
 
 impl SpaceAccounts {
@@ -111,6 +115,7 @@ impl SpaceAccounts {
             kept_below,
             pending_frees: Vec::new(),
             building_bytes: 0,
+            long_trial: None,
             late_nodes: Vec::new(),
             begun_trim_bytes: 0,
             useless_stripes: BTreeMap::new(),

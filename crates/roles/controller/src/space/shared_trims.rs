@@ -8,7 +8,7 @@
 use weir_core::size::Size;
 use weir_core::{NodeId, Policy, Scheme, VolumeId};
 use weir_placement::Refusal;
-use weir_placement::{OWN_MAP_BYTES, SpaceMap, shared_trim_bytes};
+use weir_placement::{OWN_MAP_BYTES, shared_trim_bytes};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::SpaceAccounts;
@@ -83,33 +83,28 @@ impl SpaceAccounts {
         Ok(())
     }
 
-    pub fn check_can_drain(&self, volumes: &Volumes, node: NodeId) -> Result<(), AdminError> {
-        self.map.can_drain(node).map_err(with_code)?;
-        // A dry run is slow. The node's pieces cost at most their own size, and as much again in headroom.
+    /// The node's pieces cost at most their own size, and as much again in headroom.
+    pub(super) fn drain_plainly_leaves_room_for_trims(&self, volumes: &Volumes, node: NodeId) -> bool {
         let most_lost_bytes = 2 * self.map.capacity_bytes_of(node);
-        let is_ample = |copies| {
+        volumes.copies_in_use().all(|copies| {
             self.room_for_trims(copies)
                 .is_none_or(|bytes| self.level(copies).free_bytes >= bytes.saturating_add(most_lost_bytes))
-        };
-        match volumes.copies_in_use().all(is_ample) {
-            true => Ok(()),
-            false => self.check_leaves_room_for_trims(volumes, &self.map.after_drain(node).0),
-        }
+        })
     }
 
     pub fn check_can_shrink(&self, volumes: &Volumes, node: NodeId, bytes: u64) -> Result<(), AdminError> {
         let afterwards = self.map.after_shrinking(node, bytes).map_err(with_code)?;
-        self.check_leaves_room_for_trims(volumes, &afterwards)
+        self.check_leaves_room_for_trims(volumes, |copies| afterwards.free_bytes(Scheme::Copies(copies)))
     }
 
-    fn check_leaves_room_for_trims(
+    pub(super) fn check_leaves_room_for_trims(
         &self,
         volumes: &Volumes,
-        afterwards: &SpaceMap,
+        free_bytes_afterwards: impl Fn(u8) -> u64,
     ) -> Result<(), AdminError> {
         let short_bytes = |copies: u8| {
-            let free_bytes = afterwards.free_bytes(Scheme::Copies(copies))
-                + self.returning_bytes(volumes) / u64::from(copies);
+            let free_bytes =
+                free_bytes_afterwards(copies) + self.returning_bytes(volumes) / u64::from(copies);
             self.room_for_trims(copies)?.checked_sub(free_bytes)
         };
         match volumes.copies_in_use().filter_map(short_bytes).max() {
@@ -148,7 +143,7 @@ fn raw_bytes_for(shared_bytes: u64, policy: Policy) -> u64 {
     shared_trim_bytes(shared_bytes) * u64::from(policy.copies())
 }
 
-fn with_code(why: Refusal) -> AdminError {
+pub(super) fn with_code(why: Refusal) -> AdminError {
     let code = match why {
         Refusal::TooFewDomains { .. } => ErrorCode::TooFewFailureDomains,
         Refusal::TooFewAvailable { .. } => ErrorCode::NodeDown,

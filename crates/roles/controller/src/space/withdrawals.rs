@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_core::NodeId;
+use weir_host::Instant;
 use weir_wire::{AdminError, refusal};
 
 use super::SpaceAccounts;
@@ -12,12 +13,13 @@ use crate::ownership::Volumes;
 impl SpaceAccounts {
     pub fn check_can_withdraw(
         &self,
+        now: Instant,
         volumes: &Volumes,
         nodes: &Membership,
         withdrawal: Withdrawal,
     ) -> Result<(), AdminError> {
         match withdrawal {
-            Withdrawal::Node(id) => self.check_can_do_without(volumes, nodes, id),
+            Withdrawal::Node(id) => self.check_can_do_without(now, volumes, nodes, id),
             Withdrawal::Spindle(id, bytes) => self.check_can_shrink(volumes, id, bytes),
             Withdrawal::LastFlash(id) => self.can_spare_a_journal(volumes, nodes, id),
         }
@@ -26,6 +28,7 @@ impl SpaceAccounts {
     /// Fails unless the other nodes could hold everything, with headroom.
     fn check_can_do_without(
         &self,
+        now: Instant,
         volumes: &Volumes,
         nodes: &Membership,
         id: NodeId,
@@ -39,7 +42,7 @@ impl SpaceAccounts {
                 "{copies} copies need {needed} failure domains, and {domains} would be left"
             ));
         }
-        self.check_can_drain(volumes, id)
+        self.check_can_drain(now, volumes, id)
     }
 
     /// A node without flash takes no appends. After the losses that a policy survives, a takeover must still find

@@ -35,7 +35,9 @@ impl ControllerState {
         if call.even_with_last_copies.get().is_none() && node.disk_given_up_by(&call.command).is_some() {
             self.check_has_no_lost_slot(&call.node)?;
         }
-        let check = |nodes: &_, withdrawal| self.space.check_can_withdraw(&self.volumes, nodes, withdrawal);
+        let now = self.cx.now;
+        let check =
+            |nodes: &_, withdrawal| self.space.check_can_withdraw(now, &self.volumes, nodes, withdrawal);
         let id = self.nodes.admit_disk_command(&mut self.cx, &self.extents, call, check)?;
         self.follow_drain_orders(id);
         Ok(id)

@@ -12,6 +12,7 @@ use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::*;
 use super::snapshots::request;
+use crate::space::BeforeDrain;
 use crate::versions::MAX_SNAPSHOTS;
 
 #[test]
@@ -169,6 +170,26 @@ fn the_drain_of_a_large_node_is_planned_in_slices() {
 }
 
 #[test]
+fn the_dry_run_before_a_large_drain_is_made_between_steps_and_holds_only_for_the_same_members() {
+    let mut rig = Rig::new(&[16 << 10; 5]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 27_000);
+    let BeforeDrain::Try(trial) = rig.cell.prepare_drain("n0") else { panic!("it would be tried at once") };
+    assert!(matches!(rig.cell.prepare_drain("n1"), BeforeDrain::AwaitTrial));
+    rig.run(1.0);
+    rig.cell.note_drain_outcome(trial.run());
+    assert!(matches!(rig.cell.prepare_drain("n0"), BeforeDrain::Nothing));
+    assert_eq!(rig.cell.drain_node("n0").unwrap_err().code, ErrorCode::NoSpace);
+
+    rig.add_node(1 << 10);
+    rig.run(2.0);
+    let BeforeDrain::Try(trial) = rig.cell.prepare_drain("n0") else { panic!("the old outcome still holds") };
+    rig.cell.note_drain_outcome(trial.run());
+    rig.run(20.0);
+    assert!(matches!(rig.cell.prepare_drain("n0"), BeforeDrain::Try(_)));
+}
+
+#[test]
 fn a_large_volume_is_given_a_new_policy_in_slices() {
     let mut rig = Rig::new(&[96 << 10; 6]);
     rig.hold_builds = true;
@@ -231,7 +252,7 @@ fn the_check_before_a_node_is_spared_visits_only_extents_with_another_bad_piece(
     assert!(rig.cell.forget_node(&name, false).unwrap_err().message.contains("in 1 extents"));
 }
 
-// H1: a grant, the checks of a new policy and of a drain, and the start of a term still take one step.
+// H1: a grant, the check of a new policy, and the start of a term still take one step.
 #[test]
 #[should_panic(expected = "extents are granted in one step")]
 fn a_large_volume_is_granted_in_slices() {
