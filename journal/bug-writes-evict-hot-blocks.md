@@ -37,3 +37,5 @@ We first applied it to all slots that nobody has read. But a prefetch comes only
 Even that wider rule changed none of eight synthetic loads, the main job among them, in the third decimal. So this bug is unlikely to be why `scenario flash` once missed its limit.
 
 The test keeps its 32 seeds, its limits and its workload.
+
+With the rule, `scenario flash` passed in one run on eight cores of its own, with 0.7% of reads slow against a limit of 5%. On a busy machine, where the load itself ran 3 ms late, it missed that limit.

@@ -21,7 +21,7 @@ that gives the cleaners only `rebuild_after`. At true size, that is minutes in w
 The controller plans for the largest number of losses that both the policy and the live data would survive: two, one or none.
 
 - **The planned allowance is never under a quarter of the live data.** Where live data would only just fit after a loss, the exact answer is no garbage at all, and
-  cleaning without end. In that narrow band a loss may still make writes wait for the cleaners, which begin when the nodes become suspect.
+  cleaning without end. In that narrow band a loss may still make writes wait for the cleaners, which begin when the nodes become suspect. (For a single loss it [now goes down to an eighth](aged-main-job.md).)
 - **During a repair the allowance does not fall for a further loss,** since that cleaning would compete with the repair.
 - The bound is that of copies. On very skewed shapes stripes use up the small nodes sooner, so there the plan is optimistic.
 

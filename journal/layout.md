@@ -32,7 +32,7 @@ With a snapshot every night the volume never keeps its old blocks again, so only
 
 **Built in 8c4ff347, and taken out:** copying shared blocks, so that the next snapshot would be in order. A second credit allowed one shared block for each overwritten one, so that snapshots would at most double.
 A plain rotation of seven snapshots reached that bound. In `a_rotation_of_snapshots_takes_little_more_than_the_blocks_that_it_refers_to`, they took 2.0 times their blocks, against a limit of 1.3.
-Doubling the space of snapshots is not a right default.
+Doubling the space of snapshots is not a right default. [Sorting](sorting-for-backups.md) came later, and copies none.
 
 ## Measured
 

@@ -61,6 +61,36 @@ A later build had one wait of 2.2 s there, so the test has an eighth less data. 
 
 It passes on the quiet VM, with a write p99 of 11.9 ms, in one run. On eight cores of a busy machine that was 37 ms, with the load generator 5 ms late.
 
-## Not done
+## A second attempt, which also failed
 
-`aged_cell` with its defaults, which is the main job at 80% full, did not end within the six minutes that it was given, so it has no verdict. Only a small case runs among the scenarios.
+One real run, which carried 1,698, kept 7.3 of the 8 spindles busy: 2.25 with the cleaners' reads, 3.0 with their writes, 0.7 with their syncs, and 1.4 with destaging.
+Garbage had 435 MiB, and outputs averaged 5.7 MiB. Young survivors were mixed with old ones in about half of them, which we took for the cause. A new model of all sixteen volumes said otherwise:
+
+| In the model | Spindles |
+|---|---|
+| As built | 7.85 |
+| Young and old kept strictly apart, at best | 7.5 |
+| No topping up of groups, as under pressure | 8.3 |
+| 80 MiB more for garbage | 7.0 |
+| Extents half as large again | 6.9 |
+| The log's extents cleaned before they are destaged | 6.6 |
+
+We then ran eight real cells at once on a 32-core VM, of which they took 25, with half of the warm-up. Each row is one run, and none was kept.
+
+| | Carried |
+|---|---|
+| As built | 1,520 |
+| Copies cleaned first, destaging from two thirds of a journal on, and more outputs at once | 1,554 |
+| That without the rule for overloads | 1,621 |
+| And with topping up under pressure | 1,644 |
+| That with extents half as large again | 1,574 |
+| That with 24 outputs at once instead | 1,407 |
+| That with half the room for open extents instead | 1,654 |
+| Only more outputs, topping up, and no rule for overloads | 1,647 |
+
+Cleaning copies first saved next to no destaging. A volume's round takes half a second, so we think that they still outlived the journal. Letting syncs wait 200 ms for more writes left the spindles a fifth idle, in runs on a busy machine.
+
+**One change was kept.** In two runs a node seemed late, and got hardly any new pieces. In one of them a piece took 1.8 seeks to write, presumably because the other nodes had no long free run left, and the cell carried 926.
+Cleaners now use late nodes while room is tight. Its gain by itself is not measured.
+
+The main job at 80% full has [its own entry](aged-main-job.md).

@@ -24,7 +24,17 @@ A snapshot may be served by another gateway than its volume. But its owner alrea
 
 ## Measured
 
-In the simulator, `nightly_backup --volume-mib 512` read 236 MiB/s with sorting and 99 without, in one seed. The nodes used 2.28 and 2.23 times the volume.
+These are `nightly_backup --volume-mib 512`, in the simulator with one seed and seven snapshots. Both columns have the aligned windows, whose own gain we did not measure.
+
+| Writes | Unsorted, MiB/s | Sorted | Space, unsorted and sorted | Bytes moved for each written, likewise |
+|---|---|---|---|---|
+| 5% a day for 20 days, uniform, 16 KiB | 107 | 238 | 2.24, 2.27 | 0.7, 13 |
+| 1% a day | 238 | 250 | 1.81, 1.82 | 3.6, 6.1 |
+| 5% a day for 10 days, Zipf 0.9, 4 KiB | 185 | 287 | 1.96, 1.97 | 1.4, 15 |
+
+A fresh volume of 1 GiB reads at 724 MiB/s. Small volumes flatter the unsorted column, since one window covers much of each day's log: the first row gives 66 at 1 GiB. The sorted runs of that size did not end in the time that they had.
+
+**It moves about twice as much as we had computed.** We think that the cleaner moves the blocks again, when sorting leaves their extents half dead. We have not traced that, or run sorting on real processes.
 
 ## Left open
 
