@@ -256,6 +256,6 @@ The same trial then ran on 16 other VMs, with the lost node full.
 The results of the second run's busiest machine were too large to fetch. No answer was wrong in the rest, and every block there was read back.
 
 - **The silent cut itself now decides.** In its first three seconds 30, 19 and 3.5% of reads were slow, and about 1.1% in each of the next seventeen. Two gateways had a write p99 of 0.5 and 0.7 s.
-  The second run of 8555e2af had no such seconds, but its lost node had been late, and was being gone around already. Why a cut costs two seconds has not been traced. Our guess is logs in a crowded cell, which have no escape, and whose writes fill their clients' windows. [That guess was wrong](silent-cut.md).
+  The second run of 8555e2af had no such seconds, but its lost node had been late, and was being gone around already. Why a cut costs two seconds has not been traced. Our guess is logs in a crowded cell, which have no escape, and whose writes fill their clients' windows. [The simulator later showed another cause](silent-cut.md).
 - The echo is no fixed floor. It was far worse beside the old build on both sets of VMs, so the old build's larger traffic probably slows the tunnels too.
 - 64 machines were not tried, since 16 did not pass.

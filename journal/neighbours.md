@@ -62,10 +62,10 @@ The simulator's links have no bandwidth in these runs, so this part rests on rea
 
 A gateway's network card and threads are shared [in another way](floods.md).
 
-## A regression with two causes
+## A regression that is still open
 
-The quiet writes' p99 rose from 6.5 ms to between 11 and 15. We suspected five changes to destaging, compaction and streams, and switched each off by itself on a 32-core VM. None helped.
-The simulator had 4.1 ms with the same disks and load, so most of the delay had to be processor time, or the metadata store.
+The quiet writes' p99 rose from 6.5 ms to between 11 and 15. We suspected five changes to destaging, compaction and streams, and switched each off by itself on a 32-core VM. None helped, but its host was withholding cores, and single runs gave 9 to 209 ms, so none is cleared.
+The simulator had 4.1 ms with the same disks and load, which pointed to processor time or the metadata store. We found two such delays and mended them, **but neither was the main cause.**
 
 - **Event loops returned free memory themselves.** The allocator has whichever thread comes by do that, once its delay of ten seconds is over. Our own thread for it looked only every two seconds, and so never came first.
   In a profile of 7 s, every node's loop and the gateway's spent 4 to 40 ms in `madvise` within a few tenths of a second. That was nine tenths of the nodes' time in turns of 3 ms or more.
@@ -73,9 +73,13 @@ The simulator had 4.1 ms with the same disks and load, so most of the delay had 
 - **Quiet logs waited for openings.** A log left a crowded journal at once, and its next write then waited for the controller, its store and the recorders. `weir top` put up to two fifths of slow writes' time in the queue.
   A log now opens its next extent first. With a store that takes 200 ms, 7 of 900 quiet writes had waited for it, and now none does.
 
-**The scenario has not been shown to pass since.** The second change alone did not help on a 32-core VM that also ran three large simulations: 20 and 23 ms with it, and 13 and 15 without, though the floods wrote a quarter more with it.
+**The scenario still fails.** Alone on a quiet 32-core VM, with both changes and a shorter warm-up, one run had a write p99 of 14.2 ms and a read p99 of 5.6.
+The second change alone did not help on a 32-core VM that also ran three large simulations: 20 and 23 ms with it, and 13 and 15 without, though the floods wrote a quarter more with it.
 With both, a profile had no `madvise` among the loops' long turns, and no turn of 6 ms. Four shortened runs on eight cores of a busy machine still had 11 to 19 ms, mostly at the journals and on the way.
 Eight cores [had been too few before](floods.md#figures), so those runs settle nothing.
+
+The next thing to do is to time a light append's three waits at a real node: for the batch before it, for its own, and for its receipt. Our guess is that batches now often pass 256 KiB, since floods have two allowances
+and compaction takes larger steps, and that on tmpfs each such write then waits for another thread.
 
 ## The stopwatch
 

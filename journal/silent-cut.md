@@ -6,7 +6,7 @@ In the simulator, slow reads in those two seconds fell from 2.2 to 1.2%, where 0
 
 ## The evidence
 
-We had kept `weir top` from that run. Every gateway went around the node within 80 ms of the first, and it was no recorder, so two of our three guesses were wrong.
+We had kept `weir top` from that run. Every gateway went around the node within 80 ms of the first, and it was no recorder, so saves and leases did not wait for it.
 Only five of the 15 gateways had bad seconds, and each had a hot volume. The two worst volumes had a write p99 of 0.8 and 0.9 s, and spent 59 and 74% of their slow writes' time **at the journals of nodes that were up.**
 Two others waited mostly in their own queues, while the cell opened 500 extents in a second in place of 100.
 
@@ -28,7 +28,7 @@ The trace of the third shows this, by the time from the cut.
 | 250 | Without the lost, the late, the lagging and the log's last three, only the four smallest nodes are left. The wish to avoid those came last, and so was given up first |
 | Up to 1,300 | Appends take up to 120 ms there. Each move makes the log more patient, until it waits over 100 ms for a copy |
 
-The third guess, that a crowded cell has no escapes, was not the cause either: the simulated cell was not crowded at the cut.
+We had guessed that a crowded cell has no escapes. The simulator needed no crowding to show this, and we do not know whether the real cell was crowded at the cut.
 
 ## What changed
 
