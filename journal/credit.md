@@ -61,8 +61,12 @@ These ran on real processes with etcd and eight nodes of 1 to 4 GiB, in the test
 
 | Fault, for 300 s, with a largest node killed halfway | Longest wait | Read through another gateway, with the owner frozen | Runs |
 |---|---|---|---|
-| All controllers are killed | Under 0.05 s | Every block was right | 1 |
+| All controllers are killed | 0.1 s | Every block was right | 2 |
 | Two of three etcd members are killed | Under 0.05 s | Every block was right | 1 |
+
+The last build ran 1,444 random seeds of six kinds, and all were clean. The build before it had 3 failures in 1,646, which were judged only from their logs.
+In two, a node took its own flash for that of earlier disks, and gave up (1228, and 1059 with `--nvme`). In one, a spindle stayed missing in a cell too small for credit (1066).
+On a still earlier build, a scrub did not end while a node stayed slow (1127 with `--checked`). That was not traced.
 
 ## What is not known
 
