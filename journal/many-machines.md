@@ -259,3 +259,7 @@ The results of the second run's busiest machine were too large to fetch. No answ
   The second run of 8555e2af had no such seconds, but its lost node had been late, and was being gone around already. Why a cut costs two seconds has not been traced. Our guess is logs in a crowded cell, which have no escape, and whose writes fill their clients' windows. [The simulator later showed another cause](silent-cut.md).
 - The echo is no fixed floor. It was far worse beside the old build on both sets of VMs, so the old build's larger traffic probably slows the tunnels too.
 - 64 machines were not tried, since 16 did not pass.
+
+### After the silent cut was mended
+
+The question is whether [that fix](silent-cut.md) holds on the same 16 machines, where a cut is harsher than in the simulator. If the target is met there, or Weir is as good as the echo, 64 machines follow.
