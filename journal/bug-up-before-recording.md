@@ -35,6 +35,10 @@ Only a change that gains tolerance holds a state back, so in a cell with five do
 
 After the fix, none of 120 real runs of the tight sequence stalled, and the test that had failed passed 30 runs of 30.
 
+**The fix went too far.** A node that is added to four, or replaced among five, gets pieces before it records. They counted as degraded, although nothing had failed, and two real tests in `changes.rs` saw that on a busy machine.
+Now a node that held no pieces when it came up or was resumed degrades nothing. It is still shown as suspect, since the cell does not survive two more failures before it records.
+Showing it as up would have brought the bug back for a replaced node, and giving it no pieces is the third option above.
+
 **What is left.** The window itself stays: two failures within it stop writes until one node returns or is forgotten. But status no longer invites them.
 A node that keeps failing to take a copy is shown as up without being a recorder.
 

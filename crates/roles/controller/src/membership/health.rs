@@ -133,7 +133,7 @@ impl Membership {
         if state == NodeState::Up && node.record.maintenance.is_some() {
             node.downtime = Duration::ZERO;
         }
-        (node.state, node.has_new_state) = (state, true);
+        (node.state, node.has_new_state, node.came_empty) = (state, true, node.pieces.is_empty());
         node.is_overdue = false;
         node.downtime = node.downtime.min(cx.config.rebuild_after);
         let lost = state == NodeState::Lost;

@@ -51,7 +51,10 @@ impl Membership {
         }
         let record = &mut self.node_mut(id).record;
         (record.draining, record.maintenance, record.forgotten) = (false, None, false);
-        self.node_mut(id).has_new_state |= self[id].is_up();
+        let node = self.node_mut(id);
+        if node.is_up() && !node.has_new_state {
+            (node.has_new_state, node.came_empty) = (true, node.pieces.is_empty());
+        }
         self.save_node(cx, id);
         Ok(id)
     }

@@ -117,3 +117,24 @@ fn once_a_resumed_node_is_shown_as_up_two_others_may_fail() {
     });
     assert!(failing.is_empty(), "{failing:?}");
 }
+
+#[test]
+fn an_empty_node_that_gets_data_before_it_records_is_suspect_but_degrades_nothing() {
+    let has_held_data_as_suspect = |&seed: &u64| {
+        let cluster = cell_of(5, seed);
+        let guest = cluster.attach(&replicated(&cluster, 3, BLOCKS), 0);
+        assert!(cluster.drain(0));
+        cluster.wait_until_empty(0);
+        cluster.world.run_for(seed as u32 * 300 * MILLISECOND);
+        drop(guest.begin_write(0..BLOCKS));
+        cluster.ask(&ResumeNode { name: Node(0).to_string() }).unwrap();
+        let is_suspect_with_data = |_: &u32| {
+            let status = cluster.status();
+            assert_eq!(status.degraded_bytes, 0, "seed {seed}");
+            guest.write(0..BLOCKS);
+            status.nodes.iter().any(|node| node.state == NodeState::Suspect && node.used_bytes > 0)
+        };
+        (0..4).filter(is_suspect_with_data).count() > 0
+    };
+    assert!((0..20).filter(has_held_data_as_suspect).count() > 0);
+}
