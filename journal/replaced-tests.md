@@ -436,3 +436,9 @@ Nobody else has checked these changes.
 `an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store` took the controller away, and asserted that a write waits. With [credit](credit.md) that write is rightly acknowledged.
 Its cases of version 10 now run on nodes of 4 MiB, which are too small for credit, and every assertion, time and seed is as it was.
 `writes_go_on_while_an_erased_or_old_store_is_recovered` covers the owner that has credit. Nobody but the author has checked this pair yet.
+
+## The node in maintenance must hold data
+
+`a_node_in_maintenance_is_not_rebuilt_until_its_time_is_up` killed n0, waited until it held nothing of a volume with two copies, and then expected it to be suspect. In one run of ten on a busy machine it was still up.
+The gateway had found n0 late for most of the time in which that volume was written, and the wait ended before n0 was even missed, so it can have held none of the volume.
+The test now takes the node that holds the most of both volumes, and asserts that it holds some. Every other assertion and time is as it was. Nobody but the author has checked this pair yet.

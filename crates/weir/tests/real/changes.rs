@@ -120,34 +120,39 @@ fn a_node_in_maintenance_is_not_rebuilt_until_its_time_is_up() {
     cluster.store("resting", 24, "");
     cluster.store("exposed", 16, "--copies 2");
     let load = Load::start(&cluster, "", "");
-    let extents_on_n0 = |volume: &str| {
+    let extents_on = |name: &str, volume: &str| {
         let prefix = format!("{}.", cluster.json(&format!("volume show {volume}"))["id"].as_str().unwrap());
         let is_there = |extent: &&Value| {
             extent["id"].as_str().unwrap().starts_with(&prefix)
-                && items(&extent["nodes"]).contains(&"n0".into())
+                && items(&extent["nodes"]).contains(&name.into())
         };
         items(&cluster.json("extents")).iter().filter(is_there).count()
     };
+    // A node that was slow while a volume was written may hold none of it.
+    let share_of_both = |name: &&str| extents_on(name, "exposed").min(extents_on(name, "resting"));
+    let name = ["n0", "n1", "n2", "n3", "n4"].into_iter().max_by_key(share_of_both).unwrap();
+    assert!(share_of_both(&name) > 0);
 
-    cluster.run("node maintain n0 --for 1h");
-    assert!(cluster.run("status").contains("n0 is in maintenance"));
-    assert!(refuse(&mut cluster.command("node maintain n0 --for 25h")).contains("24 hours"));
-    cluster.kill(&["n0"]);
+    cluster.run(&format!("node maintain {name} --for 1h"));
+    assert!(cluster.run("status").contains(&format!("{name} is in maintenance")));
+    assert!(refuse(&mut cluster.command(&format!("node maintain {name} --for 25h"))).contains("24 hours"));
+    cluster.kill(&[name]);
     // That happens after `rebuild_after`, when the node would have been lost.
-    eventually("what has no redundancy left is rebuilt", || extents_on_n0("exposed") == 0);
-    assert_eq!(node(&cluster.json("status"), "n0")["state"], "suspect");
-    assert!(extents_on_n0("resting") > 0);
+    eventually("what has no redundancy left is rebuilt", || extents_on(name, "exposed") == 0);
+    assert_eq!(node(&cluster.json("status"), name)["state"], "suspect");
+    assert!(extents_on(name, "resting") > 0);
 
     cluster.ensure_running();
     cluster.await_redundancy(&[]);
-    cluster.run("node resume n0");
+    cluster.run(&format!("node resume {name}"));
     assert!(
-        node(&cluster.json("status"), "n0")["maintenance_seconds"].is_null() && extents_on_n0("resting") > 0
+        node(&cluster.json("status"), name)["maintenance_seconds"].is_null()
+            && extents_on(name, "resting") > 0
     );
 
-    cluster.run("node maintain n0 --for 5s");
-    cluster.kill(&["n0"]);
-    cluster.await_redundancy(&["n0"]);
+    cluster.run(&format!("node maintain {name} --for 5s"));
+    cluster.kill(&[name]);
+    cluster.await_redundancy(&[name]);
     load.finish();
     cluster.verify("g0", "exposed");
 }
