@@ -263,3 +263,17 @@ The results of the second run's busiest machine were too large to fetch. No answ
 ### After the silent cut was mended
 
 The question is whether [that fix](silent-cut.md) holds on the same 16 machines, where a cut is harsher than in the simulator. If the target is met there, or Weir is as good as the echo, 64 machines follow.
+
+It ran as before, with the lost node full each time. The hosts withheld 5 to 7 of the 64 cores. No answer was wrong, and every block was read back.
+
+| Build, in turn | Op/s carried | Reads over 10 ms before, during and after | Echoes over 10 ms | Worst gateway's write p99 | Whole again / bound |
+|---|---|---|---|---|---|
+| 870a5e6e, with the fix | **73,900** | 2.4, 5.6 and **38%** | 4.5, 4.0 and 5.0% | **5.4 s** | 40 / 48 s |
+| 9ec14322, without it | **65,900** | 2.3, **54** and **45%** | 1.4, 1.0 and 1.1% | **22 s** | 41 / 53 s |
+| 21f389c9 | 75,000 | 11, 30 and 16% | 3.9, 11 and 8.9% | 0.3 s | 38 / 48 s |
+
+- **The cut itself no longer shows.** In its first three seconds 2.4, 2.7 and 1.6% of reads were slow, against 34, 45 and 43% without the fix.
+- **The busiest volumes still fell behind,** from 18 s after the cut, when the rebuild had left about 1 GiB free. We had thought that this collapse was mended, on the strength of one run. The old build does not have it.
+- Near the end, gateways went around eight of the fifteen nodes, and among them three of the four largest. The small nodes were 69 to 89% full, and the large ones 50 to 71%. The two busiest volumes' slow writes spent 42 and 67% of their time at flash.
+  So our guess is that going around nodes which are only a little late puts hot logs on flash that cannot carry them. It has not been traced. The next thing to try is to bound the share of the cell's flash that may be gone around, and not the share of its nodes.
+- 64 machines were not tried, since 16 did not pass.

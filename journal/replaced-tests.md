@@ -442,3 +442,9 @@ Its cases of version 10 now run on nodes of 4 MiB, which are too small for credi
 `a_node_in_maintenance_is_not_rebuilt_until_its_time_is_up` killed n0, waited until it held nothing of a volume with two copies, and then expected it to be suspect. In one run of ten on a busy machine it was still up.
 The gateway had found n0 late for most of the time in which that volume was written, and the wait ended before n0 was even missed, so it can have held none of the volume.
 The test now takes the node that holds the most of both volumes, and asserts that it holds some. Every other assertion and time is as it was. Nobody but the author has checked this pair yet.
+
+## After copies were compared, and credit was given
+
+- `copies_have_no_parity_to_check` asserted that a node refuses to check copies, which it now does. `copies_that_differ_with_good_checksums_are_found` replaces it.
+- `a_node_cannot_have_the_controller_delete_the_pieces_of_other_nodes` failed in 3 of 12 runs, because its rogue had guessed no piece at all: a credit had taken thousands of identifiers just after the rogue's own.
+  It now waits for that credit before it writes. Its assertions are the same.

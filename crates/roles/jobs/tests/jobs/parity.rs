@@ -1,4 +1,4 @@
-use weir_wire::node::{JobError, NodeError};
+use weir_wire::node::JobError;
 
 use crate::cluster::{Cluster, id};
 
@@ -27,6 +27,11 @@ fn a_piece_that_cannot_be_read_is_not_passed_as_checked() {
 }
 
 #[test]
-fn copies_have_no_parity_to_check() {
-    assert_eq!(Cluster::holding("3", 1).check_parity(), Err(JobError::Node(NodeError::Invalid)));
+fn copies_that_differ_with_good_checksums_are_found() {
+    for index in 0..3 {
+        let cluster = Cluster::holding("3", 1100);
+        assert_eq!(cluster.check_parity(), Ok(vec![]));
+        cluster.falsify(index, 1099);
+        assert_eq!(cluster.check_parity(), Err(JobError::Inconsistent));
+    }
 }
