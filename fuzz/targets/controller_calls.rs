@@ -77,6 +77,7 @@ fuzz_target!(|steps: Vec<Step>| {
             succession: Default::default(),
         }),
         model(&Renew {
+            credit: Default::default(),
             hot_extents: Default::default(),
             takes_short_lease: Default::default(),
             dead_runs: Default::default(),
