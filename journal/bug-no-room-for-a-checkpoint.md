@@ -115,6 +115,25 @@ With about 16 slots left, a checkpoint that needed 17 or more took them all. Ano
 
 **The fix.** A checkpoint whose stated size exceeds the free room does not get the last reserve while others are drawing on it. That size is a worst case, so it may try after a second in which nobody has. One timing of the 20 still fails, which is too small a sample to size the gain.
 
+## A cleaner that lacks a few slots
+
+**How it showed.** `encoding_that_saves_raw_bytes_at_the_cost_of_the_small_machines_does_not_use_up_the_reserve` began to fail in seed 1, with an overwrite refused.
+We suspected de475abf, 4c361c85, d5d19ad4 and d658f77b, but it failed with each of them switched off. The bug is older, and a shift of timing had brought it to this seed.
+
+| Build | Seeds from 0 to 299 that fail |
+|---|---|
+| da925731, where the test passed | 185, 201, 227, 238, 268 |
+| 20d733ec | 1, 160, 188, 255, 276 |
+| With the fix | None |
+
+**The cause.** In seed 1, round after round moved 14 live slots and wrote a checkpoint, and gave the level back less than it took. All five seeds came to rest with 29 to 35 slots free, one to six fewer than a victim and its checkpoint were thought to need.
+The gateway asked for 20 slots for that checkpoint, which is a worst case. Those in the trace took 7 to 9. There had been no fault, so the headroom stayed closed, and nothing moved again.
+
+**The fix.** Once a log has waited for 10 s without progress, and no extent is open, being built or being freed, a cleaner need leave only half of the room for its checkpoint. A cell that does not stand still behaves as before.
+We did not open the headroom instead, since it is promised that only a fault does that.
+
+**What it does not mend.** The write still waits for those 10 s. Rounds can still lower the level, and we did not add up why. A checkpoint that does need its worst case may now stop halfway, in a cell whose writes had already stopped.
+
 ## What is left
 
 That timing is number 19. There no checkpoint was stuck, but with 28 slots free all three cleaners were refused for a minute, though some of their victims should have fitted. A round in that cell can cost a checkpoint of 19 slots and free only a few, so the reserve drains until later checkpoints free the earlier ones.

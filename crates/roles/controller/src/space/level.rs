@@ -153,6 +153,15 @@ impl Level {
         self.free_bytes >= slot::piece_bytes(live_slots) + self.checkpoint_bytes()
     }
 
+    /// Returns what a cleaner leaves for its checkpoint when the cell would otherwise stand still.
+    pub(super) fn least_checkpoint_bytes(&self) -> u64 {
+        self.checkpoint_bytes() / 2
+    }
+
+    pub(super) fn can_barely_clean(&self, live_slots: u32) -> bool {
+        self.free_bytes >= slot::piece_bytes(live_slots) + self.least_checkpoint_bytes()
+    }
+
     /// Whether a fault has taken the last reserve, and what was under way has not brought it back.
     pub(super) fn has_lost_its_reserve(&self, now: Instant) -> bool {
         self.fault_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)

@@ -78,10 +78,8 @@ impl SpaceAccounts {
             Purpose::Growth | Purpose::Cleaning { .. } | Purpose::CopyingOut => return false,
         };
         let level = self.level(policy.copies());
-        let under_way_bytes =
-            self.pending_free_bytes - self.written_off_bytes + self.building_bytes + extents.open_raw_bytes();
         let is_hopeless = self.domains < policy.copies().into()
-            || (level.free_bytes <= level.checkpoint_bytes() && under_way_bytes == 0);
+            || (level.free_bytes <= level.checkpoint_bytes() && self.is_nothing_under_way(extents));
         let timeout = if is_hopeless { TIMEOUT_WITHOUT_ROOM } else { TIMEOUT_WHILE_RECOVERING };
         let best_bytes = i128::from(level.free_bytes) - i128::from(self.deficit_bytes);
 
@@ -91,6 +89,19 @@ impl SpaceAccounts {
         let wait = wait.get_or_insert(new);
         (wait.asked_at, wait.is_refused) = (now, now - wait.progressed_at >= timeout);
         wait.is_refused
+    }
+
+    fn is_nothing_under_way(&self, extents: &Extents) -> bool {
+        self.pending_free_bytes - self.written_off_bytes + self.building_bytes + extents.open_raw_bytes() == 0
+    }
+
+    /// Whether a log has waited for some time without any progress, and no room is about to come back.
+    pub(super) fn stands_still(&self, now: Instant, extents: &Extents, copies: u8) -> bool {
+        let mut waits = self.waits[Self::index_of(copies)].0.iter().flatten();
+        self.is_nothing_under_way(extents)
+            && waits.any(|wait| {
+                wait.is_current(now) && wait.asked_at >= wait.progressed_at + TIMEOUT_WITHOUT_ROOM
+            })
     }
 
     /// Whether clients of volumes with so many copies have lately been refused for want of an extent.

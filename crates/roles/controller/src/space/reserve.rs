@@ -4,7 +4,8 @@
 //! last of it, each could hold a part and none finish. So everybody stops at the **last reserve**, which is granted to
 //! one volume at a time, until its checkpoint. Floors are checked by admission, against what would be left, and for
 //! every number of copies in use. A cleaner gets the last reserve only if its first victim fits whole. Each opening says
-//! how much its volume's next checkpoint can take, and what is placed in the last reserve must leave that.
+//! how much its volume's next checkpoint can take, and what is placed in the last reserve must leave that. Only in a cell
+//! that stands still may a cleaner take half of it.
 //!
 //! Nothing is placed in the headroom unless a fault has broken it already, or has taken the last reserve.
 //! What is left then is **bare room**, which is all that the nodes which accept pieces could take. It has a last reserve too, of one largest
@@ -89,6 +90,14 @@ impl SpaceAccounts {
                 return SmallVec::new();
             }
             Purpose::Gc => |_| 0,
+            // The room for a checkpoint is a worst case. To insist on it now would refuse overwrites for good.
+            Purpose::Cleaning { .. }
+                if self.stands_still(now, extents, policy.copies())
+                    && level.can_barely_clean(open.waiting_slots)
+                    && !level.has_lost_its_reserve(now) =>
+            {
+                Level::least_checkpoint_bytes
+            }
             // A victim that is left half moved has taken room, and gives none back.
             Purpose::Cleaning { .. }
                 if !level.can_clean(open.waiting_slots) && !level.has_lost_its_reserve(now) =>
