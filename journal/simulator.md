@@ -217,3 +217,21 @@ Another 98 seeds ran on a working build from just before, and one failed. Two fa
 The first, which was 1 seed of 1,136, is beyond the policy: the rotten copy and the lost nodes were more failures than it survives, and blocks then give errors until they are mended. That was judged from its record above, and it was not run again.
 Settling before and after all rot would stop rot from meeting takeovers, and a long `rebuild_after` would stop it from meeting repairs. So from the first flipped bit on, the nemesis notes every node that status shows as lost or without a disk.
 An I/O error is excused only if those and the harmed nodes exceed the tolerance, and every block must still be read once the faults are over.
+
+## The last sweeps of version 10
+
+These failures were traced after the last change to the product. None read wrong bytes, or lost data within the policy.
+
+| Seed | Shown at | What happened | Verdict |
+|---|---|---|---|
+| 81170245 with `--snapshots`, 81200255 with `--signed-late` | 16328f8d | A snapshot gave EIO | Each had a rotten piece beside a lost node, which was beyond the policy. Both pass on that commit with [the check of 290f01c6](replaced-tests.md) |
+| 81180220 and 83080264 with `--beyond` | 870a5e6e | Blocks under a rotten page gave errors that the check did not excuse | The check is wrong, and has not been changed |
+| 81180287 with `--beyond` | 16328f8d | Status named 64 lost blocks of a snapshot, and only 32 gave errors | It is [open bug S1](open-bugs.md) |
+| 83020210 with `--snapshots` | 870a5e6e | The recovery of a store waited for one blank node of seven | It is [open bug S2](open-bugs.md) |
+
+**The check of `--beyond` forgets deferred blocks.** It takes a page for replaced once a block under it has been written again. In both seeds blocks 288 to 319 were still deferred when the volume was closed, so the older pages were still the map.
+The errors were right, and those 32 blocks could be read. The check errs only towards false alarms. To be exact, it would have to read each version's summary.
+
+**Seven recorders were becoming three.** Credit was the first suspect, since it was new, and had no part. During a one-way partition the leader began to change the recorders to n0, n2 and n3.
+That change had not ended 5.6 s later, when the store went back. By then n2 had new disks, and n0 and n3 restarted afterwards. Of three recorders, the blank one and one whose disk has gone back could have saved a later change, so the wait is right for that roster.
+The nemesis lets these faults overlap because the cell has seven domains. A fix would call off such a change once a better set is at hand, which needs the model first.

@@ -143,3 +143,24 @@ fn a_snapshot_that_was_taken_while_a_leaf_was_lost_gets_its_blocks_back_too() {
         cluster.close_volumes();
     }
 }
+
+// S1: the survey names the whole leaf.
+#[test]
+#[should_panic(expected = "status names blocks that can be read")]
+fn blocks_that_a_snapshot_finds_without_their_lost_leaf_are_not_called_lost() {
+    let cluster = cell(1 << 20);
+    let (mut disk, _) = settled(&cluster);
+    let nodes = cluster.first_extent_nodes();
+    rot_after(&cluster, &disk, nodes[0], (39, 1));
+    cluster.process(Node(nodes[1])).crash();
+    // The leaf is only out of reach so far, so these blocks stay deferred.
+    disk.write(0..10);
+    let old = disk.copied_as(&cluster.snapshot(&disk.handle(copies(2)), "old").name);
+    until_whole(&cluster);
+    let lost = old.unreadable();
+    assert_eq!(lost, Vec::from_iter(10..256));
+    cluster.world.run_for(60 * SECOND);
+    let named = old.named_by_status();
+    assert!(lost.iter().all(|block| named.contains(block)), "status leaves out a lost block");
+    assert!(named == lost, "status names blocks that can be read");
+}
