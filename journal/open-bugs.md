@@ -14,9 +14,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | H1 | What is left of it: the start of a term, a grant, and the check of a new policy still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_granted_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
 | S1 | Found by [a random seed](simulator.md#the-last-sweeps-of-version-10). A survey counts every block of a snapshot's lost page, including the deferred ones, which a read finds in the summary. | [`blocks_that_a_snapshot_finds_without_their_lost_leaf_are_not_called_lost`](../crates/testing/sim/tests/scenarios/redundancy/lost_pages.rs) |
 | S2 | Found by [a random seed](simulator.md#the-last-sweeps-of-version-10). A change to three recorders is not called off when the others return, and a recovery must hear enough of both sets. | [`a_store_that_goes_back_while_the_recorders_shrink_to_three_is_recovered_unaided`](../crates/testing/sim/tests/seeds.rs) |
+| S3 | Found by [a random seed](simulator.md#the-last-sweeps-of-version-10). Only an inventory finds missing pieces again. That waits for the store's validation, which waits for the rejoins that those pieces would allow. | [`a_disk_that_is_back_lets_two_blank_nodes_rejoin_before_the_store_is_validated`](../crates/testing/sim/tests/scenarios/disks/blank_nodes.rs) |
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.
-
-**A seed that has not been traced.** Seed 1035 with `--upgraded` stalled on a build just before 290f01c6. Two of five nodes were turned away for their disks, the store was not validated after an outage, and both rejoins were refused for last copies.
-A guess is that no inventory is taken until the store is validated, so pieces on two nodes that had been emptied earlier in the term did not count.

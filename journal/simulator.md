@@ -228,6 +228,7 @@ These failures were traced after the last change to the product. None read wrong
 | 81180220 and 83080264 with `--beyond` | 870a5e6e | Blocks under a rotten page gave errors that the check did not excuse | The check is wrong, and has not been changed |
 | 81180287 with `--beyond` | 16328f8d | Status named 64 lost blocks of a snapshot, and only 32 gave errors | It is [open bug S1](open-bugs.md) |
 | 83020210 with `--snapshots` | 870a5e6e | The recovery of a store waited for one blank node of seven | It is [open bug S2](open-bugs.md) |
+| 1035 with `--upgraded` | fe50132f | Two blank nodes of five could not rejoin, and nothing was served | It is [open bug S3](open-bugs.md) |
 
 **The check of `--beyond` forgets deferred blocks.** It takes a page for replaced once a block under it has been written again. In both seeds blocks 288 to 319 were still deferred when the volume was closed, so the older pages were still the map.
 The errors were right, and those 32 blocks could be read. The check errs only towards false alarms. To be exact, it would have to read each version's summary.
@@ -235,3 +236,7 @@ The errors were right, and those 32 blocks could be read. The check errs only to
 **Seven recorders were becoming three.** Credit was the first suspect, since it was new, and had no part. During a one-way partition the leader began to change the recorders to n0, n2 and n3.
 That change had not ended 5.6 s later, when the store went back. By then n2 had new disks, and n0 and n3 restarted afterwards. Of three recorders, the blank one and one whose disk has gone back could have saved a later change, so the wait is right for that roster.
 The nemesis lets these faults overlap because the cell has seven domains. A fix would call off such a change once a better set is at hand, which needs the model first.
+
+**Two rejoins and an inventory waited for each other.** All 45 extents of the refusal had a piece on n1, whose disks had failed for 7 s. Its 102 pieces still counted as faulty, because the disks returned just after the leader began to validate its store again.
+Two guesses were wrong: that n1 counted as emptied since an earlier rejoin, and that a `weir disk add` had given up its journal. The known issue first advised `weir node forget`, which a scenario showed to be refused too.
+A new term forgets those faults, and so ends the wait, as `--lose-data` does. The scenario read every block after either. A fix would let an inventory clear faults before validation, while it still deletes nothing.

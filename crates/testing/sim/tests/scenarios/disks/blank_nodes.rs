@@ -242,3 +242,26 @@ fn disks_that_are_hidden_under_running_nodes_are_reported_and_waited_for_after_a
         cluster.read_back(&volume, 1);
     }
 }
+
+// S3: only an inventory finds the third node's pieces again, and none is taken before the store is validated.
+#[test]
+#[should_panic(expected = "last_copy")]
+fn a_disk_that_is_back_lets_two_blank_nodes_rejoin_before_the_store_is_validated() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
+    let volume = replicated(&cluster, 3, BLOCKS);
+    cluster.attach(&volume, 0).write(0..16);
+    cluster.close_volumes();
+    cluster.world.run_for(30 * SECOND);
+    let homes = cluster.first_extent_nodes();
+    let (blank, third) = homes.split_at(2);
+    restart_with(&cluster, blank, "", Drive::wipe);
+    restart_with(&cluster, third, "slow", Drive::unplug);
+
+    cluster.stores[0].set_faults(|faults| faults.down = true);
+    restart_with(&cluster, third, "slow", Drive::unplug);
+    cluster.stores[0].set_faults(|faults| faults.down = false);
+    cluster.wait_until("the store to be doubted", || cluster.status().warns(WarningCode::StoreUnvalidated));
+    restart_with(&cluster, third, "slow", Drive::revive);
+    cluster.world.run_for(30 * SECOND);
+    blank.iter().for_each(|&node| assert_eq!(cluster.rejoin(node, false), Ok(vec![])));
+}
