@@ -74,3 +74,12 @@ On a still earlier build, a scrub did not end while a node stayed slow (1127 wit
 - How long a takeover takes after such an hour, and how much memory its replay needs.
 - What the check of the cover costs the leader with a thousand gateways.
 - Groups are spread so that some outlast any one failure. In a small cell, two failures may leave none.
+
+## An independent review
+
+It ran 870a5e6e on real processes through 207 rounds of outages, with kills, freezes, cuts, blackouts, drains, rollbacks, lost stores and wiped disks, and found no lost write, wrong read or panic.
+Four outages of 40 s with a dead node held no write for longer than 0.65 s.
+
+It did find gaps. When the controller was lost 2 to 5 s after all nodes had restarted with it, reads and writes stopped in 7 of 7 tries, and at 7 s they did not in the one try.
+In 8 of 52 rounds, whose outages began within seconds of a drain, a new policy or a recovery, writes waited 4 to 11 s. With a gap of 2 s after a drain or a new policy, none of 10 did.
+The cause has not been confirmed. A new leader waits 2 s before it reviews credit, and one credit ends before the next is given, which would explain the writes.
