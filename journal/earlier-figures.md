@@ -1,10 +1,51 @@
 # The figures of earlier builds
 
 Each round's measurements were once kept in the documents, where they hid what is true now.
-These are the runs of the main job, of the comparisons with Ceph and the baseline, and of other loads, up to b1368389.
+These are the runs of the main job, of the comparisons with Ceph and the baseline, and of other loads, that later runs have replaced.
 Those from before 4debd44 are from nodes that the page cache served, so they cannot be compared with [today's figures](../docs/reference/performance.md).
 
 Where the sections before that of 4debd44 name no other build, they are of 531475d, on 32-core VMs. They are noisy, and most are from one run. No run had a wrong answer.
+
+## The main job at b51d1036
+
+This is `peak` on a 32-core VM, before the changes of [Slack](slack.md). [Its variants](peak.md#the-runs) ran shortly before.
+b51d1036 and 0.2.0, which is 21f389c9, ran in turn. The host took next to no processor time, and there were no errors.
+
+| Build | Op/s | µs for an operation | Memory, MiB | Reads over 10 ms: before, for 20 s from the kill, afterwards | Read p99 | Write p99 | Longest stall | Whole again / bound | The load's own lag at p99 | |
+|---|---|---|---|---|---|---|---|---|---|---|
+| b51d1036 | 299,903 | **77** | 5,828 | 0.54, 0.70, 0.59% | 6.3 ms | 14.7 ms | 183 ms | 10.5 / 15 s | 1.3 ms | passed |
+| b51d1036 | 299,905 | **76** | 6,128 | 0.50, 0.64, 0.50% | 5.7 ms | 13.4 ms | 143 ms | 9.5 / 15 s | 1.2 ms | passed |
+| b51d1036 | 299,904 | **77** | 5,750 | 0.54, 0.66, 0.54% | 6.2 ms | 14.6 ms | 168 ms | 9.3 / 15 s | 1.3 ms | passed |
+| 0.2.0 | **287,889** | **91** | 6,523 | **33, 42, 35%** | **12 s** | **12 s** | **1,763 ms** | 10.6 / 15 s | 3.1 ms | **failed** |
+| 0.2.0 | 297,345 | **88** | 5,485 | **12, 32, 31%** | **2.2 s** | **2.3 s** | **1,500 ms** | 10.3 / 15 s | 2.5 ms | **failed** |
+| 0.2.0 | **276,504** | **94** | 5,349 | **37, 46, 40%** | **18 s** | **18 s** | 972 ms | 10.8 / 15 s | 3.3 ms | **failed** |
+
+Processor time and memory are those of all Weir's processes, which took 23 cores, against 26 for 0.2.0. The volumes have only 4 MiB each and the load is skewed, so 89% of the reads came from a gateway's memory.
+
+## Neighbours at 02b4e048
+
+| Two runs | Op/s | Reads over 10 ms | Read p99, ms | Write p99, ms | Longest stall, ms | |
+|---|---|---|---|---|---|---|
+| `neighbours`: quiet volumes alone | 2,000 | 0, 0% | 0.9, 1.0 | 1.4, 1.6 | 17, 25 | passed |
+| The same, beside floods | 2,000 | 0.51, 0.64% | 6.1, 7.5 | **10.9, 15.2**, against a limit of 10 | 61, 73 | **failed** |
+
+## One volume, before its loop had relief
+
+These are the loads of `peers/compare`, cut to 2 s, on twelve nodes without TLS. The builds ran in turn while the host took cores away. [One busy volume](one-busy-volume.md) goes on from here.
+
+| | 0.2.0 | Shortly before 0aa2a03e | Ratio of the medians | Goal |
+|---|---|---|---|---|
+| One volume, thousand op/s | 57, 47, 51 | 75, 71, 87 | **1.5** | 2 |
+| Sequential reads, MiB/s | 1,664, 1,933, 1,758 | 1,488, 1,906, 1,796 | **1.0** | 1.6 |
+| Sequential writes, MiB/s | 520, 932, 944 | 420, 793, 982 | **0.85** | 1.5 |
+
+The next are with TLS. One gateway and six nodes served one volume of 256 MiB to `weir bench`, at random addresses: 1 MiB at depth 8, and 4 KiB at depth 128 with 70% reads. Each build had two runs of 2 s, on a processor without AVX-512.
+
+| | 0.2.0 | 36935b28 | Ratio | Goal | 36935b28 without TLS, in one run |
+|---|---|---|---|---|---|
+| Reads, MiB/s | 738, 690 | 918, 945 | **1.3** | 2 | 1,997 |
+| Writes, MiB/s | 287, 290 | 674, 722 | 2.4 | 2 | 1,033 |
+| Op/s | 67,100, 61,700 | 94,300, 101,400 | **1.5** | 1.6 | 196,600 |
 
 ## After the fast path
 
