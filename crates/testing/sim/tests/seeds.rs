@@ -227,3 +227,10 @@ fn a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_ti
 fn a_store_that_goes_back_while_the_recorders_shrink_to_three_is_recovered_unaided() {
     run_with_snapshots(83_020_210);
 }
+
+// S4: the node is turned away again. If a change shifts this seed, the bug is still there.
+#[test]
+#[should_panic(expected = "runs without its disks")]
+fn a_rejoin_that_has_succeeded_outlasts_the_recovery_of_an_old_store() {
+    run_with_snapshots(83_180_090);
+}
