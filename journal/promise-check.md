@@ -1,3 +1,59 @@
+# The check of the promises, up to 9ec143b3
+
+An independent review checked three release builds against [the list](../audit/PROMISES.md), with [the audit](../audit/README.md) and seeds 3301 to 3304.
+**It found no lost write, no wrong read, no panic and no broken upgrade.** Writes without controllers (P64) did not always go on.
+
+    audit/audit upgrade-3 --seed 3303 --weir weir-870a5e6e --last-release weir-21f389c9
+
+There were 69 runs, on a machine with a load of up to 440, and 54 of them broke nothing.
+They had 1,224 recorded faults and 4,067,826 requests, of which 1,249,392 were acknowledged writes, trims and zeroings.
+The product at 9ec143b3 differs from 870a5e6e only by 620a28ca and 36d542be.
+
+| Build | Runs | Trials, with one policy or both |
+|---|---|---|
+| 16328f8d | 7 | `blank`, `disks`, `drain`, `late-disks`, `mixed`, `swapped`, `upgrade` |
+| 870a5e6e | 61 | `abandon`, `backup`, `blackout`, `blank`, `blank-first`, `cells`, `checked-jobs`, `crash`, `credit`, `credit-power`, `credit-steady`, `credit-swap`, `credit-tls`, `destroy`, `drain`, `full`, `full-snapshots`, `greedy`, `killed-store`, `last-copy`, `late-disks`, `late-node`, `leaderless`, `limits`, `lost-store`, `mixed`, `names`, `nudge`, `old-store`, `outage`, `overlap`, `policy`, `power`, `racks`, `refit`, `refit-tls`, `restless`, `secession`, `sharing`, `shrink`, `slip`, `small`, `tenants`, `tight`, `unasked`, `unattended`, `upgrade` |
+| 9ec143b3 | 1 | `sharing` |
+
+On 870a5e6e, `scripts/try-upgrade` passed all five of its trials, with 6ad5a2e and 21f389c9 as the earlier releases.
+An outside check of one writer at a time passed 10 of its 11 cases. The other still expects a migration's target to write without connecting again.
+
+## Writes on credit
+
+The `credit` and `refit` trials were written for this check, and are not in `audit/`. In the former, the controllers or etcd's majority are killed, at times with a node, and a client at each of three gateways then writes 4 MiB.
+Before those writes are handed in, the gateways die or one freezes, all processes die or lose power, or the store is erased or set back. Often as many nodes are destroyed as the policy allows.
+In `credit-swap` an old store runs for some seconds, and then the right one is put back. **Every acknowledged write was read back after all 50 outages.**
+
+| Other load | Outages | Writers that stopped |
+|---|---|---|
+| None | 14 | 0 of 42 |
+| The usual one, in which volumes change gateways several times a second | 36 | 10 of 108 |
+
+Those writers waited for 10 s with no error, until the trial ended the outage. Status had shown credit just before, but it shows only the sum. Nine stopped at their first or second write.
+The cause was not traced. A credit that is being replaced because its gateway's share has changed would fit, and so would [the known issue](../docs/reference/known-issues.md#without-controllers).
+
+## Refits
+
+In the `refit` trials, 21f389c9 makes 40 snapshots and squeezes many of their extents. They are read through `upgrade finish`. While status warns of fragile data, the gateways and some nodes crash, and some of those return late or with damaged disks.
+In all three runs the warning ended, every read was right, and a scrub found nothing. Two of them had TLS.
+
+## What else the runs reported
+
+| Promise | Trial | Evidence | Verdict |
+|---|---|---|---|
+| P20 | `tight` twice, `full-snapshots-3` | Trims and zeroings got ENOSPC on a full cell. Each began or ended within a block | The decided limit |
+| P20 | `small-3` | Whole blocks got it too, while two nodes were left for 3 copies | The decided limit |
+| P20 | `outage-2` | Whole blocks got it for 5 s, while eight of ten nodes took no writes | That is far beyond the tolerance. Two nodes were left for 2 copies, so the likely cause is the limit on lost recorders. It was not traced |
+| P52 | `cells-3` | With one cell down and the directory restarted, no volume was created | The decided limit |
+| P62 | `greedy-3` | Idle nodes had about 22 MiB resident | A known issue |
+| P15 | The first five runs of `credit` trials | Clients were disconnected, each time by a gateway that the trial had killed | A mistake of those trials, which had not named the gateways in their faults. Later runs did |
+
+## What these last runs did not judge
+
+- No run judged P31, P59, P60, P61, P65, P66, P67.
+- A full gateway's small sends from other threads need an idle machine, which there never was. In two runs of `weir bench` one volume went flat out while nodes were killed and frozen. Every read was right, but no other thread did measurable work.
+- [The changed tests](replaced-tests.md#verdicts-on-the-changes-since-9ec14322) have their own verdicts.
+
 # The check of the promises, up to b7335da0
 
 An independent review checked three release builds of 0.3.0 against [the list](../audit/PROMISES.md), with [the audit](../audit/README.md) and new seeds.

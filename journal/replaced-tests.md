@@ -424,27 +424,53 @@ The new test is stricter: it keeps every check of the bytes and the 300 s, and w
 
 ## Readers of snapshots, and refits
 
-Nobody else has checked these changes.
+The [verdicts](#verdicts-on-the-changes-since-9ec14322) on this section and the next three are below.
 
 | Old | New | Why |
 |---|---|---|
 | In random seeds, any I/O error from a snapshot failed the run | It is judged [as a volume's is](simulator.md): excused only if rot and lost nodes exceeded the policy, and every block must be read right afterwards | Seeds 81070000 and 81070241 with `--snapshots` at 9ec14322 each had a rotten piece beside a lost node, under a policy that survives one failure. The error is then promised. The rule had been made for volumes only |
 | `what_version_9_has_squeezed_is_salvaged_without_a_twin` let gateways run | They are stopped until the salvage is over. It then also checks the refit, and the block's return | A refit would have added the twin first |
 | The controller's tests of squeezing sent bitmaps without twins | They send twins, as gateways do, and expect one more slot | A refit followed each squeeze |
+
 ## An owner with credit does not wait
 
 `an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store` took the controller away, and asserted that a write waits. With [credit](credit.md) that write is rightly acknowledged.
 Its cases of version 10 now run on nodes of 4 MiB, which are too small for credit, and every assertion, time and seed is as it was.
-`writes_go_on_while_an_erased_or_old_store_is_recovered` covers the owner that has credit. Nobody but the author has checked this pair yet.
+`writes_go_on_while_an_erased_or_old_store_is_recovered` covers the owner that has credit.
 
 ## The node in maintenance must hold data
 
 `a_node_in_maintenance_is_not_rebuilt_until_its_time_is_up` killed n0, waited until it held nothing of a volume with two copies, and then expected it to be suspect. In one run of ten on a busy machine it was still up.
 The gateway had found n0 late for most of the time in which that volume was written, and the wait ended before n0 was even missed, so it can have held none of the volume.
-The test now takes the node that holds the most of both volumes, and asserts that it holds some. Every other assertion and time is as it was. Nobody but the author has checked this pair yet.
+The test now takes the node that holds the most of both volumes, and asserts that it holds some. Every other assertion and time is as it was.
 
 ## After copies were compared, and credit was given
 
 - `copies_have_no_parity_to_check` asserted that a node refuses to check copies, which it now does. `copies_that_differ_with_good_checksums_are_found` replaces it.
 - `a_node_cannot_have_the_controller_delete_the_pieces_of_other_nodes` failed in 3 of 12 runs, because its rogue had guessed no piece at all: a credit had taken thousands of identifiers just after the rogue's own.
   It now waits for that credit before it writes. Its assertions are the same.
+
+## Verdicts on the changes since 9ec14322
+
+An independent review read every change to an existing test, and to the simulator's checks and faults, from 9ec14322 to 9ec143b3. It judged by reading alone.
+It found **one check that is weaker and one test that is narrower,** each for a sound reason. No test was removed without a successor, and no seed or time limit was eased.
+
+| Change | Verdict |
+|---|---|
+| A snapshot's I/O error is judged as a volume's is | **Weaker,** but the old check asked for more than is promised. An error still fails the run unless bits were flipped and more domains failed than the policy survives, and a wrong byte always does. The rule counts failures in the whole cell, not in one extent, and judges only the first error. [The early return of a late spindle](#snapshots-and-a-late-spindle) was chosen to avoid this, so it is now needless, and its comment is out of date |
+| `an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store` has nodes of 4 MiB in version 10 | The old test was wrong for an owner with credit, and the assertions are the same. It is **narrower:** its companion has 3 seeds where this has 24, and never puts the right store back. [A trial on real processes](promise-check.md#writes-on-credit) did put it back, and lost nothing |
+| `a_lost_bitmap_of_version_9_does_not_stop_the_repair_of_its_extent` waits for the refit, and is no longer marked | It now also reads the snapshot, with and without signatures. **The bug is mended only from the refit on.** A bitmap that is lost before then still costs its extent, as status and the documents say |
+| `what_version_9_has_squeezed_is_salvaged_without_a_twin` | As strict, with three more checks. No gateway runs during its salvage any more |
+| The controller's tests of squeezing | As strict, since the lengths are still exact |
+| `a_disk_can_be_given_up_beside_an_open_copy_whose_spindle_was_late` is no longer marked, and its node reports that it kept its tail | As strict. A new test demands the refusal where the node does not report that |
+| Four more tests lost their marks: of a false copy, a hot block's heat, one block in each leaf, and seed 2086 | Stricter, with the same bodies. The last was renamed |
+| `a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` is new and marked | It is a known issue. It expects only "pace", so any panic that mentions space satisfies it, and the timings after the first failure do not run |
+| Three more tests are new and marked, as S1 to S3 | They replace nothing, and each is a known issue. That of S2 rests on one seed, so any shift of timing can make it fail |
+| `a_node_in_maintenance_is_not_rebuilt_until_its_time_is_up` | Stricter. The old one could pass its wait with nothing rebuilt |
+| `copies_have_no_parity_to_check` | It asserted a refusal that was given up on purpose. Its successor is stricter |
+| `a_node_cannot_have_the_controller_delete_the_pieces_of_other_nodes` | As strict. It still fails if the rogue guesses no piece |
+| `nvme_is_served_only_to_the_networks_that_are_named` no longer expects `--nvme` without `--nvme-from` to be refused | This had not been recorded. Such a gateway now serves only TLS, and a new test shows that it answers no plain host. The pair is as strict |
+| The test of how far a stream is read ahead expects 95 MiB, not 96 | This had not been recorded. It is still exact, and is no fault test |
+| `a_smaller_reservation_gives_about_that_much_and_leaves_the_room_of_the_next`, `no_key_or_token_is_on_any_node_s_disks`, and the package's test | Stricter, with 24 seeds for one, one more secret, and two more assertions |
+| `LateTrial` starts its volumes a fraction of one request's interval apart | Its rates, its window and its tests' limits are the same |
+| The nemesis, the controller's rig and the directory's tests were split, and three tests of witnesses were renamed | No fault and no assertion changed. The rig's nodes also answer the fence of a notebook |
