@@ -5,18 +5,18 @@ An independent review checked three release builds against [the list](../audit/P
 
     audit/audit upgrade-3 --seed 3303 --weir weir-870a5e6e --last-release weir-21f389c9
 
-There were 69 runs, on a machine with a load of up to 440, and 54 of them broke nothing.
-They had 1,224 recorded faults and 4,067,826 requests, of which 1,249,392 were acknowledged writes, trims and zeroings.
+There were 73 runs, on a machine with a load of up to 440, and 58 of them broke nothing.
+They had 1,292 recorded faults and 4,185,406 requests, of which 1,282,174 were acknowledged writes, trims and zeroings.
 The product at 9ec143b3 differs from 870a5e6e only by 620a28ca and 36d542be.
 
 | Build | Runs | Trials, with one policy or both |
 |---|---|---|
 | 16328f8d | 7 | `blank`, `disks`, `drain`, `late-disks`, `mixed`, `swapped`, `upgrade` |
 | 870a5e6e | 61 | `abandon`, `backup`, `blackout`, `blank`, `blank-first`, `cells`, `checked-jobs`, `crash`, `credit`, `credit-power`, `credit-steady`, `credit-swap`, `credit-tls`, `destroy`, `drain`, `full`, `full-snapshots`, `greedy`, `killed-store`, `last-copy`, `late-disks`, `late-node`, `leaderless`, `limits`, `lost-store`, `mixed`, `names`, `nudge`, `old-store`, `outage`, `overlap`, `policy`, `power`, `racks`, `refit`, `refit-tls`, `restless`, `secession`, `sharing`, `shrink`, `slip`, `small`, `tenants`, `tight`, `unasked`, `unattended`, `upgrade` |
-| 9ec143b3 | 1 | `sharing` |
+| 9ec143b3 | 5 | `abandon`, `full`, `last-copy`, `power`, `sharing` |
 
-On 870a5e6e, `scripts/try-upgrade` passed all five of its trials, with 6ad5a2e and 21f389c9 as the earlier releases.
-An outside check of one writer at a time passed 10 of its 11 cases. The other still expects a migration's target to write without connecting again.
+On 870a5e6e and on 9ec143b3, `scripts/try-upgrade` passed all five of its trials, with 6ad5a2e and 21f389c9 as the earlier releases.
+An outside check of one writer at a time passed 10 of its 11 cases on both. The other still expects a migration's target to write without connecting again.
 
 ## Writes on credit
 

@@ -465,7 +465,7 @@ It found **one check that is weaker and one test that is narrower,** each for a 
 | `a_disk_can_be_given_up_beside_an_open_copy_whose_spindle_was_late` is no longer marked, and its node reports that it kept its tail | As strict. A new test demands the refusal where the node does not report that |
 | Four more tests lost their marks: of a false copy, a hot block's heat, one block in each leaf, and seed 2086 | Stricter, with the same bodies. The last was renamed |
 | `a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` is new and marked | It is a known issue. It expects only "pace", so any panic that mentions space satisfies it, and the timings after the first failure do not run |
-| Three more tests are new and marked, as S1 to S3 | They replace nothing, and each is a known issue. That of S2 rests on one seed, so any shift of timing can make it fail |
+| Four more tests are new and marked, as S1 to S4, the last just after 9ec143b3 | They replace nothing, and each is a known issue. Those of S2 and S4 rest on one seed each, so any shift of timing can make them fail |
 | `a_node_in_maintenance_is_not_rebuilt_until_its_time_is_up` | Stricter. The old one could pass its wait with nothing rebuilt |
 | `copies_have_no_parity_to_check` | It asserted a refusal that was given up on purpose. Its successor is stricter |
 | `a_node_cannot_have_the_controller_delete_the_pieces_of_other_nodes` | As strict. It still fails if the rogue guesses no piece |
