@@ -241,3 +241,15 @@ The nemesis lets these faults overlap because the cell has seven domains. A fix 
 **Two rejoins and an inventory waited for each other.** All 45 extents of the refusal had a piece on n1, whose disks had failed for 7 s. Its 102 pieces still counted as faulty, because the disks returned just after the leader began to validate its store again.
 Two guesses were wrong: that n1 counted as emptied since an earlier rejoin, and that a `weir disk add` had given up its journal. The known issue first advised `weir node forget`, which a scenario showed to be refused too.
 A new term forgets those faults, and so ends the wait, as `--lose-data` does. The scenario read every block after either. A fix would let an inventory clear faults before validation, while it still deletes nothing.
+
+## The sweep of 9ec143b3
+
+Of 4,200 seeds of all kinds, eight failed. None has been traced.
+
+| Seeds | What failed |
+|---|---|
+| 83240381 with `--snapshots`, 83320239 with `--signed-late` | A gateway found an extent in use below a snapshot's cut, and closed the volume. Sorting for backups is new, and is the first suspect |
+| 83260365 | A volume answered no read within 15 s of the last fault |
+| 83300212, 83300232 and 83300334 with `--beyond` | More blocks gave errors than the check allows, as in the two seeds where the check was at fault |
+| 83310278 with `--nvme` | A node gave up at its start, because its journal belonged to former disks |
+| 83320097 with `--signed-late` | A scrub did not end |

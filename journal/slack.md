@@ -136,3 +136,9 @@ Rings in shared memory would save most of the 14 µs between roles, but only on 
 ## The tuning modules
 
 [All but two have been measured again](fast-path.md#the-tuning-modules-again), and the pauses once more above. `affinity` needs a real disk on a quiet machine, and still has not been.
+
+## Shorter pauses do not bring the passes back
+
+We suspected the pauses of 1.5 ms, so e71d8d17 cut them to 0.9. The next commit takes that out again, since it failed `peak` in three runs of three, on another quiet VM.
+Its read p99 was 18, 13 and 57 ms, and its write p99 33, 24 and 83 ms, on 22.5 to 23.6 cores. The host took only 0.3, 0.1 and 0 cores, and yet the load itself ran 2.4 to 3.8 ms late.
+So stolen cores do not explain the failures either. Either these VMs were slower, or another change since b51d1036 costs latency. Those two builds have yet to be run in turn.

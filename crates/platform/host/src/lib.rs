@@ -88,7 +88,7 @@ pub trait Platform: net::Network {
     }
 
     /// Says how many independent streams of requests the role has been serving. If they are many, the platform may
-    /// delay each request a little to spend less processor time on all. That is 0.9 ms at most, while cores are short.
+    /// delay each request a little to spend less processor time on all. That is 1.5 ms at most, while cores are short.
     fn note_streams(&self, _streams: Streams) {}
 
     /// Says that a wait has begun or ended which many requests share. See [`Host::promptly`].

@@ -18,7 +18,7 @@ use weir_host::{Instant, Streams};
 /// These bound the time from the start of one turn to the start of the next.
 const SHORTEST_PERIOD: Duration = Duration::from_micros(100);
 const LONGEST_PERIOD: Duration = Duration::from_micros(800);
-const LONGEST_PERIOD_OF_A_CROWD: Duration = Duration::from_micros(900);
+const LONGEST_PERIOD_OF_A_CROWD: Duration = Duration::from_micros(1500);
 /// A pause overruns by about this much even on an idle core. The period grows by a multiple of the rest.
 const USUAL_OVERRUN: Duration = Duration::from_micros(60);
 const PERIOD_PER_OVERRUN: u32 = 6;
@@ -188,7 +188,7 @@ mod tests {
     fn a_crowd_gets_long_pauses_only_while_cores_are_short() {
         let pause_with = |overrun| run(&mut in_crowd_with(overrun), OFTEN, WORK, SELDOM);
         assert_eq!(pause_with(USUAL_OVERRUN), Some(SHORTEST_PERIOD - WORK));
-        assert_eq!(pause_with(SELDOM), Some(LONGEST_PERIOD_OF_A_CROWD - WORK));
+        assert_eq!(pause_with(SELDOM), Some(OFTEN * ENOUGH_MESSAGES_OF_A_CROWD - WORK));
     }
 
     #[test]
