@@ -248,7 +248,7 @@ Of 4,200 seeds of all kinds, eight failed. None has been traced.
 
 | Seeds | What failed |
 |---|---|
-| 83240381 with `--snapshots`, 83320239 with `--signed-late` | A gateway found an extent in use below a snapshot's cut, and closed the volume. Sorting for backups is new, and is the first suspect |
+| 83240381 with `--snapshots`, 83320239 with `--signed-late` | A gateway found an extent in use below a snapshot's cut, and closed the volume. That guard comes before the cut is committed. The first seed sorted nothing, and failed just after all nodes had been suspect |
 | 83260365 | A volume answered no read within 15 s of the last fault |
 | 83300212, 83300232 and 83300334 with `--beyond` | More blocks gave errors than the check allows, as in the two seeds where the check was at fault |
 | 83310278 with `--nvme` | A node gave up at its start, because its journal belonged to former disks |
