@@ -244,11 +244,11 @@ A new term forgets those faults, and so ends the wait, as `--lose-data` does. Th
 
 ## The sweep of 9ec143b3
 
-Of 4,200 seeds of all kinds, eight failed. None has been traced.
+Of 4,200 seeds of all kinds, eight failed.
 
 | Seeds | What failed |
 |---|---|
-| 83240381 with `--snapshots`, 83320239 with `--signed-late` | A gateway found an extent in use below a snapshot's cut, and closed the volume. That guard comes before the cut is committed. The first seed sorted nothing, and failed just after all nodes had been suspect |
+| 83240381 with `--snapshots`, 83320239 with `--signed-late` | A gateway found an extent in use below a snapshot's cut, and closed the volume. [A seal had been lost with the store](bug-seal-lost-with-the-store.md), which could also lose data. It is mended |
 | 83260365 | A volume answered no read within 15 s of the last fault |
 | 83300212, 83300232 and 83300334 with `--beyond` | More blocks gave errors than the check allows, as in the two seeds where the check was at fault |
 | 83310278 with `--nvme` | A node gave up at its start, because its journal belonged to former disks |

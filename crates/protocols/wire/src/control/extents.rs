@@ -153,6 +153,21 @@ pub struct Seal {
     pub garbage: Garbage,
 }
 
+/// Does what [`Seal`] does, but is answered even while too few recorders are left to save that, since reads wait for the seal of a
+/// takeover.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SealPromptly {
+    pub gate: Gate<10>,
+    pub seal: Seal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sealed {
+    ForGood,
+    /// A store that is recovered may have the extents open again. The owner must repeat the call, and commit nothing meanwhile.
+    InStoreOnly,
+}
+
 /// Records a checkpoint, and deletes the sealed extents that it no longer needs, in one step.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {

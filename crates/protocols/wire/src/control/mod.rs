@@ -52,6 +52,7 @@ crate::service! {
         330: Open by Gateway => Answer<Result<Opened, Refusal>>,
         1100: HandIn by Gateway => Answer<Result<(), Refusal>>,
         331: Seal by Gateway => Answer<Result<(), Refusal>>,
+        1200: SealPromptly by Gateway => Answer<Result<Sealed, Refusal>>,
         332: Commit by Gateway => Answer<Result<(), Refusal>>,
         333: Describe by Gateway => Answer<Option<Extent>>,
         340: Meet by Gateway => Answer<Result<Met, Refusal>>,

@@ -64,6 +64,11 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
         {
             refuse(dispatcher, to, Err(Refusal::NotOwner));
         }
+        ControlCall::SealPromptly(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.seal.volume, call.seal.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
         ControlCall::Commit(call, to)
             if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
         {

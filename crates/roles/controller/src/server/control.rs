@@ -10,7 +10,7 @@ use weir_core::compat::Added;
 use weir_core::{Epoch, VolumeId};
 use weir_wire::control::{
     Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello, Join,
-    LeaseGrant, NotActive, Open, Opened, Refusal, Renew, Renewal, Seal,
+    LeaseGrant, NotActive, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
 };
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::versions::{Meet, Met};
@@ -146,10 +146,16 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             };
             dispatcher.answer(to, |leader| once(leader, is_ready, |leader| open(leader, call)));
         }
-        // A takeover seals before it serves reads, so this is answered while running ahead. Losing it is as if it was never sent.
-        ControlCall::Seal(call @ Seal { volume, epoch, .. }, to) => dispatcher.answer(to, |leader| {
-            let seal = |leader: Rc<Leader>| leader.confirmed(leader.decide(|state| state.seal(call)));
-            once(leader, move |state| state.answers_owner(volume, epoch), seal)
+        ControlCall::Seal(call, to) => {
+            answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.seal(call))
+        }
+        ControlCall::SealPromptly(call, to) => dispatcher.answer(to, |leader| {
+            let Seal { volume, epoch, .. } = call.seal;
+            once(
+                leader,
+                move |state| state.answers_owner(volume, epoch),
+                |leader| seal_promptly(leader, call.seal),
+            )
         }),
         ControlCall::HandIn(call, to) => {
             answer_when_saved(dispatcher, to, ControllerState::is_validated, |state| state.hand_in(call))
@@ -417,6 +423,15 @@ async fn meet(leader: Rc<Leader>, call: Meet) -> Answer<Result<Met, Refusal>> {
     let met = || leader.look(|state| state.versions().meeting(call));
     let _ = leader.host.timeout(HOLD_MEETING, leader.wake.until(|| met() != Met::NotYet)).await;
     Ok(Ok(met()))
+}
+
+fn seal_promptly(leader: Rc<Leader>, seal: Seal) -> impl Future<Output = Answer<Result<Sealed, Refusal>>> {
+    let reply = leader.decide(|state| state.seal(seal));
+    let is_saved = leader.is_saved_when_confirmed();
+    async move {
+        let sealed = if is_saved.await? { Sealed::ForGood } else { Sealed::InStoreOnly };
+        Ok(reply.map(|()| sealed))
+    }
 }
 
 /// Here and in a grant, the metadata version must be from after the commit.

@@ -1,13 +1,12 @@
-//! The calls by which an owner has the controller open, seal and describe its extents.
+//! The calls by which an owner has the controller open and describe its extents.
 
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentNumber, MetadataVersion, NodeId};
-use weir_wire::control::{
-    Describe, Extent, ExtentState, Grade, Open, Opened, Origin, Purpose, Seal, WriteAdmission,
-};
+use weir_wire::control::{Extent, ExtentState, Grade, Open, Opened, Origin, Purpose, WriteAdmission};
 
 use super::Extents;
+use super::descriptions::Description;
 use crate::error::IoError;
 
 /// An extent that the controller has just placed.
@@ -116,9 +115,7 @@ impl Extents {
             }
             Opened::Withheld { space, .. } => {
                 cell.set_space(space);
-                let (volume, epoch, lengths) = (open.volume, open.epoch, vec![(number, 0)]);
-                let seal = Seal { volume, epoch, lengths, garbage: self.garbage() };
-                ownership.change(&seal).await.map_err(|_| OpenError::Closed)?;
+                self.seal(&[(number, 0)]).await.map_err(|_| OpenError::Closed)?;
                 Err(OpenError::NoRoomYet)
             }
             Opened::Full { space } => {
@@ -140,20 +137,14 @@ impl Extents {
         }
     }
 
-    /// Records the final length of each extent. One whose length is zero is deleted.
-    pub async fn seal(&self, lengths: &[(ExtentNumber, u32)]) -> Result<(), IoError> {
-        let (volume, epoch, garbage) = (self.ownership.info.id, self.ownership.epoch, self.garbage());
-        self.ownership.change(&Seal { volume, epoch, lengths: lengths.to_vec(), garbage }).await?;
-        lengths.iter().for_each(|&(number, slots)| self.set_length(number, slots));
-        Ok(())
-    }
-
     /// Handles the controller's request to seal an open extent. Returns which part of the volume is writing it, if
     /// any is.
     pub async fn seal_unless_in_use(&self, number: ExtentNumber) -> Option<Origin> {
         self.opening_ended.until(|| !self.being_opened.borrow().contains(&number)).await;
         let origin = self.all().entry(number).map(|entry| entry.origin);
-        if origin.is_none() && number < self.next_number() {
+        // A checkpoint takes its dead extents from the table before it is committed, and the last one still needs them.
+        let is_sealed = self.unsaved_seals.borrow().contains_key(&number);
+        if origin.is_none() && !is_sealed && number < self.next_number() {
             // The extent comes from a late repeat of an opening that we had given up on.
             let _ = self.seal(&[(number, 0)]).await;
         }
@@ -163,14 +154,21 @@ impl Extents {
     /// Fetches an extent's layout again, in case a notification of its repair or encoding has been missed.
     pub async fn refresh(&self, number: ExtentNumber) -> Result<(), IoError> {
         let (id, known_version) = (self.id_of(number), self.all().entry(number).map(|entry| entry.version));
-        let described = match known_version {
+        let Description { asked_at, extent, .. } = match known_version {
             Some(version) if !self.keeps(number) => {
                 self.descriptions.describe(&self.ownership, id, version).await?
             }
-            _ => self.ownership.ask(&Describe { extent: id }).await?,
+            _ => Description::ask(&self.ownership, id).await?,
         };
-        if let Some(extent) = described {
-            self.update(&extent);
+        let Some(extent) = extent else { return Ok(()) };
+        // A store that has been recovered lacks the layouts that were never saved, and gives out their versions again.
+        let has_gone_back = asked_at > self.moved_at.get()
+            && Gate::<10>::open(self.ownership.cell.settings().cluster_version).is_ok()
+            && self.get(number).is_some_and(|known| known.layout != extent.layout);
+        if has_gone_back {
+            self.replace_layout(&extent)
+        } else {
+            self.update(&extent)
         }
         Ok(())
     }

@@ -19,10 +19,25 @@ use crate::shared_work::SharedWork;
 const CURRENT_FOR: Duration = Duration::from_millis(100);
 const KEPT_FOR: Duration = Duration::from_secs(600);
 
+#[derive(Clone)]
+pub(super) struct Description {
+    pub extent: Option<Extent>,
+    pub asked_at: Instant,
+    heard_at: Instant,
+}
+
+impl Description {
+    pub async fn ask(ownership: &Ownership, id: ExtentId) -> Result<Self, IoError> {
+        let asked_at = ownership.host.now();
+        let extent = ownership.ask(&Describe { extent: id }).await?;
+        Ok(Self { extent, asked_at, heard_at: ownership.host.now() })
+    }
+}
+
 #[derive(Default)]
 pub struct Descriptions {
-    latest: RefCell<FxHashMap<ExtentId, (Instant, Option<Extent>)>>,
-    asking: SharedWork<ExtentId, Option<Extent>>,
+    latest: RefCell<FxHashMap<ExtentId, Description>>,
+    asking: SharedWork<ExtentId, Description>,
 }
 
 impl Descriptions {
@@ -33,22 +48,22 @@ impl Descriptions {
         ownership: &Ownership,
         id: ExtentId,
         known_version: u32,
-    ) -> Result<Option<Extent>, IoError> {
-        if let Some((heard_at, extent)) = self.latest.borrow().get(&id) {
-            let is_new = extent.as_ref().is_some_and(|extent| extent.version > known_version);
-            if is_new || ownership.host.now() - *heard_at < CURRENT_FOR {
-                return Ok(extent.clone());
+    ) -> Result<Description, IoError> {
+        if let Some(latest) = self.latest.borrow().get(&id) {
+            let is_new = latest.extent.as_ref().is_some_and(|extent| extent.version > known_version);
+            if is_new || ownership.host.now() - latest.heard_at < CURRENT_FOR {
+                return Ok(latest.clone());
             }
         }
         let ask = async {
-            let extent = ownership.ask(&Describe { extent: id }).await?;
-            self.latest.borrow_mut().insert(id, (ownership.host.now(), extent.clone()));
-            Ok(extent)
+            let description = Description::ask(ownership, id).await?;
+            self.latest.borrow_mut().insert(id, description.clone());
+            Ok(description)
         };
         self.asking.run(id, ask).await
     }
 
     pub fn forget_old(&self, now: Instant) {
-        self.latest.borrow_mut().retain(|_, (heard_at, _)| now - *heard_at < KEPT_FOR);
+        self.latest.borrow_mut().retain(|_, latest| now - latest.heard_at < KEPT_FOR);
     }
 }

@@ -3,6 +3,7 @@
 mod control;
 mod credit;
 mod descriptions;
+mod seals;
 mod signer;
 mod table;
 
@@ -37,8 +38,13 @@ pub struct Extents {
     /// The extents that the controller has been asked for, and has not answered about yet.
     being_opened: RefCell<Vec<ExtentNumber>>,
     opening_ended: Signal,
+    /// The lengths that only the metadata store has, and no quorum of recorders.
+    unsaved_seals: RefCell<BTreeMap<ExtentNumber, u32>>,
+    unsaved_seals_changed: Signal,
     /// This is raised when an extent's layout may have changed.
     pub moved: Signal,
+    /// When the table last took in a layout that was not that of a new extent.
+    moved_at: Cell<Instant>,
     last_opening_was_refused: Cell<bool>,
     next: Cell<ExtentNumber>,
     /// How many notes have been made under this epoch.
@@ -105,7 +111,10 @@ impl Extents {
             repeats: RefCell::new(extents.iter().copied().filter_map(repeats_of).collect()),
             being_opened: RefCell::default(),
             opening_ended: Signal::default(),
+            unsaved_seals: RefCell::default(),
+            unsaved_seals_changed: Signal::default(),
             moved: Signal::default(),
+            moved_at: Cell::new(now),
             drawn: Cell::new(0),
             last_opening_was_refused: Cell::new(false),
             garbage: Cell::default(),
@@ -188,22 +197,31 @@ impl Extents {
         self.table.borrow_mut().put(entry_of(extent, written_at), &extent.layout);
     }
 
-    /// Takes in a newer layout. The length comes with it, since a stripe cannot be read without its length.
+    /// Takes in a layout, if it is newer.
     pub fn update(&self, extent: &Extent) {
+        if self.all().entry(extent.number).is_some_and(|entry| extent.version > entry.version) {
+            self.replace_layout(extent);
+        } else {
+            self.moved.raise();
+        }
+    }
+
+    /// The length comes with the layout, since a stripe cannot be read without its length.
+    fn replace_layout(&self, extent: &Extent) {
         self.change(extent.number, |entry, layout| {
-            if extent.version > entry.version {
-                (*layout, entry.version) = (extent.layout.clone(), extent.version);
-                self.lost.borrow_mut().remove(&extent.number);
-                self.lost.borrow_mut().extend(lost_slots_of(extent));
-                if let ExtentState::Sealed { slots } = extent.state {
-                    (entry.slots, entry.squeezed_from) = (slots, extent.squeezed_from);
-                    entry.has_twin = extent.has_twin.get().is_some();
-                    self.repeats.borrow_mut().extend(repeats_of(extent));
-                    entry.key = extent.key.get().copied();
-                    entry.bitmap_signature = extent.bitmap_signature.get().copied();
-                }
+            (*layout, entry.version) = (extent.layout.clone(), extent.version);
+            self.lost.borrow_mut().remove(&extent.number);
+            self.lost.borrow_mut().extend(lost_slots_of(extent));
+            if let ExtentState::Sealed { slots } = extent.state {
+                (entry.slots, entry.squeezed_from) = (slots, extent.squeezed_from);
+                entry.has_twin = extent.has_twin.get().is_some();
+                self.repeats.borrow_mut().remove(&extent.number);
+                self.repeats.borrow_mut().extend(repeats_of(extent));
+                entry.key = extent.key.get().copied();
+                entry.bitmap_signature = extent.bitmap_signature.get().copied();
             }
         });
+        self.moved_at.set(self.ownership.host.now());
         self.moved.raise();
     }
 

@@ -201,12 +201,17 @@ impl Checkpointer {
                 self.note_committed();
             }
             if let Either::Left((answer, _)) =
-                select(pin!(self.ownership.change(&commit)), pin!(self.another_is_needed(permit))).await
+                select(pin!(self.commit(&commit)), pin!(self.another_is_needed(permit))).await
             {
                 return answer.map(|()| self.note_committed());
             }
             uncommitted = Some(commit);
         }
+    }
+
+    async fn commit(&self, commit: &Commit) -> Result<(), IoError> {
+        self.extents.seals_saved().await?;
+        self.ownership.change(commit).await
     }
 
     /// Whether pages must be stored, so that they can be evicted, although no controller can commit them.

@@ -152,6 +152,7 @@ impl Cutter {
         let is_snapshot = is_in_step && !remainder.has_overflowed();
         drop(remainder);
         self.log.sealed_below(start.extent()).await;
+        self.extents.seals_saved().await?;
         if is_snapshot {
             self.commit_cut(order.id, start.extent(), commit).await?;
         } else {

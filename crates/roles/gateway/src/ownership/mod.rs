@@ -212,7 +212,7 @@ impl Ownership {
         self.unless_closed(self.cell.controllers.call(call)).await
     }
 
-    async fn unless_closed<T>(&self, call: impl Future<Output = T>) -> Result<T, IoError> {
+    pub async fn unless_closed<T>(&self, call: impl Future<Output = T>) -> Result<T, IoError> {
         match select(pin!(self.closed()), pin!(call)).await {
             Either::Left(_) => Err(IoError::Closed),
             Either::Right((reply, _)) => Ok(reply),

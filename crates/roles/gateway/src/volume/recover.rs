@@ -141,6 +141,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     volume.log.skip_to(extents.next_number());
     ownership.spawn(tasks::write_log(volume.clone()));
     ownership.spawn(tasks::seal_extents(volume.clone()));
+    ownership.spawn(tasks::repeat_unsaved_seals(volume.clone()));
     let mut is_tail_kept = false;
     if !under_replicated.is_empty() {
         // Empty extents may be sealed and deleted meanwhile, and then no copy could confirm their ends again.

@@ -39,6 +39,10 @@ pub async fn seal_extents(volume: Rc<Volume>) -> Result<(), IoError> {
     }
 }
 
+pub async fn repeat_unsaved_seals(volume: Rc<Volume>) -> Result<(), IoError> {
+    volume.extents.repeat_unsaved_seals().await
+}
+
 pub async fn collect_garbage(volume: Rc<Volume>) -> Result<(), IoError> {
     volume.collector.run().await
 }

@@ -14,5 +14,6 @@ mod restored_leaves;
 mod restores;
 mod rollbacks;
 mod slow_store;
+mod unsaved_answers;
 mod upgrades;
 mod wrong_store;

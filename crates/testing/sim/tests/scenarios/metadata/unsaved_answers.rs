@@ -1,0 +1,80 @@
+//! A leader that runs ahead of its recorders tells an owner of a change. The store is then lost, but the owner lives on.
+
+use weir_metastore::store::Image;
+use weir_sim::Machine::{Controller, Node};
+use weir_sim::{Cluster, Shape};
+
+use crate::{MILLISECOND, SECOND, cut_off, replicated};
+
+/// The nodes restart too, or they would still get the changes that were on their way to them.
+fn lose_the_store(cluster: &Cluster, away: &[usize]) {
+    cluster.process(Controller(0)).lose_power();
+    (0..cluster.shape.nodes()).for_each(|node| cluster.process(Node(node)).lose_power());
+    cluster.stores[0].replace(Image::default());
+    cluster.heal_but_for(away);
+}
+
+/// The guest has stopped, so the next extent is one that the cleaner fills. Narrow links keep it open until the nodes are cut off.
+#[test]
+fn blocks_that_were_cleaned_while_the_leader_ran_ahead_outlast_the_store() {
+    for seed in 0..6 {
+        let cluster = Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
+        let volume = replicated(&cluster, 2, 256);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..256);
+        (0..4).for_each(|node| cluster.world.narrow(&Node(node).to_string(), 4 << 20));
+        (0..4).for_each(|nth| guest.trim(nth * 64..nth * 64 + 56));
+        let last = || cluster.extents().last().map(|extent| extent.id);
+        let (before, end) = (last(), cluster.world.elapsed() + 120 * SECOND);
+        while last() <= before {
+            assert!(cluster.world.elapsed() < end, "nothing is cleaned");
+            cluster.world.run_for(MILLISECOND / 4);
+        }
+        (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+        cluster.world.run_for(3 * SECOND);
+        lose_the_store(&cluster, &[]);
+        cluster.world.run_for(30 * SECOND);
+        drop(guest);
+        cluster.read_back(&volume, 1);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_log_that_was_sealed_while_the_leader_ran_ahead_is_cut_after_the_store_is_lost() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
+        let volume = replicated(&cluster, 2, 256);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+        (0..32).for_each(|nth| guest.leave_write(nth * 8..nth * 8 + 8));
+        cluster.world.run_for(3 * SECOND);
+        lose_the_store(&cluster, &[]);
+        cluster.world.run_for(20 * SECOND);
+        cluster.verify_snapshot(&cluster.snapshot(&volume, "after"), 1);
+    }
+}
+
+/// Of the two recorders that learn of the repair, one stays away and the other comes back with an older disk.
+#[test]
+fn an_owner_gives_up_a_repair_that_was_lost_with_the_store() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = replicated(&cluster, 2, 64);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..64);
+        cluster.world.run_for(30 * SECOND);
+        let homes = cluster.first_extent_nodes();
+        let others = Vec::from_iter((0..4).filter(|node| !homes.contains(node)));
+        let image = cluster.image_of(others[1]);
+        [homes[0], others[0]].into_iter().for_each(|node| cut_off(&cluster, Node(node)));
+        cluster.world.run_for(20 * SECOND);
+        assert_ne!(cluster.first_extent_nodes(), homes);
+        cluster.process(Controller(0)).lose_power();
+        cluster.roll_back(others[1], &image);
+        lose_the_store(&cluster, &homes[1..]);
+        cluster.world.run_for(20 * SECOND);
+        guest.verify(0..64);
+    }
+}

@@ -1,0 +1,44 @@
+# A seal was lost with the store, and cleaned blocks with it
+
+## How it showed
+
+In two of 4,200 seeds at 9ec143b3, 83240381 with `--snapshots` and 83320239 with `--signed-late`, a gateway closed a volume because "an extent is in use below a snapshot's cut".
+We suspected openings that credit had given up, and logs that had moved, since all nodes had just been suspect. Both guesses were wrong. What the runs shared was a recovery of the store from the recorders, a second or so earlier.
+
+## The cause
+
+A leader that [runs ahead](../docs/design/recorders.md#running-ahead) answered `Seal` on the strength of its store alone, so that a takeover could go on to serve reads. A comment said that losing such a seal "is as if it was never sent".
+That holds only if the owner dies too. A recovery keeps sessions and epochs, so the owner went on in the belief that the extent was sealed, while the recovered store had it open.
+The one scenario about such seals ended in a blackout, which killed the owner.
+
+| What was lost with the store | What followed |
+|---|---|
+| The seal of a log's extent | The next snapshot closed the volume, as in the two seeds. Until a takeover, the extent could not be closed for a repair |
+| The seal of a cleaner's output | The next checkpoint deleted the victims. The next grant deleted the output, as it does any that is open. **Acknowledged blocks were lost,** and gave I/O errors |
+| The seal of an extent that a checkpoint had found dead | Asked to close it, the owner would have sealed it at zero before that checkpoint was committed. We found this by reading, and did not reproduce it |
+| The new layout from a repair | The recovered store gave out its version again, for other pieces, and the owner ignored that. Reads waited for good once the pieces that it knew were gone |
+
+Each takes a quorum of recorders that is out of reach for over a second, a store that is lost before they have caught up, and a gateway that outlives both. No release has had recorders, so none has had the bug.
+No seed had shown the loss of data. We found it by asking who else relies on a seal, and then arranged it.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Every seal waits until it is saved | A cell of four could serve no reads after a takeover with two nodes dead. Writes that had been sent would wait there instead of failing |
+| A recovery ends every session, or every ownership | It needs no new call. But clients are dropped, or every volume is taken over at once, and a commit could still slip in first |
+| The owner seals again when the controller asks | It needs no new state. But the owner forgets an extent's length before the checkpoint is committed, and nobody would ask before the commit that deletes the victims |
+| **The answer says whether the seal is saved. The owner repeats it until it is, and commits nothing before** | Built. Commits waited for the recorders anyway, so the cost is up to a second after those return. An ordinary seal is still one call |
+
+`SealPromptly` is that call. The old `Seal` now waits until it is saved, for a gateway that has yet to learn that the upgrade has been finished.
+
+For layouts, a recovery could have raised every extent's version, but that rewrites every record. Instead an owner whose read has failed takes the controller's description whatever its version,
+if it asked after it last took in any layout.
+
+## The tests
+
+The three scenarios in [`unsaved_answers.rs`](../crates/testing/sim/tests/scenarios/metadata/unsaved_answers.rs) arrange the first, second and last rows. With the fix switched off, they fail with the guard's message, an I/O error and a read that never ends.
+
+## What is left
+
+If the owner dies as well, its successor finds the end of such an extent anew, as it does after any crash. The other answers of a leader that runs ahead are leases and grants, which a recovered store refuses if it lacks them.
