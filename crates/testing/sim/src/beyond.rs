@@ -40,8 +40,10 @@ pub fn run_beyond_tolerance(seed: u64) -> usize {
         }
     }
     let snapshot = rng.random::<bool>().then(|| disk.copied_as(&cluster.snapshot(&volume, "old").name));
+    snapshot.iter().for_each(|snapshot| damage.note_pages(snapshot));
     change_some(&mut disk, rng);
     cluster.close_volumes();
+    damage.note_pages(&disk);
     cluster.world.run_for(20 * SECOND);
 
     damage.read_all_pieces();
@@ -61,13 +63,14 @@ pub fn run_beyond_tolerance(seed: u64) -> usize {
         (None, _) => {}
     }
     let (live, gone) = (damage.live_nodes(), damage.cost_to(&disk, stripe));
+    let has_lost_pages = !damage.lost_pages(stripe).is_empty();
     let gone_from_snapshot = snapshot.as_ref().map(|snapshot| damage.cost_to(snapshot, stripe));
 
     settle_despite_restarts(&cluster, &live, rng);
     let lost_of = |version: &Ledger, gone: &[u64]| {
         let (lost, most) = (version.lost(), stripe.map_or(1, |stripe| stripe.parity() + 1));
         assert!(lost.iter().all(|block| gone.contains(block)), "{lost:?} give errors, and only {gone:?} may");
-        assert!(lost.len() <= most || rotten_pages.is_some(), "{lost:?} are lost for {rotten:?}");
+        assert!(lost.len() <= most || has_lost_pages, "{lost:?} are lost for {rotten:?}");
         lost
     };
     let lost = lost_of(&disk, &gone);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use weir_core::Stripe;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
-use weir_gateway::map_page;
+use weir_gateway::map_page::{self, PageKey};
 use weir_wire::node::{Class, Flow, Holding, Read};
 use weir_wire::rpc::Link;
 
@@ -19,8 +19,10 @@ const PAGES_TAG: [u8; 5] = [3, 0, 0, 0, 0];
 pub struct Damage<'a> {
     cluster: &'a Cluster,
     dead: Vec<usize>,
-    /// Each slot of pages that has been seen on a disk, with what had been written by then.
-    stored_pages: BTreeMap<Vec<u8>, Ledger<'a>>,
+    /// What each checkpoint that has been noted holds, oldest first.
+    checkpoints: Vec<Ledger<'a>>,
+    /// Each slot of pages that has been seen on a disk, with the first of those checkpoints after which it was there.
+    stored_pages: BTreeMap<Vec<u8>, usize>,
     /// All that the nodes held before the damage.
     slots: Vec<Slot>,
     rotten_pages: Option<Bytes>,
@@ -37,6 +39,10 @@ struct Slot {
 }
 
 impl Slot {
+    fn has_pages(&self) -> bool {
+        self.bytes[BLOCK_BYTES..].starts_with(&PAGES_TAG)
+    }
+
     /// The pieces of a stripe have one length, and consecutive identifiers until the first repair.
     fn shares_row_with(&self, other: &Self, stripe: Stripe) -> bool {
         (self.row, self.piece.slots) == (other.row, other.piece.slots)
@@ -46,8 +52,8 @@ impl Slot {
 
 impl<'a> Damage<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
-        let (dead, stored_pages, slots, rotten_pages, rotten) = Default::default();
-        Self { cluster, dead, stored_pages, slots, rotten_pages, rotten }
+        let (dead, checkpoints, stored_pages, slots, rotten_pages, rotten) = Default::default();
+        Self { cluster, dead, checkpoints, stored_pages, slots, rotten_pages, rotten }
     }
 
     /// Call this before any damage. It asks the nodes, since a search of their disks would also find deleted pieces.
@@ -86,13 +92,25 @@ impl<'a> Damage<'a> {
         (0..self.cluster.shape.nodes()).filter(|node| !self.dead.contains(node)).collect()
     }
 
-    /// Call this after a checkpoint. Its pages then excuse no error once a block under them has been written again.
+    /// Call this after a checkpoint or a snapshot. The pages that it has replaced then excuse no error.
     pub fn note_pages(&mut self, disk: &Ledger<'a>) {
         for drive in self.live_nodes().into_iter().flat_map(|node| self.cluster.drives_of(node, "")) {
             for at in drive.find(&PAGES_TAG).into_iter().filter_map(|tag| tag.checked_sub(BLOCK)) {
-                self.stored_pages.entry(drive.read(at, BLOCK_BYTES)).or_insert_with(|| disk.clone());
+                self.stored_pages.entry(drive.read(at, BLOCK_BYTES)).or_insert(self.checkpoints.len());
             }
         }
+        self.checkpoints.push(disk.clone());
+    }
+
+    /// Whether the version's map has a newer page than the one in this slot. A write alone does not show that, since its
+    /// block may still be deferred at the checkpoint.
+    fn has_replaced(&self, version: &Ledger, slot: &[u8], key: PageKey) -> bool {
+        let Some(&stored) = self.stored_pages.get(slot) else { return false };
+        let last = self.checkpoints.iter().rposition(|it| it.name == version.name);
+        let later = self.stored_pages.iter().filter(|&(_, &seen)| stored < seen && Some(seen) <= last);
+        let mut newer = later.filter_map(|(slot, _)| map_page::unpack(slot).ok()).flatten();
+        version.has_written_since(&self.checkpoints[stored], key.blocks())
+            && newer.any(|page| page.key == key)
     }
 
     /// The node keeps its disks intact.
@@ -111,7 +129,7 @@ impl<'a> Damage<'a> {
     pub fn rot_pages_after(&mut self, disk: &Ledger, block: u64, nth: usize) {
         let first = &self.slots_with(disk, block)[0];
         let later = self.slots.iter().filter(|it| it.piece.piece == first.piece.piece && it.row > first.row);
-        let Some(slot) = later.filter(|it| it.bytes[BLOCK_BYTES..].starts_with(&PAGES_TAG)).nth(nth) else {
+        let Some(slot) = later.filter(|it| it.has_pages()).nth(nth) else {
             return;
         };
         for drive in self.live_nodes().into_iter().flat_map(|node| self.cluster.drives_of(node, "")) {
@@ -120,23 +138,31 @@ impl<'a> Damage<'a> {
         self.rotten_pages = Some(slot.bytes.slice(..BLOCK_BYTES));
     }
 
+    fn is_lost(&self, slot: &Slot, stripe: Option<Stripe>) -> bool {
+        let needs = |rotten| {
+            self.dead.contains(&slot.node) && stripe.is_some_and(|it| slot.shares_row_with(rotten, it))
+        };
+        self.rotten.iter().any(|rotten| rotten.bytes == slot.bytes || needs(rotten))
+    }
+
+    /// Returns the slots of pages that have rotted, or that lay on a dead node in the row of a block that has.
+    pub fn lost_pages(&self, stripe: Option<Stripe>) -> Vec<Bytes> {
+        let is_lost_everywhere = |slot: &&Slot| {
+            self.slots.iter().filter(|it| it.bytes == slot.bytes).all(|it| self.is_lost(it, stripe))
+        };
+        let neighbours = self.slots.iter().filter(|it| it.has_pages()).filter(is_lost_everywhere);
+        neighbours.map(|it| it.bytes.slice(..BLOCK_BYTES)).chain(self.rotten_pages.clone()).collect()
+    }
+
     /// Returns the blocks of a volume or a snapshot that may give errors.
     pub fn cost_to(&self, version: &Ledger, stripe: Option<Stripe>) -> Vec<u64> {
         let mut unmapped = Vec::new();
-        if let Some(slot) = &self.rotten_pages {
-            let pages = map_page::unpack(slot).expect("the slot was intact").into_iter();
-            unmapped.extend(pages.map(|page| page.key.blocks()).filter(|blocks| {
-                self.stored_pages
-                    .get(&slot[..])
-                    .is_none_or(|then| !version.has_written_since(then, blocks.clone()))
-            }));
+        for slot in self.lost_pages(stripe) {
+            let pages = map_page::unpack(&slot).expect("the slot was intact").into_iter();
+            let needed = pages.filter(|page| !self.has_replaced(version, &slot, page.key));
+            unmapped.extend(needed.map(|page| page.key.blocks()));
         }
-        let is_lost = |slot: &Slot| {
-            let needs = |rotten| {
-                self.dead.contains(&slot.node) && stripe.is_some_and(|it| slot.shares_row_with(rotten, it))
-            };
-            self.rotten.iter().any(|rotten| rotten.bytes == slot.bytes || needs(rotten))
-        };
+        let is_lost = |slot: &Slot| self.is_lost(slot, stripe);
         let has_lost_its_slot = |block| {
             version.contents(block) != [0; BLOCK_BYTES]
                 && self.slots_with(version, block).iter().map(is_lost).min() == Some(true)

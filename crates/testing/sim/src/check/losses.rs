@@ -17,7 +17,7 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 #[derive(Clone)]
 pub struct Ledger<'a> {
     cluster: &'a Cluster,
-    name: String,
+    pub(super) name: String,
     /// For each block, how often it has been written, and whether it has been trimmed since.
     blocks: Vec<(u32, bool)>,
 }

@@ -11,7 +11,8 @@ use std::time::Duration;
 use weir_host::{Instant, Task};
 use weir_wire::Controllers;
 use weir_wire::admin::GetStatus;
-use weir_wire::status::NodeState;
+use weir_wire::disk::DiskState;
+use weir_wire::status::{NodeReport, NodeState};
 
 use super::{Heal, Nemesis};
 
@@ -21,6 +22,16 @@ pub(super) struct Absences {
     /// Each lost node, with the last time at which it is known not to have been lost yet.
     names: Rc<RefCell<BTreeMap<String, Instant>>>,
     _watch: Task,
+}
+
+/// Whether the controller has stopped waiting for the node, or for one of its disks.
+fn has_been_given_up(node: &NodeReport) -> bool {
+    let is_draining = node.draining || node.disks.iter().any(|disk| disk.state == DiskState::Draining);
+    // A lost recorder is shown as suspect until it has been replaced, but its room no longer counts.
+    let is_written_off = !is_draining && node.space.values().any(|space| space.reserve_bytes == 0);
+    node.state == NodeState::Lost
+        || node.state == NodeState::Suspect && is_written_off
+        || node.disks.iter().any(|disk| disk.state.is_lost())
 }
 
 impl Nemesis<'_> {
@@ -36,9 +47,7 @@ impl Nemesis<'_> {
             let mut last_look = Instant(0);
             loop {
                 let asked = host.now();
-                let nodes = controllers.call(&GetStatus).await.nodes.into_iter();
-                let lost = nodes
-                    .filter(|it| it.state == NodeState::Lost || it.disks.iter().any(|it| it.state.is_lost()));
+                let lost = controllers.call(&GetStatus).await.nodes.into_iter().filter(has_been_given_up);
                 lost.for_each(|node| _ = seen.borrow_mut().entry(node.name).or_insert(last_look));
                 last_look = asked;
                 host.sleep(LOOK_EVERY).await;
