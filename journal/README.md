@@ -225,6 +225,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-conversion-that-cannot-fit](bug-conversion-that-cannot-fit.md) (H10): a change of policy that could not fit was accepted
 - [bug-long-zeroing](bug-long-zeroing.md) (H11): after one large zeroing, a volume answered nothing for a minute
 - [bug-gateway-leaks](bug-gateway-leaks.md) (H12): a gateway leaked for each request that waited for a cap, and each snapshot that it served
+- [bug-rare-seeds](bug-rare-seeds.md): what one seed in a thousand found in nodes, recorders, scrubs and the checks themselves
 - [bug-slow-scrub](bug-slow-scrub.md) (H14): a scrub of a few dozen MiB had not ended after two minutes
 - [bug-replugged-disks](bug-replugged-disks.md) (R5): a disk that dropped off its bus was never used again
 - [bug-unwritable-region](bug-unwritable-region.md) (R6): a spindle with an unwritable part stopped its whole node

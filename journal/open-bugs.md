@@ -12,10 +12,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P15 | One node of three [is a third of them](bug-wrong-mtu.md). | [`a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover_in_a_cell_of_three_nodes`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
 | P16 | For a few seconds after a disk is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that`](../crates/roles/node/tests/node/disks.rs) |
 | H1 | What is left of it: the start of a term, a grant, and the check of a new policy still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_granted_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
-| S1 | Found by [a random seed](simulator.md#the-last-sweeps-of-version-10). A survey counts every block of a snapshot's lost page, including the deferred ones, which a read finds in the summary. | [`blocks_that_a_snapshot_finds_without_their_lost_leaf_are_not_called_lost`](../crates/testing/sim/tests/scenarios/redundancy/lost_pages.rs) |
-| S2 | Found by [a random seed](simulator.md#the-last-sweeps-of-version-10). A change to three recorders is not called off when the others return, and a recovery must hear enough of both sets. | [`a_store_that_goes_back_while_the_recorders_shrink_to_three_is_recovered_unaided`](../crates/testing/sim/tests/seeds.rs) |
-| S3 | Found by [a random seed](simulator.md#the-last-sweeps-of-version-10). Only an inventory finds missing pieces again. That waits for the store's validation, which waits for the rejoins that those pieces would allow. | [`a_disk_that_is_back_lets_two_blank_nodes_rejoin_before_the_store_is_validated`](../crates/testing/sim/tests/scenarios/disks/blank_nodes.rs) |
-| S4 | Found by [a random seed](simulator.md#the-last-sweeps-of-version-10). A leader takes a rejoin before its store is validated, and a recovery then replaces that store's state. | [`a_rejoin_that_has_succeeded_outlasts_the_recovery_of_an_old_store`](../crates/testing/sim/tests/seeds.rs) |
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.

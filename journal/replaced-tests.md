@@ -474,3 +474,16 @@ It found **one check that is weaker and one test that is narrower,** each for a 
 | `a_smaller_reservation_gives_about_that_much_and_leaves_the_room_of_the_next`, `no_key_or_token_is_on_any_node_s_disks`, and the package's test | Stricter, with 24 seeds for one, one more secret, and two more assertions |
 | `LateTrial` starts its volumes a fraction of one request's interval apart | Its rates, its window and its tests' limits are the same |
 | The nemesis, the controller's rig and the directory's tests were split, and three tests of witnesses were renamed | No fault and no assertion changed. The rig's nodes also answer the fence of a notebook |
+
+## Errors beyond the policy, and rejoins that are not saved
+
+[The seeds](bug-rare-seeds.md) are described elsewhere. Nobody but their author has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| The check of `--beyond` | A page counts as replaced only if a newer one has also been stored for that version. A slot of pages counts as lost if its only copy lay on a dead node in the rotten block's row. It is stricter in one way: it now also notes the pages of the snapshot and of the last checkpoint |
+| The nemesis's count of lost nodes | It also counts a suspect node whose room status has written off, unless that is draining. Such a node is lost, and is only waiting to be replaced as a recorder |
+| `a_store_that_goes_back_while_the_recorders_shrink_to_three_is_recovered_unaided` and `a_rejoin_that_has_succeeded_outlasts_the_recovery_of_an_old_store` | Each pinned one seed, and was marked. Three scenarios now arrange their causes |
+| `a_disk_that_is_back_lets_two_blank_nodes_rejoin_before_the_store_is_validated` | It lost its mark, expects `unconfirmed` where it expected success, and now goes on to read every block |
+| `nodes_whose_disks_are_blank_in_part_take_those_on_one_command_and_not_before` | It expects `unconfirmed` exactly while the store is not validated. The disks must still be taken on that one command |
+| `an_empty_node_that_gets_data_before_it_records_is_suspect_but_degrades_nothing` | It reached its state through a change of recorders that is now called off. It now lets that change end, and restarts the other recorders to slow the next one. Its assertions are the same |

@@ -226,10 +226,10 @@ These failures were traced after the last change to the product. None read wrong
 |---|---|---|---|
 | 81170245 with `--snapshots`, 81200255 with `--signed-late` | 16328f8d | A snapshot gave EIO | Each had a rotten piece beside a lost node, which was beyond the policy. Both pass on that commit with [the check of 290f01c6](replaced-tests.md) |
 | 81180220 and 83080264 with `--beyond` | 870a5e6e | Blocks under a rotten page gave errors that the check did not excuse | The check is wrong, and has not been changed |
-| 81180287 with `--beyond` | 16328f8d | Status named 64 lost blocks of a snapshot, and only 32 gave errors | It is [open bug S1](open-bugs.md) |
-| 83020210 with `--snapshots` | 870a5e6e | The recovery of a store waited for one blank node of seven | It is [open bug S2](open-bugs.md) |
-| 1035 with `--upgraded` | fe50132f | Two blank nodes of five could not rejoin, and nothing was served | It is [open bug S3](open-bugs.md) |
-| 83180090 with `--snapshots` | 870a5e6e | A rejoin succeeded on an old store, which was recovered 0.3 s later. The node was then turned away again | It is [open bug S4](open-bugs.md) |
+| 81180287 with `--beyond` | 16328f8d | Status named 64 lost blocks of a snapshot, and only 32 gave errors | It [has been mended](bug-rare-seeds.md) |
+| 83020210 with `--snapshots` | 870a5e6e | The recovery of a store waited for one blank node of seven | It [has been mended](bug-rare-seeds.md) |
+| 1035 with `--upgraded` | fe50132f | Two blank nodes of five could not rejoin, and nothing was served | It [has been mended](bug-rare-seeds.md) |
+| 83180090 with `--snapshots` | 870a5e6e | A rejoin succeeded on an old store, which was recovered 0.3 s later. The node was then turned away again | It [has been mended](bug-rare-seeds.md) |
 
 **The check of `--beyond` forgets deferred blocks.** It takes a page for replaced once a block under it has been written again. In both seeds blocks 288 to 319 were still deferred when the volume was closed, so the older pages were still the map.
 The errors were right, and those 32 blocks could be read. The check errs only towards false alarms. To be exact, it would have to read each version's summary.

@@ -5,7 +5,7 @@ use weir_core::compat::Gate;
 use weir_wire::rejoin::RejoinNode;
 use weir_wire::status::{NodeReport, NodeState, Status};
 use weir_wire::upgrade::ProcessRole;
-use weir_wire::{AdminError, Subject, WarningCode, refusal};
+use weir_wire::{AdminError, ErrorCode, Subject, WarningCode, refusal};
 
 use crate::disks::Permissions;
 use crate::{Client, Progress, Result};
@@ -15,6 +15,9 @@ pub struct Rejoined {
     pub name: String,
     /// Why some of the disks that it has are not used.
     pub left_out: Vec<AdminError>,
+    /// This is set if too few nodes have saved the rejoin. The recovery of an old store would then undo it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unconfirmed: Option<AdminError>,
 }
 
 impl Client {
@@ -29,7 +32,11 @@ impl Client {
         }
         let Permissions { overwrite, lose_data: even_with_last_copies } = may;
         let call = RejoinNode { gate: Gate::early(), name: name.into(), overwrite, even_with_last_copies };
-        Ok(Rejoined { name: name.into(), left_out: self.order(&call).await? })
+        let (left_out, unconfirmed) = match self.order(&call).await {
+            Err(unsaved) if unsaved.code == ErrorCode::Unconfirmed => (Vec::new(), Some(unsaved)),
+            outcome => (outcome?, None),
+        };
+        Ok(Rejoined { name: name.into(), left_out, unconfirmed })
     }
 
     /// Whether the active controller understands version 10, even if that has not been switched on.

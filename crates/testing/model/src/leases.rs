@@ -120,6 +120,12 @@ impl Leasing {
         Self { stages, has_two_leaders: true, has_restart: true, flaw: None }
     }
 
+    /// Has the change end with the first panel again.
+    pub fn called_off(mut self) -> Self {
+        self.stages[2] = self.stages[0].clone();
+        self
+    }
+
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
@@ -206,6 +212,7 @@ impl Model for Leasing {
         let may_end = self.is_over(leader.stage, leader.since_recall) || self.has(Flaw::ConcludesFromSilence);
         let may_change = match leader.stage {
             0 => self.stages.len() > 1,
+            1 if self.stages[2] == self.stages[0] => true,
             1 => self.is_over(1, leader.since_change) || self.has(Flaw::DropsTheOldPanelEarly),
             _ => false,
         };

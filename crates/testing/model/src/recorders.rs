@@ -34,6 +34,8 @@ pub enum Flaw {
     ChangesPanelsAtOnce,
     /// A leader drops the old panel before the roster that has both is saved.
     DropsTheOldPanelEarly,
+    /// The same, with the new panel.
+    CallsOffEarly,
     RecoversByTheFirstRoster,
     AbsenceIsIgnored,
     /// A blank recorder is filled by a leader that too few others still obey.
@@ -44,6 +46,8 @@ pub enum Flaw {
 pub struct Recording {
     /// The recorders at first, and those that they may be changed to.
     pub panels: (Vec<usize>, Option<Vec<usize>>),
+    /// Whether a change that has begun may end with the first recorders again.
+    pub may_call_off: bool,
     /// How many times a controller may take over, or commit a change other than to the roster.
     pub commits: u8,
     pub replaced_stores: u8,
@@ -64,9 +68,12 @@ struct Entry {
     revision: u8,
     /// How many terms its history has had.
     terms: u8,
-    /// The roster has the first panel, then both, and then the second.
+    /// The roster has the first panel, then both, and then the second, unless the change is [`CALLED_OFF`].
     stage: u8,
 }
+
+/// The stage in which the roster has only the first panel again.
+const CALLED_OFF: u8 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Disk {
@@ -120,6 +127,7 @@ pub enum Step {
     TakeOver { store: usize },
     Commit { leader: usize },
     ChangeRoster { leader: usize },
+    CallOff { leader: usize },
     Canvass { leader: usize, group: Group },
     GetPromise { leader: usize, recorder: usize },
     Ship { leader: usize, recorder: usize },
@@ -302,6 +310,10 @@ impl Recording {
         if has_store && is_settled && stage < 2 && self.panels.1.is_some() {
             steps.push(Step::ChangeRoster { leader });
         }
+        let may_call_off = self.may_call_off && has_store && stage == 1;
+        if may_call_off && (self.is_saved(state, it, it.tip) || self.has(Flaw::CallsOffEarly)) {
+            steps.push(Step::CallOff { leader });
+        }
         let roster = self.roster(stage);
         let may_ship =
             roster.is_saved(|&recorder| it.promised_by.has(recorder)) || self.has(Flaw::ShipsOnFewPromises);
@@ -375,6 +387,10 @@ impl Model for Recording {
                     leader,
                     if self.has(Flaw::ChangesPanelsAtOnce) { 2 } else { stage_of(leader) + 1 },
                 );
+            }
+            Step::CallOff { leader } => {
+                self.notice_absence(&mut state.leaders[leader]);
+                state.commit(leader, CALLED_OFF);
             }
             Step::Canvass { leader, group } => self.canvass(&mut state, leader, group)?,
             Step::GetPromise { leader, recorder } => {

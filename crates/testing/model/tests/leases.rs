@@ -24,6 +24,11 @@ fn a_session_that_has_ended_has_no_lease_through_a_failover_and_an_old_disk() {
 }
 
 #[test]
+fn a_change_of_recorders_may_be_called_off_without_a_wait() {
+    assert_holds(changing().called_off());
+}
+
+#[test]
 fn a_session_that_has_ended_has_no_lease_among_four_recorders() {
     let mut model = Leasing::new(&[0, 1, 2, 3], None);
     model.has_restart = false;

@@ -7,6 +7,7 @@ fn among(recorders: usize) -> Recording {
     let panels = ((0..recorders).collect(), None);
     Recording {
         panels,
+        may_call_off: false,
         commits: 3,
         replaced_stores: 2,
         has_two_stores: false,
@@ -19,6 +20,10 @@ fn among(recorders: usize) -> Recording {
 /// Two of three recorders are replaced, so that neither panel needs a member of the other.
 fn changing() -> Recording {
     Recording { panels: (vec![0, 1, 2], Some(vec![2, 3, 4])), commits: 2, replaced_stores: 1, ..among(3) }
+}
+
+fn shrinking() -> Recording {
+    Recording { panels: (vec![0, 1, 2], Some(vec![2])), may_call_off: true, ..changing() }
 }
 
 fn with_two_stores(recorders: usize) -> Recording {
@@ -47,6 +52,12 @@ fn four_recorders_keep_what_was_saved_with_an_old_and_a_blank_disk() {
 fn a_change_of_recorders_keeps_what_was_saved() {
     assert_holds(changing());
     assert_holds(Recording { old_disks: 1, replaced_stores: 0, ..changing() });
+}
+
+#[test]
+fn a_change_of_recorders_that_is_called_off_keeps_what_was_saved() {
+    assert_holds(shrinking());
+    assert_holds(Recording { has_two_stores: true, ..shrinking() });
 }
 
 #[test]
@@ -79,6 +90,7 @@ fn each_planted_flaw_loses_what_was_saved() {
         ),
         (Flaw::ChangesPanelsAtOnce, changing(), KEEPS_SAVED),
         (Flaw::DropsTheOldPanelEarly, changing(), KEEPS_SAVED),
+        (Flaw::CallsOffEarly, shrinking(), RECOVERS_ALL),
         (Flaw::RecoversByTheFirstRoster, changing(), RECOVERS_ALL),
         (Flaw::AbsenceIsIgnored, with_old_disk(3), SAVES_ONE_HISTORY),
         (Flaw::FillsAnyBlankRecorder, Recording { blank_disks: 1, ..with_two_stores(3) }, SAVES_ONE_HISTORY),

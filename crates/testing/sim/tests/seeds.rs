@@ -220,17 +220,3 @@ fn a_very_small_full_cell_takes_trims_of_shared_blocks() {
 fn a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing() {
     (1..200).for_each(|timing| weir_sim::run_full_with_other_timing(93001352, timing));
 }
-
-// S2: the recovery waits for a blank recorder. If a change shifts this seed, the bug is still there.
-#[test]
-#[should_panic(expected = "waiting for the copies of some of")]
-fn a_store_that_goes_back_while_the_recorders_shrink_to_three_is_recovered_unaided() {
-    run_with_snapshots(83_020_210);
-}
-
-// S4: the node is turned away again. If a change shifts this seed, the bug is still there.
-#[test]
-#[should_panic(expected = "runs without its disks")]
-fn a_rejoin_that_has_succeeded_outlasts_the_recovery_of_an_old_store() {
-    run_with_snapshots(83_180_090);
-}

@@ -116,6 +116,9 @@ impl Command {
             }
             Self::Rejoin { name, overwrite, lose_data } => {
                 let rejoined = client.rejoin_node(&name, Permissions { overwrite, lose_data }).await?;
+                if let Some(unsaved) = &rejoined.unconfirmed {
+                    eprintln!("weir: {unsaved}");
+                }
                 output.show(&rejoined, || {
                     let notes = rejoined.left_out.iter().map(|why| format!("\nA disk is left out: {why}."));
                     format!("{name} has rejoined with the disks that it has.{}", notes.collect::<String>())

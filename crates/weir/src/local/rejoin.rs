@@ -40,7 +40,7 @@ pub async fn work(host: &Host, root: &Path) -> Result<()> {
     };
     let see_to = async |(name, process): &(String, Process)| {
         let rejoined = async {
-            while ask(name).await.is_err() {
+            while !ask(name).await.unwrap_or(false) {
                 host.sleep(PAUSE).await;
             }
         };
@@ -55,10 +55,11 @@ pub async fn work(host: &Host, root: &Path) -> Result<()> {
     job.leave_no_trace()
 }
 
-/// The cluster's directory belongs to Weir, so whatever else lies at a disk's path may be overwritten.
-pub async fn command(cell: &Client, name: &str) -> weir_admin::Result<()> {
+/// Returns whether the rejoin has been saved. The cluster's directory belongs to Weir, so whatever else lies at a disk's path
+/// may be overwritten.
+pub async fn command(cell: &Client, name: &str) -> weir_admin::Result<bool> {
     match cell.rejoin_node(name, Permissions { overwrite: true, lose_data: false }).await {
-        Err(why) if why.code != ErrorCode::NeedsUpgrade => Err(why),
-        _ => Ok(()),
+        Err(why) if why.code == ErrorCode::NeedsUpgrade => Ok(true),
+        outcome => Ok(outcome?.unconfirmed.is_none()),
     }
 }

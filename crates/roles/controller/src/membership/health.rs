@@ -64,6 +64,8 @@ impl Membership {
                 return self.set_state(cx, id, NodeState::Suspect);
             }
             NodeState::Up => node.downtime = node.downtime.saturating_sub(elapsed / UPTIME_PER_DOWNTIME),
+            // It would be up by now if the leader had not kept it waiting.
+            NodeState::Suspect if node.inventory.is_held_up && node.trouble.is_none() => {}
             NodeState::Suspect => {
                 node.downtime += elapsed;
                 if node.downtime >= cx.config.rebuild_after && may_give_up {

@@ -76,6 +76,8 @@ pub struct InventoryState {
     pub(super) blank_up_to: Option<PieceId>,
     /// What the last inventory has said of the node's earlier incarnations.
     intact_incarnations: Vec<Incarnation>,
+    /// Whether the next one has had to wait for the store's validation, while the node answered.
+    pub(super) is_held_up: bool,
     serial: u64,
     /// While an inventory is under way, these are the pieces that have got their final length since it was asked for.
     /// It cannot check them.
@@ -94,7 +96,7 @@ impl InventoryState {
     }
 
     pub(super) fn outdate(&mut self) {
-        self.current = false;
+        (self.current, self.is_held_up) = (false, false);
         self.retake();
     }
 
@@ -146,7 +148,17 @@ impl Membership {
             true => BURST,
         };
         let has_time = self.left_to_compare <= burst;
-        if is_due && has_time && node.answers(cx.now) && self.is_store_validated(cx.now, cell) {
+        if !is_due || !node.answers(cx.now) {
+            return;
+        }
+        // The validation may be waiting for a rejoin, which is refused for as long as these pieces count as missing.
+        let may_find_pieces = || {
+            self.may_spread_versions(cx.now, cell)
+                && node.faults.values().any(|&it| it == PieceFault::Missing)
+        };
+        if !self.is_store_validated(cx.now, cell) && !may_find_pieces() {
+            self.node_mut(id).inventory.is_held_up = true;
+        } else if has_time {
             let cost = TIME_PER_PIECE * node.pieces.len() as u32;
             self.left_to_compare += cost;
             let progress = &mut self.node_mut(id).inventory;
@@ -168,6 +180,7 @@ impl Membership {
         let believed = cell.stale_store(now).is_none();
         let node = self.node_mut(id);
         let too_new = node.inventory.too_new.take_if(|_| node.inventory.serial == serial)?;
+        node.inventory.is_held_up = false;
         let expected = (node.record.disk, node.record.incarnation);
         let is_possible =
             |held: &PieceList| held.pieces.iter().all(|piece| slots_taken(piece) <= MAX_EXTENT_SLOTS);
@@ -284,7 +297,8 @@ impl Membership {
             };
             let slots = extent.layout.scheme().piece_slots(slots);
             match held.get(&piece) {
-                Some(holding) if holding.damaged => {
+                // A node that has missed the seal also calls a piece damaged that is only on a disk which is away.
+                Some(holding) if holding.damaged && (holding.slots >= slots || !node.lacks_a_disk()) => {
                     findings.push((piece, Finding::Faulty(PieceFault::Damaged)))
                 }
                 Some(holding) if holding.slots >= slots => {

@@ -90,6 +90,8 @@ pub struct Recording {
     validated_by: Option<Roster<String>>,
     /// The panel that is to come next. Its new members get their copies beforehand, so that no change waits for those.
     wanted: Option<Panel<String>>,
+    /// Whether the roster is on its way to a weaker panel, and a stronger one than that can be had again.
+    shrinks_needlessly: bool,
     serial: u64,
     /// The newest version that may be shown to others.
     shown: Option<MetadataVersion>,
@@ -110,6 +112,7 @@ impl Recording {
             reports: Reports::default(),
             validated_by: None,
             wanted: None,
+            shrinks_needlessly: false,
             serial: 0,
             shown: None,
             saved_revision: 0,
@@ -318,6 +321,9 @@ impl Recording {
     }
 
     pub fn want(&mut self, panel: Option<Panel<String>>) {
+        self.shrinks_needlessly = self.roster.as_ref().zip(panel.as_ref()).is_some_and(|(roster, best)| {
+            roster.next.iter().any(|next| next.is_weaker_than(&roster.present) && next.is_weaker_than(best))
+        });
         self.wanted = panel.filter(|panel| self.roster.as_ref().is_none_or(|it| it.present != *panel));
     }
 
@@ -334,6 +340,10 @@ impl Recording {
             alone.is_saved(has_copy) && panel.members().all(|it| has_copy(it) || self.members().contains(it))
         };
         let roster = match (self.roster.clone(), self.wanted.as_ref().filter(is_ready).cloned()) {
+            // Every lease so far has needed the present panel, so none must be waited out.
+            (Some(Roster { present, next: Some(_) }), _) if self.shrinks_needlessly => {
+                Roster { present, next: None }
+            }
             // A gateway that is cut off would go on with the old panel, which nobody would call any more.
             (Some(Roster { next: Some(_), .. }), _)
                 if has_had_volumes && !self.has_recalled_earlier_rosters(cx.now) =>
@@ -351,7 +361,7 @@ impl Recording {
         if roster.next.is_none() {
             tracing::info!(recorders = ?roster.members(), "these nodes now keep a copy of the metadata");
         }
-        (self.roster, self.wanted) = (Some(roster), None);
+        (self.roster, self.wanted, self.shrinks_needlessly) = (Some(roster), None, false);
         self.save(cx, gate);
         true
     }

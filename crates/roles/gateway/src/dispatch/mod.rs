@@ -63,6 +63,8 @@ struct ShardHandle {
     volumes: usize,
     /// The shard is being emptied, and gets no new volumes.
     is_retiring: bool,
+    /// Each errand that it runs for the controller holds a clone of this.
+    errands: Rc<()>,
 }
 
 struct Placement {
@@ -110,7 +112,10 @@ impl Dispatcher {
         for state in self.cells.borrow().values().cloned() {
             thread.send(move |shard| shard.update_cell(state));
         }
-        shards.insert(id, ShardHandle { thread, busy: 0.0, volumes: 0, is_retiring: false });
+        shards.insert(
+            id,
+            ShardHandle { thread, busy: 0.0, volumes: 0, is_retiring: false, errands: Rc::default() },
+        );
         Ok(id)
     }
 

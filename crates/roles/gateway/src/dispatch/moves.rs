@@ -77,8 +77,8 @@ impl Dispatcher {
         }
     }
 
-    /// Moves every volume off a shard, and stops it. If some volume cannot move now, the shard stays, and a later
-    /// review comes back to it.
+    /// Moves every volume off a shard, and stops it. If some volume cannot move now, or an errand is under way, the
+    /// shard stays, and a later review comes back to it.
     async fn retire(self: &Rc<Self>, id: ShardId) {
         let set_retiring = |is_retiring| {
             self.shards.borrow_mut().entry(id).and_modify(|handle| handle.is_retiring = is_retiring);
@@ -88,7 +88,8 @@ impl Dispatcher {
         set_retiring(true);
         self.move_all(volumes, || self.least_loaded()).await;
         set_retiring(false);
-        if self.shards.borrow()[&id].volumes == 0 {
+        let has_errands = Rc::strong_count(&self.shards.borrow()[&id].errands) > 1;
+        if self.shards.borrow()[&id].volumes == 0 && !has_errands {
             self.thread(id).send(|shard| shard.add_to_totals());
             self.shards.borrow_mut().remove(&id);
             tracing::info!(threads = self.threads(), "stopped a thread that was no longer needed");

@@ -154,7 +154,12 @@ impl Dispatcher {
 
     /// Passes a notification that concerns none of the gateway's own volumes to the shard with the least to do.
     pub fn tell_any(&self, cell: CellId, notification: Notification) {
-        self.thread(self.least_loaded()).send(move |shard| shard.handle_notification(cell, notification));
+        let id = self.least_loaded();
+        let (thread, errand) = (self.thread(id), self.shards.borrow()[&id].errands.clone());
+        self.host.spawn(async move {
+            let _ = thread.call(async move |shard| shard.run_errand(cell, notification).await).await;
+            drop(errand);
+        });
     }
 
     /// Keeps forgetting the volumes that this gateway no longer deals with.

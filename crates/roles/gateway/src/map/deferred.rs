@@ -68,8 +68,11 @@ impl BlockMap {
 
     /// Works like [`Self::locate`], but a deferred block is found without its leaf.
     pub fn locate_for_read(&self, block: u64) -> Result<Option<Location>, Missing> {
-        self.locate(block)
-            .or_else(|missing| self.summary.deferred.get(&block).map(|&at| Some(at)).ok_or(missing))
+        self.locate(block).or_else(|missing| self.deferred_at(block).map(Some).ok_or(missing))
+    }
+
+    pub fn deferred_at(&self, block: u64) -> Option<Location> {
+        self.summary.deferred.get(&block).copied()
     }
 
     pub fn is_deferred(&self, block: u64) -> bool {

@@ -9,6 +9,25 @@ use crate::fetch::examine;
 use crate::gc::refit;
 
 impl Shard {
+    /// Acts on a notification that concerns none of the gateway's volumes. Returns once the controller has any answer.
+    pub async fn run_errand(&self, cell: CellId, notification: Notification) {
+        let (host, cell) = (&self.host, self.cell(cell));
+        let Some(session) = cell.session() else { return };
+        match notification {
+            Notification::Examine(gate, volume, extent) => {
+                let (id, version) = (ExtentId { volume, number: extent.number }, extent.version);
+                let findings = examine(host, &cell.nodes, extent).await;
+                cell.controllers.call(&Examined { gate, session, extent: id, version, findings }).await
+            }
+            Notification::Refit(order) => {
+                let (gate, piece) = (order.gate, order.new_layout.pieces()[0].id);
+                let outcome = refit(host, &cell.nodes, *order).await;
+                cell.controllers.call(&Refitted { gate, session, piece, outcome }).await
+            }
+            other => self.handle_notification(cell.shared.id, other),
+        }
+    }
+
     pub fn handle_notification(&self, cell: CellId, notification: Notification) {
         let (host, routes, cell) = (&self.host, &self.routes, self.cell(cell));
         match notification {
@@ -53,22 +72,7 @@ impl Shard {
             }
             Notification::Altered(info) => drop(routes.to(&cell, info)),
             Notification::Deleted(id) => routes.remove(id),
-            Notification::Examine(gate, volume, extent) => {
-                let (clock, Some(session)) = (host.clone(), cell.session()) else { return };
-                host.spawn(async move {
-                    let (id, version) = (ExtentId { volume, number: extent.number }, extent.version);
-                    let findings = examine(&clock, &cell.nodes, extent).await;
-                    cell.controllers.call(&Examined { gate, session, extent: id, version, findings }).await
-                });
-            }
-            Notification::Refit(order) => {
-                let (clock, Some(session)) = (host.clone(), cell.session()) else { return };
-                host.spawn(async move {
-                    let (gate, piece) = (order.gate, order.new_layout.pieces()[0].id);
-                    let outcome = refit(&clock, &cell.nodes, *order).await;
-                    cell.controllers.call(&Refitted { gate, session, piece, outcome }).await
-                });
-            }
+            Notification::Examine(..) | Notification::Refit(_) => unreachable!("these are errands"),
             Notification::TryNode(_, id) => cell.nodes.get(id).suspect(),
             Notification::ListClients(..) => {
                 unreachable!("the main thread gathers the list from every shard")

@@ -215,7 +215,11 @@ impl Surveyor<'_> {
             if !is_head || map.evacuate(key, at).is_err() {
                 found.needed.insert(at.extent());
                 found.lacks_page = true;
-                found.add(blocks);
+                for block in blocks {
+                    if map.deferred_at(block).is_none_or(|at| self.is_harmed(at)) {
+                        found.add(block..block + 1);
+                    }
+                }
                 return Ok(());
             }
         }

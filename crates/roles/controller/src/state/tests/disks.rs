@@ -265,6 +265,25 @@ fn an_open_copy_that_is_back_does_not_count_if_its_node_may_have_lost_writes_mea
     assert_eq!(rejoin_beside_an_open_copy(true, false, false), Err(ErrorCode::LastCopy));
 }
 
+#[test]
+fn a_piece_that_has_missed_its_seal_counts_again_once_its_disk_is_back() {
+    let mut rig = Rig::new(&[256; 4]);
+    let (_, owned) = rig.attach(copies(3));
+    let home = rig.write(owned, 1)[0].layout.pieces()[0].node.0 as usize;
+    let whole = rig.nodes[home].pieces.clone();
+    rig.hold_builds = true;
+    let report = |rig: &mut Rig, state| {
+        let disks = &mut rig.nodes[home].beat.disks;
+        (disks.each, disks.inventory_version) = (vec![spindle(state, 256)], disks.inventory_version + 1);
+        rig.run(2.0);
+        rig.cell.nodes[NodeId(home as _)].faults.len()
+    };
+    rig.nodes[home].pieces.values_mut().for_each(|held| (held.slots, held.damaged) = (0, true));
+    assert_eq!(report(&mut rig, DiskState::Missing), 1);
+    rig.nodes[home].pieces = whole;
+    assert_eq!(report(&mut rig, DiskState::Active), 0);
+}
+
 /// Such a node refuses every piece, and a job that is to write two pieces writes both or neither.
 #[test]
 fn a_node_that_misses_its_journal_gets_no_piece_rebuilt_in_place_until_that_is_back() {

@@ -142,6 +142,8 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, opening: Opening) -> Re
         }
     }
     if disk_set.membership.members.is_empty() {
+        // The node waits if any of its disks may yet work.
+        unusable.sort_by_key(|(_, error)| error.is_transient());
         return Err(unusable.pop().map_or(DiskError::NoDisks, |(_, error)| error));
     }
     disk_set.update_members(host, unusable);

@@ -43,7 +43,13 @@ fn nodes_whose_disks_are_blank_in_part_take_those_on_one_command_and_not_before(
             cluster.world.run_for(120 * SECOND);
             for &node in nodes {
                 assert!(cluster.drives_of(node, part).iter().all(|drive| drive.used_bytes() == 0), "{part}");
-                assert_eq!(cluster.rejoin(node, false), Ok(vec![]), "{part}");
+                let outcome = cluster.rejoin(node, false).map_err(|why| why.code);
+                let can_save = !cluster.status().warns(WarningCode::StoreUnvalidated);
+                assert_eq!(
+                    outcome,
+                    if can_save { Ok(vec![]) } else { Err(ErrorCode::Unconfirmed) },
+                    "{part}"
+                );
                 cluster.wait_until("the blank disks to be taken", || is_whole(&cluster, node));
             }
             let _operator = cluster.keep_dismissing_lost_copies();

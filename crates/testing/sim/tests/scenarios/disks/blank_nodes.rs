@@ -73,6 +73,15 @@ fn a_heartbeat_that_has_outlived_its_node_does_not_pass_for_a_rejoin() {
 
 #[test]
 fn a_node_that_is_let_rejoin_with_only_its_former_flash_waits_for_its_spindle() {
+    rejoin_with_only_former_flash(Drive::unplug);
+}
+
+#[test]
+fn a_node_that_is_let_rejoin_with_only_its_former_flash_waits_for_a_spindle_that_has_failed() {
+    rejoin_with_only_former_flash(Drive::fail);
+}
+
+fn rejoin_with_only_former_flash(harm_spindle: fn(&Drive)) {
     let (cluster, volume) = cluster_with_data(Cluster::new, 16);
     let former = Vec::from_iter(cluster.drives_of(0, "flash").iter().map(Drive::image));
     cluster.destroy(0);
@@ -80,7 +89,7 @@ fn a_node_that_is_let_rejoin_with_only_its_former_flash_waits_for_its_spindle() 
     cluster.world.run_for(20 * SECOND);
     cluster.process(Node(0)).lose_power();
     cluster.drives_of(0, "flash").iter().zip(&former).for_each(|(drive, image)| drive.restore(image));
-    restart_with(&cluster, &[0], "slow", Drive::unplug);
+    restart_with(&cluster, &[0], "slow", harm_spindle);
     let (gate, name) = (Gate::early(), Node(0).to_string());
     cluster.try_ask(&RejoinNode { gate, name, overwrite: true, even_with_last_copies: true });
     cluster.world.run_for(10 * SECOND);
@@ -243,9 +252,7 @@ fn disks_that_are_hidden_under_running_nodes_are_reported_and_waited_for_after_a
     }
 }
 
-// S3: only an inventory finds the third node's pieces again, and none is taken before the store is validated.
 #[test]
-#[should_panic(expected = "last_copy")]
 fn a_disk_that_is_back_lets_two_blank_nodes_rejoin_before_the_store_is_validated() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
     let volume = replicated(&cluster, 3, BLOCKS);
@@ -263,5 +270,28 @@ fn a_disk_that_is_back_lets_two_blank_nodes_rejoin_before_the_store_is_validated
     cluster.wait_until("the store to be doubted", || cluster.status().warns(WarningCode::StoreUnvalidated));
     restart_with(&cluster, third, "slow", Drive::revive);
     cluster.world.run_for(30 * SECOND);
-    blank.iter().for_each(|&node| assert_eq!(cluster.rejoin(node, false), Ok(vec![])));
+    for &node in blank {
+        assert_eq!(cluster.rejoin(node, false).unwrap_err().code, ErrorCode::Unconfirmed);
+    }
+    let _operator = cluster.keep_dismissing_lost_copies();
+    cluster.settle();
+    cluster.read_back(&volume, 1);
+}
+
+/// Whoever has replaced a node's disks repeats the command until it succeeds, and never again.
+#[test]
+fn a_rejoin_that_has_succeeded_outlasts_the_recovery_of_an_old_store() {
+    let (cluster, volume) = cluster_with_data(Cluster::new, 16);
+    let old = cluster.stores[0].image();
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    cluster.black_out();
+    cluster.stores[0].replace(old);
+    cluster.destroy(0);
+    cluster.shape.controllers_of(0).chain([Node(0)]).for_each(|it| cluster.ensure_running(it));
+    cluster.world.run_for(20 * SECOND);
+    assert_eq!(count_warnings(&cluster, WarningCode::NodeWithoutItsDisks), 0, "the old store has let it in");
+
+    cluster.heal();
+    cluster.settle();
+    cluster.read_back(&volume, 1);
 }

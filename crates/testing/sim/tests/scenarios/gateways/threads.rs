@@ -7,6 +7,7 @@ use futures::future::join_all;
 use weir_core::Policy;
 use weir_gateway::Threads;
 use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
+use weir_wire::admin::ThrottleNode;
 use weir_wire::names::UndeleteVolume;
 
 use crate::{MILLISECOND, SECOND, longest_wait_in_streams};
@@ -142,4 +143,25 @@ fn the_client_of_an_undeleted_volume_stays_connected_when_the_volume_changes_thr
         cluster.world.run_for(SECOND / 4);
         assert_eq!(guest.try_write(0..1), Outcome::Done, "write {turn}");
     }
+}
+
+/// A scrub has a gateway compare the copies of unsigned data, one extent at a time.
+#[test]
+fn a_thread_is_not_stopped_while_a_scrub_waits_for_it() {
+    let shape = Shape { gateways: 1, gateway_threads: Threads::default(), ..Shape::roomy(5) };
+    let cluster = Cluster::before_upgrade(1, shape);
+    cluster.attach(&crate::replicated(&cluster, 3, 4096), 0).write(0..4096);
+    cluster.begin_checking_jobs();
+    let guests: Vec<_> = volumes(&cluster, 6, false).iter().map(|volume| cluster.attach(volume, 0)).collect();
+    cluster.world.adjust(|conditions| conditions.poll_cost = MILLISECOND);
+    load(&cluster, &guests, 5 * SECOND);
+    cluster.world.adjust(|conditions| conditions.poll_cost = Duration::ZERO);
+    for name in (0..5).map(|node| Machine::Node(node).to_string()) {
+        cluster.ask(&ThrottleNode { name, added_latency: 300 * MILLISECOND }).unwrap();
+    }
+    assert!(shards(&cluster) > 1);
+    cluster.wait_until("the threads to be stopped", || {
+        cluster.scrub();
+        shards(&cluster) == 1
+    });
 }

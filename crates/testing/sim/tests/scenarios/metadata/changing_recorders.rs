@@ -2,10 +2,11 @@
 
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Guest, Outcome, Shape};
+use weir_wire::WarningCode;
 use weir_wire::admin::{GrowVolume, MaintainNode, ResumeNode};
 use weir_wire::status::NodeState;
 
-use crate::{MILLISECOND, SECOND, replicated};
+use crate::{MILLISECOND, SECOND, is_read_within, replicated};
 
 const BLOCKS: u32 = 256;
 
@@ -125,6 +126,11 @@ fn an_empty_node_that_gets_data_before_it_records_is_suspect_but_degrades_nothin
         let guest = cluster.attach(&replicated(&cluster, 3, BLOCKS), 0);
         assert!(cluster.drain(0));
         cluster.wait_until_empty(0);
+        // It ceases to record, and the next change of recorders takes seconds.
+        cluster.world.run_for(10 * SECOND);
+        (1..5).for_each(|node| cluster.restart(Node(node)));
+        cluster.world.run_for(SECOND);
+        await_first_whole_status(&cluster, &[]);
         cluster.world.run_for(seed as u32 * 300 * MILLISECOND);
         drop(guest.begin_write(0..BLOCKS));
         cluster.ask(&ResumeNode { name: Node(0).to_string() }).unwrap();
@@ -137,4 +143,51 @@ fn an_empty_node_that_gets_data_before_it_records_is_suspect_but_degrades_nothin
         (0..4).filter(is_suspect_with_data).count() > 0
     };
     assert!((0..20).filter(has_held_data_as_suspect).count() > 0);
+}
+
+/// Status may show a lost node as suspect, but does not count its room.
+fn is_written_off(cluster: &Cluster, node: usize) -> bool {
+    let mut reports = cluster.status().nodes.into_iter();
+    let report = reports.find(|it| it.name == Node(node).to_string()).unwrap();
+    report.space.values().all(|space| space.reserve_bytes == 0)
+}
+
+#[test]
+fn a_node_is_not_declared_lost_for_the_time_that_it_has_waited_for_the_store_to_be_validated() {
+    let cluster = cell_of(5, 1);
+    cluster.attach(&replicated(&cluster, 3, BLOCKS), 0).write(0..BLOCKS);
+    cluster.black_out();
+    cluster.shape.controllers_of(0).chain([Node(0)]).for_each(|it| cluster.ensure_running(it));
+    cluster.world.run_for(5 * SECOND);
+
+    // Its inventory takes a moment.
+    cluster.heal();
+    cluster.process(Node(0)).pause();
+    cluster.world.run_for(700 * MILLISECOND);
+    assert!(!cluster.status().warns(WarningCode::StoreUnvalidated));
+    assert!(!is_written_off(&cluster, 0));
+}
+
+/// Of three recorders, a blank one and one that has restarted would be too many.
+#[test]
+fn a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_recovered_unaided() {
+    for seed in 0..4 {
+        let cluster = cell_of(5, seed);
+        let (volume, old) = (replicated(&cluster, 3, BLOCKS), cluster.stores[0].image());
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+        // A change of recorders takes seconds if they have only just started.
+        (2..5).for_each(|node| cluster.restart(Node(node)));
+        kill(&cluster, &[0, 1]);
+        cluster.wait_until("both to be lost", || is_written_off(&cluster, 0) && is_written_off(&cluster, 1));
+        cluster.world.run_for(200 * MILLISECOND);
+        cluster.heal();
+        cluster.world.run_for(2 * SECOND);
+
+        cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).lose_power());
+        cluster.stores[0].replace(old);
+        cluster.destroy(2);
+        cluster.restart(Node(3));
+        cluster.heal();
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "seed {seed}");
+    }
 }

@@ -144,9 +144,7 @@ fn a_snapshot_that_was_taken_while_a_leaf_was_lost_gets_its_blocks_back_too() {
     }
 }
 
-// S1: the survey names the whole leaf.
 #[test]
-#[should_panic(expected = "status names blocks that can be read")]
 fn blocks_that_a_snapshot_finds_without_their_lost_leaf_are_not_called_lost() {
     let cluster = cell(1 << 20);
     let (mut disk, _) = settled(&cluster);
