@@ -46,7 +46,7 @@ A sealed piece that is short on a node which lacks a disk now counts as missing.
 ## A thread was stopped in the middle of an errand
 
 In seed 83320097 with `--signed-late`, a scrub did not end within two minutes. The first guess was its 2% share of busy flash. But the nodes had finished within half a second.
-A gateway had stopped a thread that had no volumes, and with it an examination of copies. The controller would have asked again after ten minutes. A refit could be dropped in the same way.
+A gateway had stopped a thread that had no volumes, and with it an examination of copies. The controller would have asked again after ten minutes. A refit could be dropped in the same way, as [an earlier seed](bug-unsigned-data.md) had suggested.
 A thread now stays until its errands have ended.
 
 ## A node gave up beside a spindle that had failed
@@ -67,3 +67,4 @@ In seed 81180287 with `--beyond`, a survey counted every block under a snapshot'
 | 83330178 with `--upgraded` | One node had rot, another had lost its spindle, and a third was lost for 7 s. Status showed that one as suspect throughout, since it was still a recorder |
 
 [The replaced tests](replaced-tests.md#errors-beyond-the-policy-and-rejoins-that-are-not-saved) has the new checks. All four seeds pass with them. All but 83300212 were run so on the unchanged product.
+The first new check of pages took one for newer if it was found on the disks later. Seed 91000659, one of the next 3,000, still failed. It passes now that a newer page is told by its entries.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use weir_core::Stripe;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
-use weir_gateway::map_page::{self, PageKey};
+use weir_gateway::map_page::{self, StoredPage};
 use weir_wire::node::{Class, Flow, Holding, Read};
 use weir_wire::rpc::Link;
 
@@ -104,13 +104,14 @@ impl<'a> Damage<'a> {
 
     /// Whether the version's map has a newer page than the one in this slot. A write alone does not show that, since its
     /// block may still be deferred at the checkpoint.
-    fn has_replaced(&self, version: &Ledger, slot: &[u8], key: PageKey) -> bool {
+    fn has_replaced(&self, version: &Ledger, slot: &[u8], page: &StoredPage) -> bool {
         let Some(&stored) = self.stored_pages.get(slot) else { return false };
         let last = self.checkpoints.iter().rposition(|it| it.name == version.name);
-        let later = self.stored_pages.iter().filter(|&(_, &seen)| stored < seen && Some(seen) <= last);
-        let mut newer = later.filter_map(|(slot, _)| map_page::unpack(slot).ok()).flatten();
-        version.has_written_since(&self.checkpoints[stored], key.blocks())
-            && newer.any(|page| page.key == key)
+        let slots = self.stored_pages.iter().filter(|&(_, &seen)| Some(seen) <= last);
+        let mut others = slots.filter_map(|(slot, _)| map_page::unpack(slot).ok()).flatten();
+        let newest_entry = |page: &StoredPage| page.entries().ok().and_then(|it| it.iter().copied().max());
+        version.has_written_since(&self.checkpoints[stored], page.key.blocks())
+            && others.any(|other| other.key == page.key && newest_entry(&other) > newest_entry(page))
     }
 
     /// The node keeps its disks intact.
@@ -159,7 +160,7 @@ impl<'a> Damage<'a> {
         let mut unmapped = Vec::new();
         for slot in self.lost_pages(stripe) {
             let pages = map_page::unpack(&slot).expect("the slot was intact").into_iter();
-            let needed = pages.filter(|page| !self.has_replaced(version, &slot, page.key));
+            let needed = pages.filter(|page| !self.has_replaced(version, &slot, page));
             unmapped.extend(needed.map(|page| page.key.blocks()));
         }
         let is_lost = |slot: &Slot| self.is_lost(slot, stripe);
