@@ -58,6 +58,12 @@ It now waits if any of its disks may yet work, as it already did for an unplugge
 
 In seed 81180287 with `--beyond`, a survey counted every block under a snapshot's lost page. It now leaves out the deferred blocks, which a read finds in the summary, unless their own slots are lost.
 
+## A credit was a single group
+
+In seed 84150132 with `--checked`, writes stopped when one node failed while no controller ran. The cell had four nodes of 384 MiB and four of 32 MiB, and the credit was 12.7 MB of a share of 203 MB, which is one group.
+A group's nodes are chosen as for one small extent, and away from the domains that the credit uses most. So after the first group every try fell on the small nodes, which another credit had used up, and yielded nothing.
+Even a cell's only credit got 58 MB of that share. Nodes whose room would make a group 16 times smaller than the largest are now passed over. The same cell now gives the whole share, or a quarter of it while an earlier credit is still ending.
+
 ## Where the checks were wrong
 
 | Seeds | Why the errors were right |

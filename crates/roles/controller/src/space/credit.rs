@@ -26,6 +26,8 @@ const LEAST_GROUPS: u64 = 16;
 const MOST_GROUPS: usize = 96;
 /// A smaller group would not hold one extent of an idle volume.
 const LEAST_GROUP_BYTES: u64 = slot::piece_bytes(64);
+/// A node gets no group that would be so many times smaller than another node could take.
+const MOST_GROUP_RATIO: u64 = 16;
 /// One node may fill up while the levels stay as they are.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 
@@ -196,15 +198,19 @@ impl SpaceAccounts {
             }
             let mut most_used = Vec::from_iter(uses.keys().copied());
             most_used.sort_by_key(|domain| std::cmp::Reverse(uses[domain]));
+            // Nodes are chosen as for one extent, which still fits where a group would be next to nothing.
+            let room_on = |id| (self.map.free_bytes_on(id) / 4).min(most_bytes);
+            let most_room = nodes.ids().map(room_on).max().unwrap_or(0);
+            let is_used_up = |id| room_on(id) < LEAST_GROUP_BYTES.max(most_room / MOST_GROUP_RATIO);
             let chosen = (0..=most_used.len().min(copies.into())).rev().find_map(|count| {
-                let is_avoided = |&id: &NodeId| most_used[..count].contains(&&*nodes[id].domain);
+                let is_avoided =
+                    |&id: &NodeId| is_used_up(id) || most_used[..count].contains(&&*nodes[id].domain);
                 let avoid = &Vec::from_iter(nodes.ids().filter(is_avoided));
                 self.map.place(Request { avoid, ..Request::new(scheme, piece_bytes) }, &mut rng).ok()
             });
             let Some(chosen) = chosen else { break };
-            let room = chosen.iter().map(|&node| self.map.free_bytes_on(node) / 4);
             let group = Group {
-                piece_bytes: room.fold(most_bytes.min(left_bytes), u64::min),
+                piece_bytes: chosen.iter().copied().map(room_on).fold(left_bytes, u64::min),
                 nodes: chosen.to_vec(),
             };
             if group.piece_bytes >= LEAST_GROUP_BYTES {

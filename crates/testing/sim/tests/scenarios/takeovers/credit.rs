@@ -286,3 +286,23 @@ fn credit_is_given_only_once_the_upgrade_is_finished() {
     kill_controllers(&cluster);
     assert!(rewrites(&cluster, &guest));
 }
+
+/// One gateway's credit takes all that the small nodes can give.
+#[test]
+fn the_credit_of_each_gateway_outlasts_any_node_in_a_cell_of_unequal_nodes() {
+    for lost in 0..4 {
+        let cluster = Cluster::new(1, Shape::of_mebibytes(&[384, 384, 384, 384, 32, 32, 32, 32]));
+        let create = |gateway| cluster.create_volume(&format!("v{gateway}"), 512, crate::copies(3), false);
+        let guests = [0, 1].map(|gateway| cluster.attach(&create(gateway), gateway));
+        guests.iter().for_each(|guest| guest.write(0..1));
+        cluster.world.run_for(45 * SECOND);
+        guests.iter().for_each(|guest| guest.write(0..1));
+
+        kill_controllers(&cluster);
+        cluster.process(Node(lost)).lose_power();
+        for guest in &guests {
+            let outcome = cluster.world.try_block_on(30 * SECOND, guest.begin_write(0..512));
+            assert_eq!(outcome, Some(Outcome::Done), "without n{lost}");
+        }
+    }
+}
