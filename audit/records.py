@@ -59,6 +59,8 @@ class Handshake(Period):
     export: str
     gateway: str
     source: str
+    # It is an NVMe controller, which may write again after a newer one has.
+    is_path: NotRequired[bool]
     error: str | None
 
 

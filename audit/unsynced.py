@@ -17,7 +17,7 @@ def entries(log: bytes) -> Iterator[tuple[int, bytes, bool]]:
     at = 0
     while at + ENTRY.size <= len(log):
         offset, length, is_durable = ENTRY.unpack_from(log, at)
-        assert offset % SECTOR == length % SECTOR == 0, "direct writes are of whole sectors"
+        assert offset % SECTOR == length % SECTOR == 0, "entries are of whole sectors"
         at += ENTRY.size + length
         if at <= len(log):
             yield offset, log[at - length : at], bool(is_durable)
@@ -36,6 +36,8 @@ def undo(disk: int, log: bytes, way: str, chance: random.Random) -> int:
     share = {"lose all": 1, "keep all": 0}.get(way, chance.choice([0.1, 0.5, 0.9]))
     lost = {part for part in sorted({offset // grain for offset in earlier}) if chance.random() < share}
     sectors = [offset for offset in earlier if offset // grain in lost]
+    size = os.fstat(disk).st_size
     for offset in sectors:
         os.pwrite(disk, chance.choice(earlier[offset]) if way == "tear" else earlier[offset][0], offset)
+    os.ftruncate(disk, size)
     return len(sectors)

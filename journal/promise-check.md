@@ -20,7 +20,7 @@ An outside check of one writer at a time passed 10 of its 11 cases on both. The 
 
 ## Writes on credit
 
-The `credit` and `refit` trials were written for this check, and are not in `audit/`. In the former, the controllers or etcd's majority are killed, at times with a node, and a client at each of three gateways then writes 4 MiB.
+The `credit` and `refit` trials were written for this check, and have joined `audit/` since. In the former, the controllers or etcd's majority are killed, at times with a node, and a client at each of three gateways then writes 4 MiB.
 Before those writes are handed in, the gateways die or one freezes, all processes die or lose power, or the store is erased or set back. Often as many nodes are destroyed as the policy allows.
 In `credit-swap` an old store runs for some seconds, and then the right one is put back. **Every acknowledged write was read back after all 50 outages.**
 
