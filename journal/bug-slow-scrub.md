@@ -9,3 +9,11 @@
 **The test.** `a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_busy`.
 
 **The cost.** None is known. The share is as it was, so small pieces that lie far apart still take a seek each.
+
+## The share was raised after all
+
+Seed 84200133 with `--signed-late` at a77f192c was slow in the same way. One busy node took 75 s for its checksums, and the comparison of copies, which is new, then went at 7 extents a second.
+A share of 2% is also too little for the background scrub: a spindle of 14 TB that reads 200 MB/s needs 5.8% of its time to be read once in two weeks.
+
+The share is now 6%. In `a_scrub_that_also_compares_copies_ends_while_clients_keep_the_spindles_busy`, the pass took 11 simulated seconds instead of 31, and clients made 553 reads a second meanwhile instead of 573. That is one run of each.
+The controller paces the background scrub, so that takes no more than it needs. A class of its own for a pass would have changed two messages, and left the background scrub short.

@@ -136,7 +136,9 @@ impl Shares {
             Class::Repair if is_active(Class::UrgentRepair) => 0.0,
             Class::Repair => Urgency::Normal.share() as f32,
             Class::Background => 0.15,
-            Class::Warming | Class::Scrub => 0.02,
+            Class::Warming => 0.02,
+            // A busy spindle of 14 TB needs this much to be read once in the two weeks of a background scrub.
+            Class::Scrub => 0.06,
         };
         let mut shares = CLASSES.map(|class| if is_active(class) { wanted(class) } else { 0.0 });
         // Repair beside a full journal would leave clients too little. Destaging then gives up the last of its share,

@@ -26,11 +26,22 @@ fn saturated_spindles_leave_repair_its_bound_and_clients_nearly_half() {
 
 #[test]
 fn a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_busy() {
-    const BLOCKS: u32 = 12_288;
-    let cluster = Cluster::new(
-        1,
-        Shape { max_extent_slots: 4, flash_bytes: 1 << 20, ..Shape::of_mebibytes(&[128; 4]) },
+    let shape = Shape { max_extent_slots: 4, ..Shape::of_mebibytes(&[128; 4]) };
+    scrub_beside_busy_clients(shape, 120);
+}
+
+/// It reads everything twice, with only its share of the spindles.
+#[test]
+fn a_scrub_that_also_compares_copies_ends_while_clients_keep_the_spindles_busy() {
+    scrub_beside_busy_clients(
+        Shape { checks_jobs: true, max_extent_slots: 64, ..Shape::of_mebibytes(&[128; 4]) },
+        24,
     );
+}
+
+fn scrub_beside_busy_clients(shape: Shape, seconds: u32) {
+    const BLOCKS: u32 = 12_288;
+    let cluster = Cluster::new(1, Shape { flash_bytes: 1 << 20, ..shape });
     cluster.attach(&replicated(&cluster, 2, BLOCKS), 0).write(0..BLOCKS);
     cluster.world.run_for(60 * SECOND);
     cluster.scrub();
@@ -41,7 +52,7 @@ fn a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_b
         host.sleep(SECOND / 20).await;
     };
     let pass = cluster.ask(&StartScrub);
-    cluster.world.try_block_on(120 * SECOND, join_all((0..64).map(read)));
+    cluster.world.try_block_on(seconds * SECOND, join_all((0..64).map(read)));
     assert!(
         cluster.status().scrub.finished_pass >= pass,
         "the scrub has not ended: {:?}",
