@@ -326,15 +326,34 @@ pub enum Whom {
     Connections(Vec<FencingToken>),
     /// The clients of every tenant but this one. Those that are still connecting are turned away too.
     OtherTenants(Option<String>),
+    /// Those that are still connecting are turned away too.
+    FormerHosts(Gate<10>, FormerHosts),
+}
+
+/// The clients of a volume whose only right was an attachment that has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerHosts {
+    pub opened_before: FencingToken,
+    /// The attachments that the volume had when that token was issued.
+    pub lasting: Vec<AttachmentId>,
+}
+
+impl FormerHosts {
+    /// The connection must be one that needs its attachment.
+    pub fn include(&self, ConnectionId { fencing_token, attachment }: ConnectionId) -> bool {
+        fencing_token < self.opened_before && attachment.is_some_and(|id| !self.lasting.contains(&id))
+    }
 }
 
 impl Whom {
-    pub fn includes(&self, client: &OpenClient) -> bool {
+    /// A client that has no right but its attachment is also given as a `host`.
+    pub fn includes(&self, client: &OpenClient, host: Option<ConnectionId>) -> bool {
         match self {
             Whom::Connections(fencing_tokens) => {
                 client.fencing_token.is_some_and(|fencing_token| fencing_tokens.contains(&fencing_token))
             }
             Whom::OtherTenants(_) => self.includes_tenant(&client.tenant),
+            Whom::FormerHosts(_, former) => host.is_some_and(|host| former.include(host)),
         }
     }
 

@@ -35,6 +35,8 @@ pub struct Config {
     pub first_version: ClusterVersion,
     /// A leader ends its term once it has issued this many fencing tokens. A term has room for fewer than 2^32.
     pub fencing_tokens_per_term: u32,
+    /// No step lists more of a granted volume's extents than this. Only tests lower it.
+    pub extents_per_grant_page: usize,
     /// By default, it follows from the size of the smallest node.
     pub max_extent_slots: Option<u32>,
     /// By default, it follows from the size of flash.
@@ -62,6 +64,7 @@ impl Config {
             checks_jobs: true,
             first_version: ClusterVersion::OF_THIS_RELEASE,
             fencing_tokens_per_term: 1 << 31,
+            extents_per_grant_page: 8192,
             max_extent_slots: None,
             heat_half_life: None,
         }

@@ -18,8 +18,6 @@ use crate::owner::Session;
 use crate::rig::Rig;
 
 const VOLUMES: usize = 3000;
-/// The first volume has this many of the stripes, which is 64 TiB and a quarter as much garbage.
-const LARGEST_VOLUME_STRIPES: usize = 80 << 10;
 const REBUILD_AFTER: Duration = Duration::from_secs(60);
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -46,6 +44,9 @@ pub struct Flags {
     percent_full: u64,
     #[arg(long, default_value_t = 50)]
     percent_deleted: usize,
+    /// The first volume has this many of the stripes. The default is 64 TiB and a quarter as much garbage
+    #[arg(long, default_value_t = 80 << 10)]
+    largest_volume: usize,
     /// The event must be over within this many seconds
     #[arg(long, default_value_t = 240)]
     seconds: u64,
@@ -55,7 +56,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     let settings = format!("failure_domain = \"{}\"\nkeep_deleted = \"15s\"", flags.failure_domain);
     let rig = Rig::start_with(host, true, 1, flags.nodes, REBUILD_AFTER, &settings).await?.remove(0);
     let volumes = rig.create_volumes(0..VOLUMES, "--size 1TiB --copies 3 --stripe 4+2").await?;
-    rig.plant(stripes(&rig, flags.percent_full, &volumes)?).await?;
+    rig.plant(stripes(&rig, &flags, &volumes)?).await?;
     rig.all_up().await;
     let session = Session::join(&rig).await?;
     let calm = rig.status().await;
@@ -151,7 +152,7 @@ async fn timed<T>(rig: &Rig, what: &str, event: impl Future<Output = T>) -> T {
 /// Returns 4+2 stripes of 1 GiB, each in six racks.
 fn stripes(
     rig: &Rig,
-    percent_full: u64,
+    &Flags { percent_full, largest_volume, .. }: &Flags,
     volumes: &[VolumeId],
 ) -> Result<impl Iterator<Item = (VolumeId, Extent)>> {
     let (scheme, slots) = (Scheme::Stripe("4+2".parse()?), 1024 * 256);
@@ -161,7 +162,7 @@ fn stripes(
     let lots: Vec<_> =
         nodes.flat_map(|(node, id)| vec![NodeId(id); node.profile.spindles as usize]).collect();
     let mut rng = rig.host.rng();
-    let owners = std::iter::repeat_n(&volumes[0], LARGEST_VOLUME_STRIPES).chain(volumes[1..].iter().cycle());
+    let owners = std::iter::repeat_n(&volumes[0], largest_volume).chain(volumes[1..].iter().cycle());
     let mut numbers = BTreeMap::<VolumeId, u64>::new();
     Ok((0..count).zip(owners).map(move |(index, &volume)| {
         let mut racks = BTreeSet::new();

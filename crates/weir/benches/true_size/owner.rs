@@ -82,7 +82,8 @@ impl Session {
         };
         loop {
             match rig.controllers.call(&claim).await? {
-                Claimed::Granted(granted) => {
+                Claimed::Granted(mut granted) => {
+                    granted.complete(async |call| rig.controllers.call(&call).await).await?;
                     return Ok(Owner { rig, volume, epoch: granted.epoch, next: granted.next_extent });
                 }
                 Claimed::Wait => rig.host.sleep(Duration::from_millis(20)).await,

@@ -48,6 +48,7 @@ crate::service! {
         318: ReportClients by Gateway => Answer<()>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,
         320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,
+        1270: ContinueGrant by Gateway => Answer<Result<GrantPage, Refusal>>,
         321: Release by Gateway => Answer<()>,
         330: Open by Gateway => Answer<Result<Opened, Refusal>>,
         1100: HandIn by Gateway => Answer<Result<(), Refusal>>,

@@ -8,7 +8,7 @@ use weir_core::{
     Epoch, ExtentNumber, FencingToken, Lineage, MetadataVersion, Policy, Restoration, SessionId, VolumeId,
 };
 
-use super::Extent;
+use super::{Extent, Refusal};
 use crate::usage::Caps;
 use crate::versions::Keeping;
 use crate::writers::{AttachmentId, Attachments, ConnectionId, WriteRefusal};
@@ -169,7 +169,7 @@ pub struct Grant {
     pub checkpoint: Vec<u8>,
     /// The table of which volume created each extent, and which will create those that the owner opens.
     pub lineage: Lineage,
-    /// All the extents that exist in the lineage, whichever version keeps them.
+    /// All the extents that exist in the lineage, whichever version keeps them, once the grant is [complete](Self::complete).
     pub extents: Vec<Extent>,
     /// This number is higher than that of any extent that the volume has ever had, and at least 1.
     pub next_extent: ExtentNumber,
@@ -185,6 +185,43 @@ pub struct Grant {
     pub tenure_began: Added<9, Epoch>,
     /// Nobody has used the volume for at least this long, so it has saved that much for a burst.
     pub rested: Added<10, Duration>,
+    /// The first extent that has been left out, since listing them all would hold up the controller.
+    pub continues_at: Added<10, (Gate<10>, ExtentNumber)>,
+}
+
+impl Grant {
+    /// Fetches the extents that have been left out. Only the owner adds an extent to the lineage or deletes one that it needs, so
+    /// pages from different moments fit together. A layout may be out of date, as it may be at any time.
+    pub async fn complete(
+        &mut self,
+        fetch: impl AsyncFn(ContinueGrant) -> Result<GrantPage, Refusal>,
+    ) -> Result<(), Refusal> {
+        let granted_in = self.unsaved_version.get().copied().flatten().unwrap_or(self.metadata_version);
+        while let Some(&(gate, from)) = self.continues_at.get() {
+            let call = ContinueGrant { gate, volume: self.info.id, epoch: self.epoch, granted_in, from };
+            let page = fetch(call).await?;
+            self.extents.extend(page.extents);
+            self.continues_at = page.continues_at;
+        }
+        Ok(())
+    }
+}
+
+/// Asks for more of a grant's extents. It is refused once the epoch is over.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ContinueGrant {
+    pub gate: Gate<10>,
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    /// A store that has gone back to before this may have granted the same epoch again.
+    pub granted_in: MetadataVersion,
+    pub from: ExtentNumber,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GrantPage {
+    pub extents: Vec<Extent>,
+    pub continues_at: Added<10, (Gate<10>, ExtentNumber)>,
 }
 
 /// Says that the caller has stopped serving the volume. It may leave open extents.

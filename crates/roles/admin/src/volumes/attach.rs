@@ -164,7 +164,7 @@ impl Client {
     }
 }
 
-/// Returns once no attachment that has ended can write any more.
+/// Returns once no attachment that has ended can write any more, and its host cannot read.
 pub(super) async fn change(cell: &Client, volume: &VolumeReport, change: AttachmentChange) -> Result<()> {
     let call = ChangeAttachments { volume: volume.info.id, revision: volume.attachments.revision, change };
     let (name, deadline) = (&volume.info.name, cell.host().now() + FENCED_WITHIN);

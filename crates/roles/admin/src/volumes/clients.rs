@@ -117,7 +117,7 @@ async fn evict_listed(
     let (call, deadline) = (EvictClients { volumes: vec![volume], whom }, cell.host().now() + EVICTED_WITHIN);
     loop {
         let ClientList { clients, silent_gateways, silent_owners } = cell.change(&call).await?;
-        let left = clients.into_iter().find(|(_, client)| call.whom.includes(client));
+        let left = clients.into_iter().find(|(_, client)| call.whom.includes(client, None));
         let silent =
             silent_gateways.into_iter().filter(|gateway| chosen.iter().any(|it| it.gateway == *gateway));
         // The owner may hold a write that has been forwarded to it.

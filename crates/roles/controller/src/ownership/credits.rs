@@ -36,6 +36,8 @@ pub struct OpenCredit {
     pub record: CreditRecord,
     /// It is shown to its gateway once this has been saved. One of an earlier term has none.
     pub ticket: Option<SaveTicket>,
+    /// Whether the gateway's last renewal has named it.
+    pub is_held: bool,
     holders: BTreeMap<NodeId, Holder>,
 }
 
@@ -61,6 +63,22 @@ impl Deref for Credits {
 }
 
 impl OpenCredit {
+    fn new(record: CreditRecord, ticket: Option<SaveTicket>) -> Self {
+        Self { record, ticket, is_held: false, holders: BTreeMap::new() }
+    }
+
+    /// Returns how much of it the gateway could draw now. A node that has restarted takes no append under the credit.
+    pub fn usable_bytes(&self, now: Instant, nodes: &Membership) -> u64 {
+        let Credit { holders, groups, incarnations, .. } = &self.record.credit;
+        let serves = |id: &NodeId| {
+            nodes[*id].answers(now) && incarnations.get(id) == Some(&nodes[*id].record.incarnation)
+        };
+        if !self.is_held || self.record.is_ending || !holders.is_saved(serves) {
+            return 0;
+        }
+        groups.iter().filter(|group| group.nodes.iter().all(serves)).map(|group| group.piece_bytes).sum()
+    }
+
     fn answer_of(&self, node: NodeId) -> Answer {
         match self.holders.get(&node).map_or(Answer::Silent, |holder| holder.answer) {
             Answer::Silent if self.record.given_up.contains(&node) => Answer::MarkedLost,
@@ -99,7 +117,7 @@ impl OpenCredit {
 
 impl Credits {
     pub fn new(records: BTreeMap<SessionId, CreditRecord>) -> Self {
-        let open = |(id, record)| (id, OpenCredit { record, ticket: None, holders: BTreeMap::new() });
+        let open = |(id, record)| (id, OpenCredit::new(record, None));
         Self { all: records.into_iter().map(open).collect(), review_at: Instant::default() }
     }
 
@@ -121,9 +139,12 @@ impl Credits {
     ) {
         cx.put(Key::Credit(id), &record);
         sessions.set_has_credit(id, true);
-        let former =
-            self.all.insert(id, OpenCredit { record, ticket: Some(ticket), holders: BTreeMap::new() });
+        let former = self.all.insert(id, OpenCredit::new(record, Some(ticket)));
         assert!(former.is_none(), "a session has one credit at a time");
+    }
+
+    pub fn note_held(&mut self, id: SessionId, held: Option<PieceId>) {
+        self.all.entry(id).and_modify(|open| open.is_held = held == Some(open.record.credit.id));
     }
 
     /// Returns whether that is news.

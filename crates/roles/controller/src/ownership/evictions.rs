@@ -4,40 +4,34 @@
 //! session has confirmed that, or has ended. So a failover can lose nothing but time: the next leader finds the volume
 //! unchanged, and begins again.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::compat::Added;
 use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{Notification, PollId, VolumeInfo};
+use weir_wire::control::PollId;
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::writers::Whom;
 use weir_wire::{AdminError, Warning, refusal, warning};
 
+use super::canvass::Canvass;
 use super::{Sessions, Volumes};
 use crate::context::Context;
 use crate::records::NextTenant;
 
-/// A gateway's answer may be lost.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// This outlasts the lease of a gateway that has died.
 const OVERDUE_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Eviction {
     /// If there is none, the volume is a deleted one, and loses all its clients.
     next_tenant: Option<NextTenant>,
-    poll: PollId,
-    /// The volume and its snapshots.
-    versions: Vec<VolumeInfo>,
-    /// The sessions that have not confirmed it, each with the end of its notifications when it was last asked.
-    unconfirmed: BTreeMap<SessionId, u64>,
+    /// It is about the volume and its snapshots.
+    canvass: Canvass,
     /// A write that a gateway forwarded before it confirmed, or lost its lease, may arrive at any time. It names the
     /// owner's epoch, so that has to end once the last gateway is done. That also keeps the new tenant's writes out of
     /// the open extents of an older backup, whose restore would give them to the old tenant.
     must_end_epoch: bool,
     began: Instant,
-    ask_again: Instant,
 }
 
 impl Volumes {
@@ -75,15 +69,14 @@ impl Volumes {
         let (poll, info) = (PollId(self.issue_fencing_token(cx).0), &self[id].record.info);
         // A deleted volume has no snapshots, though another volume may have its name by now.
         let snapshots = self.snapshots_of(&info.name).filter(|_| next_tenant.is_some());
+        let versions = snapshots.chain([id]).map(|id| self[id].record.info.clone()).collect();
+        let whom = next_tenant.as_ref().map(|next| Whom::OtherTenants(next.tenant.clone()));
         let eviction = Eviction {
-            poll,
-            versions: snapshots.chain([id]).map(|id| self[id].record.info.clone()).collect(),
-            unconfirmed: sessions.keys().map(|&session| (session, 0)).collect(),
+            canvass: Canvass::new(poll, versions, whom, sessions.keys().copied()),
             // A deletion has ended the epoch already.
             must_end_epoch: next_tenant.is_some(),
             next_tenant,
             began: cx.now,
-            ask_again: cx.now,
         };
         self.evictions.insert(id, eviction);
         self.note_change_of_name(id);
@@ -107,10 +100,8 @@ impl Volumes {
     }
 
     pub(super) fn confirm_eviction(&mut self, cx: &mut Context, session: SessionId, poll: PollId) {
-        for eviction in self.evictions.values_mut().filter(|eviction| eviction.poll == poll) {
-            eviction.unconfirmed.remove(&session);
-            cx.wake();
-        }
+        let of_evictions = self.evictions.values_mut().map(|eviction| &mut eviction.canvass);
+        of_evictions.chain(self.former_hosts.values_mut()).for_each(|it| it.confirm(cx, session, poll));
     }
 
     /// Returns the volumes that can be given to their next tenants now.
@@ -126,22 +117,10 @@ impl Volumes {
     }
 
     fn pursue_eviction(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) {
-        sessions.end_if_lapsed(cx, self, &self.evictions[&id].unconfirmed.keys().copied().collect());
+        sessions.end_if_lapsed(cx, self, &self.evictions[&id].canvass.unconfirmed().collect());
         let eviction = self.evictions.get_mut(&id).expect("the eviction exists");
-        eviction.unconfirmed.retain(|session, _| sessions.contains_key(session));
-        if cx.now >= eviction.ask_again {
-            eviction.ask_again = cx.now + ASK_AGAIN_AFTER;
-            let whom = eviction.next_tenant.as_ref().map(|next| Whom::OtherTenants(next.tenant.clone()));
-            for (session, asked_up_to) in &mut eviction.unconfirmed {
-                if sessions[session].notifications.has_confirmed(*asked_up_to) {
-                    let question =
-                        Notification::ListClients(eviction.poll, eviction.versions.clone(), whom.clone());
-                    sessions.tell(cx, *session, question);
-                    *asked_up_to = sessions[session].notifications.end();
-                }
-            }
-        }
-        if eviction.unconfirmed.is_empty() && std::mem::take(&mut eviction.must_end_epoch) {
+        eviction.canvass.pursue(cx, sessions);
+        if eviction.canvass.is_complete() && std::mem::take(&mut eviction.must_end_epoch) {
             self.volume_mut(id).record.must_release = self.owner_of(sessions, id);
             self.fencing.insert(id);
             self.save_volume(cx, id);
@@ -150,7 +129,7 @@ impl Volumes {
 
     pub fn is_eviction_complete(&self, sessions: &Sessions, id: VolumeId) -> bool {
         self.evictions.get(&id).is_some_and(|eviction| {
-            let is_confirmed = eviction.unconfirmed.is_empty() && !eviction.must_end_epoch;
+            let is_confirmed = eviction.canvass.is_complete() && !eviction.must_end_epoch;
             is_confirmed && self.is_fenced(sessions, id)
         })
     }
@@ -174,7 +153,8 @@ impl Volumes {
     pub fn overdue_eviction(&self, now: Instant, sessions: &Sessions, id: VolumeId) -> Option<String> {
         let eviction = self.evictions.get(&id).filter(|eviction| now - eviction.began > OVERDUE_AFTER)?;
         let owner = self.owner_of(sessions, id).filter(|_| !self.is_fenced(sessions, id));
-        let gateway = eviction.unconfirmed.keys().chain(&owner).find_map(|session| sessions.get(session))?;
+        let gateway =
+            eviction.canvass.unconfirmed().chain(owner).find_map(|session| sessions.get(&session))?;
         let change = if eviction.next_tenant.is_some() { "get its new tenant" } else { "be brought back" };
         Some(format!(
             "{} can {change} only when {} has confirmed that it has disconnected the old clients, or has been stopped",

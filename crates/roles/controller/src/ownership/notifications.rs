@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use weir_core::{SessionId, VolumeId};
+use weir_core::{PieceId, SessionId, VolumeId};
 use weir_wire::control::{Cursor, LeaseGrant, Notification, Space, WriteAdmission};
 
 use super::{Sessions, Volumes};
@@ -22,6 +22,13 @@ pub enum Priority {
     Now,
 }
 
+/// Stands for what a gateway needs in order to go on without controllers. It cannot do that with an earlier state of them.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Provisions {
+    pub credit: Option<PieceId>,
+    pub roster_serial: u64,
+}
+
 /// The notifications that a session has not confirmed. They are numbered from zero in each term.
 #[derive(Default)]
 pub struct NotificationQueue {
@@ -30,6 +37,7 @@ pub struct NotificationQueue {
     /// The number after that of the last notification that somebody is waiting on.
     urgent_end: u64,
     told: Option<([WriteAdmission; 2], bool, bool)>,
+    provisions: Provisions,
     lease: LeaseGrant,
     /// Whether the lease is better than the one that the gateway has been told of. The gateway may be waiting for that.
     has_better_lease: bool,
@@ -43,6 +51,11 @@ impl NotificationQueue {
 
     pub fn has_confirmed(&self, end: u64) -> bool {
         self.first >= end
+    }
+
+    /// That a credit has ended is no reason to hurry, since another usually follows.
+    fn lacks(&self, Provisions { credit, roster_serial }: Provisions) -> bool {
+        self.provisions != Provisions { credit: credit.or(self.provisions.credit), roster_serial }
     }
 
     pub(super) fn note_lease(&mut self, lease: LeaseGrant) {
@@ -95,6 +108,7 @@ impl Sessions {
         space: &SpaceAccounts,
         id: SessionId,
         cursor: Option<Cursor>,
+        provisions: Provisions,
     ) -> Priority {
         let cursor = cursor.filter(|cursor| cursor.term == cx.term);
         let (Some(session), Some(cursor)) = (self.get(&id), cursor) else {
@@ -104,6 +118,7 @@ impl Sessions {
         let is_held_back = session.lease.awaits_renewal() || self.may_lift_limit(nodes, id);
         if !notifications.has_confirmed(notifications.urgent_end)
             || notifications.has_better_lease
+            || notifications.lacks(provisions)
             || is_held_back
         {
             Priority::Now
@@ -118,10 +133,15 @@ impl Sessions {
     }
 
     /// Returns the notifications for the answer to a renewal, and the number of the one after them. The answer also
-    /// has this `summary` of space.
-    pub fn next_notifications(&mut self, id: SessionId, summary: Space) -> Option<(Vec<Notification>, u64)> {
+    /// has this `summary` of space, and these `provisions`.
+    pub fn next_notifications(
+        &mut self,
+        id: SessionId,
+        summary: Space,
+        provisions: Provisions,
+    ) -> Option<(Vec<Notification>, u64)> {
         let queue = &mut self.all.get_mut(&id)?.notifications;
-        queue.told = Some(summary.urgent_part());
+        (queue.told, queue.provisions) = (Some(summary.urgent_part()), provisions);
         let notifications: Vec<Notification> = queue.items.iter().take(MAX_PER_RENEWAL).cloned().collect();
         let end = queue.first + notifications.len() as u64;
         Some((notifications, end))

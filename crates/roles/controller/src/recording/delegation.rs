@@ -53,6 +53,11 @@ impl Recording {
         self.delegation.edition += 1;
     }
 
+    /// Returns a number that changes with the roster.
+    pub fn roster_serial(&self) -> u64 {
+        self.delegation.roster_serial
+    }
+
     pub fn next_serial(&self) -> u64 {
         self.serial + 1
     }

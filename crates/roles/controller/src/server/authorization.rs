@@ -54,6 +54,11 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
         {
             refuse(dispatcher, to, ());
         }
+        ControlCall::ContinueGrant(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
         ControlCall::Open(call, to)
             if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
         {

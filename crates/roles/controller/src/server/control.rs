@@ -126,6 +126,10 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             ready(Ok(()))
         }),
         ControlCall::Claim(call, to) => dispatcher.answer(to, |leader| claim(leader, call)),
+        ControlCall::ContinueGrant(call, to) => dispatcher.answer(to, |leader| {
+            let is_ready = move |state: &ControllerState| state.answers_owner(call.volume, call.epoch);
+            once(leader, is_ready, move |leader| fallible(&leader, move |state| state.continue_grant(call)))
+        }),
         // A gateway says this only until it is answered, so the right store would never hear of it.
         ControlCall::Release(call, to) => dispatcher.answer(to, |leader| {
             once(leader, ControllerState::is_validated, move |leader| {

@@ -101,7 +101,10 @@ impl ControllerState {
     }
 
     pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), AdminError> {
-        self.volumes.change_attachments(&mut self.cx, &self.cell, &mut self.sessions, call)
+        let before = self.volumes.get(call.volume).map(|volume| volume.record.writers.attachments.clone());
+        self.volumes.change_attachments(&mut self.cx, &self.cell, &mut self.sessions, call)?;
+        before.inspect(|before| self.note_former_hosts(call.volume, before));
+        Ok(())
     }
 
     /// Returns the sessions that have been told, or `None` if there is no such volume.
@@ -111,7 +114,7 @@ impl ControllerState {
     }
 
     pub fn is_fenced(&self, id: VolumeId) -> bool {
-        self.volumes.is_fenced(&self.sessions, id)
+        self.volumes.is_fenced(&self.sessions, id) && !self.volumes.may_have_former_hosts(id)
     }
 
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
@@ -217,7 +220,7 @@ impl ControllerState {
     }
 
     pub fn priority(&self, id: SessionId, cursor: Option<Cursor>) -> Priority {
-        self.sessions.priority(&self.cx, &self.nodes, &self.space, id, cursor)
+        self.sessions.priority(&self.cx, &self.nodes, &self.space, id, cursor, self.provisions_for(id))
     }
 
     pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {

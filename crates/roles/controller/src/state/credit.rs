@@ -13,7 +13,8 @@ use weir_wire::node::{Fenced, NodeError};
 use weir_wire::{Warning, warning};
 
 use super::ControllerState;
-use crate::ownership::{CreditRecord, OpenCredit};
+use crate::membership::Node;
+use crate::ownership::{CreditRecord, OpenCredit, Provisions};
 use crate::records::MAX_NUMBER;
 use crate::space::Cover;
 
@@ -35,22 +36,33 @@ struct Need {
 impl ControllerState {
     /// `held` is the credit that the gateway has.
     pub(super) fn credit_news(&self, session: SessionId, held: Option<PieceId>) -> CreditNews {
-        let is_saved = |open: &OpenCredit| {
-            self.nodes.is_term_saved() && open.ticket.is_none_or(|it| self.nodes.is_saved(it))
-        };
         match self.credits.get(&session).filter(|open| !open.record.is_ending) {
             Some(open) if held == Some(open.record.credit.id) => CreditNews::Same,
-            Some(open) if self.is_validated() && is_saved(open) => {
-                CreditNews::New(open.record.credit.clone().into())
+            _ => {
+                self.credit_to_show(session).map_or(CreditNews::None, |it| CreditNews::New(it.clone().into()))
             }
-            _ => CreditNews::None,
         }
     }
 
-    /// Returns how much clients could write if the controllers went away now.
+    fn credit_to_show(&self, session: SessionId) -> Option<&Credit> {
+        let open = self.credits.get(&session).filter(|open| !open.record.is_ending)?;
+        let is_saved = self.nodes.is_term_saved() && open.ticket.is_none_or(|it| self.nodes.is_saved(it));
+        (is_saved && self.is_validated()).then_some(&open.record.credit)
+    }
+
+    pub(super) fn provisions_for(&self, session: SessionId) -> Provisions {
+        let credit = self.credit_to_show(session).map(|credit| credit.id);
+        Provisions { credit, roster_serial: self.recording().roster_serial() }
+    }
+
+    /// Returns how much clients could write if the controllers went away now. A gateway needs a lease for that too.
     pub(super) fn credit_bytes(&self) -> u64 {
-        let records = self.credits.values().map(|open| &open.record);
-        records.filter(|record| !record.is_ending).map(|record| record.credit.bytes()).sum()
+        let would_go_on = |id: SessionId| {
+            self.recording().would_extend(id)
+                && self.sessions.get(&id).is_some_and(|it| it.steady_for(self.cx.now).is_some())
+        };
+        let credits = self.credits.iter().filter(|&(&id, _)| would_go_on(id));
+        credits.map(|(_, open)| open.usable_bytes(self.cx.now, &self.nodes)).sum()
     }
 
     /// Returns the incarnations of a node that a fence may yet ask about.
@@ -205,6 +217,12 @@ impl ControllerState {
         }
         self.sessions.end_if_dead(&mut self.cx, &mut self.volumes, session);
         self.credits.review_at = self.cx.now;
+        // Those that end together are replaced together.
+        if !self.credits.values().any(|open| open.record.is_ending)
+            && let Some(holders) = self.holders_for_new_credit()
+        {
+            self.give_credits(&holders, self.needs());
+        }
     }
 
     pub(super) fn end_credits_of_dying_sessions(&mut self) {
@@ -244,11 +262,7 @@ impl ControllerState {
         self.recall_credit_unless_covered();
         self.go_on_ending_credits();
         if self.cx.now >= self.credits.review_at
-            && self.cx.now - self.began >= SETTLED_AFTER
-            && self.is_validated()
-            && self.recording().may_give_rolls()
-            && self.space.cover() == Cover::Ample
-            && let Some(holders) = self.present_holders()
+            && let Some(holders) = self.holders_for_new_credit()
         {
             self.credits.review_at = self.cx.now + REVIEW_EVERY;
             let needs = self.needs();
@@ -257,9 +271,20 @@ impl ControllerState {
         }
     }
 
-    /// They are the recorders, unless some of those take no appends. Then it is one of the others in each failure domain.
-    fn present_holders(&self) -> Option<Roster<NodeId>> {
-        let recorders = &self.recording().roster().filter(|roster| roster.next.is_none())?.present;
+    fn may_give_credit(&self) -> bool {
+        let has_reported = |node: &Node| !node.is_in_service() || node.is_up() && node.answers(self.cx.now);
+        self.is_validated()
+            && self.recording().may_give_rolls()
+            && self.space.cover() == Cover::Ample
+            && (self.cx.now - self.began >= SETTLED_AFTER
+                || self.nodes.iter().all(|(_, it)| has_reported(it)))
+    }
+
+    /// They are the recorders, or those that are taking their place, unless some take no appends. Then it is one of the others in
+    /// each failure domain.
+    fn holders_for_new_credit(&self) -> Option<Roster<NodeId>> {
+        let roster = self.recording().roster().filter(|_| self.may_give_credit())?;
+        let recorders = roster.next.as_ref().unwrap_or(&roster.present);
         let ids = recorders.members().filter_map(|name| self.nodes.named(name).ok());
         let mut able = Vec::from_iter(ids.filter(|&id| self.nodes[id].could_take_pieces()));
         let are_all_able = able.len() == recorders.domains() * recorders.per_domain();

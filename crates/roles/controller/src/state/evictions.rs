@@ -1,9 +1,9 @@
-//! The changes that wait until a volume's old clients are gone: a new tenant, and an undeletion.
+//! The changes that wait until a volume's old clients are gone: a new tenant, an undeletion, and an attachment's end.
 
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 use weir_wire::tenants::{Allocation, SetTenant};
-use weir_wire::writers::Attachment;
+use weir_wire::writers::{Attachment, Attachments};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
@@ -65,6 +65,12 @@ impl ControllerState {
             self.volumes.revise(&mut self.cx, &mut self.sessions, id, |info| info.tenant = tenant.clone());
         }
         self.cx.wake();
+    }
+
+    pub(super) fn note_former_hosts(&mut self, id: VolumeId, before: &Attachments) {
+        if let Some(gate) = self.recorders_gate() {
+            self.volumes.note_former_hosts(&mut self.cx, &mut self.sessions, gate, id, before);
+        }
     }
 
     pub fn evict_for_undeletion(&mut self, id: VolumeId) {

@@ -213,6 +213,7 @@ impl ControllerState {
             self.volumes.add_volume(self.cx.now, &mut self.sessions, volume);
         }
         self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);
+        self.volumes.resume_former_hosts(&mut self.cx);
         self.versions.work_out_shared_policies(&self.volumes);
         self.space.evaluate_stripes(&self.volumes, &self.versions);
         self.inherit_extents();
@@ -253,6 +254,7 @@ impl ControllerState {
         self.close_outdated_extents();
         self.watch_evictions();
         self.volumes.enforce_fences(&mut self.cx, &mut self.sessions);
+        self.volumes.pursue_former_hosts(&mut self.cx, &mut self.sessions);
         self.volumes.offer_ownerless_volumes(&mut self.cx, &mut self.sessions, &self.space, &self.repairs);
         self.volumes.remind_owners_of_garbage(&mut self.cx, &mut self.sessions, &self.space);
         self.watch_versions();

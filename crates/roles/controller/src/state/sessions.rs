@@ -1,10 +1,11 @@
 //! Gateways' renewals and claims, as far as they reach beyond sessions and volumes.
 
 use weir_core::compat::Added;
-use weir_core::{MetadataVersion, PieceId, Policy, SessionId};
+use weir_core::{ExtentNumber, MetadataVersion, PieceId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{
-    Claim, Claimed, Cursor, ExtentState, Grant, LeaseGrant, Notification, Origin, Refusal, Renew, Renewal,
+    Claim, Claimed, ContinueGrant, Cursor, ExtentState, Grant, GrantPage, LeaseGrant, Notification, Origin,
+    Refusal, Renew, Renewal,
 };
 
 use super::ControllerState;
@@ -30,6 +31,7 @@ impl ControllerState {
             )
         });
         let lease = self.sessions.renew_lease(&mut self.cx, &self.nodes, &renew, revives)?;
+        self.credits.note_held(id, renew.credit.get().copied().flatten());
         // An NVMe host does not use a path whose size is out of date, and the last term may not have got to say that.
         if self.sessions.note_portal(&mut renew) {
             for &volume in renew.in_use.get().into_iter().flatten() {
@@ -113,8 +115,9 @@ impl ControllerState {
         lease: LeaseGrant,
     ) -> Result<Renewal, Refusal> {
         let space = self.space.summary();
+        let provisions = self.provisions_for(session);
         let (notifications, end) =
-            self.sessions.next_notifications(session, space).ok_or(Refusal::SessionEnded)?;
+            self.sessions.next_notifications(session, space, provisions).ok_or(Refusal::SessionEnded)?;
         let next = Cursor { term: self.cx.term, notifications: end, nodes: self.nodes.version() };
         let knows_nodes = cursor.is_some_and(|cursor| (cursor.term, cursor.nodes) == (next.term, next.nodes));
         Ok(Renewal {
@@ -146,6 +149,7 @@ impl ControllerState {
         let Some((before, after)) = before.zip(writers(self)) else { return claimed };
         // A migration's first write ends the old attachment, which must never write again.
         if after.attachments.holder != before.attachments.holder {
+            self.note_former_hosts(claim.volume, &before.attachments);
             self.hide_until_saved([claim.volume]);
         }
         // A new owner writes only to a new extent, which is saved later still.
@@ -196,20 +200,38 @@ impl ControllerState {
         self.volumes.set_owner(&mut self.cx, &mut self.sessions, id, session, claimant, new_writers);
         self.versions.forget_readers();
         let record = &self.volumes[id].record;
-        let lineage = self.versions.tree()[id].lineage();
-        let extents = lineage.spans().flat_map(|span| self.extents.within(span));
+        let GrantPage { extents, continues_at } = self.page_of_grant(id, ExtentNumber(0));
         Grant {
             metadata_version: self.cx.metadata_version,
             unsaved_version: Added::default(),
             info: record.info.clone(),
             epoch: record.epoch,
             checkpoint: record.checkpoint.clone(),
-            lineage: lineage.clone(),
-            extents: extents.map(|(_, extent)| extent.clone()).collect(),
+            lineage: self.versions.tree()[id].lineage().clone(),
+            extents,
+            continues_at,
             next_extent: record.next_extent,
             tenure_began: record.tenure.map(|tenure| tenure.began),
             restoration: Default::default(),
             rested: Added::if_switched_on(self.cluster_version(), rested),
         }
+    }
+
+    pub fn continue_grant(&self, call: ContinueGrant) -> Result<GrantPage, Refusal> {
+        if !self.cell.follows(call.granted_in) {
+            return Err(Refusal::StaleStore);
+        }
+        self.check_owner(call.volume, call.epoch)?;
+        Ok(self.page_of_grant(call.volume, call.from))
+    }
+
+    fn page_of_grant(&self, id: VolumeId, from: ExtentNumber) -> GrantPage {
+        let spans = self.versions.tree()[id].lineage().spans_within(from..ExtentNumber::END);
+        let mut left = spans.flat_map(|span| self.extents.within(span)).map(|(_, extent)| extent);
+        let gate = self.recorders_gate();
+        let most = gate.map_or(usize::MAX, |_| self.cx.config.extents_per_grant_page);
+        let extents = left.by_ref().take(most).cloned().collect();
+        let next = gate.zip(left.next()).map(|(gate, next)| Added::new(gate, (gate, next.number)));
+        GrantPage { extents, continues_at: next.unwrap_or_default() }
     }
 }

@@ -58,6 +58,12 @@ impl Export {
         }
     }
 
+    /// Whether the client has lost its right since it asked.
+    pub fn is_evicted(&self) -> bool {
+        self.connecting.is_evicted()
+            || self.needs_attachment && self.connecting.is_former_host(self.connection)
+    }
+
     pub fn destination(&self) -> Destination {
         Destination { cell: self.guard.cell.shared.id, info: self.info.clone(), session: self.session }
     }

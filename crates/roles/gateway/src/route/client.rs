@@ -6,7 +6,7 @@ use std::rc::Rc;
 use futures::future::LocalBoxFuture;
 use weir_core::FencingToken;
 use weir_host::Instant;
-use weir_wire::writers::AttachmentId;
+use weir_wire::writers::{AttachmentId, ConnectionId};
 
 use super::Route;
 use crate::volume::Caller;
@@ -27,6 +27,11 @@ pub trait Client: Caller + Any {
     }
 
     fn attachment(&self) -> Option<AttachmentId> {
+        None
+    }
+
+    /// Returns the connection, if the client has no right to the volume but its attachment.
+    fn as_host(&self) -> Option<ConnectionId> {
         None
     }
 

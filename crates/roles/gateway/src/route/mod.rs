@@ -269,12 +269,13 @@ impl Route {
             self.last_writers.borrow_mut().refuse_all(FencingToken(poll.0));
         }
         let clients = self.clients.borrow();
-        for client in clients.iter().filter(|client| whom.includes(&self.describe(client))) {
-            tracing::warn!(
-                volume = self.info.name,
-                client = client.name(),
-                "an operator has evicted a client"
-            );
+        let what = match whom {
+            Whom::FormerHosts(..) => "disconnecting a client whose attachment has ended",
+            _ => "an operator has evicted a client",
+        };
+        for client in clients.iter().filter(|client| whom.includes(&self.describe(client), client.as_host()))
+        {
+            tracing::warn!(volume = self.info.name, client = client.name(), "{what}");
             client.disconnect();
         }
     }
@@ -388,11 +389,11 @@ impl Route {
     /// have to ask again.
     async fn claim_permit(
         &self,
+        _claiming: tokio::sync::MutexGuard<'_, ()>,
         id: ConnectionId,
         client: &Rc<dyn Client>,
         openings: Openings,
     ) -> Result<(), ClaimError> {
-        let _claiming = self.claiming.lock().await;
         let claimed_after = self.permits.openings();
         if self.may_ask_for(&**client).map_err(|_| ClaimError::Closed)?
             && self.permit_of(id, openings).is_none()
@@ -444,8 +445,13 @@ impl Route {
         // It stays astray if nobody waits for the answer.
         let (earlier, asked_at) = (self.claims.replace(Claims::Astray(session)), self.host.now());
         let former = self.owned().map(|volume| (volume.extents.drawn(), volume));
-        let claimed = cell.call_about(self.info.id, &claim).await;
+        let mut claimed = cell.call_about(self.info.id, &claim).await;
         let waited = self.host.now() - asked_at;
+        if let Ok(Claimed::Granted(grant)) = &mut claimed
+            && let Err(refusal) = grant.complete(async |call| cell.controllers.call(&call).await).await
+        {
+            claimed = Err(refusal);
+        }
         if let Ok(Claimed::Granted(grant)) = &claimed
             && let Some(&Some(version)) = grant.unsaved_version.get()
         {

@@ -66,6 +66,15 @@ impl Permits {
         held.extend(new.map(|new| (sharer, Rc::new(new))));
     }
 
+    /// Returns the connections whose permits are good under `epoch` for a write that comes now.
+    pub fn holders(&self, epoch: Epoch) -> Vec<FencingToken> {
+        let held = self.held.borrow();
+        let good = held
+            .iter()
+            .filter_map(|(&sharer, it)| self.get(sharer, it.fencing_token, epoch, self.openings()));
+        good.map(|permit| permit.fencing_token).collect()
+    }
+
     pub fn is_held_by(&self, fencing_token: FencingToken) -> bool {
         self.held.borrow().values().any(|permit| permit.fencing_token == fencing_token)
     }

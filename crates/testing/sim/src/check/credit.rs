@@ -24,8 +24,6 @@ impl Cluster {
         let (guest, owner) = (self.attach(volume, gateway), Machine::Gateway(gateway));
         guest.write(0..1);
         self.world.run_for(Duration::from_secs(45));
-        // A volume that has moved to another thread needs a controller for its next write.
-        guest.write(0..1);
         if self.status().credit_bytes.get() < Some(&LEAST_CREDIT_BYTES) {
             return;
         }

@@ -58,7 +58,7 @@ impl Cluster {
     }
 
     /// Sends a call as [`Cluster::ask`] does, without waiting for the answer.
-    pub(crate) fn tell<C: Call<Reply = Answer<T>> + 'static, T: 'static>(&self, call: C) {
+    pub fn tell<C: Call<Reply = Answer<T>> + 'static, T: 'static>(&self, call: C) {
         let controllers = self.cells[0].clone();
         self.world.host().spawn(async move { drop(controllers.call(&call).await) });
     }

@@ -50,6 +50,7 @@ pub struct Shape {
     /// The version with which each cell begins.
     pub first_version: ClusterVersion,
     pub fencing_tokens_per_term: u32,
+    pub extents_per_grant_page: usize,
 }
 
 impl Shape {
@@ -83,6 +84,7 @@ impl Shape {
             checks_jobs: false,
             first_version: ClusterVersion::OF_THIS_RELEASE,
             fencing_tokens_per_term: u32::MAX / 2,
+            extents_per_grant_page: 8192,
         }
     }
 
@@ -141,6 +143,7 @@ impl Shape {
             checks_jobs: false,
             first_version: ClusterVersion::OF_THIS_RELEASE,
             fencing_tokens_per_term: u32::MAX / 2,
+            extents_per_grant_page: 12,
         }
     }
 

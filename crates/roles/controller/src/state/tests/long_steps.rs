@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use weir_core::{NodeId, slot};
 use weir_wire::admin::{ChangePolicy, MaintainNode};
-use weir_wire::control::{Claimed, Purpose, Release};
+use weir_wire::control::{Claimed, Purpose, Refusal, Release};
 use weir_wire::snapshots::{Creation, RollBack, RollbackTarget};
 use weir_wire::status::NodeState;
 use weir_wire::{AdminError, ErrorCode};
@@ -252,16 +253,24 @@ fn the_check_before_a_node_is_spared_visits_only_extents_with_another_bad_piece(
     assert!(rig.cell.forget_node(&name, false).unwrap_err().message.contains("in 1 extents"));
 }
 
-// H1: a grant, the check of a new policy, and the start of a term still take one step.
 #[test]
-#[should_panic(expected = "extents are granted in one step")]
 fn a_large_volume_is_granted_in_slices() {
     let mut rig = Rig::new(&[96 << 10; 4]);
     let (gateway, owned @ Owned { volume, epoch }) = rig.attach(copies(2));
     rig.write(owned, 30_000);
     rig.cell.release(Release { volume, epoch });
-    let Claimed::Granted(grant) = rig.claim(gateway, volume, None) else { panic!("it is not granted") };
-    assert!(grant.extents.len() <= 10_000, "{} extents are granted in one step", grant.extents.len());
+    let Claimed::Granted(first) = rig.claim(gateway, volume, None) else { panic!("it is not granted") };
+    assert!(first.extents.len() <= 10_000, "{} extents are granted in one step", first.extents.len());
+    let complete = |rig: &Rig| {
+        let mut grant = first.clone();
+        let fetch =
+            async |call| rig.cell.continue_grant(call).inspect(|it| assert!(it.extents.len() <= 10_000));
+        grant.complete(fetch).now_or_never().unwrap().map(|()| grant.extents)
+    };
+    assert!(complete(&rig).unwrap().iter().eq(rig.cell.extents.values()));
+
+    rig.cell.release(Release { volume, epoch: first.epoch });
+    assert_eq!(complete(&rig), Err(Refusal::NotOwner));
 }
 
 #[test]

@@ -1,10 +1,10 @@
 use weir_core::SessionId;
 use weir_core::size::{GIB, TIB};
 use weir_wire::ErrorCode;
-use weir_wire::admin::CreateVolumes;
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, CreateVolumes};
 use weir_wire::control::{Claim, Claimed, Lookup, Notification, Opened, Purpose, Refusal, Release};
 use weir_wire::tenants::SetTenant;
-use weir_wire::writers::ConnectionId;
+use weir_wire::writers::{Attachment, AttachmentId, ConnectionId};
 
 use super::rig::*;
 
@@ -431,5 +431,32 @@ fn a_tenant_s_lookup_of_another_s_volume_finds_nothing_and_is_no_use_of_it() {
         let poll = rig.cell.begin_client_poll(vec![volume]);
         let found = rig.cell.lookup(&Lookup { tenant: Some(tenant.into()), ..Lookup::of("v") });
         assert_eq!((found.is_some(), rig.cell.check_unused(poll, "").is_err()), (is_its_own, is_its_own));
+    }
+}
+
+#[test]
+fn a_detach_waits_through_a_failover_until_its_gateway_has_disconnected_the_host_or_has_no_session() {
+    for answers in [true, false] {
+        let mut rig = Rig::new(&[1024; 4]);
+        rig.cell.cx.config.checks_jobs = true;
+        let ([own, other], volume) =
+            (["g0", "g1"].map(|name| rig.join(name)), rig.create("v", copies(2)).unwrap());
+        let attachment = Attachment::at(AttachmentId(1), "g0".into(), "".into(), false);
+        rig.gateways.clear();
+        let changes = [AttachmentChange::Attach(attachment, AttachMode::Exclusive), AttachmentChange::Detach];
+        for (revision, change) in (0..).zip(changes) {
+            rig.cell.change_attachments(&ChangeAttachments { volume, revision, change }).unwrap();
+        }
+        rig.flush();
+        rig.fail_over();
+        rig.renew(other).unwrap();
+        rig.run(1.0);
+        assert!(!rig.cell.is_fenced(volume));
+        match answers {
+            true => rig.renew(own).unwrap(),
+            false => rig.run(15.0),
+        }
+        assert!(rig.cell.is_fenced(volume));
+        assert_eq!(rig.cell.sessions.contains_key(&own), answers);
     }
 }

@@ -190,6 +190,6 @@ impl Controller {
             return None;
         }
         tracing::info!(volume = volume.name, "an NVMe host has shown that it may write through this gateway");
-        (!export.connecting.is_evicted()).then_some(Rights { id: export.connection, opened: export.opened })
+        (!export.is_evicted()).then_some(Rights { id: export.connection, opened: export.opened })
     }
 }

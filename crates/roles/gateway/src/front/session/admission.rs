@@ -38,6 +38,7 @@ pub struct Admission {
     pub(super) rights: Rights,
     /// The session is found by this, whatever token it has since been given.
     pub(super) first_token: FencingToken,
+    pub(super) needs_attachment: bool,
     pub identity: Option<Identity>,
     pub origin: Option<IpAddr>,
     pub opened_at: Instant,
@@ -79,7 +80,7 @@ pub async fn admit(
             }
         }
     }
-    if bases.iter().chain([&export]).any(|opened| opened.connecting.is_evicted()) {
+    if bases.iter().chain([&export]).any(Export::is_evicted) {
         tracing::warn!(volume = export.info.name, "an operator has evicted a client that was connecting");
         return None;
     }
@@ -88,6 +89,7 @@ pub async fn admit(
     let admission = Admission {
         rights: Rights { id, opened: export.opened },
         first_token: id.fencing_token,
+        needs_attachment: export.needs_attachment,
         identity: stream.peer().cloned(),
         origin: stream.origin(),
         opened_at: export.opened_at,

@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use futures::future::{LocalBoxFuture, join_all};
 use weir_core::{FencingToken, Role};
 use weir_host::{Instant, Signal};
-use weir_wire::writers::AttachmentId;
+use weir_wire::writers::{AttachmentId, ConnectionId};
 
 use super::{Admission, Join, Queue, Rights, Session};
 use crate::budget::Budget;
@@ -75,6 +75,10 @@ impl Client for Peer {
 
     fn attachment(&self) -> Option<AttachmentId> {
         self.rights.get().id.attachment
+    }
+
+    fn as_host(&self) -> Option<ConnectionId> {
+        self.admission.needs_attachment.then(|| self.rights.get().id)
     }
 
     fn fencing_token(&self) -> FencingToken {

@@ -1,7 +1,8 @@
 //! Disconnects a client whose only right is its attachment, once that has ended. A fence stops only its writes, and a
 //! hypervisor or an NVMe host would otherwise go on reading what the volume's later users write.
 //!
-//! The gateway asks, and is not told, so that no failover and no slow handshake lets a client be missed.
+//! A controller has most such clients evicted before it confirms a detach. Asking finds the others, whose attachments have ended
+//! before `weir upgrade finish` or together with their volumes.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};

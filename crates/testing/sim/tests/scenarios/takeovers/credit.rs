@@ -13,26 +13,26 @@ use weir_wire::loss::AcceptLoss;
 
 use crate::{MILLISECOND, SECOND, cut_off, give_up, plain_client, recovering_if, replicated};
 
-const BLOCKS: u32 = 256;
+pub(super) const BLOCKS: u32 = 256;
 
-fn shape(nodes: usize) -> Shape {
+pub(super) fn shape(nodes: usize) -> Shape {
     let sizes = Shape::of_mebibytes(&vec![128; nodes]);
     Shape { controllers: 3, rebuild_after: 3600 * SECOND, throttle: false, ..sizes }
 }
 
-fn credit_bytes(cluster: &Cluster) -> u64 {
+pub(super) fn credit_bytes(cluster: &Cluster) -> u64 {
     cluster.status().credit_bytes.get().copied().unwrap_or(0)
 }
 
 /// Returns a guest that has written the volume through the first gateway.
-fn writer<'a>(cluster: &'a Cluster, volume: &Rc<Volume>) -> Guest<'a> {
+pub(super) fn writer<'a>(cluster: &'a Cluster, volume: &Rc<Volume>) -> Guest<'a> {
     let guest = cluster.attach(volume, 0);
     guest.write(0..BLOCKS);
     cluster.world.run_for(10 * SECOND);
     guest
 }
 
-fn kill_controllers(cluster: &Cluster) {
+pub(super) fn kill_controllers(cluster: &Cluster) {
     cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).lose_power());
 }
 
@@ -42,7 +42,7 @@ fn bring_back_controllers(cluster: &Cluster) {
 }
 
 /// Writes every block, which fills several extents. Returns whether no write has waited for 2 s.
-fn rewrites(cluster: &Cluster, guest: &Guest<'_>) -> bool {
+pub(super) fn rewrites(cluster: &Cluster, guest: &Guest<'_>) -> bool {
     (0..BLOCKS).step_by(8).all(|first| {
         cluster.world.run_for(200 * MILLISECOND);
         cluster.world.try_block_on(2 * SECOND, guest.begin_write(first..first + 8)) == Some(Outcome::Done)

@@ -2,6 +2,7 @@
 
 mod blackout;
 mod credit;
+mod early_outages;
 mod extended_leases;
 mod hand_over;
 mod late_claims;

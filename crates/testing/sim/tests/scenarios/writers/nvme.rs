@@ -233,9 +233,7 @@ fn a_host_that_only_reads_is_disconnected_on_every_path_however_its_attachment_h
     }
 }
 
-/// A1
 #[test]
-#[should_panic(expected = "the former host still reads")]
 fn a_host_whose_attachment_has_ended_just_before_the_controllers_fail_stops_reading() {
     for seed in 0..4 {
         let (cluster, volume, uris) = attached(seed, false);
