@@ -11,6 +11,7 @@ mod evictions;
 mod isolation;
 mod leader;
 mod node_commands;
+mod policies;
 mod reach;
 mod recorders;
 mod recovery;

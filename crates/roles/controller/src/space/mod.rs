@@ -9,10 +9,12 @@
 //! - `shared_trims` keeps room for trims of the blocks that snapshots hold.
 //! - `narrowing` keeps room for the extents that have too many pieces for the failure domains that are left.
 //! - `withdrawals` says whether the cell can do without a node or a disk, and `drain_trial` makes the dry run for that.
+//! - `conversions` says whether a new policy has room.
 //! - `credit` finds the room from which gateways open extents by themselves.
 //! - `garbage` decides how much garbage volumes may keep.
 
 mod admission;
+mod conversions;
 mod credit;
 mod drain_trial;
 mod garbage;
@@ -53,6 +55,7 @@ use crate::extents::{piece_bytes, raw_bytes, slots};
 use crate::membership::Membership;
 
 pub use admission::{Backlog, Growth};
+pub use conversions::Conversion;
 pub use credit::Cover;
 pub use drain_trial::{BeforeDrain, DrainOutcome};
 pub use garbage::WriteHistory;

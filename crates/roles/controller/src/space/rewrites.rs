@@ -5,13 +5,12 @@ use std::cmp::Reverse;
 use weir_core::{ExtentId, Layout, NodeId, Policy, Scheme, slot};
 use weir_host::Instant;
 use weir_placement::{Nodes, Refusal, Request, SpaceMap};
-use weir_wire::control::Extent;
 
 use super::Move;
 use super::{Limits, SpaceAccounts};
 use crate::Config;
 use crate::context::Context;
-use crate::extents::{Extents, piece_bytes, raw_bytes, slots};
+use crate::extents::{Extents, piece_bytes, raw_bytes};
 use crate::ownership::Volumes;
 use crate::versions::Versions;
 
@@ -73,33 +72,6 @@ impl SpaceAccounts {
     pub fn evaluate_stripe_of(&mut self, policy: Policy) {
         let verdict = policy.stripe().and_then(|stripe| self.map.stripe_gain(stripe, policy.copies()).err());
         self.useless_stripes.extend(verdict.map(|why| (policy, why)));
-    }
-
-    /// Whether these extents would fit in their new schemes, beside the reserve for new data with `copies`, or at
-    /// least take no more room than they do. They must be counted at their own nodes.
-    ///
-    /// On unequal nodes a raw byte costs more in a wide scheme, which needs the small nodes. So each scheme is measured
-    /// by the share that it takes of its own free bytes, with these extents gone. Shares that add up to one fit together.
-    pub fn has_room_to_convert(&mut self, conversions: &[(&Extent, Scheme)], copies: u8) -> bool {
-        conversions
-            .iter()
-            .for_each(|(extent, _)| self.map.remove(extent.layout.nodes(), piece_bytes(extent)));
-        let mut free_bytes: Vec<(Scheme, u64)> = Vec::new();
-        let mut share_of = |scheme: Scheme, piece_bytes: u64| {
-            let at = free_bytes.iter().position(|&(known, _)| known == scheme).unwrap_or_else(|| {
-                free_bytes.push((scheme, self.map.free_bytes(scheme)));
-                free_bytes.len() - 1
-            });
-            (piece_bytes * scheme.data_pieces() as u64) as f64 / free_bytes[at].1.max(1) as f64
-        };
-        let (mut before, mut after) = (0.0, 0.0);
-        for &(extent, scheme) in conversions {
-            before += share_of(extent.layout.scheme(), piece_bytes(extent));
-            after += share_of(scheme, slot::piece_bytes(scheme.piece_slots(slots(extent))));
-        }
-        let reserve = share_of(Scheme::Copies(copies), self.levels[Self::index_of(copies)].growth_bytes);
-        conversions.iter().for_each(|(extent, _)| self.map.add(extent.layout.nodes(), piece_bytes(extent)));
-        after <= before || after + reserve <= 1.0
     }
 
     /// Returns the stripe that cold data of this length should be written as, if any.

@@ -88,6 +88,7 @@ impl ControllerState {
         self.with_repairs(|repairs, env| repairs.remove_pending_repair(env, id));
         self.repairs.wide.withdraw(id);
         self.rewrites.withdraw(&self.extents, id);
+        self.policy_check.iter_mut().for_each(|check| check.note_change_of(id));
         let extent = self.extents.remove(id);
         self.space.remove_extent(&extent);
         self.nodes.remove_pieces(&extent);

@@ -16,6 +16,7 @@ mod log;
 mod lost_slots;
 mod new_policy;
 mod nodes;
+mod policy_check;
 mod recorders;
 mod recovery;
 mod rescue;
@@ -33,6 +34,8 @@ mod volumes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use policy_check::BeforePolicy;
+use policy_check::LongCheck;
 use rand::rngs::{SmallRng, StdRng};
 pub use recorders::RecorderEvent;
 use recovery::RecoveryState;
@@ -101,6 +104,7 @@ pub struct ControllerState {
 
     extents: Extents,
     space: SpaceAccounts,
+    policy_check: Option<LongCheck>,
 
     jobs: Jobs,
     failing_jobs: Outage,
@@ -183,6 +187,7 @@ impl ControllerState {
             trash: Trash::new(records.trash_clock, &records.volumes, now),
             extents: Extents::new(records.extents),
             space,
+            policy_check: None,
             jobs: Jobs::default(),
             failing_jobs: Outage::default(),
             repairs: Repairs::with_disputes(records.disputes.into_keys().collect()),

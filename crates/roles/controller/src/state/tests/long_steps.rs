@@ -14,6 +14,7 @@ use weir_wire::{AdminError, ErrorCode};
 use super::rig::*;
 use super::snapshots::request;
 use crate::space::BeforeDrain;
+use crate::state::BeforePolicy;
 use crate::versions::MAX_SNAPSHOTS;
 
 #[test]
@@ -214,6 +215,38 @@ fn a_large_volume_is_given_a_new_policy_in_slices() {
 }
 
 #[test]
+fn a_large_volumes_new_policy_is_checked_in_slices_with_the_same_outcome_while_its_extents_move() {
+    let (mut outcomes, tight) =
+        (Vec::new(), [12 << 10, 12 << 10, 12 << 10, 12 << 10, 12 << 10, 96 << 10, 96 << 10]);
+    for node_mib in [[96 << 10; 7], tight] {
+        let [at_once, in_slices] = [false, true].map(|is_sliced| {
+            let mut rig = Rig::new(&node_mib);
+            let (_, owned) = rig.attach(copies(2));
+            rig.write(owned, 30_000);
+            let call = ChangePolicy { name: "v".into(), policy: copies(3), seen: Default::default() };
+            if is_sliced {
+                assert_eq!(rig.cell.prepare_policy_change(&call), BeforePolicy::Check);
+                assert!((0..3).all(|_| rig.cell.go_on_checking_policy().is_none()));
+                assert_eq!(rig.cell.prepare_policy_change(&call), BeforePolicy::AwaitCheck);
+            }
+            rig.cell.drain_node("n0").unwrap();
+            rig.run(1.0);
+            rig.cell.resume_node("n0").unwrap();
+            if is_sliced {
+                let trial = rig.cell.go_on_checking_policy().unwrap();
+                rig.cell.note_policy_trial(trial());
+                assert_eq!(rig.cell.prepare_policy_change(&call), BeforePolicy::Nothing);
+            }
+            assert!(rig.cell.extents.values().any(|extent| extent.version > 0));
+            rig.cell.change_policy(call).map(|()| rig.cell.rewrites.reserved_bytes()).map_err(|why| why.code)
+        });
+        assert_eq!(at_once, in_slices);
+        outcomes.push(at_once.err());
+    }
+    assert_eq!(outcomes, [None, Some(ErrorCode::NoSpace)]);
+}
+
+#[test]
 fn nothing_is_built_under_a_policy_that_has_been_changed_back_while_its_extents_were_being_sorted() {
     let mut rig = Rig::new(&[96 << 10; 6]);
     rig.hold_builds = true;
@@ -271,6 +304,23 @@ fn a_large_volume_is_granted_in_slices() {
 
     rig.cell.release(Release { volume, epoch: first.epoch });
     assert_eq!(complete(&rig), Err(Refusal::NotOwner));
+}
+
+// H1
+#[test]
+#[should_panic(expected = "extents are visited as the term begins")]
+fn a_term_takes_up_the_extents_of_a_large_cell_in_slices() {
+    let mut rig = Rig::new(&[96 << 10; 4]);
+    rig.hold_builds = true;
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 30_000);
+    rig.cell
+        .change_policy(ChangePolicy { name: "v".into(), policy: copies(3), seen: Default::default() })
+        .unwrap();
+    rig.flush();
+    rig.fail_over();
+    let queued = rig.cell.rewrites.conversions().data_bytes() / slot::bytes_of(SLOTS);
+    assert!(queued <= 10_000, "{queued} extents are visited as the term begins");
 }
 
 #[test]
