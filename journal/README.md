@@ -230,6 +230,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-replugged-disks](bug-replugged-disks.md) (R5): a disk that dropped off its bus was never used again
 - [bug-unwritable-region](bug-unwritable-region.md) (R6): a spindle with an unwritable part stopped its whole node
 - [bug-hung-writes](bug-hung-writes.md) (R7): flash whose writes hung stayed in service
+- [bug-former-hosts](bug-former-hosts.md) (A1): a host read on after its attachment had ended, if the controllers failed just then
 - [bug-long-steps](bug-long-steps.md) (H1): a lost rack, a purge or many snapshots made controllers depose each other
 - [bug-long-trims](bug-long-trims.md) (H2): a takeover after a large discard cost every gateway that tried it its lease
 - [bug-checks-without-facts](bug-checks-without-facts.md) (R4): a new leader approved maintenance and drains unchecked

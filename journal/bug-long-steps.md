@@ -67,3 +67,23 @@ It misses what is written meanwhile, which is a few GB at the peak, and a dry ru
 A unit test covers that path, but no run at true size is known to have taken it.
 
 What is left grows with one volume and its snapshots, apart from the start of a term and the copy of the space map.
+
+## Grants and policies
+
+**A grant now comes in pages** of 8,192 extents. Each further page names the epoch and the version that granted it, and is refused once that epoch is over or the store has gone back.
+We had feared that pages needed the table to stand still. They do not: only the owner adds to its lineage or deletes what it needs, and a layout may be stale at any time anyway. It has no model. Random seeds use pages of 12.
+
+**The check of a policy** tallies 8,192 extents in a step, and then takes them out of a copy of the space map on another thread, as the dry run of a drain does.
+Sums for each volume would have been shorter, but an extent's new scheme depends on its own length, and its room on its own nodes.
+The first version left out the extents that changed during the tally. Its test moved thousands meanwhile, and a policy that did not fit was accepted. They are now looked at again.
+
+This is one run of `long-steps commands --largest-volume 800000`, in a cell of 1.3 million stripes, on eight quiet cores. That volume is ten times the one above, and was not tried on the earlier build.
+
+| | The longest wait of a ping |
+|---|---|
+| Opening the volume | 54 ms |
+| Two new policies for it | 103 and 124 ms |
+| Draining a largest node, and calling that off | 174 and 105 ms |
+| The leader's death | 1 s, rounded |
+
+**The start of a term and the copy of the map still grow with the cell.** A standby would have to keep each version's totals, and an extent's keeper changes with the tree of versions, without a change to its own record. That was not built.

@@ -51,7 +51,7 @@ Notes that ride on an opening came later. They are a hand-in and an opening in o
 | A change of policy waited up to 0.5 s for a credit with the old number of copies | That credit is ended at once |
 | **An older bug:** a leader that had lost its store replaced a dead recorder in memory. Its orders named the new roster, so every recorder dropped its roll, and reads stopped | Orders name only a roster that has been committed |
 | **An older bug:** when a recorder's copy grew, its flash cache lost the last half second of promotions, which were the blocks just rewarmed | A small index is saved first |
-| A volume that has moved to another thread needs a controller for its next write, since its permit stays behind | It is open, and in the manual |
+| A volume that has moved to another thread needs a controller for its next write, since its permit stays behind | It [claims at once](#outages-just-after-another-event) |
 
 Three scenarios of a late node failed when credit drew on the controller's random numbers, with 31 to 57% of writes slow at first. They pass since credit has numbers of its own. So they hold only for some placements.
 
@@ -83,3 +83,32 @@ Four outages of 40 s with a dead node held no write for longer than 0.65 s.
 It did find gaps. When the controller was lost 2 to 5 s after all nodes had restarted with it, reads and writes stopped in 7 of 7 tries, and at 7 s they did not in the one try.
 In 8 of 52 rounds, whose outages began within seconds of a drain, a new policy or a recovery, writes waited 4 to 11 s. With a gap of 2 s after a drain or a new policy, none of 10 did.
 The cause has not been confirmed. A new leader waits 2 s before it reviews credit, and one credit ends before the next is given, which would explain the writes.
+
+## Outages just after another event
+
+A scenario killed the controllers at 100 moments after each event, with one volume on eight nodes. These are the moments at which its guest stopped, in virtual time.
+
+| After | Steps | Before | Now |
+|---|---|---|---|
+| The command for a third copy | 10 ms | Up to 0.41 s | None |
+| The command for a drain | 20 ms | Up to 0.02 s, and from 0.22 to 0.40 s | Only at once |
+| A move to another thread, by a volume that then rests | 10 ms | All | None |
+| The store is erased | 80 ms | None | None |
+| Nodes and controllers restart | 120 ms | Up to 6.6 s | Up to 6.7 s |
+
+**We had blamed the order of ending and giving, but most of the gap was idle.** The next credit waited for a tick, and then for a renewal that the leader was holding for 0.4 s. These changes were not tried apart:
+
+- The next credit is given in the step that ends the last, and a held renewal is answered as soon as there is a new credit or roster.
+- Credit is given during a change of recorders, with the next panel as its holders. Before, a gateway had none until the change was over.
+- A new leader does not wait its 2 s once every node is up.
+
+**Giving the new credit before the old one ends** would close what is left of that gap, and was not built. Both would need room, so each would be half as large, and notes would have to be ordered across two notebooks.
+A change of recorders would still have its moment without a roll.
+
+**A permit cannot go along with a move between threads,** though that was our first plan. A new connection that finds the writer's epoch over tells nobody, since any later writer has claimed after its lookup. A carried permit would break that, and a late write could land.
+So the writer claims again at once, exactly as its next write would. It does not if a connection has been opened since its last write, or the target of a migration would be shut out.
+
+**The blackout is a limit.** Restarted recorders cannot say that no leader ran ahead, so the leader gives no roll for 6.4 s. A gateway whose lease has lapsed serves nothing during that time anyway.
+
+**Status** counted every credit on record. It now counts one only if its gateway has named it, the recorders would extend its lease, and a quorum of its holders has not restarted. Of that it counts the groups whose nodes all answer and have not restarted.
+At the same 500 moments it never showed credit before a guest stopped. It does not know of a connection that has yet to claim its volume.

@@ -53,7 +53,7 @@ It ran real processes, with callers in pairs and a host of its own for NVMe/TCP.
 | A backup's key opened a live volume as `ANY@ANY/TOKEN`, since a token finds its volume under any name | It opens nothing with a token |
 | Of two deletions at once, one often got 404 or 409 | It looks again by the identifier, and is told to repeat while the cell still has the volume |
 | With several cells, the second of two clonings found the name taken and deleted the first one's snapshot, so both could fail. The second of two renamings got `name_taken` | Both are told to repeat until the cell has the volume |
-| A host read what was written 9 s after its attachment had ended, since etcd had died in the same second | It is [open](open-bugs.md). The fence would have to wait for every gateway of the attachment, which the table above rejects |
+| A host read what was written 9 s after its attachment had ended, since etcd had died in the same second | The fence [now waits](bug-former-hosts.md) for every gateway of the attachment |
 
 A repeated `attach` was suspected of reviving a token that a migration's first write had ended. That needs the same request identifier twice, and both the command line and the API draw a new one for each try.
 

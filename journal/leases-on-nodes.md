@@ -65,6 +65,17 @@ These ran on real processes with etcd and eight nodes, in the test profile on an
 | A gateway freezes, and clients give each of two paths 2 s | 2.3 to 2.5 s. With 0.2.0 and 5 s for each path, 6.0 to 6.3 s | 3 each |
 | The same, with 1 s for each path | 3.2 s, probably since they are back on the dead path when the lease ends | 3 |
 
+## At a thousand nodes
+
+On one quiet machine of 32 cores, `thousand` passed in its one run. While two large nodes were lost it had 49,946 op/s, a read p99 of 2.8 ms and a longest stall of 51 ms. Nearly idle, it took 1.1 cores.
+
+These are the kernel's counts of bytes on the controllers' TCP connections, both ways, for each node and second. Each row is 20 s of one run, with 16 gateways, and with four volumes and 16 op/s for each node.
+
+| | With nodes | With gateways | With the directory |
+|---|---|---|---|
+| 128 nodes in one cell | 2,628 | 434 | |
+| 1,000 nodes in eight cells | 2,607 | 331 | 161 |
+
 ## What the tests missed
 
 With the wait for the recorders taken out, the first fourteen scenarios and 24 random seeds all passed. The leader's own 6.4 s hid it, since a recall begins after 4. It shows only when a client hurries an owner that is cut off from the controllers alone, and that has a scenario now.

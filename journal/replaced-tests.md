@@ -487,3 +487,11 @@ It found **one check that is weaker and one test that is narrower,** each for a 
 | `a_disk_that_is_back_lets_two_blank_nodes_rejoin_before_the_store_is_validated` | It lost its mark, expects `unconfirmed` where it expected success, and now goes on to read every block |
 | `nodes_whose_disks_are_blank_in_part_take_those_on_one_command_and_not_before` | It expects `unconfirmed` exactly while the store is not validated. The disks must still be taken on that one command |
 | `an_empty_node_that_gets_data_before_it_records_is_suspect_but_degrades_nothing` | It reached its state through a change of recorders that is now called off. It now lets that change end, and restarts the other recorders to slow the next one. Its assertions are the same |
+
+## The outside check `one-writer`
+
+It passes 10 of its 11 cases. In `migration_hands_over_once` the target connects, the source writes, and the target's write on that same connection must succeed.
+That is the late write which [is now refused by default](bug-migration.md#late-writes). A corrected copy has two cases in its place, and passes all 12.
+
+- One is the same, with `--accept-late-writes`.
+- In the other, the target's write must be refused and leave the source's bytes. The target then connects again, and every later assertion is as before.
