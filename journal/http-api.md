@@ -57,6 +57,17 @@ It ran real processes, with callers in pairs and a host of its own for NVMe/TCP.
 
 A repeated `attach` was suspected of reviving a token that a migration's first write had ended. That needs the same request identifier twice, and both the command line and the API draw a new one for each try.
 
+## What the audit found
+
+Its trial `repeats` makes each call twice at once, gives first tries up, and sends every guarded request again when it is out of date. Its first run, on 9ec143b3, found two bugs. No data was lost or misread.
+
+| Found | Why | Now |
+|---|---|---|
+| After a rollback, a late `DELETE` with `?revision=` ended a newer attachment, and a late `PUT` attached again. All four callers met it, and their guests could write no more | A rollback makes a new record, whose revision began at 0 again. `?id=` did not help, since the lasting identifier outlives a rollback | The new record takes the old one's revision. A revision that includes the record's identifier would have worked too, but would have changed a number that callers store |
+| Of two attaches with the same `?revision=`, one got `attachments_changed`, 6 times | Both saw no attachment, and only a caller without a revision looked again after the refusal | Each looks once more, and is refused only if its attachment is not there |
+
+The earlier review's callers had given no revision, so they met neither.
+
 ## Timings
 
 Milliseconds for one client on one connection, as the median of 31 requests and the worst of them, and of 3 for all pages. It is one run of a release build on 8 reserved cores of a busy machine,

@@ -19,7 +19,7 @@ impl Client {
         self.check_may::<ChangeAttachments>()?;
         let made_for = attach.made_for.get().cloned().unwrap_or_default();
         let key = made_for.key.ok_or_else(|| refusal!(InvalidRequest, "the attachment needs a key"))?;
-        let (name, mut is_new) = (&attach.volume.name, false);
+        let (name, mut is_new, mut outdated) = (&attach.volume.name, false, None);
         for _ in 0..MAX_TRIES {
             let (cell, volume) = self.describe(&attach.volume).await?;
             if let Some(found) = volume.attachments.all().find(|it| it.key() == Some(&key)) {
@@ -39,6 +39,9 @@ impl Client {
                 }
                 return Ok(Ensured { it: Attachment::new(self, name, found), is_new });
             }
+            if let Some(why) = outdated {
+                return Err(why);
+            }
             if is_new {
                 return Err(refusal!(
                     Overtaken,
@@ -49,7 +52,10 @@ impl Client {
             let revision = attach.revision.or(Some(volume.attachments.revision));
             match self.attach(&self.new_request(), Attach { revision, ..attach.clone() }).await {
                 Ok(_) => is_new = true,
-                Err(why) if why.code == ErrorCode::AttachmentsChanged && attach.revision.is_none() => {}
+                // Another try of this very request may have made the change.
+                Err(why) if why.code == ErrorCode::AttachmentsChanged => {
+                    outdated = attach.revision.and(Some(why))
+                }
                 Err(why) => return Err(why),
             }
         }

@@ -22,6 +22,8 @@ pub struct Branch {
     pub first_id: Added<9, VolumeId>,
     /// The name of the snapshot that it counts as a clone of.
     pub origin: Option<String>,
+    /// It goes on from that of an older head, so that no late request to attach or detach fits it again.
+    pub attachments_revision: u64,
 }
 
 impl Versions {
@@ -31,13 +33,14 @@ impl Versions {
         sessions: &mut Sessions,
         volumes: &mut Volumes,
         extents: &Extents,
-        Branch { snapshot, info, request, named_by, first_id, origin }: Branch,
+        Branch { snapshot, info, request, named_by, first_id, origin, attachments_revision }: Branch,
     ) {
         let (id, tree) = (info.id, &mut self.tree);
         tree.branch(snapshot, id, |span| extents.within(span).next().is_some());
         let (keeping, parent) = (tree.keeping(id), &volumes[snapshot].record);
         let info = VolumeInfo { revision: 0, is_snapshot: false, keeping, is_flattening: false, ..info };
-        let record = parent.copied_as(info, request);
+        let mut record = parent.copied_as(info, request);
+        record.writers.attachments.revision = attachments_revision;
         let (holding, next_extent) =
             (parent.holding.of_new_child(keeping.from), record.next_extent.max(keeping.from));
         volumes.add_volume(

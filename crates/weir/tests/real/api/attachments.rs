@@ -46,6 +46,29 @@ fn ending_an_attachment_by_its_key_ends_no_other_however_its_migration_has_gone(
 }
 
 #[test]
+fn a_late_attach_or_detach_from_before_a_rollback_changes_nothing() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    let id = user.create("disk", "")["id"].clone();
+    user.expect(201, "PUT volumes/disk/snapshots/first");
+    let path = || {
+        format!("volumes/disk/attachments/h1?revision={}", user.get("volumes/disk")["attachments_revision"])
+    };
+    let attach = || format!(r#"PUT {} {{"gateways": ["g0"]}}"#, path());
+    let late_attach = attach();
+    user.expect(201, &late_attach);
+    let late_detach = format!("DELETE {}", path());
+    user.expect(204, &late_detach);
+
+    user.expect(200, &format!(r#"POST volumes/disk/rollback {{"snapshot": "first", "volume_id": {id}}}"#));
+
+    user.is_refused(409, "attachments_changed", &late_attach);
+    let export = export_of(&user.expect(201, &attach()));
+    user.is_refused(409, "attachments_changed", &late_detach);
+    assert!(user.can(&export, WRITE));
+}
+
+#[test]
 fn callers_that_attach_at_once_get_one_attachment_for_each_key() {
     let cluster = start(1, "");
     let user = User::new(&cluster, "platform", "cloud");

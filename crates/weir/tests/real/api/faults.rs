@@ -38,6 +38,8 @@ fn a_repeat_succeeds_while_the_first_try_is_still_under_way() {
             at_once(format!(r#"PUT volumes/c{nth} {{"source": "v{nth}"}}"#));
             assert_eq!(user.names("snapshots?limit=9"), [""; 0]);
             at_once(format!("PUT volumes/v{nth}/snapshots/s"));
+            at_once(format!(r#"PUT volumes/v{nth}/attachments/h1?revision=0 {{"gateways": ["g0"]}}"#));
+            at_once(format!("DELETE volumes/v{nth}/attachments/h1?revision=1"));
             at_once(format!(r#"POST volumes/v{nth}/rename {{"name": "w{nth}", "lasting_id": {id}}}"#));
             at_once(format!("DELETE volumes/c{nth}"));
             at_once(format!("DELETE volumes/w{nth}?with_snapshots=true&id={}", id.as_str().unwrap()));
