@@ -95,4 +95,4 @@ deb: build
 
 build:
 	@scripts/install-tools build
-	cargo build --release --locked
+	cargo build --release --locked -p weir
