@@ -135,7 +135,8 @@ impl<'a> Tenant<'a> {
             let may_be_refused = outcome == Outcome::NoSpace && self.volume.may_share_blocks();
             assert!(
                 outcome == Outcome::Done || may_be_refused,
-                "{outcome:?} for a block that {} has, at {:?}",
+                "{} for a block that {} has, at {:?}: {outcome:?}",
+                if outcome == Outcome::NoSpace { "no space left" } else { "no success" },
                 self.volume.name,
                 self.cluster.world.elapsed()
             );

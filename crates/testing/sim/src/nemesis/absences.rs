@@ -57,8 +57,8 @@ impl Nemesis<'_> {
         self.cluster.timeline.io_errors.replace(Some(Vec::new()));
     }
 
-    /// No error of a snapshot is excused. So a late spindle returns at once if it would be one failure too many, together
-    /// with unreadable slots and the other harm.
+    /// A late spindle returns at once if it would be one failure too many, together with unreadable slots and the other
+    /// harm. Beyond the policy a snapshot's errors would be excused, and this way they still fail the run.
     pub(super) fn keep_snapshots_within_the_policy(&mut self) {
         let cluster = self.cluster;
         let harmed = BTreeSet::from_iter(self.harmed.iter().map(|&node| cluster.shape.domain_of(node)));
