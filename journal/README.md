@@ -123,6 +123,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Finding out whether it is right
 
 - [simulator](simulator.md): whole clusters from a seed, planted bugs, and what the hunts found
+- [simulator-speed](simulator-speed.md): a flat profile, and what fewer copies, spare blocks and a guided build each gained
 - [takeover-model](takeover-model.md): every ordering of sealing, fencing and takeover
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
 - [fuzzing](fuzzing.md): getting behind the checksums

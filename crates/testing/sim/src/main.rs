@@ -10,10 +10,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use mimalloc::MiMalloc;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use weir_linux::WithSpareBlocks;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+// SAFETY: it is the global allocator.
+static ALLOCATOR: WithSpareBlocks<MiMalloc> = unsafe { WithSpareBlocks::new(MiMalloc) };
 
 /// A seed that uses this much CPU time is spinning. A limit on wall time would fail sound seeds on a busy machine.
 const SEED_CPU_SECONDS: u64 = 120;
@@ -82,6 +85,7 @@ struct Kind {
 
 impl Kind {
     fn run(self, seed: u64) {
+        weir_linux::keep_spare_blocks();
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
             _ if self.beyond => println!("{} blocks were lost", weir_sim::run_beyond_tolerance(seed)),

@@ -90,7 +90,7 @@ struct Task {
     group: Rc<Group>,
     task_waker: Arc<TaskWaker>,
     /// This is None while the task is being polled.
-    future: Option<LocalBoxFuture<'static, ()>>,
+    future: Option<(LocalBoxFuture<'static, ()>, Waker)>,
 }
 
 struct TaskWaker {
@@ -105,7 +105,9 @@ impl Wake for TaskWaker {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        if !self.is_woken.swap(true, Relaxed) {
+        // A world has one real thread, and a swap would cost several times as much.
+        if !self.is_woken.load(Relaxed) {
+            self.is_woken.store(true, Relaxed);
             self.woken.lock().expect("nothing panics under this lock").push(self.task);
         }
     }
@@ -172,9 +174,10 @@ impl Kernel {
         if group.is_alive() && !self.ended.get() {
             let task_waker = self.task_waker();
             task_waker.wake_by_ref();
+            let future = Some((future, Waker::from(task_waker.clone())));
             self.tasks
                 .borrow_mut()
-                .insert(task_waker.task, Task { group: group.clone(), task_waker, future: Some(future) });
+                .insert(task_waker.task, Task { group: group.clone(), task_waker, future });
         }
     }
 
@@ -216,7 +219,8 @@ impl Kernel {
         loop {
             let mut is_busy = true;
             for _ in 0..POLLS_PER_TICK {
-                if task_waker.is_woken.swap(false, Relaxed)
+                if task_waker.is_woken.load(Relaxed)
+                    && task_waker.is_woken.swap(false, Relaxed)
                     && let Poll::Ready(done) = work.as_mut().poll(&mut Context::from_waker(&waker))
                 {
                     return Some(done);
@@ -266,7 +270,7 @@ impl Kernel {
         let Some((group, id)) = self.next_ready() else { return false };
         let taken = self.tasks.borrow_mut().get_mut(&id).and_then(|task| {
             task.task_waker.is_woken.store(false, Relaxed);
-            Some((task.future.take()?, Waker::from(task.task_waker.clone())))
+            task.future.take()
         });
         let Some((mut future, waker)) = taken else { return true };
         self.record((self.now(), id));
@@ -280,7 +284,7 @@ impl Kernel {
         if is_done {
             tasks.remove(&id);
         } else if let Some(task) = tasks.get_mut(&id) {
-            task.future = Some(future);
+            task.future = Some((future, waker));
         }
         true
     }

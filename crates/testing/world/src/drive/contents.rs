@@ -2,11 +2,11 @@
 //!
 //! Pages are shared and copied on write, so a sync or an image moves no data.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
@@ -16,21 +16,21 @@ pub const PAGE_BYTES: usize = 4096;
 pub const SECTOR_BYTES: usize = 512;
 const ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
-type Page = Rc<[u8; PAGE_BYTES]>;
+pub type Page = Rc<[u8; PAGE_BYTES]>;
 pub type Pages = BTreeMap<u64, Page>;
 
-/// A page as some write or discard left it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Change {
-    serial: u64,
     number: u64,
-    page: Option<Page>,
+    serial: u64,
 }
 
 #[derive(Default)]
 pub struct Contents {
     visible: Pages,
     durable: Pages,
-    unsynced: VecDeque<Change>,
+    /// Each page as some write or discard left it.
+    unsynced: BTreeMap<Change, Option<Page>>,
     changes_made: u64,
 }
 
@@ -43,6 +43,25 @@ fn spans(offset: u64, bytes: usize) -> impl Iterator<Item = (u64, Range<usize>)>
     })
 }
 
+/// Copies parts that add up to whole pages.
+pub fn paginate(parts: &[Bytes]) -> Vec<Page> {
+    let page = |bytes: &[u8]| Page::try_from(Rc::<[u8]>::from(bytes)).expect("it is a whole page");
+    let (mut pages, mut begun) = (Vec::new(), Vec::new());
+    for part in parts {
+        let missing_bytes = (PAGE_BYTES - begun.len()) % PAGE_BYTES;
+        let (head, rest) = part.split_at(missing_bytes.min(part.len()));
+        begun.extend_from_slice(head);
+        if begun.len() == PAGE_BYTES {
+            pages.push(page(&begun));
+            begun.clear();
+        }
+        let whole = rest.chunks_exact(PAGE_BYTES);
+        begun.extend_from_slice(whole.remainder());
+        pages.extend(whole.map(page));
+    }
+    pages
+}
+
 impl Contents {
     pub fn holding(pages: Pages) -> Self {
         Self { visible: pages.clone(), durable: pages, ..Self::default() }
@@ -53,28 +72,38 @@ impl Contents {
     }
 
     pub fn read(&self, offset: u64, bytes: usize) -> BytesMut {
-        let mut data = BytesMut::with_capacity(bytes);
-        for (number, span) in spans(offset, bytes) {
-            data.extend_from_slice(&self.visible.get(&number).map_or(&ZEROS, |page| &**page)[span]);
-        }
-        data
+        self.read_into(offset, bytes, BytesMut::with_capacity(bytes))
     }
 
-    /// Writes data. It stops and returns false if that needs more than `spare_pages` new pages.
-    pub fn write(&mut self, offset: u64, mut data: &[u8], mut spare_pages: u64) -> bool {
+    pub fn read_into(&self, offset: u64, bytes: usize, mut into: BytesMut) -> BytesMut {
+        for (number, span) in spans(offset, bytes) {
+            into.extend_from_slice(&self.visible.get(&number).map_or(&ZEROS, |page| &**page)[span]);
+        }
+        into
+    }
+
+    pub fn write(&mut self, offset: u64, mut data: &[u8]) {
         for (number, span) in spans(offset, data.len()) {
-            let mut page = match self.visible.get(&number) {
-                Some(page) => page.clone(),
-                None if spare_pages == 0 => return false,
-                None => {
-                    spare_pages -= 1;
-                    Rc::new(ZEROS)
-                }
-            };
+            let mut page = self.visible.get(&number).map_or(ZEROS, |page| **page);
             let (part, rest) = data.split_at(span.len());
-            Rc::make_mut(&mut page)[span].copy_from_slice(part);
-            self.change(number, Some(page));
+            page[span].copy_from_slice(part);
+            self.change(number, Some(Rc::new(page)));
             data = rest;
+        }
+    }
+
+    /// Writes the first `bytes` of the pages. It stops and returns false if that needs more than `spare_pages` new ones.
+    pub fn write_pages(&mut self, offset: u64, pages: &[Page], bytes: usize, mut spare_pages: u64) -> bool {
+        let may_run_out = spare_pages < pages.len() as u64;
+        for ((number, span), page) in spans(offset, bytes).zip(pages) {
+            if may_run_out && !self.visible.contains_key(&number) {
+                let Some(left) = spare_pages.checked_sub(1) else { return false };
+                spare_pages = left;
+            }
+            match span.len() {
+                PAGE_BYTES => self.change(number, Some(page.clone())),
+                _ => self.write(number * PAGE_BYTES as u64, &page[span]),
+            }
         }
         true
     }
@@ -88,7 +117,7 @@ impl Contents {
             if to - from == size {
                 self.change(number, None);
             } else {
-                self.write(from, &ZEROS[..(to - from) as usize], 0);
+                self.write(from, &ZEROS[..(to - from) as usize]);
             }
         }
     }
@@ -101,9 +130,9 @@ impl Contents {
     /// Syncs the changes before `mark`. Those that do not `persist` stay visible, as after a failed sync on Linux, and
     /// no later sync will save them.
     pub fn sync(&mut self, mark: u64, mut persist: impl FnMut() -> bool) {
-        while let Some(change) = self.unsynced.pop_front_if(|change| change.serial < mark) {
+        for (change, page) in self.take_changes_before(mark) {
             if persist() {
-                put(&mut self.durable, change.number, change.page);
+                put(&mut self.durable, change.number, page);
             }
         }
     }
@@ -111,7 +140,8 @@ impl Contents {
     /// Makes the pages of a range durable as they are now, and no others.
     pub fn persist(&mut self, offset: u64, bytes: usize) {
         let numbers = offset / PAGE_BYTES as u64..(offset + bytes as u64).div_ceil(PAGE_BYTES as u64);
-        self.unsynced.retain(|change| !numbers.contains(&change.number));
+        let first_of = |number| Change { number, serial: 0 };
+        self.unsynced.extract_if(first_of(numbers.start)..first_of(numbers.end), |_, _| true).for_each(drop);
         for number in numbers {
             put(&mut self.durable, number, self.visible.get(&number).cloned());
         }
@@ -122,7 +152,7 @@ impl Contents {
     pub fn lose_power(&mut self, kernel: &Kernel, garbage_rate: f64) {
         let keep_rate = [0.0, 0.1, 0.5, 0.9, 1.0][kernel.pick(0..5)];
         let tear_rate = [0.0, 0.1, 1.0][kernel.pick(0..3)];
-        for Change { number, page, .. } in std::mem::take(&mut self.unsynced) {
+        for (Change { number, .. }, page) in self.take_changes_before(self.mark()) {
             if kernel.chance(tear_rate) {
                 let mut torn = self.durable.get(&number).map_or(ZEROS, |old| **old);
                 let new = page.as_deref().unwrap_or(&ZEROS);
@@ -151,9 +181,16 @@ impl Contents {
         }
     }
 
+    /// Returns them in the order in which they were made.
+    fn take_changes_before(&mut self, mark: u64) -> Vec<(Change, Option<Page>)> {
+        let mut changes = Vec::from_iter(self.unsynced.extract_if(.., |change, _| change.serial < mark));
+        changes.sort_by_key(|(change, _)| change.serial);
+        changes
+    }
+
     fn change(&mut self, number: u64, page: Option<Page>) {
         put(&mut self.visible, number, page.clone());
-        self.unsynced.push_back(Change { serial: self.changes_made, number, page });
+        self.unsynced.insert(Change { number, serial: self.changes_made }, page);
         self.changes_made += 1;
     }
 }

@@ -250,7 +250,7 @@ impl Drive {
     /// Writes durably from outside any process, as another program would.
     pub fn overwrite(&self, offset: u64, data: &[u8]) {
         let contents = self.contents();
-        contents.borrow_mut().write(offset, data, u64::MAX);
+        contents.borrow_mut().write(offset, data);
         contents.borrow_mut().persist(offset, data.len());
     }
 

@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
 use weir_host::device::{BlockDevice, Completion, Devices, Durability, Transfer};
 
-use super::contents::{Contents, PAGE_BYTES, SECTOR_BYTES};
+use super::contents::{Contents, PAGE_BYTES, Page, SECTOR_BYTES, paginate};
 use super::{Drive, Drives, Presence, Reads};
 use crate::kernel::Group;
 
@@ -93,19 +93,21 @@ impl Handle {
     }
 
     /// Puts the data into the drive's volatile cache.
-    fn store(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+    fn store(&self, offset: u64, pages: &[Page]) -> io::Result<()> {
         let (kernel, faults) = (&self.drive.0.kernel, self.drive.0.faults.get());
         let unwritable = self.drive.0.unwritable.borrow().clone();
-        let bad = unwritable.start.max(offset)..unwritable.end.min(offset + data.len() as u64);
+        let all_bytes = pages.len() * PAGE_BYTES;
+        let bad = unwritable.start.max(offset)..unwritable.end.min(offset + all_bytes as u64);
         let place = (bad.start - offset) as usize..bad.end.saturating_sub(offset) as usize;
-        if !bad.is_empty() && self.contents.borrow().read(bad.start, place.len())[..] != data[place] {
+        let meant = pages.iter().flat_map(|page| page.iter()).skip(place.start).take(place.len());
+        if !bad.is_empty() && self.contents.borrow().read(bad.start, place.len()).iter().ne(meant) {
             return Err(device_error());
         }
         let used_bytes = self.drive.used_bytes();
         let spare_bytes = faults.capacity_bytes.map_or(u64::MAX, |all| all.saturating_sub(used_bytes));
         let fails = kernel.chance(faults.write_failure_rate);
-        let bytes = if fails { kernel.pick(0..=data.len()) } else { data.len() };
-        if !self.contents.borrow_mut().write(offset, &data[..bytes], spare_bytes / PAGE_BYTES as u64) {
+        let bytes = if fails { kernel.pick(0..=all_bytes) } else { all_bytes };
+        if !self.contents.borrow_mut().write_pages(offset, pages, bytes, spare_bytes / PAGE_BYTES as u64) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if fails { Err(device_error()) } else { Ok(()) }
@@ -131,7 +133,7 @@ impl BlockDevice for Handle {
         Box::pin(std::future::ready(Ok(is_other)))
     }
 
-    fn read_into(&self, offset: u64, bytes: usize, mut into: BytesMut) -> Completion<BytesMut> {
+    fn read_into(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
         self.assert_fits(offset, bytes as u64, SECTOR_BYTES);
         assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
         assert!(into.as_ptr().addr().is_multiple_of(SECTOR_BYTES), "the buffer is not aligned");
@@ -143,26 +145,26 @@ impl BlockDevice for Handle {
             if handle.drive.0.kernel.chance(handle.drive.0.faults.get().read_failure_rate) {
                 return Err(device_error());
             }
-            into.extend_from_slice(&handle.contents.borrow().read(offset, bytes));
-            Ok(into)
+            Ok(handle.contents.borrow().read_into(offset, bytes, into))
         })
     }
 
     fn write(&self, offset: u64, parts: Vec<Bytes>, durability: Durability) -> Transfer {
-        let data = parts.concat();
-        self.assert_fits(offset, data.len() as u64, PAGE_BYTES);
+        let bytes = parts.iter().map(Bytes::len).sum();
+        self.assert_fits(offset, bytes as u64, PAGE_BYTES);
+        let pages = paginate(&parts);
         // Half of all writes reach the drive at once, so that a crash also finds writes that have not completed.
         let is_early = self.user.is_alive()
             && self.drive.0.presence.get() == Presence::Working
             && self.drive.0.kernel.chance(0.5);
-        let early = is_early.then(|| self.store(offset, &data));
+        let early = is_early.then(|| self.store(offset, &pages));
         Transfer::changing(self.request(false, move |handle| {
-            early.unwrap_or_else(|| handle.store(offset, &data))?;
+            early.unwrap_or_else(|| handle.store(offset, &pages))?;
             if durability == Durability::OnCompletion {
                 if handle.sync_fails() {
                     return Err(device_error());
                 }
-                handle.contents.borrow_mut().persist(offset, data.len());
+                handle.contents.borrow_mut().persist(offset, bytes);
             }
             Ok(())
         }))
