@@ -15,5 +15,5 @@
 Seed 84200133 with `--signed-late` at a77f192c was slow in the same way. One busy node took 75 s for its checksums, and the comparison of copies, which is new, then went at 7 extents a second.
 A share of 2% is also too little for the background scrub: a spindle of 14 TB that reads 200 MB/s needs 5.8% of its time to be read once in two weeks.
 
-The share is now 6%. In `a_scrub_that_also_compares_copies_ends_while_clients_keep_the_spindles_busy`, the pass took 11 simulated seconds instead of 31, and clients made 553 reads a second meanwhile instead of 573. That is one run of each.
+The share is now 6%, and falls back to 2% where other background work would otherwise leave clients under 15%. The first version lacked that, and a test of the scheduler caught it. In `a_scrub_that_also_compares_copies_ends_while_clients_keep_the_spindles_busy`, the pass took 11 simulated seconds instead of 31, and clients made 553 reads a second meanwhile instead of 573. That is one run of each.
 The controller paces the background scrub, so that takes no more than it needs. A class of its own for a pass would have changed two messages, and left the background scrub short.

@@ -141,9 +141,11 @@ impl Shares {
             Class::Scrub => 0.06,
         };
         let mut shares = CLASSES.map(|class| if is_active(class) { wanted(class) } else { 0.0 });
-        // Repair beside a full journal would leave clients too little. Destaging then gives up the last of its share,
-        // and after that cleaning and encoding give way.
-        for (class, least) in [(Class::Destage, MIN_DESTAGE_SHARE), (Class::Background, 0.0)] {
+        // Repair beside a full journal would leave clients too little. Scrubbing and destaging then give up the last of
+        // their shares, and after that cleaning and encoding give way.
+        for (class, least) in
+            [(Class::Scrub, 0.02), (Class::Destage, MIN_DESTAGE_SHARE), (Class::Background, 0.0)]
+        {
             let excess = (shares.iter().sum::<f32>() - MAX_BACKGROUND_SHARE).max(0.0);
             shares[class as usize] -= excess.min((shares[class as usize] - least).max(0.0));
         }
