@@ -237,17 +237,13 @@ impl SpaceAccounts {
     }
 
     /// Returns the room that is about to be free on nodes that have plenty. It does not help, since the other nodes set
-    /// the level. Nor is a node in maintenance counted on. If it has stopped, only its room piles up.
+    /// the level.
     fn pending_frees_that_may_not_help(&self, nodes: &Membership) -> u64 {
         let free_bytes = |id| nodes[id].record.profile.usable_bytes.saturating_sub(self.map.used_bytes(id));
         let mut frees: Vec<u64> = nodes.ids().map(free_bytes).collect();
         let middle = frees.len() / 2;
         let ample_bytes = 2 * *frees.select_nth_unstable(middle).1;
-        nodes
-            .iter()
-            .filter(|&(id, node)| free_bytes(id) > ample_bytes || node.record.maintenance.is_some())
-            .map(|(id, _)| self.awaited_bytes_on(id))
-            .sum()
+        nodes.ids().filter(|&id| free_bytes(id) > ample_bytes).map(|id| self.awaited_bytes_on(id)).sum()
     }
 
     fn updated_level(

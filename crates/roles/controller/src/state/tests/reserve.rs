@@ -120,6 +120,22 @@ fn new_blocks_are_not_admitted_against_deletions_on_a_node_that_has_stopped_for_
     assert!(level.free_bytes >= level.gc_bytes.midpoint(level.growth_bytes), "{level:?}");
 }
 
+/// Otherwise every placement seems to leave as little as any other, and those that waste the small nodes' room are taken too.
+#[test]
+fn deletions_on_a_node_that_has_stopped_for_maintenance_raise_the_level_before_it_is_suspect() {
+    let mut rig = Rig::new(&[128; 4]);
+    let owned = another_volume(&mut rig, "disk", copies(2));
+    let early = rig.write(owned, 40);
+    rig.fill(owned);
+    rig.cell.maintain_node(MaintainNode { name: "n0".into(), period: Duration::from_secs(600) }).unwrap();
+    rig.kill(0);
+    rig.delete(owned, early.iter().map(|extent| extent.number).collect());
+    rig.run(0.3);
+    let at_once = rig.cell.space.level(2).free_bytes;
+    rig.run(5.0);
+    assert_eq!(at_once, rig.cell.space.level(2).free_bytes);
+}
+
 #[test]
 fn once_a_fault_has_left_no_reserve_a_checkpoint_may_enter_the_headroom() {
     let (mut rig, [first, _]) = overwritten();
