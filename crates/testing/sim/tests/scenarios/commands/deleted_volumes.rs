@@ -181,8 +181,13 @@ fn a_client_that_draws_out_its_handshake_does_not_outlast_a_deletion_whether_or_
         let list = ListClients { volumes: vec![cluster.report_on(&volume).info.id] };
         let stream =
             cluster.wait("a connection", cluster.world.host().connect(&Gateway(1).nbd_address())).unwrap();
-        let send =
-            |bytes: &[u8]| cluster.wait("room", poll_fn(|cx| stream.poll_write(cx, &[IoSlice::new(bytes)])));
+        let send = |mut bytes: &[u8]| {
+            while !bytes.is_empty() {
+                bytes = &bytes
+                    [cluster.wait("room", poll_fn(|cx| stream.poll_write(cx, &[IoSlice::new(bytes)])))?..];
+            }
+            std::io::Result::Ok(())
+        };
         cluster.world.adjust(|conditions| conditions.socket_buffer_bytes = 128);
         send(b"\0\0\0\x01IHAVEOPT\0\0\0\x01\0\0\0\x04disk").unwrap();
         cluster.world.run_for(2 * SECOND);
