@@ -52,6 +52,7 @@ pub enum Fault {
     /// An old copy of the metadata store is put in for a while, and then the right store is put back.
     OldStore,
     /// The metadata store is erased, rolled back or restored from an old backup, just as a write is acknowledged.
+    /// Or that happens after the leader has run ahead of its recorders for some seconds, and the gateways live on.
     LostStore,
     DiskFull,
     FailingDisk,

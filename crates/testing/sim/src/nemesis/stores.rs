@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use weir_metastore::store::Image;
 use weir_wire::admin::CapVolume;
 
 use super::{Fault, Heal, Nemesis};
 use crate::random_choices::RandomChoices;
+use crate::{Cluster, Machine};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Loss {
@@ -88,6 +89,9 @@ impl Nemesis<'_> {
         }
         self.store_loss = self.store_loss.max(Some(loss));
         self.run_until_an_acknowledgement();
+        if self.rng.random_bool(0.4) {
+            return self.lose_the_store_while_it_is_ahead(image);
+        }
         tracing::info!(is_erased = loss == Loss::Erased, "losing the store");
         let stopped = match self.rng.random_range(0..3) {
             0 => cluster.shape.machines(),
@@ -99,5 +103,40 @@ impl Nemesis<'_> {
             self.schedule_heal(Heal::EnsureRunning(machine));
         }
         cluster.stores[0].replace(image);
+    }
+
+    /// The leader tells gateways of changes that most recorders never get, and the gateways outlive its store.
+    fn lose_the_store_while_it_is_ahead(&mut self, image: Image) {
+        let cluster @ Cluster { shape, world, .. } = self.cluster;
+        let mut behind =
+            Vec::from_iter((0..shape.nodes()).filter(|&it| shape.cell_of(it) == 0).map(Machine::Node));
+        behind.shuffle(&mut self.rng);
+        let told = Vec::from_iter(behind.drain(..self.rng.one_of([0, 0, 1, 2])));
+        // The other nodes would relay the controllers' calls.
+        let cut_off = |&node: &Machine| {
+            let others = shape.controllers_of(0).chain((0..shape.nodes()).map(Machine::Node));
+            others.for_each(|other| cluster.partition(node, other));
+        };
+        self.start_requests();
+        tracing::info!(?told, "having the leader run ahead");
+        behind.iter().for_each(cut_off);
+        for _ in 0..self.rng.one_of([2, 3, 8]) {
+            if self.rng.random_bool(0.1) {
+                self.move_clients();
+            }
+            self.burst();
+            self.advance(Duration::from_secs(1));
+        }
+        tracing::info!("losing the store that is ahead");
+        for controller in shape.controllers_of(0) {
+            // What is on its way would still arrive.
+            world.reset_connections(&controller.to_string());
+            cluster.process(controller).lose_power();
+        }
+        cluster.stores[0].replace(image);
+        world.heal();
+        told.iter().for_each(cut_off);
+        shape.controllers_of(0).for_each(|controller| cluster.ensure_running(controller));
+        self.schedule_heal(Heal::Network);
     }
 }
