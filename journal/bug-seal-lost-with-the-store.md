@@ -39,6 +39,24 @@ if it asked after it last took in any layout.
 
 The three scenarios in [`unsaved_answers.rs`](../crates/testing/sim/tests/scenarios/metadata/unsaved_answers.rs) arrange the first, second and last rows. With the fix switched off, they fail with the guard's message, an I/O error and a read that never ends.
 
+## Its siblings
+
+The nemesis now has the whole sequence as one variant of `LostStore`. With that made frequent and the fix switched off, 3 of 125 seeds failed, two of them with lost data. With the fix, 150 plain seeds passed, and 2 of 150 with snapshots did not.
+We then went through everything else that such a leader shows to gateways.
+
+| What was lost with the store | What followed | The fix |
+|---|---|---|
+| A release | The recovered store sent readers to a gateway that no longer had the volume, for ever. Only a writer ended that, so a snapshot stayed unreadable. The two seeds ended so. We inferred their cause, and a scenario then showed it | A recovery marks every volume. Its owner is asked to adopt it until it has named it in a renewal, or claimed it again |
+| A grant | Its epoch was given out again. A late `Release` or `Seal` from the first holder would then have passed for the second's, where gateways have no credentials. We found this by reading | The mark makes the next epoch skip 2^24 and a random number more. The present owner keeps its epoch |
+| A command that was never confirmed, such as a cap | The gateway kept the change, since its revision was the higher one | Revisions skip as far, as they do in a restore |
+
+A release could not simply wait until it is saved, since its gateway claims the volume again only after the answer. Sessions, pieces and fencing tokens skipped already, and a cut's identifier is random.
+
+The first and last rows have scenarios in the same file, which fail without the skip. The second has `a_recovered_store_keeps_the_owner_and_gives_out_no_epoch_that_the_lost_one_gave`.
+
 ## What is left
 
-If the owner dies as well, its successor finds the end of such an extent anew, as it does after any crash. The other answers of a leader that runs ahead are leases and grants, which a recovered store refuses if it lacks them.
+If the owner dies as well, its successor finds the end of such an extent anew, as it does after any crash.
+
+An owner can hear of a volume's growth that is then lost with the store. The command was not confirmed, and new NBD clients wait until it is. But an NVMe host that is connected may see the size, and write there.
+Those blocks should be out of reach until the command is given again, as [after a restore](bug-restored-size.md). We did not try that.

@@ -1,6 +1,7 @@
 //! Finding owners for volumes that nobody has asked for.
 //!
-//! Only an owner can seal an open extent so that it can be repaired, or clean up garbage.
+//! Only an owner can seal an open extent so that it can be repaired, or clean up garbage. An owner whose release may have been
+//! lost with the store is asked to take its volume again, since other gateways would be sent to it in vain.
 
 use std::time::Duration;
 
@@ -27,6 +28,10 @@ const MAX_OFFERS_PER_ADOPTER_AND_TICK: usize = 32;
 impl Volumes {
     pub fn put_up_for_adoption(&mut self, id: VolumeId, now: Instant) {
         self.schedule_offer(id, now + FIRST_OFFER_AFTER);
+    }
+
+    pub fn note_named_by_owner(&mut self, id: VolumeId) {
+        self.volume_mut(id).may_have_been_released = false;
     }
 
     fn schedule_offer(&mut self, id: VolumeId, at: Instant) {
@@ -56,6 +61,13 @@ impl Volumes {
             let is_owned = self.live_owner_of(cx.now, sessions, id).is_some();
             let Some(volume) = self.all.get_mut(&id) else { continue };
             volume.is_on_offer = false;
+            if is_owned && volume.may_have_been_released && !volume.record.is_remains() {
+                let notification = Notification::Adopt(volume.record.info.clone());
+                sessions.tell_owner(cx, self, id, notification);
+                self.schedule_offer(id, now + OFFER_AGAIN_AFTER);
+                offered += 1;
+                continue;
+            }
             let has_no_work = volume.kept.open_extents == 0 && volume.record.garbage.0 == 0;
             if is_owned || has_no_work || volume.record.is_remains() {
                 continue;

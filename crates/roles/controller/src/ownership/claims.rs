@@ -199,12 +199,12 @@ impl Volumes {
     ) {
         sessions.all.entry(session).and_modify(|session| _ = session.volumes.insert(id));
         let volume = self.volume_mut(id);
-        volume.wanted = None;
+        (volume.wanted, volume.may_have_been_released) = (None, false);
         volume.is_recovering_log |= volume.kept.open_extents > 0;
         volume.ask_again = cx.now;
         volume.granted_at = Some(cx.now);
         let record = &mut volume.record;
-        record.epoch.0 += 1;
+        record.epoch.0 += 1 + std::mem::take(&mut record.skipped_epochs).get().unwrap_or(&0);
         let present = record.tenure.get().copied().filter(|_| record.owner == Some(session));
         record.tenure = claimant.map(|claimant| {
             present

@@ -66,6 +66,7 @@ impl ControllerState {
         for (volume, garbage) in renew.garbage {
             if self.volumes.owner_of(&self.sessions, volume) == Some(id) {
                 self.volumes.set_garbage(volume, garbage);
+                self.volumes.note_named_by_owner(volume);
             } else if self.volumes.get(volume).is_none_or(|volume| volume.record.info.is_deleted) {
                 // A gateway names all that it serves to each new leader, and a failover may have lost this news.
                 self.sessions.tell(&mut self.cx, id, Notification::Deleted(volume));

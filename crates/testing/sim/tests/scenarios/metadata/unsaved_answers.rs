@@ -1,8 +1,10 @@
 //! A leader that runs ahead of its recorders tells an owner of a change. The store is then lost, but the owner lives on.
 
 use weir_metastore::store::Image;
-use weir_sim::Machine::{Controller, Node};
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
+use weir_wire::admin::CapVolume;
+use weir_wire::usage::Caps;
 
 use crate::{MILLISECOND, SECOND, cut_off, replicated};
 
@@ -77,4 +79,46 @@ fn an_owner_gives_up_a_repair_that_was_lost_with_the_store() {
         cluster.world.run_for(20 * SECOND);
         guest.verify(0..64);
     }
+}
+
+/// The second gateway asks for the volume and dies, so only a reader comes after the recovery.
+#[test]
+fn a_volume_whose_release_was_lost_with_the_store_can_be_read() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
+        let volume = replicated(&cluster, 2, 8);
+        cluster.attach(&volume, 0).write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        let next = cluster.attach(&volume, 1);
+        (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+        next.leave_write(0..8);
+        cluster.world.run_for(3 * SECOND);
+        cluster.process(Gateway(1)).lose_power();
+        lose_the_store(&cluster, &[]);
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn a_cap_that_was_lost_with_the_store_holds_no_longer() {
+    let cluster = Cluster::new(0, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 2, 8);
+    let guest = cluster.attach(&volume, 0);
+    let is_capped = || {
+        let began = cluster.world.elapsed();
+        (0..12).for_each(|_| guest.verify(0..1));
+        cluster.world.elapsed() - began > SECOND
+    };
+    guest.write(0..8);
+    (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+    let caps = Caps { ops_per_second: 4.try_into().ok(), ..Caps::default() };
+    assert_ne!(
+        cluster.try_ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }),
+        Some(Ok(()))
+    );
+    cluster.world.run_for(SECOND);
+    lose_the_store(&cluster, &[]);
+    cluster.world.run_for(20 * SECOND);
+    assert_eq!(cluster.report_on(&volume).info.caps, Caps::default());
+    cluster.wait_until("the cap to be lifted", || !is_capped());
 }
