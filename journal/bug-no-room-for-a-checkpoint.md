@@ -134,12 +134,20 @@ We did not open the headroom instead, since it is promised that only a fault doe
 
 **What it does not mend.** The write still waits for those 10 s. Rounds can still lower the level, and we did not add up why. A checkpoint that does need its worst case may now stop halfway, in a cell whose writes had already stopped.
 
+## A level that hid wasteful placements
+
+**How it showed.** Seed 93001352 failed in 10 timings of 300, nine times with a clone's trim refused. We had guessed at the page that each piece takes. Adding up one run showed that to be wrong:
+the volumes held fewer slots and pages at the end than when the cell had filled, and yet the level had fallen from 278 slots to 102.
+
+**The cause.** One of two large nodes was stopped for maintenance. For 1.5 s, until it was suspect, its deletions were not written off, so the level was low for want of total room. Then any pair of nodes leaves the same level,
+and 30 extents were put on the two small nodes together, where none had been before. When the deletions were written off, that waste set the level instead.
+
+**The fix.** Deletions on a node in maintenance are written off at once. That replaces [the earlier special case](#deletions-were-counted-on-a-node-that-had-stopped) for them. By itself it left 0 of 300 timings failing.
+The test is `deletions_on_a_node_that_has_stopped_for_maintenance_raise_the_level_before_it_is_suspect`. A node that crashes has the old effect until it is suspect.
+
 ## What is left
 
 That timing is number 19. There no checkpoint was stuck, but with 28 slots free all three cleaners were refused for a minute, though some of their victims should have fitted. A round in that cell can cost a checkpoint of 19 slots and free only a few, so the reserve drains until later checkpoints free the earlier ones.
-
-The two timings of 93001352 had a clone's trim refused, and were not traced. A guess is the page that each piece takes, since cleaning there leaves extents of 11 to 13 slots. The cell's largest extent has 16 slots, where a real one has 256 or more.
-`a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` is expected to fail.
 
 The three classes and their assertion were still not built. The assertion could not hold yet, for [the three reasons above](#gateways-ask-for-the-room).
 

@@ -495,3 +495,9 @@ That is the late write which [is now refused by default](bug-migration.md#late-w
 
 - One is the same, with `--accept-late-writes`.
 - In the other, the target's write must be refused and leave the source's bytes. The target then connects again, and every later assertion is as before.
+## The expected failure of P20
+
+`a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` ran up to 199 timings until one failed. [Its cause is mended](bug-no-room-for-a-checkpoint.md#a-level-that-hid-wasteful-placements), so it has lost its mark,
+and runs 30 timings that must all pass. The cause has a test of its own in the controller.
+
+`a_client_that_draws_out_its_handshake_does_not_outlast_a_deletion_whether_or_not_its_gateway_is_away` took a short write for a whole one. It now sends the rest, and asserts the same.
