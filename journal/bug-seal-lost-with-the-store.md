@@ -46,13 +46,16 @@ We then went through everything else that such a leader shows to gateways.
 
 | What was lost with the store | What followed | The fix |
 |---|---|---|
-| A release | The recovered store sent readers to a gateway that no longer had the volume, for ever. Only a writer ended that, so a snapshot stayed unreadable. The two seeds ended so. We inferred their cause, and a scenario then showed it | A recovery marks every volume. Its owner is asked to adopt it until it has named it in a renewal, or claimed it again |
-| A grant | Its epoch was given out again. A late `Release` or `Seal` from the first holder would then have passed for the second's, where gateways have no credentials. We found this by reading | The mark makes the next epoch skip 2^24 and a random number more. The present owner keeps its epoch |
-| A command that was never confirmed, such as a cap | The gateway kept the change, since its revision was the higher one | Revisions skip as far, as they do in a restore |
+| A release | The store sent readers to a gateway that no longer had the volume. Only a writer ended that, so a snapshot stayed unreadable. The two seeds ended so. We inferred their cause, and a scenario then showed it | Each term asks every owner to adopt its volume, until it has named it in a renewal or claimed it again. After an ordinary failover it has done so before it is asked |
+| A writer's claim | **An older connection wrote after a newer one.** Once the leader took nearly all nodes for lost, it answered a claim unsaved, since the write would be refused anyway. But the permit outlived the store, and the nodes came back | Such a claim waits, or is answered with `Nowhere` when the write would have got ENOSPC |
+| A snapshot's deletion | The owner kept the higher revision, by which it had inherited extents. Each checkpoint that deleted those was refused, so the volume closed again and again | A grant's record replaces the gateway's, unless another has come since the claim |
+| Another command, such as a cap | The owner kept the change | A leader that hears of a higher revision from the owner raises its own above that |
+| A grant | Its epoch was given out again. A late `Release` or `Seal` from the first holder would then have passed for the second's, where gateways have no credentials. We found this by reading | A volume's first grant in each term skips a random number of epochs, as sessions do |
 
-A release could not simply wait until it is saved, since its gateway claims the volume again only after the answer. Sessions, pieces and fencing tokens skipped already, and a cut's identifier is random.
+**The first attempt failed.** A recovery marked every volume's record, and made its epoch and revision skip. Three of 150 seeds then failed. A store that goes back only to what was saved needs no recovery,
+so nothing was marked. No term can tell that case from an ordinary failover, and so the fixes now hold in every term.
 
-The first and last rows have scenarios in the same file, which fail without the skip. The second has `a_recovered_store_keeps_the_owner_and_gives_out_no_epoch_that_the_lost_one_gave`.
+A release could not simply wait until it is saved, since its gateway claims the volume again only after the answer. Each row has a scenario in the same file, which fails with the fixes switched off.
 
 ## What is left
 
@@ -60,3 +63,5 @@ If the owner dies as well, its successor finds the end of such an extent anew, a
 
 An owner can hear of a volume's growth that is then lost with the store. The command was not confirmed, and new NBD clients wait until it is. But an NVMe host that is connected may see the size, and write there.
 Those blocks should be out of reach until the command is given again, as [after a restore](bug-restored-size.md). We did not try that.
+
+A term's number, from which fencing tokens are made, can be used twice if the first term of that number saved nothing. No seed has shown harm from that, and we did not work out whether there can be any.

@@ -158,6 +158,8 @@ pub enum Claimed {
     /// The connection may not write, and must be closed.
     Refused(WriteRefusal),
     NoSuchVolume,
+    /// Too few nodes are left to save that the connection is the writer, or to take its write, which gets ENOSPC.
+    Nowhere(Gate<10>),
 }
 
 /// All that a new owner needs in order to recover a volume and serve it.

@@ -227,15 +227,18 @@ impl Membership {
             .unwrap_or_else(|| self.expected_domains(now) >= self.savers_for_writes(now, copies))
     }
 
-    /// Whether a writer can be told of its claim. If no write can be placed it must not wait here for its refusal, so
-    /// the nodes that are left are then enough.
+    pub fn has_fewer_domains_in_service_than(&self, copies: u8) -> bool {
+        count_domains(self.all.iter().filter(|node| node.is_in_service())) < copies.into()
+    }
+
+    /// Whether a writer can be told of its claim. If no write can be placed it must not wait here for its refusal. A cell
+    /// without recorders has no answer that refuses it, so there the nodes that are left are then enough.
     pub fn is_saved_for_claim(&self, now: Instant, ticket: SaveTicket, copies: u8) -> bool {
         self.is_saved_for_writes(ticket, copies)
-            || count_domains(self.all.iter().filter(|node| node.is_in_service())) < copies.into() && {
+            || !self.has_recorders() && self.has_fewer_domains_in_service_than(copies) && {
                 let domains = Domains { counted: 0, ..self.witness_domains(now, copies) };
-                self.has_recorders()
-                    || count_domains(self.witnesses().filter(|node| node.seat.saved >= ticket))
-                        >= savers_for_writes(copies, &domains, self.witness_quorum())
+                count_domains(self.witnesses().filter(|node| node.seat.saved >= ticket))
+                    >= savers_for_writes(copies, &domains, self.witness_quorum())
             }
     }
 

@@ -30,6 +30,15 @@ impl Volumes {
         self.schedule_offer(id, now + FIRST_OFFER_AFTER);
     }
 
+    /// Call this as a term begins. It cannot tell whether an earlier one has answered releases and claims that the store has lost.
+    pub fn doubt_inherited_owners(&mut self, now: Instant) {
+        for id in Vec::from_iter(self.all.keys().copied()) {
+            let volume = self.volume_mut(id);
+            (volume.may_have_been_released, volume.may_have_lost_epochs) = (true, true);
+            self.put_up_for_adoption(id, now);
+        }
+    }
+
     pub fn note_named_by_owner(&mut self, id: VolumeId) {
         self.volume_mut(id).may_have_been_released = false;
     }

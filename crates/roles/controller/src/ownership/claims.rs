@@ -187,6 +187,15 @@ impl Volumes {
         }
     }
 
+    /// Call this before a grant. A history that the store has lost may have given the next epochs to gateways whose calls
+    /// are still on their way. The term's nonce is random, so its first grant misses those.
+    pub fn skip_unsaved_epochs(&mut self, cx: &Context, id: VolumeId) {
+        let volume = self.volume_mut(id);
+        if std::mem::take(&mut volume.may_have_lost_epochs) {
+            volume.record.epoch.0 += cx.metadata_version.term_nonce.0 % (1 << 24);
+        }
+    }
+
     /// Makes the session the volume's owner, in a new epoch.
     pub fn set_owner(
         &mut self,
@@ -204,7 +213,7 @@ impl Volumes {
         volume.ask_again = cx.now;
         volume.granted_at = Some(cx.now);
         let record = &mut volume.record;
-        record.epoch.0 += 1 + std::mem::take(&mut record.skipped_epochs).get().unwrap_or(&0);
+        record.epoch.0 += 1;
         let present = record.tenure.get().copied().filter(|_| record.owner == Some(session));
         record.tenure = claimant.map(|claimant| {
             present

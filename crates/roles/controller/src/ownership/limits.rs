@@ -17,6 +17,9 @@ use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::records::VolumeRecord;
 
+/// No leader changes a volume so often while it runs ahead, so a gateway that says more is not believed.
+const MOST_LOST_REVISIONS: u64 = 1 << 16;
+
 /// Owners say nothing of idle volumes, so a figure this old means idle.
 const USAGE_SHOWN_FOR: Duration = Duration::from_millis(2500);
 const LOOK_AT_CAPS_EVERY: Duration = Duration::from_secs(1);
@@ -163,6 +166,15 @@ impl Volumes {
         self.note_change_of_name(id);
         self.save_volume(cx, id);
         sessions.tell_owner(cx, self, id, notification);
+    }
+
+    /// An owner with a higher revision has it from a change that was lost with the store, and would keep to that.
+    pub fn pass_lost_revision(&mut self, cx: &mut Context, id: VolumeId, owners_revision: u64) {
+        let revision = &mut self.volume_mut(id).record.info.revision;
+        if (1..=MOST_LOST_REVISIONS).contains(&owners_revision.saturating_sub(*revision)) {
+            *revision = owners_revision + 1;
+            self.save_volume(cx, id);
+        }
     }
 
     /// Takes in the owner's report of a volume's use. If the owner has missed a change, as it may in a failover, it is

@@ -1,6 +1,6 @@
 //! What a recovery reads and changes in a state that no controller runs on yet.
 
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::{CellId, PieceId, Roster};
 
 use super::{CellRecord, Key, MAX_NUMBER, RecordError, Records, put};
@@ -8,9 +8,6 @@ use crate::recording::RosterRecord;
 
 /// This covers the runs of eight terms or more.
 const UNSAVED_PIECES: u64 = 1 << 43;
-
-/// No leader gives one volume so many epochs or revisions while it runs ahead.
-const UNSAVED_NUMBERS: u64 = 1 << 24;
 
 /// The few records of a copy by which it is judged.
 pub struct CopySummary {
@@ -56,27 +53,6 @@ pub fn claim_unsaved_pieces(copy: &mut weir_metastore::Records) -> Result<(), Re
     Ok(())
 }
 
-/// Keeps a copy from giving out the epochs and revisions again that the lost store may have shown to gateways.
-///
-/// The skip has a `random` part, since this same copy may have been recovered before, into a store that was lost in turn.
-pub fn skip_unsaved_numbers(copy: &mut weir_metastore::Records, random: u64) -> Result<(), RecordError> {
-    let skipped = UNSAVED_NUMBERS + random % UNSAVED_NUMBERS;
-    let is_volume =
-        |key: &[u8]| matches!(str::from_utf8(key).ok().and_then(Key::parse), Some(Key::Volume(_)));
-    let mut records = Records::default();
-    for (key, value) in copy.iter().filter(|(key, _)| is_volume(key)) {
-        records.apply(key, Some(value))?;
-    }
-    for (id, mut volume) in records.volumes {
-        // A present owner goes on in its epoch.
-        volume.skipped_epochs = Added::new(gate(), volume.skipped_epochs.get().unwrap_or(&0) + skipped);
-        volume.info.revision += skipped;
-        let (key, value) = put(Key::Volume(id), &volume);
-        copy.extend(value.map(|value| (key.into(), value)));
-    }
-    Ok(())
-}
-
 /// Has a backup that is being restored believed over every copy, and wait for none of the nodes in `without`.
 pub fn supersede_copies(backup: &mut weir_metastore::Records, without: &[String]) -> Result<(), RecordError> {
     let mut roster = CopySummary::of(backup)?.roster;
@@ -90,11 +66,8 @@ pub fn give_up_copies(backup: &mut weir_metastore::Records) {
     put_roster(backup, None);
 }
 
-fn gate() -> Gate<10> {
-    Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("only a cell of version 10 has copies")
-}
-
 fn put_roster(backup: &mut weir_metastore::Records, roster: Option<Roster<String>>) {
-    let (key, value) = put(Key::Roster, &RosterRecord { gate: gate(), roster, supersedes_copies: true });
+    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("only a cell of version 10 has copies");
+    let (key, value) = put(Key::Roster, &RosterRecord { gate, roster, supersedes_copies: true });
     backup.extend(value.map(|value| (key.into(), value)));
 }

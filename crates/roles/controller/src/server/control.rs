@@ -398,6 +398,11 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
         let mut reply = leader.confirmed(reply).await?;
         let has_writer =
             claim.writer.is_some() && matches!(reply, Ok(Claimed::Kept | Claimed::Elsewhere { .. }));
+        if has_writer
+            && let Some(refusal) = leader.decide(|state| state.refusal_of_unsaved_writer(claim.volume))
+        {
+            return Ok(Ok(refusal));
+        }
         if has_writer && !is_saved_in_time(&leader, ticket, ControllerState::is_saved_for_claim).await {
             return Ok(Ok(Claimed::Wait));
         }

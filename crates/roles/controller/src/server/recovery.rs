@@ -110,13 +110,8 @@ async fn replace(
     tracing::warn!(?replacement, ?without, "replacing the metadata store's state");
     let mut backup: Backup = match (replacement, fetched) {
         (Replacement::Copy, Some(mut it)) => {
-            let random = leader.host.random();
-            let prepare = move || {
-                records::claim_unsaved_pieces(&mut it.copy.state.records)?;
-                records::skip_unsaved_numbers(&mut it.copy.state.records, random).map(|()| it.copy)
-            };
-            let copy = leader.host.offload_if_large(usize::MAX, prepare).await?;
-            return Ok(leadership.recover_from(copy, progress).await?);
+            records::claim_unsaved_pieces(&mut it.copy.state.records)?;
+            return Ok(leadership.recover_from(it.copy, progress).await?);
         }
         (Replacement::CopyAsBackup, Some(it)) => it.copy.state,
         _ => leadership.back_up().await?,

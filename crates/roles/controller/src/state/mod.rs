@@ -217,6 +217,9 @@ impl ControllerState {
         for volume in volumes.into_values() {
             self.volumes.add_volume(self.cx.now, &mut self.sessions, volume);
         }
+        if self.nodes.has_recorders() {
+            self.volumes.doubt_inherited_owners(self.cx.now);
+        }
         self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);
         self.volumes.resume_former_hosts(&mut self.cx);
         self.versions.work_out_shared_policies(&self.volumes);

@@ -74,6 +74,9 @@ impl ControllerState {
         }
         for activity in renew.activity {
             if self.volumes.owner_of(&self.sessions, activity.volume) == Some(id) {
+                if self.nodes.has_recorders() && self.is_validated() {
+                    self.volumes.pass_lost_revision(&mut self.cx, activity.volume, activity.revision);
+                }
                 self.volumes.note_activity(&mut self.cx, &mut self.sessions, activity);
             }
         }
@@ -198,6 +201,7 @@ impl ControllerState {
 
         self.volumes.update_default_caps(&mut self.cx, &mut self.sessions, &self.tenants, id);
         let rested = self.volumes.rest_of(self.cx.now, self.began, id);
+        self.volumes.skip_unsaved_epochs(&self.cx, id);
         self.volumes.set_owner(&mut self.cx, &mut self.sessions, id, session, claimant, new_writers);
         self.versions.forget_readers();
         let record = &self.volumes[id].record;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use weir_core::{Epoch, MetadataVersion, NodeId, VolumeId};
 use weir_wire::AdminError;
-use weir_wire::control::Lookup;
+use weir_wire::control::{Claimed, Lookup, Purpose, WriteAdmission};
 use weir_wire::snapshots::volume_name_of;
 
 use super::ControllerState;
@@ -125,6 +125,16 @@ impl ControllerState {
 
     pub fn is_saved_for_claim(&self, WriteTicket(ticket, copies): WriteTicket) -> bool {
         self.nodes.is_saved_for_claim(self.cx.now, ticket, copies)
+    }
+
+    /// Returns the answer for a writer whose claim is not saved, if its write would be refused by now in any case.
+    pub fn refusal_of_unsaved_writer(&mut self, volume: VolumeId) -> Option<Claimed> {
+        let (gate, policy) = (self.recorders_gate()?, self.volumes.get(volume)?.record.info.policy);
+        self.ticket_for_writes(volume).filter(|&ticket| !self.is_saved_for_claim(ticket))?;
+        let is_refused = self.nodes.has_fewer_domains_in_service_than(policy.copies())
+            && (self.space.level(policy.copies()).write_admission == WriteAdmission::Nothing
+                || self.space.gives_up(self.cx.now, &self.extents, policy, Purpose::Writes));
+        is_refused.then_some(Claimed::Nowhere(gate))
     }
 
     /// Whether no extent of the volume can be saved without nodes that are not expected back. Its owner is then told

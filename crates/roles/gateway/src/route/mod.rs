@@ -62,11 +62,17 @@ enum ClaimError {
     Refused(WriteRefusal),
     /// The controller gives the volume to nobody, since it may have lost writes.
     InDoubt,
+    /// Too few nodes are left for a new writer.
+    NoSpace,
 }
 
 impl From<ClaimError> for IoError {
     fn from(error: ClaimError) -> Self {
-        if matches!(error, ClaimError::InDoubt) { Self::InDoubt } else { Self::Closed }
+        match error {
+            ClaimError::InDoubt => Self::InDoubt,
+            ClaimError::NoSpace => Self::NoSpace,
+            ClaimError::Closed | ClaimError::Refused(_) => Self::Closed,
+        }
     }
 }
 
@@ -441,6 +447,7 @@ impl Route {
             true => Added::always(self.last_writers.borrow_mut().claimant(|| self.host.random())),
             false => Added::default(),
         };
+        let known_revision = self.limits.revision();
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen(), claimant };
         // It stays astray if nobody waits for the answer.
         let (earlier, asked_at) = (self.claims.replace(Claims::Astray(session)), self.host.now());
@@ -461,7 +468,7 @@ impl Route {
         self.routes().map_err(|_| ClaimError::Closed)?;
         if let Ok(Claimed::Granted(grant)) = &claimed {
             cell.observe_version(grant.metadata_version, claim.seen);
-            self.limits.learn(&grant.info);
+            self.limits.learn_from_grant(&grant.info, known_revision);
             self.disconnect_clients_if_deleted();
         }
         // The grant may lack the extents that the former epoch has opened on credit since we asked.
@@ -477,6 +484,7 @@ impl Route {
             Ok(Claimed::Wait) | Err(_) => return Ok(None),
             Ok(Claimed::Kept) => return Ok(Some(session)),
             Ok(Claimed::Refused(reason)) => return Err(ClaimError::Refused(reason)),
+            Ok(Claimed::Nowhere(_)) => return Err(ClaimError::NoSpace),
             Ok(Claimed::NoSuchVolume) => {
                 routes.remove(self.info.id);
                 return Err(ClaimError::Closed);

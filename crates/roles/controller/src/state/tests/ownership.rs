@@ -460,22 +460,3 @@ fn a_detach_waits_through_a_failover_until_its_gateway_has_disconnected_the_host
         assert_eq!(rig.cell.sessions.contains_key(&own), answers);
     }
 }
-
-#[test]
-fn a_recovered_store_keeps_the_owner_and_gives_out_no_epoch_that_the_lost_one_gave() {
-    let mut rig = Rig::new(&[128; 4]);
-    let (session, first) = rig.attach(copies(2));
-    rig.flush();
-    let copy = rig.store.records.clone();
-    let mut epochs = vec![rig.take_over(session, first.volume, None).epoch];
-    for random in [7, 1000] {
-        rig.flush();
-        rig.store.records = copy.clone();
-        crate::records::skip_unsaved_numbers(&mut rig.store.records, random).unwrap();
-        rig.fail_over_without_grace_period();
-        rig.run(1.0);
-        assert_eq!(rig.cell.check_owner(first.volume, first.epoch), Ok(session));
-        epochs.push(rig.take_over(session, first.volume, None).epoch);
-    }
-    assert!(epochs.is_sorted_by(|earlier, later| earlier < later), "{epochs:?}");
-}

@@ -1,9 +1,12 @@
 //! A leader that runs ahead of its recorders tells an owner of a change. The store is then lost, but the owner lives on.
 
+use weir_core::Epoch;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, Shape};
+use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::admin::CapVolume;
+use weir_wire::control::{Lookup, Standing};
+use weir_wire::snapshots::DeleteSnapshots;
 use weir_wire::usage::Caps;
 
 use crate::{MILLISECOND, SECOND, cut_off, replicated};
@@ -121,4 +124,88 @@ fn a_cap_that_was_lost_with_the_store_holds_no_longer() {
     cluster.world.run_for(20 * SECOND);
     assert_eq!(cluster.report_on(&volume).info.caps, Caps::default());
     cluster.wait_until("the cap to be lifted", || !is_capped());
+}
+
+fn epoch_of_disk(cluster: &Cluster) -> Epoch {
+    match cluster.ask(&Lookup::of("disk")).unwrap().standing.get() {
+        Some(&Standing::MayBeWrittenIn(epoch)) => epoch,
+        other => panic!("it has no writer: {other:?}"),
+    }
+}
+
+/// The store goes back only to what was saved, so nothing recovers it, and no controller can tell.
+fn roll_back_after(cluster: &Cluster, while_ahead: impl FnOnce()) {
+    cluster.world.run_for(30 * SECOND);
+    (0..4).for_each(|node| cut_off(cluster, Node(node)));
+    let saved = cluster.stores[0].image();
+    while_ahead();
+    (0..4).map(Node).chain([Controller(0)]).for_each(|machine| cluster.process(machine).lose_power());
+    cluster.stores[0].replace(saved);
+    cluster.heal();
+    cluster.world.run_for(20 * SECOND);
+}
+
+#[test]
+fn a_volume_gives_back_what_it_inherited_from_a_deletion_that_was_lost() {
+    let cluster = Cluster::new(0, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 2, 256);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..256);
+    let first = cluster.snapshot(&volume, "first");
+    guest.write(0..256);
+    let delete = DeleteSnapshots { snapshots: vec![cluster.report_on_snapshot(&first).info.id], force: true };
+    roll_back_after(&cluster, || {
+        assert!(!matches!(cluster.try_ask(&delete), Some(Ok(_))));
+        cluster.world.run_for(2 * SECOND);
+    });
+    let [earlier, later] = [(); 2].map(|()| {
+        guest.write(0..256);
+        cluster.world.run_for(30 * SECOND);
+        guest.write(0..1);
+        epoch_of_disk(&cluster)
+    });
+    assert_eq!(earlier, later, "the volume keeps closing");
+    cluster.verify_snapshot(&first, 1);
+}
+
+/// Two lost nodes leave too few for the volume's writes. The other two forget the claim, as they forget the repair above.
+#[test]
+fn a_writer_whose_claim_was_lost_with_the_store_is_not_followed_by_an_older_one() {
+    let cluster = Cluster::new(0, Shape::roomy(4));
+    let volume = replicated(&cluster, 3, 8);
+    let older = cluster.attach(&volume, 0);
+    older.write(0..1);
+    cluster.world.run_for(30 * SECOND);
+    let image = cluster.image_of(2);
+    (0..2).for_each(|node| cut_off(&cluster, Node(node)));
+    cluster.world.run_for(20 * SECOND);
+    let newer = cluster.attach(&volume, 0);
+    assert_eq!(newer.try_write(0..1), Outcome::NoSpace);
+    cluster.process(Controller(0)).lose_power();
+    cluster.roll_back(2, &image);
+    lose_the_store(&cluster, &[3]);
+    cluster.world.run_for(20 * SECOND);
+    cluster.heal();
+    cluster.world.run_for(20 * SECOND);
+    newer.write(0..1);
+    assert_ne!(older.try_write(0..1), Outcome::Done);
+}
+
+/// The nodes go back too, since they have saved the first grant here.
+#[test]
+fn two_terms_that_begin_with_the_same_records_give_out_different_epochs() {
+    let cluster = Cluster::new(0, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 8);
+    cluster.black_out();
+    let (store, disks) = (cluster.stores[0].image(), [0, 1, 2, 3].map(|node| cluster.image_of(node)));
+    let [first, second] = [(); 2].map(|()| {
+        cluster.black_out();
+        cluster.stores[0].replace(store.clone());
+        disks.iter().enumerate().for_each(|(node, image)| cluster.roll_back(node, image));
+        cluster.heal();
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        epoch_of_disk(&cluster)
+    });
+    assert_ne!(first, second);
 }
