@@ -75,6 +75,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [event-loop](event-loop.md): a loop of our own, epoll against io_uring, and 40,000 op/s on one gateway
 - [peak](peak.md): why reads were slow at the main job's peak, and what each remedy gave
 - [slack](slack.md): a budget for an operation, longer pauses that commits cut short, and why a backlog did not drain
+- [peak-tail](peak-tail.md): slow reads and writes sorted by cause, a larger read cache, and scheduler settings that did not help
 - [fast-path](fast-path.md): batches, groups of writes and hot blocks in the gateway, and what each gave
 - [small-requests](small-requests.md): the processor time of a 4 KiB request, and much that did not lessen it
 

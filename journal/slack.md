@@ -141,4 +141,15 @@ Rings in shared memory would save most of the 14 µs between roles, but only on 
 
 We suspected the pauses of 1.5 ms, so e71d8d17 cut them to 0.9. The next commit takes that out again, since it failed `peak` in three runs of three, on another quiet VM.
 Its read p99 was 18, 13 and 57 ms, and its write p99 33, 24 and 83 ms, on 22.5 to 23.6 cores. The host took only 0.3, 0.1 and 0 cores, and yet the load itself ran 2.4 to 3.8 ms late.
-So stolen cores do not explain the failures either. Either these VMs were slower, or another change since b51d1036 costs latency. Those two builds have yet to be run in turn.
+So stolen cores do not explain the failures either. Either these VMs were slower, or another change since b51d1036 costs latency.
+
+## There was no regression
+
+b51d1036 and 9cdf7740 then ran `peak` in turn, three times each, on one VM.
+
+| Build | Passed | Cores | Read p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| b51d1036 | 2 of 3 | 22.5 to 23.6 | **10.9**, 5.7, 6.7 | **25**, 13.6, 16.3 |
+| 9cdf7740 | 3 of 3 | 20.3 to 20.7 | 7.5, 7.5, 7.6 | 13.6 to 13.8 |
+
+The host took 0.4 cores in the run that failed. So both builds fail on a busy host. On a quiet one, the newer takes two cores less and its read p99 is about 1.5 ms longer. [The tail](peak-tail.md) goes on from here.

@@ -22,7 +22,7 @@ pub struct Config {
     pub labels: Labels,
     /// The memory for the pages of all block maps together.
     pub map_cache_bytes: u64,
-    /// The memory in which each thread keeps the blocks that are read most.
+    /// The memory in which each thread keeps the blocks that are read most. It grows with the thread's volumes.
     pub read_cache_bytes: u64,
     pub threads: Threads,
     pub succession: Succession,

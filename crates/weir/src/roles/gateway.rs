@@ -48,7 +48,8 @@ pub struct Gateway {
     /// Memory for the block maps of all volumes together. Petabytes need more, for their lists of extents
     #[arg(long, default_value = "384MiB", value_name = "SIZE")]
     map_cache: Size,
-    /// Memory in which each thread keeps the blocks that are read most
+    /// Memory in which each thread keeps the blocks that are read most. It grows by a 64th for each of the thread's
+    /// volumes, to eight times this at most
     #[arg(long, default_value = "16MiB", env = "WEIR_READ_CACHE", value_name = "SIZE")]
     read_cache: Size,
     /// Threads that serve volumes: a number, or a range within which the load decides. `auto` is from one to half

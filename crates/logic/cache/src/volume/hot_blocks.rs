@@ -1,7 +1,7 @@
 //! The most read blocks of one thread of a gateway, which it keeps in memory.
 //!
-//! A block is admitted when it is fetched for the second time in a short while, so reads that do not repeat cost no copy and
-//! push nothing out. The hand of a clock evicts those that are no longer read.
+//! Any block may take free room. Without that, a block is admitted when it is fetched for the second time in a short while,
+//! so reads that do not repeat push nothing out. The hand of a clock evicts those that are no longer read.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
@@ -11,7 +11,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use weir_host::Instant;
 
 /// After this long a block is fetched again, so that its node knows that it is still hot, and keeps it on flash.
-const KEPT_FOR: Duration = Duration::from_secs(20);
+const KEPT_FOR: Duration = Duration::from_secs(60);
 /// A block survives this many passes of the hand at most without being read.
 const MAX_CREDIT: u8 = 3;
 
@@ -35,6 +35,11 @@ impl<K: Copy + Eq + Hash, V> HotBlocks<K, V> {
         Self { most, blocks: FxHashMap::default(), clock: VecDeque::new(), fetched: vec![0; most] }
     }
 
+    /// Blocks beyond the new limit leave when the next one is admitted, or when they expire.
+    pub fn set_limit(&mut self, most: usize) {
+        self.most = most;
+    }
+
     /// Looks a block up for a read, which earns it a longer stay.
     pub fn read(&mut self, key: &K) -> Option<&V> {
         let kept = self.blocks.get_mut(key)?;
@@ -42,10 +47,10 @@ impl<K: Copy + Eq + Hash, V> HotBlocks<K, V> {
         Some(&kept.value)
     }
 
-    /// Looks a block up in order to replace it. One that is rewritten more often than it is read is not worth the copy.
+    /// Looks a block up in order to replace it. One that is rewritten more often than it is read is the first to be evicted.
     pub fn rewrite(&mut self, key: &K) -> Option<&mut V> {
         let kept = self.blocks.get_mut(key)?;
-        kept.credit = kept.credit.checked_sub(1)?;
+        kept.credit = kept.credit.saturating_sub(1);
         Some(&mut kept.value)
     }
 
@@ -53,7 +58,7 @@ impl<K: Copy + Eq + Hash, V> HotBlocks<K, V> {
     pub fn offer(&mut self, key: K, now: Instant, value: impl FnOnce() -> V) {
         if let Some(kept) = self.blocks.get_mut(&key) {
             (kept.value, kept.since) = (value(), now);
-        } else if self.note_fetch(&key) {
+        } else if self.blocks.len() < self.most || self.note_fetch(&key) {
             self.make_room();
             self.blocks.insert(key, Kept { value: value(), credit: 0, since: now });
             self.clock.push_back(key);
@@ -64,7 +69,7 @@ impl<K: Copy + Eq + Hash, V> HotBlocks<K, V> {
     fn note_fetch(&mut self, key: &K) -> bool {
         let hash = FxBuildHasher.hash_one(key);
         let (place, fingerprint) =
-            ((u64::from(hash as u32) * self.most as u64) >> 32, (hash >> 32) as u16 | 1);
+            ((u64::from(hash as u32) * self.fetched.len() as u64) >> 32, (hash >> 32) as u16 | 1);
         self.fetched
             .get_mut(place as usize)
             .is_some_and(|last| std::mem::replace(last, fingerprint) == fingerprint)
@@ -108,8 +113,25 @@ mod tests {
     }
 
     #[test]
-    fn a_block_is_kept_from_its_second_fetch_and_a_scan_does_not_push_it_out() {
+    fn free_room_is_taken_at_the_first_fetch() {
         let mut hot = HotBlocks::new(64);
+        assert_eq!((hits(&mut hot, 0..100), hits(&mut hot, 0..100)), (0, 64));
+    }
+
+    #[test]
+    fn the_blocks_follow_a_limit_that_rises_and_falls() {
+        let mut hot = HotBlocks::new(64);
+        hot.set_limit(100);
+        assert_eq!((hits(&mut hot, 0..100), hits(&mut hot, 0..100)), (0, 100));
+        hot.set_limit(64);
+        hits(&mut hot, [700; 2].into_iter());
+        assert_eq!(hot.blocks.len(), 64);
+    }
+
+    #[test]
+    fn a_full_cache_keeps_a_block_from_its_second_fetch_and_a_scan_does_not_push_it_out() {
+        let mut hot = HotBlocks::new(64);
+        hits(&mut hot, 20_000..20_064);
         assert_eq!(hits(&mut hot, [7; 3].into_iter()), 1);
         assert_eq!((hits(&mut hot, 100..10_000), hits(&mut hot, 7..8)), (0, 1));
     }

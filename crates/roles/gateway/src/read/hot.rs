@@ -19,13 +19,21 @@ use crate::extents::Location;
 /// A longer read costs little for each block.
 const MAX_READ_BLOCKS: u64 = GRANULE_BLOCKS;
 
+/// The cache grows by this part of its size for each volume, since each guest has hot blocks of its own.
+const VOLUMES_PER_SIZE: usize = 64;
+const MAX_SIZES: usize = 8;
+
 /// A reader's number, and a block of its volume.
 type Key = (u64, u64);
 
 /// What the readers of one thread share.
 pub struct ReadCache {
     blocks: RefCell<HotBlocks<Key, (Location, Bytes)>>,
+    /// The size without any volume.
+    least_blocks: usize,
+    /// How many readers there have been, and how many there are.
     readers: Cell<u64>,
+    shares: Cell<usize>,
 }
 
 /// One reader's part of the cache.
@@ -36,16 +44,35 @@ pub struct ReadCacheShare {
 
 impl ReadCache {
     pub fn new(bytes: u64) -> Self {
-        Self { blocks: HotBlocks::new((bytes / BLOCK) as usize).into(), readers: Cell::new(0) }
+        let least_blocks = (bytes / BLOCK) as usize;
+        Self {
+            blocks: HotBlocks::new(least_blocks).into(),
+            least_blocks,
+            readers: Cell::new(0),
+            shares: Cell::new(0),
+        }
     }
 
     pub fn share(self: &Rc<Self>) -> ReadCacheShare {
         self.readers.update(|readers| readers + 1);
+        self.set_shares(self.shares.get() + 1);
         ReadCacheShare { cache: self.clone(), reader: self.readers.get() }
+    }
+
+    fn set_shares(&self, shares: usize) {
+        self.shares.set(shares);
+        let most = self.least_blocks + self.least_blocks.saturating_mul(shares) / VOLUMES_PER_SIZE;
+        self.blocks.borrow_mut().set_limit(most.min(self.least_blocks * MAX_SIZES));
     }
 
     pub fn expire(&self, now: Instant) {
         self.blocks.borrow_mut().expire(now);
+    }
+}
+
+impl Drop for ReadCacheShare {
+    fn drop(&mut self) {
+        self.cache.set_shares(self.cache.shares.get() - 1);
     }
 }
 
@@ -85,5 +112,24 @@ impl Reader {
         if let Some(kept) = self.hot.cache.blocks.borrow_mut().rewrite(&(self.hot.reader, block)) {
             *kept = (at, Bytes::copy_from_slice(&slot[..BLOCK_BYTES]));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_grows_with_the_volumes_that_it_has_now_but_not_without_limit() {
+        let kept = |opened: usize, left: usize| {
+            let cache = Rc::new(ReadCache::new(64 * BLOCK));
+            let mut shares = Vec::from_iter((0..opened).map(|_| cache.share()));
+            shares.truncate(left);
+            let mut blocks = cache.blocks.borrow_mut();
+            (0..1000)
+                .for_each(|block| blocks.offer((1, block), Instant(0), || (Location::ORIGIN, Bytes::new())));
+            (0..1000).filter(|&block| blocks.read(&(1, block)).is_some()).count()
+        };
+        assert_eq!([kept(1, 1), kept(128, 128), kept(128, 1), kept(3000, 3000)], [65, 192, 65, 512]);
     }
 }
