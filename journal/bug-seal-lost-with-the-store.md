@@ -55,6 +55,9 @@ We then went through everything else that such a leader shows to gateways.
 **The first attempt failed.** A recovery marked every volume's record, and made its epoch and revision skip. Three of 150 seeds then failed. A store that goes back only to what was saved needs no recovery,
 so nothing was marked. No term can tell that case from an ordinary failover, and so the fixes now hold in every term.
 
+**Two more corrections.** `Nowhere` was first given as soon as writes were not admitted. Three seeds then had a trim refused in a mass failure, which trims wait out. It now comes when a trim would be refused.
+And in one seed a detach was decided on attachments that were then lost. It found nothing to end and succeeded, and their repeated calls then brought them back. A change that names a later revision than the store has is now refused.
+
 A release could not simply wait until it is saved, since its gateway claims the volume again only after the answer. Each row has a scenario in the same file, which fails with the fixes switched off.
 
 ## What is left
@@ -63,5 +66,7 @@ If the owner dies as well, its successor finds the end of such an extent anew, a
 
 An owner can hear of a volume's growth that is then lost with the store. The command was not confirmed, and new NBD clients wait until it is. But an NVMe host that is connected may see the size, and write there.
 Those blocks should be out of reach until the command is given again, as [after a restore](bug-restored-size.md). We did not try that.
+
+In one seed with over twenty losses of the store, two nodes kept pieces that no record names, and status warned of them. We think that they came from a recovered store that saved nothing before it was lost in turn.
 
 A term's number, from which fencing tokens are made, can be used twice if the first term of that number saved nothing. No seed has shown harm from that, and we did not work out whether there can be any.

@@ -142,6 +142,7 @@ impl Writers {
         revision: u64,
         next_fencing_token: FencingToken,
     ) -> Result<Self, ChangeRefusal> {
+        self.check_has_reached(revision)?;
         let Attachments { holder, successors, .. } = &self.attachments;
         let is_in_effect = match change {
             AttachmentChange::Attach(new, _) => self.attachments.all().any(|attachment| attachment == new),
@@ -201,6 +202,12 @@ impl Writers {
         })
     }
 
+    /// A later revision has been lost with the store. The calls that made it may yet be repeated, so a detach that was meant
+    /// for their attachments must not seem to have been done.
+    fn check_has_reached(&self, revision: u64) -> Result<(), ChangeRefusal> {
+        if revision > self.attachments.revision { Err(ChangeRefusal::ChangedMeanwhile) } else { Ok(()) }
+    }
+
     /// The target has not written, and its source will not be resumed. So any connection that it has may be the first.
     fn migrated_to(&self, target: AttachmentId) -> Result<Self, ChangeRefusal> {
         let mut attachments = self.attachments.clone();
@@ -217,6 +224,7 @@ impl Writers {
         change: &AttachmentChange,
         revision: u64,
     ) -> Result<Self, ChangeRefusal> {
+        self.check_has_reached(revision)?;
         let mut sharers: Vec<Attachment> = self.attachments.sharers().into();
         match change {
             AttachmentChange::Attach(new, AttachMode::Exclusive) if sharers.contains(new) => {}

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use weir_core::{Epoch, MetadataVersion, NodeId, VolumeId};
 use weir_wire::AdminError;
-use weir_wire::control::{Claimed, Lookup, Purpose, WriteAdmission};
+use weir_wire::control::{Claimed, Lookup, Purpose};
 use weir_wire::snapshots::volume_name_of;
 
 use super::ControllerState;
@@ -127,13 +127,12 @@ impl ControllerState {
         self.nodes.is_saved_for_claim(self.cx.now, ticket, copies)
     }
 
-    /// Returns the answer for a writer whose claim is not saved, if its write would be refused by now in any case.
+    /// Returns the answer for a writer whose claim is not saved, if even a trim would be refused by now.
     pub fn refusal_of_unsaved_writer(&mut self, volume: VolumeId) -> Option<Claimed> {
         let (gate, policy) = (self.recorders_gate()?, self.volumes.get(volume)?.record.info.policy);
         self.ticket_for_writes(volume).filter(|&ticket| !self.is_saved_for_claim(ticket))?;
         let is_refused = self.nodes.has_fewer_domains_in_service_than(policy.copies())
-            && (self.space.level(policy.copies()).write_admission == WriteAdmission::Nothing
-                || self.space.gives_up(self.cx.now, &self.extents, policy, Purpose::Writes));
+            && self.space.gives_up(self.cx.now, &self.extents, policy, Purpose::Trims);
         is_refused.then_some(Claimed::Nowhere(gate))
     }
 
