@@ -145,9 +145,29 @@ and 30 extents were put on the two small nodes together, where none had been bef
 **The fix.** Deletions on a node in maintenance are written off at once. That replaces [the earlier special case](#deletions-were-counted-on-a-node-that-had-stopped) for them. By itself it left 0 of 300 timings failing.
 The test is `deletions_on_a_node_that_has_stopped_for_maintenance_raise_the_level_before_it_is_suspect`. A node that crashes has the old effect until it is suspect.
 
+## Reserves that shrank with the extents
+
+**How it showed.** Seed 15 still failed in 2 timings of 150, with no node away. Both runs ended with over 170 slots of garbage, and a checkpoint that had stopped halfway.
+
+**The cause.** The GC reserve is four largest extents or 2% of the cell, which here came to 92 slots. A checkpoint does not shrink with the extents, and with fragments of partial blocks it took up to 21.
+So a round in the last reserve could move about 23 slots. With two or three dead slots in each victim, that frees less than its checkpoint takes.
+
+To compare fixes in fewer runs, we first cut the reserve to 76 slots.
+
+| Change | Timings that fail |
+|---|---|
+| None, with 76 slots | 13 of 240 |
+| A round must also free as much as the summary takes | 5 of 80 |
+| While room is short, victims go by their dead share alone, and not by age | 2 of 160 |
+| Both | 1 of 80 |
+| **None, with 132 slots** | 0 of 400 |
+
+**The fix** is the last: the reserves count an extent as at least 32 slots. **It changes no real cell,** whose extents have at least 256. It also makes the simulator's tightest cells less tight.
+The order by dead share would have changed the cleaning of every nearly full cell, and we had no time to measure what that costs. Those trials were not committed.
+
 ## What is left
 
-That timing is number 19. There no checkpoint was stuck, but with 28 slots free all three cleaners were refused for a minute, though some of their victims should have fitted. A round in that cell can cost a checkpoint of 19 slots and free only a few, so the reserve drains until later checkpoints free the earlier ones.
+No seed is known to fail, so the known issue has been removed. That is a margin and no proof: nothing makes a round free more than its checkpoint takes.
 
 The three classes and their assertion were still not built. The assertion could not hold yet, for [the three reasons above](#gateways-ask-for-the-room).
 

@@ -67,6 +67,6 @@ If the owner dies as well, its successor finds the end of such an extent anew, a
 An owner can hear of a volume's growth that is then lost with the store. The command was not confirmed, and new NBD clients wait until it is. But an NVMe host that is connected may see the size, and write there.
 Those blocks should be out of reach until the command is given again, as [after a restore](bug-restored-size.md). We did not try that.
 
-In one seed with over twenty losses of the store, two nodes kept pieces that no record names, and status warned of them. We think that they came from a recovered store that saved nothing before it was lost in turn.
+In one seed with 14 losses of the store, two nodes kept pieces that no record names, and status warned of them. We think that they came from a recovered store that saved nothing before it was lost in turn.
 
 A term's number, from which fencing tokens are made, can be used twice if the first term of that number saved nothing. No seed has shown harm from that, and we did not work out whether there can be any.

@@ -7,7 +7,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 |---|---|---|
 | C1 | Found later, in 0.3.0. A session has one credit at a time, so [it has none for a moment](credit.md#outages-just-after-another-event) when that is replaced. | [`a_guest_goes_on_if_the_controllers_are_lost_while_its_credit_is_being_replaced`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs) |
 | P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`a_gateway_with_a_slow_link_does_not_waste_its_first_appends`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
-| P20 | A very small cell [can lose its room for overwrites, trims or a checkpoint](bug-no-room-for-a-checkpoint.md#what-is-left). | [`a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing`](../crates/testing/sim/tests/seeds.rs) |
 | R3 | What is left of it: two hidden failure domains [pass the check through each other](bug-uncallable-node.md#a-node-that-only-the-controller-could-call). | [`two_failure_domains_behind_one_firewall_have_their_pieces_rebuilt`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
 | P15 | One node of three [is a third of them](bug-wrong-mtu.md). | [`a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover_in_a_cell_of_three_nodes`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
 | P16 | For a few seconds after a disk is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that`](../crates/roles/node/tests/node/disks.rs) |
