@@ -277,3 +277,8 @@ It ran as before, with the lost node full each time. The hosts withheld 5 to 7 o
 - Near the end, gateways went around eight of the fifteen nodes, and among them three of the four largest. The small nodes were 69 to 89% full, and the large ones 50 to 71%. The two busiest volumes' slow writes spent 42 and 67% of their time at flash.
   So our guess is that going around nodes which are only a little late puts hot logs on flash that cannot carry them. It has not been traced. The next thing to try is to bound the share of the cell's flash that may be gone around, and not the share of its nodes.
 - 64 machines were not tried, since 16 did not pass.
+
+### Why do the busiest volumes still fall behind?
+
+The question is which wait holds up their writes late in the rebuild, and whether going around nodes causes it. One machine could not answer it: the same processes on 24 shared cores carried a sixth of the load,
+that kernel cannot delay packets, and the simulator takes five minutes for a few seconds of this load. So a build that logs each long wait, with a switch for each suspect, runs on the same 16 machines.
