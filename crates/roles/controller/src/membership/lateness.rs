@@ -1,7 +1,7 @@
 //! Which nodes the gateways find late. It is hearsay, and is neither stored nor a reason to rebuild anything.
 //!
-//! New pieces are kept off those nodes where that costs no room, and the other gateways are told to look for themselves.
-//! So a gateway with a bad network, or a false one, can do no harm with it.
+//! The other gateways are told to look for themselves, and each then names the nodes that its own extents should avoid.
+//! Placement does not go by the reports: together they may name most of the cell, and the rest could not carry its load.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,9 +40,5 @@ impl Membership {
             node.late_reports.retain(|_, &mut at| now - at < REPORT_COUNTS_FOR);
             self.version += u64::from(!node.is_reported_late());
         }
-    }
-
-    pub fn late(&self) -> Vec<NodeId> {
-        self.iter().filter(|(_, node)| node.is_reported_late()).map(|(id, _)| id).collect()
     }
 }
