@@ -205,6 +205,8 @@ pub struct NodeView {
     pub in_maintenance: bool,
     /// Some gateway finds the node late, and the others should see for themselves.
     pub is_reported_late: Added<10, bool>,
+    /// This tells how much load the other nodes must take if it is gone around.
+    pub spindles: Added<10, u32>,
 }
 
 /// How much room the cell has.

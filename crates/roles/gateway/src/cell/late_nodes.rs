@@ -1,6 +1,7 @@
 //! Compares the nodes with each other, and has those in doubt probed. Only a few can be late at once.
 
 use std::cell::Cell;
+use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use super::node::punctuality::Lags;
 
 /// Going round more than one node in this many would make the others late.
 const MOST_LATE_ONE_IN: usize = 5;
+/// Quiet logs go round no more than this share of the spindles.
+const MOST_IDLED_SPINDLES_PERCENT: u64 = 20;
 const PROBES_PER_REVIEW: u32 = 2;
 /// An overload puts many nodes in doubt, and probing them all in each review would prolong it. See `journal/slack.md`.
 const MOST_PROBED_NODES: usize = 4;
@@ -53,6 +56,7 @@ impl LateNodes {
                 late += usize::from(node.is_late());
             }
         }
+        spare_other_spindles(nodes);
         let is_in_use = self.reviews_until_idle.replace(self.reviews_until_idle.get().saturating_sub(1)) > 0;
         if is_in_use && host.buggify() && !nodes.iter().any(|node| node.is_late()) {
             nodes.iter().choose(&mut host.rng()).inspect(|node| node.feign_lateness());
@@ -74,5 +78,19 @@ impl LateNodes {
                 });
             }
         }
+    }
+}
+
+/// Quiet logs cost most of a cell's seeks, and a late node does not fill their clients' windows. So they stay on late nodes
+/// whose spindles cannot be done without. Those that became late first are left, so that logs do not move to and fro.
+fn spare_other_spindles(nodes: &[Rc<Node>]) {
+    let up = || nodes.iter().filter(|node| node.is_up());
+    let most = up().map(|node| node.spindles()).sum::<u64>() * MOST_IDLED_SPINDLES_PERCENT / 100;
+    let (mut late, mut idled) = (Vec::from_iter(up().filter(|node| node.is_late())), 0);
+    late.sort_by_key(|node| (Reverse(node.late_reviews()), node.id));
+    for node in late {
+        let keeps = idled > 0 && idled + node.spindles() > most;
+        idled += if keeps { 0 } else { node.spindles() };
+        node.keep_quiet_logs(keeps);
     }
 }
