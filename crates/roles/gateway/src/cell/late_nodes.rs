@@ -1,7 +1,6 @@
 //! Compares the nodes with each other, and has those in doubt probed. Only a few can be late at once.
 
 use std::cell::Cell;
-use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,8 +14,8 @@ use super::node::punctuality::Lags;
 
 /// Going round more than one node in this many would make the others late.
 const MOST_LATE_ONE_IN: usize = 5;
-/// Quiet logs go round no more than this share of the spindles.
-const MOST_IDLED_SPINDLES_PERCENT: u64 = 20;
+/// Nor may they have more than this share of the spindles, or the others could not keep their journals from filling.
+const MOST_LATE_SPINDLES_PERCENT: u64 = 30;
 const PROBES_PER_REVIEW: u32 = 2;
 /// An overload puts many nodes in doubt, and probing them all in each review would prolong it. See `journal/slack.md`.
 const MOST_PROBED_NODES: usize = 4;
@@ -47,16 +46,19 @@ impl LateNodes {
 
     /// The next review is due after `period`.
     pub fn review(&self, host: &Host, nodes: &[Rc<Node>], period: Duration) {
+        let all_spindles: u64 = nodes.iter().map(|node| node.spindles()).sum();
         for kind in [Probe::Read, Probe::Append] {
             let all = nodes.iter().fold(Lags::default(), |all, node| all.plus(node.lags(kind)));
-            let mut late = nodes.iter().filter(|node| node.is_late()).count();
+            let mut late = Vec::from_iter(nodes.iter().filter(|node| node.is_late()));
             for node in nodes {
-                late -= usize::from(node.is_late());
-                node.review(kind, all, late < (nodes.len() / MOST_LATE_ONE_IN).max(1));
-                late += usize::from(node.is_late());
+                late.retain(|other| other.id != node.id);
+                let spindles: u64 = late.iter().chain([&node]).map(|node| node.spindles()).sum();
+                let is_bearable = late.len() < nodes.len() / MOST_LATE_ONE_IN
+                    && spindles * 100 <= all_spindles * MOST_LATE_SPINDLES_PERCENT;
+                node.review(kind, all, late.is_empty() || is_bearable);
+                late.extend(Some(node).filter(|node| node.is_late()));
             }
         }
-        spare_other_spindles(nodes);
         let is_in_use = self.reviews_until_idle.replace(self.reviews_until_idle.get().saturating_sub(1)) > 0;
         if is_in_use && host.buggify() && !nodes.iter().any(|node| node.is_late()) {
             nodes.iter().choose(&mut host.rng()).inspect(|node| node.feign_lateness());
@@ -78,19 +80,5 @@ impl LateNodes {
                 });
             }
         }
-    }
-}
-
-/// Quiet logs cost most of a cell's seeks, and a late node does not fill their clients' windows. So they stay on late nodes
-/// whose spindles cannot be done without. Those that became late first are left, so that logs do not move to and fro.
-fn spare_other_spindles(nodes: &[Rc<Node>]) {
-    let up = || nodes.iter().filter(|node| node.is_up());
-    let most = up().map(|node| node.spindles()).sum::<u64>() * MOST_IDLED_SPINDLES_PERCENT / 100;
-    let (mut late, mut idled) = (Vec::from_iter(up().filter(|node| node.is_late())), 0);
-    late.sort_by_key(|node| (Reverse(node.late_reviews()), node.id));
-    for node in late {
-        let keeps = idled > 0 && idled + node.spindles() > most;
-        idled += if keeps { 0 } else { node.spindles() };
-        node.keep_quiet_logs(keeps);
     }
 }

@@ -64,10 +64,7 @@ impl Extents {
         avoid.extend(cell.nodes.stalled());
         avoid.extend(cell.nodes.frozen());
         let mut lagging = cell.nodes.lagging();
-        let mut late = cell.nodes.late();
-        // Only a busy log asks to be apart from its last nodes.
-        late.retain(|&node| cell.nodes.get(node).is_too_late(!apart_from.is_empty()));
-        if ownership.has_ample_room() { &mut avoid } else { &mut lagging }.extend(late);
+        if ownership.has_ample_room() { &mut avoid } else { &mut lagging }.extend(cell.nodes.late());
         let (volume, epoch, number) = (ownership.info.id, ownership.epoch, self.take_number());
         if let Purpose::Cleaning { .. } | Purpose::CopyingOut = purpose {
             self.above_cleaners_outputs.set(self.next_number());

@@ -92,11 +92,11 @@ impl OpenExtent<Replicas> {
     }
 
     /// Whether the log would do better in another extent, even if it has to wait for one.
-    pub fn is_unhealthy(&self, nodes: &Nodes, is_log_busy: bool, now: Instant) -> bool {
+    pub fn is_unhealthy(&self, nodes: &Nodes, now: Instant) -> bool {
         let view_is_newer = now - self.opened_at > VIEW_LAG;
         self.copies.copies.iter().any(|OpenCopy { node, incarnation, .. }| {
             (self.could_avoid(node.id) && node.is_known_stalled(nodes))
-                || (node.is_too_late(is_log_busy) && self.could_avoid_for_free(node.id))
+                || (node.is_late() && self.could_avoid_for_free(node.id))
                 || (view_is_newer && !node.takes_appends_as(*incarnation))
         })
     }

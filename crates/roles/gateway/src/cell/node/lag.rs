@@ -35,24 +35,10 @@ pub struct LagAccounts {
     appends: Account,
     reviews_to_watch: Cell<u32>,
     gathers_for: Cell<Duration>,
-    keeps_quiet_logs: Cell<bool>,
 }
 
 impl Node {
-    /// Whether a log should keep off the node, because it is late.
-    pub fn is_too_late(&self, is_log_busy: bool) -> bool {
-        self.is_late() && (is_log_busy || !self.lag.keeps_quiet_logs.get())
-    }
-
-    pub(in crate::cell) fn keep_quiet_logs(&self, keeps: bool) {
-        self.lag.keeps_quiet_logs.set(keeps);
-    }
-
-    /// Returns for how many reviews it has been late.
-    pub(in crate::cell) fn late_reviews(&self) -> u32 {
-        self.lag.reads.record.get().late_reviews().max(self.lag.appends.record.get().late_reviews())
-    }
-
+    /// Whether logs should keep off the node.
     pub fn is_late(&self) -> bool {
         self.lag.reads.record.get().is_late() || self.lag.appends.record.get().is_late()
     }

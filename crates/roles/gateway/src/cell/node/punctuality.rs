@@ -57,17 +57,12 @@ pub struct Punctuality {
     marks: u32,
     good_reviews: u32,
     times_late: u32,
-    late_reviews: u32,
     is_late: bool,
 }
 
 impl Punctuality {
     pub fn is_late(self) -> bool {
         self.is_late
-    }
-
-    pub fn late_reviews(self) -> u32 {
-        self.late_reviews
     }
 
     pub fn is_in_doubt(self) -> bool {
@@ -94,7 +89,6 @@ impl Punctuality {
         } else if self.good_reviews > RELAPSES_FORGOTTEN_AFTER_REVIEWS {
             self.times_late = 0;
         }
-        self.late_reviews = if self.is_late { self.late_reviews.saturating_add(1) } else { 0 };
         self
     }
 }

@@ -255,7 +255,7 @@ impl Writer {
         let is_busy = self.log.rate.borrow().is_busy();
         self.state.close_where(|extent| {
             most_slots.is_some_and(|most| extent.sent() >= most)
-                || extent.is_unhealthy(&cell.nodes, is_busy, now)
+                || extent.is_unhealthy(&cell.nodes, now)
                 || (may_move && is_worth_leaving(extent, &self.ownership, now))
                 || (is_busy && extent.is_unused() && extent.has_frozen_copy())
                 || named.contains(&extent.number)

@@ -78,6 +78,18 @@ fn a_cell_whose_nodes_all_keep_pausing_opens_few_extents_and_decodes_nothing() {
     assert_eq!((counted.decoded_reads, late_warnings(&trial.cluster)), (0, vec![]));
 }
 
+#[test]
+fn three_middling_nodes_are_gone_around_but_not_three_of_the_largest() {
+    let gone_around = [[6, 7, 8], [1, 2, 3]].map(|nodes| {
+        let mut trial = LateTrial::with_long_tail(1, 1, 8);
+        trial.requests_per_second = 1000;
+        let _pauses = nodes.map(|node| trial.make_late(node, STUTTER));
+        trial.load(10 * SECOND);
+        late_warnings(&trial.cluster).len()
+    });
+    assert_eq!(gone_around, [3, 2]);
+}
+
 /// The extent that the log has left is never sealed, and its copies differ. The next owner must keep every write.
 #[test]
 fn a_busy_log_leaves_a_copy_without_the_controller_and_survives_a_takeover_then() {
