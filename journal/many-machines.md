@@ -282,3 +282,5 @@ It ran as before, with the lost node full each time. The hosts withheld 5 to 7 o
 
 The question is which wait holds up their writes late in the rebuild, and whether going around nodes causes it. One machine could not answer it: the same processes on 24 shared cores carried a sixth of the load,
 that kernel cannot delay packets, and the simulator takes five minutes for a few seconds of this load. So a build that logs each long wait, with a switch for each suspect, runs on the same 16 machines.
+
+[The answer](going-around-too-much.md) was that too many spindles were gone around. The next question is whether the mended build keeps up in three runs, in turn with 21f389c9 on the same 16 machines.

@@ -3,7 +3,7 @@
 use weir_core::NodeId;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_core::slot::piece_bytes;
-use weir_wire::control::{Open, Opened, Purpose};
+use weir_wire::control::{Open, Opened, Purpose, Renew};
 
 use super::rig::{Rig, SLOTS, copies};
 
@@ -35,4 +35,19 @@ fn large_nodes_that_lag_do_not_drive_a_busy_log_onto_those_whose_journals_it_wou
     let quiet = pieces_on_small_nodes(vec![], vec![]);
     let busy = pieces_on_small_nodes((0..3).map(NodeId).collect(), (3..7).map(NodeId).collect());
     assert!(3 * busy < quiet, "{busy} pieces of a busy log, and {quiet} of a quiet one");
+}
+
+#[test]
+fn nodes_that_only_other_gateways_find_late_still_take_their_share_of_a_log() {
+    let mut rig = Rig::new(&[4096; 8]);
+    let (_, owned) = rig.attach(copies(3));
+    for node in 0..4 {
+        let session = rig.join(&format!("other{node}"));
+        let late_nodes = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, vec![NodeId(node)]);
+        rig.cell.renew(Renew { late_nodes, ..rig.renewal_call(session) }).unwrap();
+    }
+    rig.run(1.0);
+    let extents = rig.write(owned, 40);
+    let on_reported = extents.iter().flat_map(|it| it.layout.nodes()).filter(|node| node.0 < 4).count();
+    assert!(on_reported > 40, "{on_reported} pieces of 120");
 }
