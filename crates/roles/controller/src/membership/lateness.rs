@@ -1,7 +1,8 @@
 //! Which nodes the gateways find late. It is hearsay, and is neither stored nor a reason to rebuild anything.
 //!
-//! The other gateways are told to look for themselves, and each then names the nodes that its own extents should avoid.
-//! Placement does not go by the reports: together they may name most of the cell, and the rest could not carry its load.
+//! New pieces are kept off those nodes where that costs no room, and the other gateways are told to look for themselves.
+//! So a gateway with a bad network, or a false one, can do no harm with it. Together the reports may name most of the cell,
+//! and the rest could not carry its load. Placement then goes only by what each opening's own gateway asks for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use super::{Membership, Node};
 
 /// A gateway repeats its report with every renewal.
 const REPORT_COUNTS_FOR: Duration = Duration::from_secs(2);
+/// Placement goes by the reports while the nodes that they name have no more than one spindle in this many.
+const MOST_AVOIDED_ONE_IN: usize = 5;
 
 /// When each gateway last found the node late.
 pub(super) type LateReports = BTreeMap<SessionId, Instant>;
@@ -40,5 +43,14 @@ impl Membership {
             node.late_reports.retain(|_, &mut at| now - at < REPORT_COUNTS_FOR);
             self.version += u64::from(!node.is_reported_late());
         }
+    }
+
+    /// Returns the nodes that all new pieces should be kept off.
+    pub fn late(&self) -> Vec<NodeId> {
+        let up = || self.iter().filter(|(_, node)| node.is_up());
+        let reported = || up().filter(|(_, node)| node.is_reported_late());
+        let all_spindles: usize = up().map(|(_, node)| node.spindles()).sum();
+        let spindles: usize = reported().map(|(_, node)| node.spindles()).sum();
+        reported().filter(|_| spindles * MOST_AVOIDED_ONE_IN <= all_spindles).map(|(id, _)| id).collect()
     }
 }

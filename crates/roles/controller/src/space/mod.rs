@@ -70,6 +70,8 @@ pub use rewrites::{NotStarted, gain_bytes, min_striped_slots};
 pub struct SpaceAccounts {
     map: SpaceMap,
     piece_ids: PieceIds,
+    /// New pieces are kept off these nodes, where that costs no room.
+    late_nodes: Vec<NodeId>,
     /// No piece below this is deleted or sealed, until the restore is finished.
     kept_below: PieceId,
     /// What gateways are told about space.
@@ -117,6 +119,7 @@ impl SpaceAccounts {
             pending_frees: Vec::new(),
             building_bytes: 0,
             long_trial: None,
+            late_nodes: Vec::new(),
             begun_trim_bytes: 0,
             useless_stripes: BTreeMap::new(),
             summary: Space {

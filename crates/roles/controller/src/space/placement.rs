@@ -266,9 +266,10 @@ impl SpaceAccounts {
         let swamped = with_less_flash(nodes, least_flash_bytes.min(mean_flash_bytes(nodes) * 3 / 5));
         // In a full cell cleaners would empty such a node within a minute, and fill the others until no piece fits in one run.
         let takes_slow_nodes = matches!(open.purpose, Purpose::Cleaning { .. }) && self.is_tight();
-        let lagging = if takes_slow_nodes { &[] } else { &open.lagging[..] };
-        // The last wishes are the first to be given up.
-        let unwanted = [&swamped[..], lagging, last_nodes, &outrun];
+        let [lagging, late] =
+            [&open.lagging, &self.late_nodes].map(|slow| if takes_slow_nodes { &[] } else { &slow[..] });
+        // The last wishes are the first to be given up. A busy log's own gateway knows which nodes are late for it.
+        let unwanted = [&swamped[..], lagging, last_nodes, &outrun, late];
         let mut left_out = Vec::from_iter(open.avoid.iter().copied().filter(|node| !chosen.contains(node)));
         let nodes = unwanted.into_iter().fold(chosen, |chosen, unwanted| {
             left_out.extend(unwanted);
@@ -279,11 +280,15 @@ impl SpaceAccounts {
         Some(Placement { scheme, slots, nodes })
     }
 
+    pub fn set_late_nodes(&mut self, nodes: Vec<NodeId>) {
+        self.late_nodes = nodes;
+    }
+
     /// Returns a choice that has none of the `unwanted` nodes, unless it would leave less room than the `chosen`.
     ///
     /// Where a few nodes are much larger than the rest, they must take a piece of every extent, and so they are the ones
     /// that lag. Going around them would use up the small nodes, and with them space that was offered.
-    fn going_round(
+    pub(super) fn going_round(
         &self,
         unwanted: &[NodeId],
         chosen: Nodes,

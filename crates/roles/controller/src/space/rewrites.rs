@@ -98,8 +98,21 @@ impl SpaceAccounts {
             protected: &limits.protected,
             ..Request::new(scheme, slot::piece_bytes(scheme.piece_slots(slots)))
         };
-        match self.map.place_replacing(request, &old_nodes, piece_bytes(extent), &mut cx.rng) {
-            Ok(nodes) => Ok(nodes),
+        let mut place = |avoid: &[NodeId]| {
+            self.map.place_replacing(
+                Request { avoid, ..request },
+                &old_nodes,
+                piece_bytes(extent),
+                &mut cx.rng,
+            )
+        };
+        let in_use = Vec::from_iter(limits.protected.iter().map(|it| it.scheme).chain([scheme]));
+        match place(&[]) {
+            Ok(nodes) => {
+                Ok(self.going_round(&self.late_nodes, nodes, request.piece_bytes, &in_use, |late| {
+                    place(late).ok()
+                }))
+            }
             Err(Refusal::UnderFloor) => Err(NotStarted::NoGain),
             Err(_) => Err(NotStarted::NoRoom),
         }

@@ -37,17 +37,21 @@ fn large_nodes_that_lag_do_not_drive_a_busy_log_onto_those_whose_journals_it_wou
     assert!(3 * busy < quiet, "{busy} pieces of a busy log, and {quiet} of a quiet one");
 }
 
-#[test]
-fn nodes_that_only_other_gateways_find_late_still_take_their_share_of_a_log() {
+/// Returns how many of a log's 120 pieces go to the first of eight nodes, when other gateways report so many as late.
+fn pieces_on_a_reported_node(reported: u32) -> usize {
     let mut rig = Rig::new(&[4096; 8]);
     let (_, owned) = rig.attach(copies(3));
-    for node in 0..4 {
+    for node in 0..reported {
         let session = rig.join(&format!("other{node}"));
         let late_nodes = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, vec![NodeId(node)]);
         rig.cell.renew(Renew { late_nodes, ..rig.renewal_call(session) }).unwrap();
     }
     rig.run(1.0);
-    let extents = rig.write(owned, 40);
-    let on_reported = extents.iter().flat_map(|it| it.layout.nodes()).filter(|node| node.0 < 4).count();
-    assert!(on_reported > 40, "{on_reported} pieces of 120");
+    rig.write(owned, 40).iter().flat_map(|it| it.layout.nodes()).filter(|node| node.0 == 0).count()
+}
+
+#[test]
+fn nodes_that_other_gateways_find_late_are_avoided_only_while_they_are_few() {
+    let [of_one, of_half] = [1, 4].map(pieces_on_a_reported_node);
+    assert!(of_one == 0 && of_half > 7, "{of_one} and {of_half} pieces");
 }
