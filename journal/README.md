@@ -37,6 +37,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [frozen-nodes](frozen-nodes.md): finding a frozen node by its silence, and what a rolling restart waited for
 - [late-nodes](late-nodes.md): leaving a copy within milliseconds, and going around a node that lags behind the others
 - [silent-cut](silent-cut.md): after a node was cut off, the hottest logs were sent to the smallest nodes
+- [going-around-too-much](going-around-too-much.md): so many nodes were avoided as late that the spindles of the rest were full
 - [crowds](crowds.md): why thousands of guests that began at once stalled, and what misses wait for
 - [abandoned-writes](abandoned-writes.md): keeping a write that was given up on from landing late
 - [one-writer](one-writer.md): one connection writes at a time, and attachments

@@ -42,7 +42,7 @@ A slow link passes probes once its load has gone, so each relapse doubles the 5 
 A late node still has its hot blocks, so they go from its flash to the substitutes', as before maintenance, and take no seek.
 
 **Other gateways are only told to look.** If they believed the controller, one gateway with a bad link would have the whole cell decode. Their probes settle it within about a second.
-Placement does believe any report, since leaving a node out where that costs no room harms nobody.
+Placement believed any report, since leaving a node out where that costs no room seemed to harm nobody. [That was wrong](going-around-too-much.md).
 
 ## What each change gains
 
