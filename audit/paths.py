@@ -107,7 +107,7 @@ async def paths(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) ->
 
 @trial(sizes=UNEQUAL[:8], nvme=True)
 async def held_path(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
-    """A write and its hang-up are held up on one path, and arrive after a later write over another."""
+    """Two writes and their hang-up are held up on one path, and arrive one by one after a later write over another."""
     hosts = [await Host.attach(cluster, await create(cluster, load, name), 20) for name in ("single", "shared")]
     for _ in rounds():
         host, place = cluster.random.choice(hosts), (cluster.random.randrange(16) * BLOCK, BLOCK)
@@ -119,11 +119,17 @@ async def held_path(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds
             await host.request("write", *place)
         flowing = host.proxies[held.gateway].flowing
         flowing.clear()
+        held.send("write", *place)
+        await asyncio.sleep(0.02)
         await held.request(cluster.random.choice(["write", "write", "zero", "trim"]), *place, patience=0.05)
         host.connection = cluster.random.choice([*host.live_paths(), None])
         await host.request("write", *place)
         if cluster.random.random() < 0.15:
             await faults.restart(cluster.random.choice([cluster.leader(), *set(host.gateways) - {held.gateway}]), 0)
+        # The first write alone has the gateway reopen the path, which must not let the second in.
+        flowing.set()
+        flowing.clear()
+        await asyncio.sleep(cluster.random.choice([0, 0.1, 0.5]))
         flowing.set()
         for _ in range(3):
             await asyncio.sleep(0.1)

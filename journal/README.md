@@ -134,6 +134,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [replaced-tests](replaced-tests.md): each test that was replaced or loosened while the review's bugs were fixed, and whether it is as strict
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [promise-check](promise-check.md): each promise, and whether a real cluster kept it through faults
+- [auditing-new-promises](auditing-new-promises.md): trials of NVMe paths, repeated calls and lost blocks, and one that proved nothing at first
 - [breaking-recovery](breaking-recovery.md): lost stores together with lost disks on real processes, and the four bugs that this found
 
 ## Bugs
