@@ -35,6 +35,17 @@ fn start_with(world: &World, store: &MemoryStore, config: Config) -> Process {
     process
 }
 
+fn join() -> Join {
+    Join {
+        software: Software::default(),
+        name: "g0".into(),
+        address: address("g0"),
+        client_address: String::new(),
+        seen: None,
+        succession: Default::default(),
+    }
+}
+
 fn renew(session: SessionId) -> Renew {
     let counters = Counters::default();
     Renew {
@@ -67,15 +78,7 @@ fn a_session_outlives_a_frozen_controller_which_renews_no_lease_when_it_wakes() 
     let (world, store) = (World::new(1), MemoryStore::default());
     let processes = NAMES.map(|name| start(&world, &store, name));
     let controllers = Controllers::new(&world.host(), &NAMES.map(address));
-    let join = Join {
-        software: Software::default(),
-        name: "g0".into(),
-        address: address("g0"),
-        client_address: String::new(),
-        seen: None,
-        succession: Default::default(),
-    };
-    let session = world.block_on(controllers.call(&join)).unwrap();
+    let session = world.block_on(controllers.call(&join())).unwrap();
     let first = world.block_on(controllers.call(&GetStatus)).active_controller;
     let frozen = processes.iter().find(|process| process.name() == first).unwrap();
     let link = Link::new(&world.host(), &address(&first));
@@ -95,15 +98,7 @@ fn no_lease_is_renewed_while_the_store_is_out_of_reach() {
     let (world, store) = (World::new(2), MemoryStore::default());
     let _process = start(&world, &store, NAMES[0]);
     let controllers = Controllers::new(&world.host(), &[address(NAMES[0])]);
-    let join = Join {
-        software: Software::default(),
-        name: "g0".into(),
-        address: address("g0"),
-        client_address: String::new(),
-        seen: None,
-        succession: Default::default(),
-    };
-    let session = world.block_on(controllers.call(&join)).unwrap();
+    let session = world.block_on(controllers.call(&join())).unwrap();
 
     store.set_faults(|faults| faults.down = true);
     assert!(world.try_block_on(Duration::from_secs(30), controllers.call(&renew(session))).is_none());

@@ -247,14 +247,18 @@ fn a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_n
     assert!(copy.intact, "a copy that has lost nothing is not intact");
 }
 
+fn lose_power_after_a_drain_of_flash(rig: &Rig) {
+    rig.append(1, 20, 0..10).unwrap();
+    command(rig, FLASH, DiskAction::Drain).unwrap();
+    rig.world.run_for(SECOND);
+    rig.process.lose_power();
+}
+
 #[test]
 fn a_node_whose_only_flash_has_been_drained_still_vouches_for_its_copies_after_a_restart() {
     let mut rig = Rig::small(1);
     let opened = rig.incarnation();
-    rig.append(1, 20, 0..10).unwrap();
-    command(&rig, FLASH, DiskAction::Drain).unwrap();
-    rig.world.run_for(SECOND);
-    rig.process.lose_power();
+    lose_power_after_a_drain_of_flash(&rig);
     rig.restart();
     assert_eq!(rig.fence(1, opened).map(|it| (it.slots, it.intact)), Ok((10, true)));
 }
@@ -263,10 +267,7 @@ fn a_node_whose_only_flash_has_been_drained_still_vouches_for_its_copies_after_a
 fn a_node_whose_only_flash_has_been_drained_still_vouches_for_its_copies_once_a_spindle_has_come_late() {
     let mut rig = Rig::small(1);
     let opened = rig.incarnation();
-    rig.append(1, 20, 0..10).unwrap();
-    command(&rig, FLASH, DiskAction::Drain).unwrap();
-    rig.world.run_for(SECOND);
-    rig.process.lose_power();
+    lose_power_after_a_drain_of_flash(&rig);
     rig.drives(SPINDLE)[0].unplug();
     rig.restart();
     assert_eq!(rig.fence(1, opened), Err(NodeError::DiskFailed));

@@ -230,45 +230,33 @@ fn a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken() {
     assert_eq!(["db", "db.restored-1"].map(|name| opens(&cluster, name)), [Some(true); 2]);
 }
 
+/// The pauses come `before` and `after` the restore.
+fn check_a_restored_name_is_found(before: Option<Duration>, after: Option<Duration>) {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 0));
+    cluster.stop_gateway(0);
+    let backup = cluster.stores[0].image();
+    let rename = RenameVolume { request: 1, from: "db".into(), to: "new".into(), seen: Default::default() };
+    cluster.ask_front(&rename).unwrap();
+    before.into_iter().for_each(|time| cluster.world.run_for(time));
+    cluster.process(Controller(0)).crash();
+    cluster.stores[0].replace(backup);
+    cluster.restore_store_from_itself();
+    after.into_iter().for_each(|time| cluster.world.run_for(time));
+    cluster.heal();
+    assert_eq!(cluster.ask_cell(0, &ListVolumes)[0].info.name, "db");
+    assert_eq!(cluster.ask_front(&FindCell { name: "db".into() }), Some(CellId(0)));
+}
+
 #[test]
 fn a_name_that_a_restored_cell_lists_is_not_denied() {
-    for delay in 0..4 {
-        let cluster = two_cells();
-        assert!(create(&cluster, "db", 0));
-        cluster.stop_gateway(0);
-        let backup = cluster.stores[0].image();
-        let rename =
-            RenameVolume { request: 1, from: "db".into(), to: "new".into(), seen: Default::default() };
-        cluster.ask_front(&rename).unwrap();
-        cluster.process(Controller(0)).crash();
-        cluster.stores[0].replace(backup);
-        cluster.restore_store_from_itself();
-        cluster.world.run_for(3 * SECOND + delay * SECOND / 4);
-        cluster.heal();
-        assert_eq!(cluster.ask_cell(0, &ListVolumes)[0].info.name, "db");
-        assert_eq!(cluster.ask_front(&FindCell { name: "db".into() }), Some(CellId(0)));
-    }
+    (0..4).for_each(|delay| check_a_restored_name_is_found(None, Some(3 * SECOND + delay * SECOND / 4)));
 }
 
 /// The cell is back before the directory has called it again.
 #[test]
 fn a_name_that_a_restored_cell_lists_is_not_denied_by_a_directory_that_has_not_noticed_the_restore() {
-    for delay in 0..8 {
-        let cluster = two_cells();
-        assert!(create(&cluster, "db", 0));
-        cluster.stop_gateway(0);
-        let backup = cluster.stores[0].image();
-        let rename =
-            RenameVolume { request: 1, from: "db".into(), to: "new".into(), seen: Default::default() };
-        cluster.ask_front(&rename).unwrap();
-        cluster.world.run_for(3 * SECOND + delay * SECOND / 8);
-        cluster.process(Controller(0)).crash();
-        cluster.stores[0].replace(backup);
-        cluster.restore_store_from_itself();
-        cluster.heal();
-        assert_eq!(cluster.ask_cell(0, &ListVolumes)[0].info.name, "db");
-        assert_eq!(cluster.ask_front(&FindCell { name: "db".into() }), Some(CellId(0)));
-    }
+    (0..8).for_each(|delay| check_a_restored_name_is_found(Some(3 * SECOND + delay * SECOND / 8), None));
 }
 
 fn warns_of(cluster: &Cluster, cell: usize, words: &str) -> bool {
