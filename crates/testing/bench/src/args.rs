@@ -48,6 +48,9 @@ pub struct Args {
     /// Use no more than this much of each volume, from its start
     #[arg(long, default_value = "256MiB", value_parser = span, value_name = "SIZE", help_heading = "Load")]
     pub span: Size,
+    /// Start reads only in this much of each connection's span, so that they have a smaller working set than the writes
+    #[arg(long, value_parser = span, value_name = "SIZE", help_heading = "Load")]
+    pub read_span: Option<Size>,
     /// The same seed gives the same requests
     #[arg(long, default_value_t = 0, help_heading = "Load")]
     pub seed: u64,
