@@ -125,6 +125,21 @@ pub struct Settings {
     pub rebuild_after: Added<9, Duration>,
 }
 
+impl Settings {
+    /// Whether one stripe can hold the survivors of an old extent together with the last second of a busy log.
+    pub fn has_long_extents(&self) -> bool {
+        self.max_extent_slots >= 1024
+    }
+
+    /// Returns how long a cleaner's stripes may be in a crowded cell. Each piece costs a seek, and has only a part of the
+    /// extent. At twice the largest extent, a 4+2 stripe takes the room of that extent's three copies.
+    pub fn max_cleaned_slots(&self) -> u32 {
+        const LONG_ENOUGH_SLOTS: u32 = 4096;
+        let slots = self.max_extent_slots;
+        if self.has_long_extents() { LONG_ENOUGH_SLOTS.clamp(slots, slots.saturating_mul(2)) } else { slots }
+    }
+}
+
 /// A standby controller sends this to the others. It is answered at once, and with `Ok` only by the active one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ping;

@@ -92,6 +92,7 @@ impl SpaceAccounts {
             level.growth_bytes = reserves.growth_bytes(Scheme::Copies(copies));
             level.gc_bytes = reserves.gc_bytes(Scheme::Copies(copies)).min(level.growth_bytes);
             level.extent_bytes = reserves.largest_extent_bytes();
+            level.victim_bytes = slot::piece_bytes(self.settings.max_cleaned_slots());
             level.capacity_after_losses =
                 [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
         }

@@ -39,6 +39,8 @@ pub struct Level {
     pub gc_bytes: u64,
     /// The size of a largest extent.
     pub(super) extent_bytes: u64,
+    /// The size of the largest victim that a cleaner can have.
+    pub(super) victim_bytes: u64,
     /// The room for the checkpoint of the volume that is [asking](Self::for_opening) for an extent, if it has said.
     asked_checkpoint_bytes: u64,
     /// The room that has been promised to the conversions that a change of policy has begun.
@@ -84,6 +86,7 @@ impl Default for Level {
             growth_bytes: 0,
             gc_bytes: 0,
             extent_bytes: 0,
+            victim_bytes: 0,
             asked_checkpoint_bytes: 0,
             conversion_bytes: 0,
             reserved_bytes: 0,
@@ -122,7 +125,7 @@ impl Level {
 
     /// Returns the last reserve. In a small cell it takes more than half to clean a largest extent.
     pub fn last_bytes(&self) -> u64 {
-        (self.extent_bytes + self.checkpoint_bytes()).clamp(self.gc_bytes / 2, self.gc_bytes)
+        (self.victim_bytes + self.checkpoint_bytes()).clamp(self.gc_bytes / 2, self.gc_bytes)
     }
 
     /// Returns the level as it is for one opening, which gets an extent only if the room for its checkpoint is left too.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use weir_core::compat::Added;
 use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{ExtentNumber, Scheme};
+use weir_core::{ExtentNumber, Scheme, Stripe};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Renew};
 use weir_wire::versions::{Holding, Keeping, Review};
@@ -124,13 +124,19 @@ impl Accounting {
         left == layout.pieces().len() || freed_slots > taken_slots
     }
 
+    /// Returns the stripe into which the cleaner moves even young copies, if the cell is crowded enough for that.
+    pub fn stripe_for_copies(&self) -> Option<Stripe> {
+        let (policy, space) = (self.ownership.limits.policy(), self.ownership.cell.space());
+        let is_useless = space.useless_stripes.get().is_some_and(|it| it.contains(policy));
+        policy.stripe().filter(|_| !is_useless && space.crowding() > 0.0)
+    }
+
     fn candidate(&self, entry: &Entry, live_bytes: u64, now: Instant) -> Candidate {
         let is_replicated = matches!(entry.scheme, Scheme::Copies(_));
         let (policy, space) = (self.ownership.limits.policy(), self.ownership.cell.space());
         let is_stripe_useless = space.useless_stripes.get().is_some_and(|it| it.contains(policy));
         let becomes_copies = !is_replicated && is_stripe_useless;
-        let stripe =
-            policy.stripe().filter(|_| is_replicated && !is_stripe_useless && space.crowding() > 0.0);
+        let stripe = is_replicated.then(|| self.stripe_for_copies()).flatten();
         // The room between a checkpoint's pages looks dead, and cleaning would only write it again. So it would the
         // summaries, of which a round stores two if its pages have filled the map's cache.
         let page_slots = entry.record_slots().saturating_sub(2 * self.summary.get().0);

@@ -24,7 +24,7 @@ use super::Checkpointer;
 use super::output::{Output, RUN_SLOTS};
 use super::victims::{Candidate, Group, by_output};
 use crate::error::IoError;
-use crate::extents::{Extents, Location, OpenError};
+use crate::extents::{Extents, Location, OpenError, Placed};
 use crate::fetch::{ExtentReader, Failure, ReadOptions, SLICE_SLOTS};
 use crate::log::Record;
 use crate::map::page::{self, StoredPage};
@@ -37,6 +37,8 @@ const SLICES_AT_ONCE: usize = (RUN_SLOTS / SLICE_SLOTS) as usize;
 /// One more call costs about as much as reading this many slots more.
 const SLOTS_PER_CALL: u32 = 8;
 const ADOPTIONS_AT_ONCE: usize = 512;
+const TRIES_FOR_A_BATCH: u32 = 10;
+const BETWEEN_TRIES: Duration = Duration::from_millis(30);
 /// Clients' requests go first after this many slots have been looked at or copied, which takes about 50 µs.
 pub(super) const SLOTS_PER_STEP: u32 = 64;
 
@@ -93,6 +95,7 @@ struct Round<'a> {
     cleaner: &'a Cleaner,
     /// An upper bound on the survivors that have not been written.
     slots_to_come: u32,
+    most_slots: u32,
     /// The victims that have anything live, in the order in which they are moved, and how many slots that is at most.
     victims: Vec<(ExtentNumber, u32)>,
     /// How many of those the output is for.
@@ -199,6 +202,7 @@ impl Cleaner {
         let mut round = Round {
             cleaner: self,
             slots_to_come,
+            most_slots,
             victims: Vec::new(),
             taken_victims: victims.len(),
             age,
@@ -547,12 +551,10 @@ impl Round<'_> {
     /// begun, since its copies would take room and free none.
     async fn open_output(&mut self) -> Result<(), Stop> {
         let (cleaner, cell) = (self.cleaner, &self.cleaner.ownership.cell);
-        let cold = self.age >= cell.settings().encode_after || cell.space().under_pressure;
+        let cold = self.age >= cell.settings().encode_after || cell.space().under_pressure || cell.space().crowding() > 0.0;
         let purpose = if self.is_copying_out { Purpose::CopyingOut } else { Purpose::Cleaning { cold } };
         let first_slots = self.victims.first().map_or(0, |&(_, slots)| slots);
-        let placed =
-            cleaner.extents.open(purpose, self.slots_to_come, first_slots, Vec::new(), Vec::new()).await;
-        let placed = placed.inspect_err(|_| {
+        let placed = self.place_output(purpose, first_slots).await?.inspect_err(|_| {
             cleaner.too_many_slots.set(Some(first_slots).filter(|_| !self.is_copying_out))
         })?;
         let output = self.output.insert(Output::new(&placed.extent, &cell.nodes));
@@ -560,7 +562,7 @@ impl Round<'_> {
             output.is_urgent = Added::if_switched_on(cell.settings().cluster_version, ());
         }
         // A stripe that has the full size is filled, since no cleaning gets back the padding of one that falls short.
-        let is_filled = output.room() >= cell.settings().max_extent_slots
+        let is_filled = output.room() >= self.most_slots
             && (placed.extent.layout.scheme().data_pieces() > 1 || !cell.space().under_pressure);
         if !is_filled {
             let mut room = Some(output.room());
@@ -571,6 +573,23 @@ impl Round<'_> {
             self.taken_victims = self.victims.iter().take_while(fits).count().max(1);
         }
         Ok(())
+    }
+
+    /// Where the outputs of others have taken the room, they soon give back more. To wait for that is cheaper than to read
+    /// a long batch again.
+    async fn place_output(&self, purpose: Purpose, first_slots: u32) -> Result<Result<Placed, OpenError>, Stop> {
+        let (cleaner, slots) = (self.cleaner, self.slots_to_come.min(self.most_slots));
+        let open = |least_slots| cleaner.extents.open(purpose, slots, least_slots, Vec::new(), Vec::new());
+        let read_slots = slots.min(self.batch.len() as u32);
+        if read_slots > RUN_SLOTS / 4 && !self.is_copying_out {
+            for _ in 0..TRIES_FOR_A_BATCH {
+                match open(read_slots.max(first_slots)).await {
+                    Err(OpenError::NoRoomYet) => cleaner.unless_cut(cleaner.ownership.host.sleep(BETWEEN_TRIES)).await?,
+                    placed => return Ok(placed),
+                }
+            }
+        }
+        Ok(open(first_slots).await)
     }
 
     async fn write_batch(&mut self) -> Result<(), Stop> {
@@ -598,7 +617,7 @@ impl Round<'_> {
 
 /// Returns how many of the scheduler's units it takes to fill an extent with so many slots.
 pub(super) fn cost_of_output(slots: u32) -> u32 {
-    if slots > RUN_SLOTS / 2 { 2 } else { 1 }
+    if slots >= RUN_SLOTS { 2 } else { 1 }
 }
 
 /// Returns whether any part of the work has done something. No part is dropped when another fails, since it may be in

@@ -228,15 +228,20 @@ impl Collector {
             at_rest,
             cold_after: self.rest_after(),
             small_slots: space.small_extent_slots,
-            most_slots: cell.settings().max_extent_slots,
+            most_slots: self.most_slots(),
             is_room_short: space.under_pressure,
             startable_groups: self.startable_groups(live),
         }
     }
 
+    fn most_slots(&self) -> u32 {
+        let settings = self.ownership.cell.settings();
+        if self.accounting.stripe_for_copies().is_some() { settings.max_cleaned_slots() } else { settings.max_extent_slots }
+    }
+
     fn startable_groups(&self, live: f64) -> usize {
         let (cell, policy) = (&self.ownership.cell, self.ownership.limits.policy());
-        let slots = cell.settings().max_extent_slots;
+        let slots = self.most_slots();
         let by_memory =
             self.scheduler.free_capacity(Class::Cleaning) / cleaner::cost_of_output(slots) as usize;
         if cell.space().crowding() < OUTPUTS_COULD_STOP_WRITES_FROM {
