@@ -21,6 +21,8 @@ use crate::space::{NotStarted, SpaceAccounts, gain_bytes, min_striped_slots};
 use crate::versions::Versions;
 
 const RETRY_PLACEMENT_AFTER: Duration = Duration::from_millis(100);
+/// Busy cleaners take a log's extents along within this time. That costs no seek, and encoding one costs over a dozen.
+const LEFT_TO_CLEANERS_FOR: Duration = Duration::from_secs(5);
 const RETRY_AFTER_NO_GAIN: Duration = Duration::from_secs(1);
 /// Trials are limited, because each of them takes several searches of the space map.
 const MAX_FRUITLESS_TRIALS: usize = 16;
@@ -196,9 +198,10 @@ impl Rewrites {
         let (queue, level) = (&self.encoding.queues[&policy], env.space.level(policy.copies()));
         let &(cold_at, id) = queue.waiting.first()?;
         let is_cold = env.cx.now >= cold_at;
+        let awaits_cleaner = env.space.settings().has_long_extents() && env.cx.now < cold_at + LEFT_TO_CLEANERS_FOR;
         let is_calm = env.jobs.running(Kind::Repair) + env.jobs.running(Kind::Move) == 0;
         let is_due = match level.is_tight() {
-            true => is_cold || !self.is_cleaning_better(env.volumes, env.extents, env.space),
+            true => (is_cold && !awaits_cleaner) || !self.is_cleaning_better(env.volumes, env.extents, env.space),
             false => is_cold && is_calm && !repairs.wide.may_recur(env.cx),
         };
         if !is_due || env.cx.now < queue.not_before || env.space.useless_stripes().contains_key(&policy) {

@@ -51,6 +51,7 @@ mod tests {
             awaits_encoding: false,
         };
         let params = GcParams {
+            takes_log_along: false,
             allowance: 1.0,
             at_rest: true,
             cold_after: Duration::ZERO,

@@ -231,6 +231,7 @@ impl Collector {
             most_slots: self.most_slots(),
             is_room_short: space.under_pressure,
             startable_groups: self.startable_groups(live),
+            takes_log_along: !at_rest && cell.settings().has_long_extents() && self.accounting.stripe_for_copies().is_some(),
         }
     }
 
@@ -318,6 +319,9 @@ impl Collector {
                 false => None,
             };
             let began = host.now();
+            if params.takes_log_along {
+                self.log.note_taken_along();
+            }
             if !self.cleaner.clean(&victims, params.most_slots, overrun >= 1.0).await? {
                 return Ok(Step::Failed);
             }

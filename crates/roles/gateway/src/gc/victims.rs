@@ -154,9 +154,19 @@ pub struct GcParams {
     pub is_room_short: bool,
     /// How many groups could start now. While one waited for its turn, the victims of the others would keep their room.
     pub startable_groups: usize,
+    /// Each round takes the log's short extents along, so that they are deleted before nodes have to destage them.
+    pub takes_log_along: bool,
 }
 
 impl GcParams {
+    fn takes_along(&self, extent: &Candidate) -> bool {
+        self.takes_log_along && extent.saving_by_stripe > 0.0 && extent.live_slots() < WORTHWHILE_SLOTS
+    }
+
+    fn worthwhile_slots(&self) -> u32 {
+        if self.takes_log_along { self.most_slots.min(LONG_RUN_SLOTS) / 2 } else { WORTHWHILE_SLOTS }
+    }
+
     fn most_groups(&self) -> usize {
         if self.is_room_short { 1 } else { self.startable_groups.clamp(1, MAX_GROUPS) }
     }
@@ -175,7 +185,7 @@ pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec
         let least = (params.allowance / (1.0 + params.allowance) / 2.0).max(LEAST_SHARE);
         let are_pages_dear = stats.overhead.most_slots() > FLOOR_SLOTS / 2.0;
         let (of_pages, mut eligible): (Vec<_>, Vec<_>) = holding()
-            .filter(|extent| extent.dead_share() >= least)
+            .filter(|extent| extent.dead_share() >= least || params.takes_along(extent))
             .partition(|extent| are_pages_dear && page_victims::holds_mostly_pages(extent));
         let of_pages = page_victims::choose(of_pages, stats.overhead, params.most_slots);
         if params.is_room_short && !of_pages.is_empty() {
@@ -205,6 +215,7 @@ pub fn is_optional(chosen: &[Group], stats: GcStats, params: GcParams) -> bool {
 fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, params: GcParams) -> Vec<Group> {
     let mut ranked: Vec<Candidate> = eligible.collect();
     ranked.sort_by(|a, b| b.cost_benefit().total_cmp(&a.cost_benefit()));
+    ranked.sort_by_key(|extent| !params.takes_along(extent));
     ranked.truncate(MAX_VICTIMS);
     let mut groups = Vec::new();
     while excess > 0.0 && groups.len() < params.most_groups() && !ranked.is_empty() {
@@ -226,7 +237,7 @@ fn needed_victims(ranked: &[Candidate], mut excess: f64, params: GcParams) -> us
         let is_worth_it = is_worth_a_round(&ranked[..taken]);
         let outputs = if is_worth_it { 1 } else { MAX_OUTPUTS };
         let has_enough =
-            slots >= WORTHWHILE_SLOTS && (excess <= 0.0 || (is_worth_it && !params.is_room_short));
+            slots >= params.worthwhile_slots() && (excess <= 0.0 || (is_worth_it && (!params.is_room_short || params.takes_log_along)));
         if has_enough || (slots > 0 && slots + extent.live_slots() > outputs * params.most_slots) {
             return taken;
         }
@@ -298,6 +309,7 @@ mod tests {
             most_slots: slots,
             is_room_short,
             startable_groups: 16,
+            takes_log_along: false,
         };
         let groups = choose(&candidates, GcStats::of(&candidates, 3, Overhead::default()), params);
         groups.iter().map(|group| group.iter().map(|victim| victim.number.0).collect()).collect()
@@ -350,5 +362,37 @@ mod tests {
     fn the_overrun_rises_by_one_for_each_quarter_above_the_allowance() {
         let with = |scattered| GcStats { live: 800.0, scattered, ..GcStats::default() }.overrun(0.5);
         assert_eq!([300.0, 400.0, 450.0, 550.0, 900.0].map(with), [0.0, 0.0, 0.5, 1.5, 5.0]);
+    }
+
+    #[test]
+    fn a_crowded_cell_cleans_the_short_extents_of_the_log_along_with_the_best_victim() {
+        let stripe = |number, live_slots: u64| Candidate {
+            number: ExtentNumber(number),
+            slots: 3000,
+            live_bytes: live_slots * BLOCK_BYTES as u64,
+            expansion: 1.5,
+            moved_expansion: 1.5,
+            pages: Default::default(),
+            saving_by_stripe: 0.0,
+            age: Duration::from_secs(100),
+            awaits_encoding: false,
+        };
+        let of_log = Candidate { slots: 200, saving_by_stripe: 1.5, age: Duration::ZERO, ..stripe(3, 200) };
+        let candidates = [stripe(1, 2700), stripe(2, 2500), of_log];
+        let chosen = |takes_log_along| {
+            let params = GcParams {
+                allowance: 0.1,
+                at_rest: false,
+                cold_after: Duration::ZERO,
+                small_slots: 64,
+                most_slots: 4096,
+                is_room_short: false,
+                startable_groups: 1,
+                takes_log_along,
+            };
+            let groups = choose(&candidates, GcStats::of(&candidates, 3, Overhead::default()), params);
+            Vec::from_iter(groups[0].iter().map(|victim| victim.number.0))
+        };
+        assert_eq!((chosen(false), chosen(true)), (vec![2], vec![3, 2]));
     }
 }

@@ -26,6 +26,9 @@ const HIGH_FILL_AFTER_SHORTAGE: f32 = 0.38;
 const SHORTAGE_IS_RECENT_FOR: Duration = Duration::from_secs(30);
 /// Above this fill, a small piece that has been closed waits for its turn like any other, and shares a sync with them.
 const LOW_FILL: f32 = 0.5;
+/// A crowded cell's cleaners delete a log's extents within seconds. Busy spindles then destage only above this fill.
+const FILL_WHILE_AWAITING_CLEANERS: f32 = 0.85;
+const CLEANING_IS_RECENT_FOR: Duration = Duration::from_secs(3);
 /// Above this fill, every spindle destages, and freeing space soon matters more than saving seeks later.
 const CRITICAL_FILL: f32 = 0.9;
 /// Compaction wears flash in order to save seeks, which an idle spindle can spare. So for this long after a slot has been
@@ -92,6 +95,7 @@ pub struct Backlog {
     rested_at: FxHashMap<DeviceId, Instant>,
     spare_rounds_until: Instant,
     shortage_is_recent_until: Instant,
+    urgent_cleaning_is_recent_until: Instant,
     next_look_for_spare_rounds: Instant,
     /// The pieces that gain nothing by waiting for more slots, oldest first. Some may have been destaged or
     /// deleted since.
@@ -170,6 +174,15 @@ impl Backlog {
 
     pub fn note_compaction(&mut self, now: Instant) {
         self.spare_rounds_until = now + COMPACTION_IS_RECENT_FOR;
+    }
+
+    pub fn note_urgent_cleaning(&mut self, now: Instant) {
+        self.urgent_cleaning_is_recent_until = now + CLEANING_IS_RECENT_FOR;
+    }
+
+    /// Whether slots stay for as long as the journal can keep them, since they are likely to be deleted meanwhile.
+    fn awaits_cleaners(&self, now: Instant) -> bool {
+        self.are_spindles_busy && (self.shortage_is_recent_until..self.urgent_cleaning_is_recent_until).contains(&now)
     }
 
     pub fn note_shortage(&mut self, now: Instant) {
@@ -265,7 +278,7 @@ impl Backlog {
     /// Each piece stays scheduled until [`Backlog::pop_destaged`] or [`Backlog::unschedule`].
     pub fn take_due(&mut self, fill: f32, space: &Space, now: Instant) -> Vec<(DeviceId, PieceId)> {
         std::mem::take(&mut self.buffered_steps).into_iter().for_each(|piece| self.schedule(piece, space));
-        let delayed_slots = self.delayed_slots();
+        let delayed_slots = self.delayed_slots(now);
         while (delayed_slots == 0 || self.slots > self.scheduled_slots + delayed_slots)
             && let Some(piece) = self.ready.pop_front()
         {
@@ -277,7 +290,7 @@ impl Backlog {
         // A few stale entries are dropped each time, so that the queue cannot grow without bound.
         while self.ready.pop_front_if(|piece| !self.tails.contains_key(piece)).is_some() {}
         self.schedule_for_room(fill, space, now);
-        if (self.next_look_for_spare_rounds..self.spare_rounds_until).contains(&now) {
+        if (self.next_look_for_spare_rounds..self.spare_rounds_until).contains(&now) && !self.awaits_cleaners(now) {
             self.next_look_for_spare_rounds = now + BETWEEN_LOOKS_FOR_SPARE_ROUNDS;
             self.schedule_rounds(true, |_| true, fill, space, now);
         }
@@ -289,9 +302,10 @@ impl Backlog {
     }
 
     /// How many slots the journal gathers before it destages pieces that are ready.
-    fn delayed_slots(&self) -> u32 {
+    fn delayed_slots(&self, now: Instant) -> u32 {
+        let fill = if self.awaits_cleaners(now) { FILL_WHILE_AWAITING_CLEANERS } else { LOW_FILL };
         let for_busy_spindles =
-            if self.are_spindles_busy { self.nominal_slots as f32 * LOW_FILL } else { 0.0 };
+            if self.are_spindles_busy { self.nominal_slots as f32 * fill } else { 0.0 };
         (self.nominal_slots.saturating_sub(ESSENTIAL_SLOTS) / 2).max(for_busy_spindles as u32)
     }
 
@@ -302,7 +316,11 @@ impl Backlog {
     /// Frees journal space by scheduling a round of destages on each idle spindle. Choosing before a spindle
     /// is idle would queue small pieces ahead of those that have grown large by the time that it is free.
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
-        let high = if now < self.shortage_is_recent_until { HIGH_FILL_AFTER_SHORTAGE } else { HIGH_FILL };
+        let high = match () {
+            _ if now < self.shortage_is_recent_until => HIGH_FILL_AFTER_SHORTAGE,
+            _ if self.awaits_cleaners(now) => FILL_WHILE_AWAITING_CLEANERS,
+            _ => HIGH_FILL,
+        };
         let needs_room = |backlog: &Self| fill > CRITICAL_FILL || backlog.has_more_waiting_than(high);
         if needs_room(self) {
             self.schedule_rounds(false, needs_room, fill, space, now);
@@ -372,19 +390,23 @@ mod tests {
     use crate::format::{FlashGeometry, SpindleGeometry};
 
     #[test]
-    fn a_piece_that_is_ready_waits_for_busy_spindles_until_the_journal_is_half_full() {
+    fn a_piece_that_is_ready_waits_for_busy_spindles_until_the_journal_is_half_full_and_longer_for_cleaners() {
         let (spindle, mut space) = (DeviceId(1), Space::default());
         space.add_spindle(spindle, SpindleGeometry::of(64 << 20).unwrap());
         space.set_access(spindle, Access::Full);
-        let is_due = |are_spindles_busy, slots| {
+        let is_due = |(are_spindles_busy, is_cleaning_urgent), slots| {
             let mut backlog = Backlog { are_spindles_busy, ..Backlog::new(1000) };
+            if is_cleaning_urgent {
+ backlog.note_urgent_cleaning(Instant(0));
+ }
             let first = Address::at(FlashGeometry::JOURNAL_OFFSET);
             (0..slots)
                 .for_each(|index| backlog.add(PieceId(1), spindle, index, first.after(index), Instant(0)));
             backlog.update_readiness(PieceId(1), true);
             !backlog.take_due(slots as f32 / 1000.0, &space, Instant(0)).is_empty()
         };
-        assert_eq!([is_due(false, 300), is_due(true, 300), is_due(true, 510)], [true, false, true]);
+        let due_at = |state| (300..1000).step_by(10).find(|&slots| is_due(state, slots));
+        assert_eq!([(false, true), (true, false), (true, true)].map(due_at), [300, 510, 860].map(Some));
     }
 
     #[test]

@@ -60,11 +60,12 @@ impl Store {
         let count = receive(put.at, &slots)?;
         let admitted = self.admit(&self.pending_puts, put.class.into(), count)?;
         let mut catalog = self.catalog.borrow_mut();
-        let piece = catalog.accept_put(put, count)?;
-        let disk = self.disk_with(piece.spindle).expect("a piece's spindle is known");
         if put.is_urgent.get().is_some() {
+            catalog.backlog.note_urgent_cleaning(self.host.now());
             self.disks.borrow().iter().flat_map(|disk| &disk.device).for_each(Device::hurry_background_work);
         }
+        let piece = catalog.accept_put(put, count)?;
+        let disk = self.disk_with(piece.spindle).expect("a piece's spindle is known");
         let runs = vec![self.salt().apply(put.piece, put.at, slots)];
         let slots = SaltedSlots { salt: self.salt(), piece: put.piece, first: put.at, runs };
 
