@@ -5,6 +5,7 @@
 //! little, and unlike a busy flow they have nothing else that could be answered while they wait. A flow that has
 //! stalled altogether goes before both.
 //! Background work is served in ascending order of offset, which saves seeks, unless the oldest has waited long.
+//! The writes of cleaning and encoding go before their reads, because an output takes room for as long as it waits.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -55,6 +56,7 @@ impl Position {
 
 pub struct Queue {
     is_fair: bool,
+    writes_go_first: bool,
     in_order: BTreeMap<(Kind, u64, u64), (usize, Position)>,
     by_offset: BTreeMap<(u64, u64), usize>,
     /// The start tag of each flow's next request, where that is still ahead of the virtual time.
@@ -71,6 +73,7 @@ impl Queue {
     pub fn new(class: Class) -> Self {
         Self {
             is_fair: class == Class::Client,
+            writes_go_first: class == Class::Background,
             in_order: BTreeMap::new(),
             by_offset: BTreeMap::new(),
             next_tags: FxHashMap::default(),
@@ -103,7 +106,7 @@ impl Queue {
             true if flow.is_quiet => Kind::Quiet,
             _ => Kind::Busy,
         };
-        let start_tag = if self.is_fair { self.take_tag(kind, flow.id, overhead + bytes) } else { 0 };
+        let start_tag = if self.is_fair { self.take_tag(kind, flow.id, overhead + bytes) } else { u64::from(self.writes_go_first && !matches!(op, Op::Write | Op::Sync)) };
         self.next_serial += 1;
         Position { start_tag, kind, overhead, serial: self.next_serial, arrived: now, offset }
     }
@@ -126,6 +129,9 @@ impl Queue {
         let stalled = self.in_order.range(..(Kind::Quiet, 0, 0));
         let mut waiting = stalled.chain(self.in_order.range((kind, 0, 0)..)).chain(&self.in_order);
         let (_, &(oldest, position)) = waiting.next().expect("a class that is chosen waits");
+        if self.writes_go_first && position.start_tag == 0 {
+            return self.starting_in(self.last_end..=self.last_end).next().unwrap_or(oldest);
+        }
         if self.is_fair || position.offset.is_none() || now - position.arrived > DEADLINE {
             return oldest;
         }

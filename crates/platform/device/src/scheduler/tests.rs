@@ -347,3 +347,14 @@ fn a_disk_that_has_shown_quick_reads_is_not_made_to_read_gaps_when_it_is_overloa
     read_singly(&mut bench, 5000);
     assert_eq!(transfers_for_two_near_reads(&mut bench), 1, "it has been as slow as a spindle for 40 s");
 }
+
+#[test]
+fn a_cleaners_write_goes_before_earlier_reads_except_one_that_needs_no_seek() {
+    let mut bench = Bench::spindle();
+    for (name, offset) in [(1, 10), (2, 12), (3, 100)] {
+        bench.push(Op::Read, Class::Background, offset * MIB, 2 * MIB, name);
+    }
+    bench.issue();
+    bench.push(Op::Write, Class::Background, 200 * MIB, MIB, 4);
+    assert_eq!(bench.finish(), [[1], [2], [4], [3]]);
+}
