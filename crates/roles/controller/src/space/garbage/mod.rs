@@ -18,7 +18,6 @@ use weir_core::VolumeId;
 use weir_host::Instant;
 use weir_wire::status::NodeState;
 
-use crate::context::TICK;
 use crate::extents::Extents;
 use crate::membership::Membership;
 use crate::ownership::Volumes;
@@ -31,8 +30,6 @@ const DIVIDE_EVERY: Duration = Duration::from_secs(1);
 /// A cell's *last room* is this share of what is tight, divided by the number of volumes, since their bursts even out.
 const LAST_SHARE: f32 = 1.7;
 const LEAST_AND_MOST_LAST_SHARE: (f32, f32) = (0.08, 0.9);
-/// In an overload it is the most, since cleaners that compete with writers for the last of the room lose half their speed.
-const OVERLOADED_AFTER: Duration = Duration::from_secs(3);
 /// Garbage leaves room for this many extents, such as the cleaners' outputs, unless that is over half of the spare room.
 const EXTENTS_BESIDE_GARBAGE: u64 = 6;
 
@@ -41,16 +38,12 @@ pub struct GarbagePlan {
     allowance: GarbageAllowance,
     shares: GarbageShares,
     divide_at: Instant,
-    /// This rises to 1 while writers keep waiting for room, and falls back ten times as slowly.
-    overload: f32,
 }
 
 impl SpaceAccounts {
     pub(super) fn watch_garbage(&mut self, now: Instant, volumes: &mut Volumes, writers_are_waiting: bool) {
         let plan = &mut self.garbage;
         plan.allowance.tick(now, writers_are_waiting);
-        let change = if writers_are_waiting { 1.0 } else { -0.1 } * TICK.div_duration_f32(OVERLOADED_AFTER);
-        plan.overload = (plan.overload + change).clamp(0.0, 1.0);
         if now >= plan.divide_at {
             plan.divide_at = now + DIVIDE_EVERY;
             volumes.age_write_histories();
@@ -73,7 +66,7 @@ impl SpaceAccounts {
     pub(super) fn crowding(&self, volumes: &Volumes) -> f32 {
         let (least, most) = LEAST_AND_MOST_LAST_SHARE;
         let last =
-            (LAST_SHARE / volumes.heads().max(1) as f32).max(most * self.garbage.overload).clamp(least, most);
+            (LAST_SHARE / volumes.heads().max(1) as f32).clamp(least, most);
         let of_level = |copies| {
             let level = self.level(copies);
             let room_bytes = level.free_bytes.saturating_sub(level.gc_bytes);
