@@ -375,12 +375,12 @@ impl Cleaner {
         }
     }
 
-    /// When room is short, it is the cleaners that clients are waiting for. A cleaner that is behind is not paced
-    /// either, because they would be waiting for it as soon as a node was lost.
+    /// When room is short, it is the cleaners that clients are waiting for. One that is behind, or in a crowded cell, is
+    /// not paced either, because they would be waiting for it as soon as a node was lost.
     fn urgency(&self) -> Urgency {
         if self.ownership.cell.space().under_pressure {
             Urgency::ClientsAreWaiting
-        } else if self.is_behind.get() {
+        } else if self.is_behind.get() || self.ownership.cell.space().crowding() > 0.0 {
             Urgency::IsBehind
         } else {
             Urgency::CanWait

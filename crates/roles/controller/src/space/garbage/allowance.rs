@@ -9,7 +9,7 @@ pub(super) const GARBAGE_SHARE: f64 = 0.8;
 /// Losses that have not happened bring the allowance no lower than this, since cleaning would cost too much.
 const LEAST_PLANNED_ALLOWANCE: f64 = 0.25;
 /// A single loss is routine, so it may bring the allowance down to this, if that is enough to keep writes going through it.
-const LEAST_ALLOWANCE_FOR_ONE_LOSS: f64 = 0.125;
+const LEAST_ALLOWANCE_FOR_ONE_LOSS: f64 = 0.1;
 /// No volume has a use for more. The limit keeps a nearly empty cell's allowance from taking long to fall.
 const MAX_ALLOWANCE: f64 = 4.0;
 /// While there is room, the allowance falls by no more than a factor of e in this long, so that volumes do not all
@@ -26,8 +26,10 @@ pub struct SpareRoom {
     /// The room after the worst loss that both the policy and the live data would survive. It is None if there is no
     /// such loss.
     pub after_loss_bytes: Option<u64>,
-    /// The room above the growth reserve after the loss of the largest failure domain.
+    /// The room for garbage and logs above the GC reserve, after the loss of the largest failure domain.
     pub after_one_loss_bytes: u64,
+    /// What the open extents take now.
+    pub log_bytes: u64,
 }
 
 /// The condition of the cell, which decides how fast the allowance may fall.
@@ -43,6 +45,8 @@ pub enum CellCondition {
 /// The raw garbage that the cell keeps for each raw byte that is live.
 pub struct GarbageAllowance {
     ratio: f64,
+    /// Whether the allowance is low in order to keep writes going through one loss.
+    pub is_cramped: bool,
     decided_at: Instant,
     /// A factor that falls quickly while writers wait for room in vain, and recovers slowly.
     backoff: f64,
@@ -53,6 +57,7 @@ impl Default for GarbageAllowance {
     fn default() -> Self {
         Self {
             ratio: 0.0,
+            is_cramped: false,
             decided_at: Instant::default(),
             backoff: 1.0,
             writers_served_until: Instant::default(),
@@ -82,10 +87,15 @@ impl GarbageAllowance {
     ) -> f64 {
         let ratio_for = |bytes: u64| GARBAGE_SHARE * bytes as f64 / live_bytes.max(1) as f64;
         let fits_now = rooms.iter().map(|room| ratio_for(room.now_bytes)).fold(MAX_ALLOWANCE, f64::min);
-        let least_for = |room: &SpareRoom| match room.after_one_loss_bytes as f64 / live_bytes.max(1) as f64 {
-            ratio @ LEAST_ALLOWANCE_FOR_ONE_LOSS..LEAST_PLANNED_ALLOWANCE => ratio,
-            _ => LEAST_PLANNED_ALLOWANCE,
+        // Logs take less room once the cell is cramped, so what they take now does not decide whether it is.
+        let is_cramped = |room: &SpareRoom| {
+            (LEAST_ALLOWANCE_FOR_ONE_LOSS..LEAST_PLANNED_ALLOWANCE).contains(&ratio_for(room.after_one_loss_bytes))
         };
+        let least_for = |room: &SpareRoom| match is_cramped(room) {
+            true => ratio_for(room.after_one_loss_bytes.saturating_sub(room.log_bytes)).max(LEAST_ALLOWANCE_FOR_ONE_LOSS),
+            false => LEAST_PLANNED_ALLOWANCE,
+        };
+        self.is_cramped = rooms.iter().any(is_cramped);
         let fits_after_loss = rooms
             .iter()
             .filter_map(|room| Some(ratio_for(room.after_loss_bytes?).max(least_for(room))))
@@ -118,7 +128,8 @@ mod tests {
         let room = SpareRoom {
             now_bytes: room.0,
             after_loss_bytes: room.1,
-            after_one_loss_bytes: room.1.unwrap_or(0),
+            after_one_loss_bytes: room.1.map_or(0, |bytes| bytes + 50),
+            log_bytes: 20,
         };
         allowance.decide(Instant::default() + Duration::from_secs(seconds), &[room], LIVE_BYTES, condition)
     }

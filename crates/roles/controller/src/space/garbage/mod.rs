@@ -30,6 +30,8 @@ const DIVIDE_EVERY: Duration = Duration::from_secs(1);
 /// A cell's *last room* is this share of what is tight, divided by the number of volumes, since their bursts even out.
 const LAST_SHARE: f32 = 1.7;
 const LEAST_AND_MOST_LAST_SHARE: (f32, f32) = (0.08, 0.9);
+/// A cell that keeps room free for a loss spares the rest as a crowded one does, but slows nobody.
+const LEAST_CROWDING: f32 = 0.01;
 /// Garbage leaves room for this many extents, such as the cleaners' outputs, unless that is over half of the spare room.
 const EXTENTS_BESIDE_GARBAGE: u64 = 6;
 
@@ -73,7 +75,7 @@ impl SpaceAccounts {
             let room = (room_bytes as f32 / (level.tight_bytes() - level.gc_bytes).max(1) as f32).min(1.0);
             if room < last { 1.0 - room / last / 2.0 } else { (1.0 - room) / (1.0 - last) / 2.0 }
         };
-        volumes.copies_in_use().map(of_level).fold(0.0, f32::max)
+        volumes.copies_in_use().map(of_level).fold(if self.garbage.allowance.is_cramped { LEAST_CROWDING } else { 0.0 }, f32::max)
     }
 
     pub(super) fn decide_garbage_allowance(
@@ -87,6 +89,7 @@ impl SpaceAccounts {
     ) -> f64 {
         // An owner reports its garbage late, so the figure may still count extents that have shrunk or gone.
         let live_bytes = extents.raw_bytes().saturating_sub(volumes.garbage_bytes());
+        let log_bytes = extents.open_raw_bytes();
         let suspect_bytes = at_risk_bytes(nodes);
         let mut rooms = SmallVec::<[_; 2]>::new();
         for copies in volumes.copies_in_use() {
@@ -107,7 +110,8 @@ impl SpaceAccounts {
                 now_bytes: spare_bytes
                     .min(((spare_bytes - beside_bytes) as f64 / allowance::GARBAGE_SHARE) as u64),
                 after_loss_bytes: capacities.find_map(|&bytes| raw(bytes).checked_sub(live_bytes)),
-                after_one_loss_bytes: raw(level.capacity_after_losses[0]).saturating_sub(live_bytes),
+                after_one_loss_bytes: raw(level.capacity_after_losses[0]).checked_sub(live_bytes.saturating_sub(log_bytes)).map_or(0, |bytes| bytes + raw(level.growth_bytes - level.gc_bytes)),
+                log_bytes,
             });
         }
         let condition = match (is_short_of_room, backlog.degraded_bytes) {
