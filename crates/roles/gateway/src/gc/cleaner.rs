@@ -617,7 +617,7 @@ impl Round<'_> {
 
 /// Returns how many of the scheduler's units it takes to fill an extent with so many slots.
 pub(super) fn cost_of_output(slots: u32) -> u32 {
-    if slots >= RUN_SLOTS { 2 } else { 1 }
+    if slots >= RUN_SLOTS / 4 * 3 { 2 } else { 1 }
 }
 
 /// Returns whether any part of the work has done something. No part is dropped when another fails, since it may be in

@@ -63,8 +63,7 @@ const ALLOWANCE_AT_REST: f64 = 0.08;
 const KEEP_WRITES_FOR: Duration = Duration::from_secs(10);
 /// In a crowded cell, a log's open extents may take this part of the room that its volume has for garbage.
 const SHARE_FOR_OPEN_EXTENTS: f64 = 0.2;
-/// From this crowding on, a round's outputs take no more than this part of that room, so that they leave some to the writers.
-const OUTPUTS_COULD_STOP_WRITES_FROM: f32 = 0.7;
+/// A round's outputs may always take this part of that room. They take more only as far as writers can spare it.
 const SHARE_FOR_OUTPUTS: f64 = 0.15;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 /// Measuring goes through all of a volume's extents, so one with very many is measured less often, unless room is
@@ -245,12 +244,15 @@ impl Collector {
         let slots = self.most_slots();
         let by_memory =
             self.scheduler.free_capacity(Class::Cleaning) / cleaner::cost_of_output(slots) as usize;
-        if cell.space().crowding() < OUTPUTS_COULD_STOP_WRITES_FROM {
+        let crowding = cell.space().crowding();
+        if crowding == 0.0 {
             return by_memory;
         }
         let scheme = policy.stripe().map_or(Scheme::Copies(policy.copies()), Scheme::Stripe);
         let output_bytes = f64::from(slots) * BLOCK_BYTES as f64 * scheme.expansion();
-        by_memory.min((SHARE_FOR_OUTPUTS * self.share_of_allowance() * live / output_bytes) as usize)
+        let in_own_room = (SHARE_FOR_OUTPUTS * self.share_of_allowance() * live / output_bytes) as usize;
+        let in_common_room = (victims::MAX_GROUPS as f32 * (1.0 - crowding).powi(2)).ceil() as usize;
+        by_memory.min(in_own_room.max(in_common_room))
     }
 
     /// An open extent takes its full size in copies, and garbage cannot have that room.

@@ -21,7 +21,7 @@ const LONG_RUN_SLOTS: u32 = super::output::RUN_SLOTS;
 /// Data that has lasted long is likely to last longer. Survivors whose ages differ by more than this factor are kept apart.
 const AGE_RATIO: u32 = 4;
 /// A volume fills up to this many extents at once.
-const MAX_GROUPS: usize = 6;
+pub const MAX_GROUPS: usize = 6;
 pub const MAX_VICTIMS: usize = 256;
 const MAX_OUTPUTS: u32 = 8;
 /// A volume that has this many small extents to merge does not wait for the scheduler's pacing.

@@ -84,7 +84,8 @@ impl WriteRate {
         let affordable = self.affordable_slots.filter(|_| self.recent_new_slots < self.recent_slots / 2.0)?;
         let usual = self.usual_slots(now, most);
         if self.taken_along_at[0].is_some_and(|at| now - at < 2 * OFTEN) {
-            return Some(self.slots_in(now, LIFETIME_UNTIL_TAKEN_ALONG).max(MIN_SLOTS).min(usual));
+            // The controller takes a writer that asks for the least to be a quiet one.
+            return Some(self.slots_in(now, LIFETIME_UNTIL_TAKEN_ALONG).max(MIN_SLOTS * 3 / 2).min(usual));
         }
         (affordable < usual)
             .then(|| affordable.max(self.slots_in(now, FRUGAL_LIFETIME)).max(MIN_SLOTS).min(usual))

@@ -33,7 +33,7 @@ const LEAST_AND_MOST_LAST_SHARE: (f32, f32) = (0.08, 0.9);
 /// A cell that keeps room free for a loss spares the rest as a crowded one does, but slows nobody.
 const LEAST_CROWDING: f32 = 0.01;
 /// Garbage leaves room for this many extents, such as the cleaners' outputs, unless that is over half of the spare room.
-const EXTENTS_BESIDE_GARBAGE: u64 = 6;
+const EXTENTS_BESIDE_GARBAGE: u64 = 4;
 
 #[derive(Default)]
 pub struct GarbagePlan {
