@@ -106,7 +106,11 @@ impl Queue {
             true if flow.is_quiet => Kind::Quiet,
             _ => Kind::Busy,
         };
-        let start_tag = if self.is_fair { self.take_tag(kind, flow.id, overhead + bytes) } else { u64::from(self.writes_go_first && !matches!(op, Op::Write | Op::Sync)) };
+        let start_tag = if self.is_fair {
+            self.take_tag(kind, flow.id, overhead + bytes)
+        } else {
+            u64::from(self.writes_go_first && !matches!(op, Op::Write | Op::Sync))
+        };
         self.next_serial += 1;
         Position { start_tag, kind, overhead, serial: self.next_serial, arrived: now, offset }
     }

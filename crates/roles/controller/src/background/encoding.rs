@@ -198,10 +198,13 @@ impl Rewrites {
         let (queue, level) = (&self.encoding.queues[&policy], env.space.level(policy.copies()));
         let &(cold_at, id) = queue.waiting.first()?;
         let is_cold = env.cx.now >= cold_at;
-        let awaits_cleaner = env.space.settings().has_long_extents() && env.cx.now < cold_at + LEFT_TO_CLEANERS_FOR;
+        let awaits_cleaner =
+            env.space.settings().has_long_extents() && env.cx.now < cold_at + LEFT_TO_CLEANERS_FOR;
         let is_calm = env.jobs.running(Kind::Repair) + env.jobs.running(Kind::Move) == 0;
         let is_due = match level.is_tight() {
-            true => (is_cold && !awaits_cleaner) || !self.is_cleaning_better(env.volumes, env.extents, env.space),
+            true => {
+                (is_cold && !awaits_cleaner) || !self.is_cleaning_better(env.volumes, env.extents, env.space)
+            }
             false => is_cold && is_calm && !repairs.wide.may_recur(env.cx),
         };
         if !is_due || env.cx.now < queue.not_before || env.space.useless_stripes().contains_key(&policy) {

@@ -124,7 +124,9 @@ impl SpaceAccounts {
         let level = self.level(policy.copies()).for_opening(open);
         let wish = open.slots.min(match open.purpose {
             // A gateway that knows nothing of crowding asks for all of its survivors, and expects a largest extent.
-            Purpose::Cleaning { .. } if self.summary.crowding.get().is_some() => self.settings.max_cleaned_slots(),
+            Purpose::Cleaning { .. } if self.summary.crowding.get().is_some() => {
+                self.settings.max_cleaned_slots()
+            }
             _ => self.settings.max_extent_slots,
         });
         let part_of = |bytes: u64, parts: u64| {
@@ -235,7 +237,8 @@ impl SpaceAccounts {
         let in_use: Vec<Scheme> = volumes.copies_in_use().map(Scheme::Copies).collect();
         let room_after =
             |placement: &Placement| self.map.room_after(&placement.nodes, placement.piece_bytes(), &in_use);
-        let striped = striped.filter(|it| copied.as_ref().is_none_or(|copied| room_after(copied) <= room_after(it)));
+        let striped =
+            striped.filter(|it| copied.as_ref().is_none_or(|copied| room_after(copied) <= room_after(it)));
         // Only a stripe may be longer than the largest extent, since no piece may.
         if striped.is_none() && slots > self.settings.max_extent_slots {
             return self.best_placement(cx, nodes, volumes, self.settings.max_extent_slots, open, limits);

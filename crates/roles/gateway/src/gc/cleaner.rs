@@ -24,7 +24,7 @@ use super::Checkpointer;
 use super::output::{Output, RUN_SLOTS};
 use super::victims::{Candidate, Group, by_output};
 use crate::error::IoError;
-use crate::extents::{Extents, Location, OpenError, Placed};
+use crate::extents::{Extents, Location, OpenError};
 use crate::fetch::{ExtentReader, Failure, ReadOptions, SLICE_SLOTS};
 use crate::log::Record;
 use crate::map::page::{self, StoredPage};
@@ -37,8 +37,6 @@ const SLICES_AT_ONCE: usize = (RUN_SLOTS / SLICE_SLOTS) as usize;
 /// One more call costs about as much as reading this many slots more.
 const SLOTS_PER_CALL: u32 = 8;
 const ADOPTIONS_AT_ONCE: usize = 512;
-const TRIES_FOR_A_BATCH: u32 = 10;
-const BETWEEN_TRIES: Duration = Duration::from_millis(30);
 /// Clients' requests go first after this many slots have been looked at or copied, which takes about 50 µs.
 pub(super) const SLOTS_PER_STEP: u32 = 64;
 
@@ -551,10 +549,14 @@ impl Round<'_> {
     /// begun, since its copies would take room and free none.
     async fn open_output(&mut self) -> Result<(), Stop> {
         let (cleaner, cell) = (self.cleaner, &self.cleaner.ownership.cell);
-        let cold = self.age >= cell.settings().encode_after || cell.space().under_pressure || cell.space().crowding() > 0.0;
+        let cold = self.age >= cell.settings().encode_after
+            || cell.space().under_pressure
+            || cell.space().crowding() > 0.0;
         let purpose = if self.is_copying_out { Purpose::CopyingOut } else { Purpose::Cleaning { cold } };
         let first_slots = self.victims.first().map_or(0, |&(_, slots)| slots);
-        let placed = self.place_output(purpose, first_slots).await?.inspect_err(|_| {
+        let slots = self.slots_to_come.min(self.most_slots);
+        let placed = cleaner.extents.open(purpose, slots, first_slots, Vec::new(), Vec::new()).await;
+        let placed = placed.inspect_err(|_| {
             cleaner.too_many_slots.set(Some(first_slots).filter(|_| !self.is_copying_out))
         })?;
         let output = self.output.insert(Output::new(&placed.extent, &cell.nodes));
@@ -573,23 +575,6 @@ impl Round<'_> {
             self.taken_victims = self.victims.iter().take_while(fits).count().max(1);
         }
         Ok(())
-    }
-
-    /// Where the outputs of others have taken the room, they soon give back more. To wait for that is cheaper than to read
-    /// a long batch again.
-    async fn place_output(&self, purpose: Purpose, first_slots: u32) -> Result<Result<Placed, OpenError>, Stop> {
-        let (cleaner, slots) = (self.cleaner, self.slots_to_come.min(self.most_slots));
-        let open = |least_slots| cleaner.extents.open(purpose, slots, least_slots, Vec::new(), Vec::new());
-        let read_slots = slots.min(self.batch.len() as u32);
-        if read_slots > RUN_SLOTS / 4 && !self.is_copying_out {
-            for _ in 0..TRIES_FOR_A_BATCH {
-                match open(read_slots.max(first_slots)).await {
-                    Err(OpenError::NoRoomYet) => cleaner.unless_cut(cleaner.ownership.host.sleep(BETWEEN_TRIES)).await?,
-                    placed => return Ok(placed),
-                }
-            }
-        }
-        Ok(open(first_slots).await)
     }
 
     async fn write_batch(&mut self) -> Result<(), Stop> {

@@ -230,13 +230,19 @@ impl Collector {
             most_slots: self.most_slots(),
             is_room_short: space.under_pressure,
             startable_groups: self.startable_groups(live),
-            takes_log_along: !at_rest && cell.settings().has_long_extents() && self.accounting.stripe_for_copies().is_some(),
+            takes_log_along: !at_rest
+                && cell.settings().has_long_extents()
+                && self.accounting.stripe_for_copies().is_some(),
         }
     }
 
     fn most_slots(&self) -> u32 {
         let settings = self.ownership.cell.settings();
-        if self.accounting.stripe_for_copies().is_some() { settings.max_cleaned_slots() } else { settings.max_extent_slots }
+        if self.accounting.stripe_for_copies().is_some() {
+            settings.max_cleaned_slots()
+        } else {
+            settings.max_extent_slots
+        }
     }
 
     fn startable_groups(&self, live: f64) -> usize {

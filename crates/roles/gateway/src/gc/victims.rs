@@ -236,8 +236,8 @@ fn needed_victims(ranked: &[Candidate], mut excess: f64, params: GcParams) -> us
         // Garbage that is spread thinly takes several extents of output to pay for one checkpoint.
         let is_worth_it = is_worth_a_round(&ranked[..taken]);
         let outputs = if is_worth_it { 1 } else { MAX_OUTPUTS };
-        let has_enough =
-            slots >= params.worthwhile_slots() && (excess <= 0.0 || (is_worth_it && (!params.is_room_short || params.takes_log_along)));
+        let has_enough = slots >= params.worthwhile_slots()
+            && (excess <= 0.0 || (is_worth_it && (!params.is_room_short || params.takes_log_along)));
         if has_enough || (slots > 0 && slots + extent.live_slots() > outputs * params.most_slots) {
             return taken;
         }

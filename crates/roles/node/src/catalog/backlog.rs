@@ -182,7 +182,8 @@ impl Backlog {
 
     /// Whether slots stay for as long as the journal can keep them, since they are likely to be deleted meanwhile.
     fn awaits_cleaners(&self, now: Instant) -> bool {
-        self.are_spindles_busy && (self.shortage_is_recent_until..self.urgent_cleaning_is_recent_until).contains(&now)
+        self.are_spindles_busy
+            && (self.shortage_is_recent_until..self.urgent_cleaning_is_recent_until).contains(&now)
     }
 
     pub fn note_shortage(&mut self, now: Instant) {
@@ -290,7 +291,9 @@ impl Backlog {
         // A few stale entries are dropped each time, so that the queue cannot grow without bound.
         while self.ready.pop_front_if(|piece| !self.tails.contains_key(piece)).is_some() {}
         self.schedule_for_room(fill, space, now);
-        if (self.next_look_for_spare_rounds..self.spare_rounds_until).contains(&now) && !self.awaits_cleaners(now) {
+        if (self.next_look_for_spare_rounds..self.spare_rounds_until).contains(&now)
+            && !self.awaits_cleaners(now)
+        {
             self.next_look_for_spare_rounds = now + BETWEEN_LOOKS_FOR_SPARE_ROUNDS;
             self.schedule_rounds(true, |_| true, fill, space, now);
         }
@@ -304,8 +307,7 @@ impl Backlog {
     /// How many slots the journal gathers before it destages pieces that are ready.
     fn delayed_slots(&self, now: Instant) -> u32 {
         let fill = if self.awaits_cleaners(now) { FILL_WHILE_AWAITING_CLEANERS } else { LOW_FILL };
-        let for_busy_spindles =
-            if self.are_spindles_busy { self.nominal_slots as f32 * fill } else { 0.0 };
+        let for_busy_spindles = if self.are_spindles_busy { self.nominal_slots as f32 * fill } else { 0.0 };
         (self.nominal_slots.saturating_sub(ESSENTIAL_SLOTS) / 2).max(for_busy_spindles as u32)
     }
 
@@ -390,15 +392,16 @@ mod tests {
     use crate::format::{FlashGeometry, SpindleGeometry};
 
     #[test]
-    fn a_piece_that_is_ready_waits_for_busy_spindles_until_the_journal_is_half_full_and_longer_for_cleaners() {
+    fn a_piece_that_is_ready_waits_for_busy_spindles_until_the_journal_is_half_full_and_longer_for_cleaners()
+    {
         let (spindle, mut space) = (DeviceId(1), Space::default());
         space.add_spindle(spindle, SpindleGeometry::of(64 << 20).unwrap());
         space.set_access(spindle, Access::Full);
         let is_due = |(are_spindles_busy, is_cleaning_urgent), slots| {
             let mut backlog = Backlog { are_spindles_busy, ..Backlog::new(1000) };
             if is_cleaning_urgent {
- backlog.note_urgent_cleaning(Instant(0));
- }
+                backlog.note_urgent_cleaning(Instant(0));
+            }
             let first = Address::at(FlashGeometry::JOURNAL_OFFSET);
             (0..slots)
                 .for_each(|index| backlog.add(PieceId(1), spindle, index, first.after(index), Instant(0)));

@@ -89,10 +89,12 @@ impl GarbageAllowance {
         let fits_now = rooms.iter().map(|room| ratio_for(room.now_bytes)).fold(MAX_ALLOWANCE, f64::min);
         // Logs take less room once the cell is cramped, so what they take now does not decide whether it is.
         let is_cramped = |room: &SpareRoom| {
-            (LEAST_ALLOWANCE_FOR_ONE_LOSS..LEAST_PLANNED_ALLOWANCE).contains(&ratio_for(room.after_one_loss_bytes))
+            (LEAST_ALLOWANCE_FOR_ONE_LOSS..LEAST_PLANNED_ALLOWANCE)
+                .contains(&ratio_for(room.after_one_loss_bytes))
         };
         let least_for = |room: &SpareRoom| match is_cramped(room) {
-            true => ratio_for(room.after_one_loss_bytes.saturating_sub(room.log_bytes)).max(LEAST_ALLOWANCE_FOR_ONE_LOSS),
+            true => ratio_for(room.after_one_loss_bytes.saturating_sub(room.log_bytes))
+                .max(LEAST_ALLOWANCE_FOR_ONE_LOSS),
             false => LEAST_PLANNED_ALLOWANCE,
         };
         self.is_cramped = rooms.iter().any(is_cramped);

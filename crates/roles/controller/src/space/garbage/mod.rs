@@ -67,15 +67,17 @@ impl SpaceAccounts {
     /// a half where only the last room is left.
     pub(super) fn crowding(&self, volumes: &Volumes) -> f32 {
         let (least, most) = LEAST_AND_MOST_LAST_SHARE;
-        let last =
-            (LAST_SHARE / volumes.heads().max(1) as f32).clamp(least, most);
+        let last = (LAST_SHARE / volumes.heads().max(1) as f32).clamp(least, most);
         let of_level = |copies| {
             let level = self.level(copies);
             let room_bytes = level.free_bytes.saturating_sub(level.gc_bytes);
             let room = (room_bytes as f32 / (level.tight_bytes() - level.gc_bytes).max(1) as f32).min(1.0);
             if room < last { 1.0 - room / last / 2.0 } else { (1.0 - room) / (1.0 - last) / 2.0 }
         };
-        volumes.copies_in_use().map(of_level).fold(if self.garbage.allowance.is_cramped { LEAST_CROWDING } else { 0.0 }, f32::max)
+        volumes
+            .copies_in_use()
+            .map(of_level)
+            .fold(if self.garbage.allowance.is_cramped { LEAST_CROWDING } else { 0.0 }, f32::max)
     }
 
     pub(super) fn decide_garbage_allowance(
@@ -110,7 +112,9 @@ impl SpaceAccounts {
                 now_bytes: spare_bytes
                     .min(((spare_bytes - beside_bytes) as f64 / allowance::GARBAGE_SHARE) as u64),
                 after_loss_bytes: capacities.find_map(|&bytes| raw(bytes).checked_sub(live_bytes)),
-                after_one_loss_bytes: raw(level.capacity_after_losses[0]).checked_sub(live_bytes.saturating_sub(log_bytes)).map_or(0, |bytes| bytes + raw(level.growth_bytes - level.gc_bytes)),
+                after_one_loss_bytes: raw(level.capacity_after_losses[0])
+                    .checked_sub(live_bytes.saturating_sub(log_bytes))
+                    .map_or(0, |bytes| bytes + raw(level.growth_bytes - level.gc_bytes)),
                 log_bytes,
             });
         }
