@@ -25,6 +25,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 pub(super) const STUCK_AFTER: Duration = Duration::from_millis(400);
 /// While many spindles have long queues, a read is waited for this much longer before it counts as stuck.
 const LONGEST_QUEUE: Duration = Duration::from_secs(4);
+/// A cleaner's read goes last at a busy spindle, and may wait this long there. To decode it would only make four more.
+const BACKGROUND_QUEUE: Duration = Duration::from_secs(2);
 
 /// Why a piece is read around. Other nodes keep its slots on flash only if it is unavailable.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,11 +50,13 @@ impl ExtentReader {
             if self.may_hedge(first, piece_read) && self.nodes().hedges.spend(cost) {
                 piece_read.node.suspect();
             } else {
-                select(
-                    pin!(piece_read.node.found_frozen_or_unresponsive()),
-                    pin!(self.until_stuck(&piece_read.node)),
-                )
-                .await;
+                let is_stuck = async {
+                    if piece_read.read.class == Class::Background {
+                        self.host().sleep(BACKGROUND_QUEUE).await;
+                    }
+                    self.until_stuck(&piece_read.node).await;
+                };
+                select(pin!(piece_read.node.found_frozen_or_unresponsive()), pin!(is_stuck)).await;
             }
         };
         self.read_hedged(first, piece_read, direct, is_time).await
