@@ -28,6 +28,8 @@ const SHORTAGE_IS_RECENT_FOR: Duration = Duration::from_secs(30);
 const LOW_FILL: f32 = 0.5;
 /// A crowded cell's cleaners delete a log's extents within seconds. Busy spindles then destage only above this fill.
 const FILL_WHILE_AWAITING_CLEANERS: f32 = 0.85;
+/// A smaller journal does not hold a second of a busy node's writes.
+const LEAST_SLOTS_TO_AWAIT_CLEANERS: u32 = 4000;
 const CLEANING_IS_RECENT_FOR: Duration = Duration::from_secs(3);
 /// Above this fill, every spindle destages, and freeing space soon matters more than saving seeks later.
 const CRITICAL_FILL: f32 = 0.9;
@@ -182,8 +184,9 @@ impl Backlog {
 
     /// Whether slots stay for as long as the journal can keep them, since they are likely to be deleted meanwhile.
     fn awaits_cleaners(&self, now: Instant) -> bool {
-        self.are_spindles_busy
-            && (self.shortage_is_recent_until..self.urgent_cleaning_is_recent_until).contains(&now)
+        self.nominal_slots >= LEAST_SLOTS_TO_AWAIT_CLEANERS
+            && self.are_spindles_busy
+            && now < self.urgent_cleaning_is_recent_until
     }
 
     pub fn note_shortage(&mut self, now: Instant) {
@@ -319,8 +322,9 @@ impl Backlog {
     /// is idle would queue small pieces ahead of those that have grown large by the time that it is free.
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
         let high = match () {
-            _ if now < self.shortage_is_recent_until => HIGH_FILL_AFTER_SHORTAGE,
+            // To destage more after a shortage would slow the cleaners, and so cause the next.
             _ if self.awaits_cleaners(now) => FILL_WHILE_AWAITING_CLEANERS,
+            _ if now < self.shortage_is_recent_until => HIGH_FILL_AFTER_SHORTAGE,
             _ => HIGH_FILL,
         };
         let needs_room = |backlog: &Self| fill > CRITICAL_FILL || backlog.has_more_waiting_than(high);
@@ -398,7 +402,7 @@ mod tests {
         space.add_spindle(spindle, SpindleGeometry::of(64 << 20).unwrap());
         space.set_access(spindle, Access::Full);
         let is_due = |(are_spindles_busy, is_cleaning_urgent), slots| {
-            let mut backlog = Backlog { are_spindles_busy, ..Backlog::new(1000) };
+            let mut backlog = Backlog { are_spindles_busy, ..Backlog::new(4000) };
             if is_cleaning_urgent {
                 backlog.note_urgent_cleaning(Instant(0));
             }
@@ -406,10 +410,10 @@ mod tests {
             (0..slots)
                 .for_each(|index| backlog.add(PieceId(1), spindle, index, first.after(index), Instant(0)));
             backlog.update_readiness(PieceId(1), true);
-            !backlog.take_due(slots as f32 / 1000.0, &space, Instant(0)).is_empty()
+            !backlog.take_due(slots as f32 / 4000.0, &space, Instant(0)).is_empty()
         };
-        let due_at = |state| (300..1000).step_by(10).find(|&slots| is_due(state, slots));
-        assert_eq!([(false, true), (true, false), (true, true)].map(due_at), [300, 510, 860].map(Some));
+        let due_at = |state| (300..4000).step_by(100).find(|&slots| is_due(state, slots));
+        assert_eq!([(false, true), (true, false), (true, true)].map(due_at), [300, 2100, 3500].map(Some));
     }
 
     #[test]
