@@ -96,6 +96,9 @@ A scenario killed the controllers at 100 moments after each event, with one volu
 | The store is erased | 80 ms | None | None |
 | Nodes and controllers restart | 120 ms | Up to 6.6 s | Up to 6.7 s |
 
+On real processes, three volumes changed gateways up to four times a second, which keeps changing the gateways' shares, and then the controllers were killed. A writer at each of three gateways stayed where it was.
+Before, 10 of 45 writers stopped, in 6 of 15 outages. Now 3 of 90 did, all in one of 30 outages, which was not traced. The machine was overloaded both times, and no answer was wrong.
+
 **We had blamed the order of ending and giving, but most of the gap was idle.** The next credit waited for a tick, and then for a renewal that the leader was holding for 0.4 s. These changes were not tried apart:
 
 - The next credit is given in the step that ends the last, and a held renewal is answered as soon as there is a new credit or roster.
@@ -107,6 +110,7 @@ A change of recorders would still have its moment without a roll.
 
 **A permit cannot go along with a move between threads,** though that was our first plan. A new connection that finds the writer's epoch over tells nobody, since any later writer has claimed after its lookup. A carried permit would break that, and a late write could land.
 So the writer claims again at once, exactly as its next write would. It does not if a connection has been opened since its last write, or the target of a migration would be shut out.
+The price is that a connection which is opened during the move itself may have to connect again before it can take over, as if the writer had written just then.
 
 **The blackout is a limit.** Restarted recorders cannot say that no leader ran ahead, so the leader gives no roll for 6.4 s. A gateway whose lease has lapsed serves nothing during that time anyway.
 

@@ -65,6 +65,17 @@ These ran on real processes with etcd and eight nodes, in the test profile on an
 | A gateway freezes, and clients give each of two paths 2 s | 2.3 to 2.5 s. With 0.2.0 and 5 s for each path, 6.0 to 6.3 s | 3 each |
 | The same, with 1 s for each path | 3.2 s, probably since they are back on the dead path when the lease ends | 3 |
 
+A release build of 4fa8aa29 ran these three times each on eight quiet cores, with eight volumes at 2,000 op/s.
+
+| A gateway | The longest stall |
+|---|---|
+| Is killed and started again | 0.14 to 0.18 s |
+| Is killed, and its clients have a second path | 2.4 to 2.7 s |
+| Freezes, and they give each path 2 s | 2.4 to 2.5 s |
+| Freezes, and they give each path 1 s | 3.1 s |
+
+So the 3 s hold for a client that gives a silent path about 2 s. `control-faults` gives it 4 s. Its longest stall was 4.7 s on quiet cores, and 6.8 s in two runs on an overloaded machine, probably since gateways then take long leases.
+
 ## At a thousand nodes
 
 On one quiet machine of 32 cores, `thousand` passed in its one run. While two large nodes were lost it had 49,946 op/s, a read p99 of 2.8 ms and a longest stall of 51 ms. Nearly idle, it took 1.1 cores.

@@ -70,6 +70,10 @@ It ran twice, with the test profile on eight cores of an overloaded machine.
 
 The first extent was opened just as the last inventory had been compared. Why it took the further 28 s has not been traced.
 
+Two runs of release builds on eight quiet cores, the second of 4fa8aa29, listed every extent after 12.3 and 14.2 s. They opened an extent after 17.9 and 22.9 s, and had compared every inventory after 27.0 and 29.5 s. Neither had a failover.
+
+4fa8aa29 also passed the outside check `lose-the-store` with an empty store, a backup and an old copy, each with and without a blackout, and the reproduction of M12. Each ran once, and every block was right.
+
 ## Waiting after a blackout (M3)
 
 Twelve nodes in four racks served nothing while two empty nodes stayed away, because witnesses were counted by domain. With two recorders in each rack, two silent nodes and one rack that has gone back are four of eight, and a quorum is five. So the cell serves.
