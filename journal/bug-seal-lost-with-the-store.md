@@ -51,6 +51,8 @@ We then went through everything else that such a leader shows to gateways.
 | A snapshot's deletion | The owner kept the higher revision, by which it had inherited extents. Each checkpoint that deleted those was refused, so the volume closed again and again | A grant's record replaces the gateway's, unless another has come since the claim |
 | Another command, such as a cap | The owner kept the change | A leader that hears of a higher revision from the owner raises its own above that |
 | A grant | Its epoch was given out again. A late `Release` or `Seal` from the first holder would then have passed for the second's, where gateways have no credentials. We found this by reading | A volume's first grant in each term skips a random number of epochs, as sessions do |
+| A whole term | Its number was used again, and so were its fencing tokens. An older connection could then have the higher one, and write after a newer. We found this by reading | A lookup says if its term has saved nothing. The gateway then relies on that term as on an unsaved grant, and a writer's claim waits for a renewal in the new term |
+| A volume's growth | An NVMe host that was connected could write to the new size, which then vanished. We found this by reading | While nothing can be saved, renewals leave out the records of volumes whose change is not saved |
 
 **The first attempt failed.** A recovery marked every volume's record, and made its epoch and revision skip. Three of 150 seeds then failed. A store that goes back only to what was saved needs no recovery,
 so nothing was marked. No term can tell that case from an ordinary failover, and so the fixes now hold in every term.
@@ -58,15 +60,10 @@ so nothing was marked. No term can tell that case from an ordinary failover, and
 **Two more corrections.** `Nowhere` was first given as soon as writes were not admitted. Three seeds then had a trim refused in a mass failure, which trims wait out. It now comes when a trim would be refused.
 And in one seed a detach was decided on attachments that were then lost. It found nothing to end and succeeded, and their repeated calls then brought them back. A change that names a later revision than the store has is now refused.
 
-A release could not simply wait until it is saved, since its gateway claims the volume again only after the answer. Each row has a scenario in the same file, which fails with the fixes switched off.
+A release could not simply wait until it is saved, since its gateway claims the volume again only after the answer. Each row has a scenario, which fails with the fixes switched off.
 
 ## What is left
 
 If the owner dies as well, its successor finds the end of such an extent anew, as it does after any crash.
 
-An owner can hear of a volume's growth that is then lost with the store. The command was not confirmed, and new NBD clients wait until it is. But an NVMe host that is connected may see the size, and write there.
-Those blocks should be out of reach until the command is given again, as [after a restore](bug-restored-size.md). We did not try that.
-
 In one seed with 14 losses of the store, two nodes kept pieces that no record names, and status warned of them. We think that they came from a recovered store that saved nothing before it was lost in turn.
-
-A term's number, from which fencing tokens are made, can be used twice if the first term of that number saved nothing. No seed has shown harm from that, and we did not work out whether there can be any.

@@ -81,6 +81,8 @@ pub struct LookedUp {
     pub standing: Added<9, Standing>,
     /// Whether a directory has compared the cell's names with those of all others. If not, the gateway must.
     pub is_name_checked: Added<9, bool>,
+    /// The token's term has saved nothing, so a store that lacks this version may give the same tokens again.
+    pub unsaved_version: Added<10, MetadataVersion>,
 }
 
 /// Whether a volume's owner must [hear of](crate::forward::Operation::Open) a new connection that may write, before its

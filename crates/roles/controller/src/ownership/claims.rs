@@ -41,7 +41,14 @@ impl Volumes {
         let standing = Added::always(standing);
         self.note_lookup(info.id);
         let (is_name_checked, fencing_token) = (Added::default(), self.issue_fencing_token(cx));
-        Some(LookedUp { info, attachments, standing, is_name_checked, fencing_token })
+        Some(LookedUp {
+            info,
+            attachments,
+            standing,
+            is_name_checked,
+            fencing_token,
+            unsaved_version: Added::default(),
+        })
     }
 
     pub(super) fn issue_fencing_token(&mut self, cx: &Context) -> FencingToken {

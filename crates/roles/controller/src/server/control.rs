@@ -10,7 +10,7 @@ use weir_core::compat::Added;
 use weir_core::{Epoch, VolumeId};
 use weir_wire::control::{
     Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello, Join,
-    LeaseGrant, NotActive, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
+    LeaseGrant, LookedUp, Lookup, NotActive, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
 };
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::versions::{Meet, Met};
@@ -102,9 +102,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         }),
         ControlCall::Lookup(call, to) => dispatcher.answer(to, |leader| {
             let asked = call.clone();
-            let look_up =
-                move |leader: Rc<Leader>| leader.confirmed(leader.decide(|state| state.lookup(&call)));
-            once(leader, move |state| state.answers_lookup(&asked), look_up)
+            once(leader, move |state| state.answers_lookup(&asked), |leader| look_up(leader, call))
         }),
         ControlCall::ListNames(_, to) => answer_from_records(dispatcher, to, |state| state.volumes().names()),
         ControlCall::ListNamesOf(call, to) => {
@@ -290,6 +288,15 @@ where
     }
 }
 
+fn look_up(leader: Rc<Leader>, call: Lookup) -> impl Future<Output = Answer<Option<LookedUp>>> {
+    let found = leader.confirmed(leader.decide(|state| state.lookup(&call)));
+    async move {
+        let found = found.await?;
+        let unsaved_version = leader.look(ControllerState::version_of_unsaved_term);
+        Ok(found.map(|found| LookedUp { unsaved_version, ..found }))
+    }
+}
+
 fn heartbeat(
     leader: Rc<Leader>,
     beat: Heartbeat,
@@ -364,7 +371,10 @@ fn renew(
         // A gateway would hold the version of a wrong store against the right one. It takes its first from a grant.
         let kept = seen.filter(|_| !leader.look(ControllerState::may_spread_versions));
         let metadata_version = kept.unwrap_or(leader.shown_version());
-        Ok(reply.map(|renewal| Renewal { lease, metadata_version, ..renewal }))
+        Ok(reply.map(|mut renewal| {
+            leader.look(|state| renewal.notifications.retain(|it| state.may_show(it)));
+            Renewal { lease, metadata_version, ..renewal }
+        }))
     }
 }
 

@@ -20,6 +20,7 @@ impl ControllerState {
         if renew.relies_on.get().into_iter().flatten().any(|&version| !self.cell.follows(version)) {
             return Err(Refusal::SessionEnded);
         }
+        self.sessions.note_reliances_checked(id);
         let revives = Policy::COPIES.map(|copies| {
             self.sessions.is_surely_not_replaced(
                 self.cx.now,
@@ -168,7 +169,10 @@ impl ControllerState {
         if !self.sessions.contains_key(&claim.session) {
             return Err(Refusal::SessionEnded);
         }
-        if !self.is_validated() {
+        let has_doubtful_token = claim.writer.is_some()
+            && self.nodes.has_recorders()
+            && self.sessions[&claim.session].may_rely_on_lost_term;
+        if !self.is_validated() || has_doubtful_token {
             return Ok(Claimed::Wait);
         }
         if self.volumes.is_in_doubt(claim.volume) {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use weir_core::compat::Added;
 use weir_core::{Epoch, MetadataVersion, NodeId, VolumeId};
 use weir_wire::AdminError;
-use weir_wire::control::{Claimed, Lookup, Purpose};
+use weir_wire::control::{Claimed, Lookup, Notification, Purpose};
 use weir_wire::snapshots::volume_name_of;
 
 use super::ControllerState;
@@ -106,6 +107,24 @@ impl ControllerState {
 
     pub fn is_volume_saved(&self, volume: VolumeId) -> bool {
         self.unsaved_volumes.get(&volume).is_none_or(|&ticket| self.nodes.is_saved(ticket))
+    }
+
+    /// An NVMe host would write to a size that may yet be lost. Whatever is held back here is sent again if it is needed.
+    pub fn may_show(&self, notification: &Notification) -> bool {
+        let info = match notification {
+            Notification::Altered(info) | Notification::Adopt(info) | Notification::Review(info) => info,
+            Notification::Cut(order) => &order.info,
+            Notification::Survey(order) => &order.info,
+            _ => return true,
+        };
+        !self.nodes.has_recorders() || self.recording().progress().can_save || self.is_volume_saved(info.id)
+    }
+
+    /// Returns a version of this term, if its number could still be given to another.
+    pub fn version_of_unsaved_term(&self) -> Added<10, MetadataVersion> {
+        let gate =
+            self.recorders_gate().filter(|_| self.nodes.has_recorders() && !self.recording().is_saved(1));
+        gate.map(|gate| Added::new(gate, self.cx.metadata_version)).unwrap_or_default()
     }
 
     /// A store that lacked the volume's new extent or writer would lose its writes, or let an older one land on them.

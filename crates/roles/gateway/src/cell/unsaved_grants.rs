@@ -2,6 +2,7 @@
 //!
 //! A store that is recovered may lack such a grant, and have another owner for the volume. So every renewal names their
 //! versions, and a leader that lacks one refuses it. A grant is used only once a renewal that names it has been answered.
+//! The same goes for a fencing token from a term that has saved nothing.
 
 use weir_core::{MetadataVersion, SessionId};
 
@@ -16,7 +17,9 @@ struct Reliance {
 
 impl UnsavedGrants {
     pub fn add(&mut self, session: SessionId, version: MetadataVersion) {
-        self.0.push(Reliance { session, version, is_confirmed: false });
+        if !self.0.iter().any(|it| (it.session, it.version) == (session, version)) {
+            self.0.push(Reliance { session, version, is_confirmed: false });
+        }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -89,6 +89,11 @@ impl Membership {
                     Either::Left((volume, _)) => volume?,
                     Either::Right(_) => continue,
                 };
+            if let Some((session, &version)) = session.zip(volume.unsaved_version.get()) {
+                self.shared.unsaved_grants().add(session, version);
+                let is_named = || !self.shared.unsaved_grants().awaits_renewal(session, version);
+                self.state_changed.until(|| self.session() != Some(session) || is_named()).await;
+            }
             self.state_changed.until(|| self.session().is_some() || self.is_refused.get()).await;
             if self.session() == session {
                 // A client now depends on the session's store. But one without nodes is empty, and the answer has come

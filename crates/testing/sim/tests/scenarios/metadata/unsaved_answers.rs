@@ -209,3 +209,26 @@ fn two_terms_that_begin_with_the_same_records_give_out_different_epochs() {
     });
     assert_ne!(first, second);
 }
+
+/// The second term has too few recorders to save anything, so the term after the rollback gets its number.
+#[test]
+fn a_connection_from_a_term_that_was_lost_does_not_write_after_a_newer_one() {
+    let cluster = Cluster::new(0, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(7) });
+    let volume = replicated(&cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.world.run_for(30 * SECOND);
+    let (saved, disks) = (cluster.stores[0].image(), [4, 5].map(|node| (node, cluster.image_of(node))));
+    (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+    cluster.restart(Controller(0));
+    cluster.world.run_for(20 * SECOND);
+    let [.., older] = [(); 8].map(|()| cluster.attach(&volume, 0));
+
+    cluster.world.reset_connections("c0");
+    [Controller(0), Node(6)].into_iter().for_each(|machine| cluster.process(machine).lose_power());
+    disks.iter().for_each(|(node, image)| cluster.roll_back(*node, image));
+    cluster.stores[0].replace(saved);
+    cluster.heal_but_for(&[6]);
+    cluster.world.run_for(20 * SECOND);
+    cluster.attach(&volume, 0).write(0..1);
+    assert_ne!(older.try_write(0..1), Outcome::Done);
+}

@@ -383,3 +383,23 @@ fn a_bad_command_gets_an_error_and_changes_nothing() {
     }
     assert!(cluster.wait("a read", path.read(0, BLOCKS * BLOCK)).unwrap().iter().all(|&byte| byte == 0));
 }
+
+#[test]
+fn a_host_can_write_to_a_new_size_only_once_that_would_outlast_the_store() {
+    let (cluster, volume, uris) = attached(0, false);
+    let path = cluster.connect_over_nvme(&volume, &uris[0], patient()).unwrap();
+    write_insistently(&path, 0);
+    let old_bytes = path.controller().size_bytes();
+    let write_beyond = || cluster.wait("a write", path.controller().write(old_bytes, vec![1; 4096].into()));
+    (0..cluster.shape.nodes()).for_each(|node| crate::cut_off(&cluster, weir_sim::Machine::Node(node)));
+    let grow = GrowVolume { name: "disk".into(), size_bytes: 2 * old_bytes, seen: Default::default() };
+    assert!(!matches!(cluster.try_ask(&grow), Some(Ok(_))));
+    path.verify(0..1);
+    cluster.world.run_for(2 * SECOND);
+    assert!(matches!(write_beyond(), Err(HostError::Failed(Status::OUT_OF_RANGE))));
+    cluster.heal();
+    cluster.wait_until("the new size", || {
+        path.verify(0..1);
+        write_beyond().is_ok()
+    });
+}
