@@ -501,3 +501,6 @@ That is the late write which [is now refused by default](bug-migration.md#late-w
 and runs 30 timings that must all pass. The cause has a test of its own in the controller.
 
 `a_client_that_draws_out_its_handshake_does_not_outlast_a_deletion_whether_or_not_its_gateway_is_away` took a short write for a whole one. It now sends the rest, and asserts the same.
+
+`a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant` claims a volume behind its gateway's back. A new term now [has that gateway take it](bug-seal-lost-with-the-store.md#its-siblings), which rightly ends the tenure.
+The test claims again 1 s after the failover, where it waited 12 s, and asserts the same.

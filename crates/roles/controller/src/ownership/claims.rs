@@ -194,15 +194,6 @@ impl Volumes {
         }
     }
 
-    /// Call this before a grant. A history that the store has lost may have given the next epochs to gateways whose calls
-    /// are still on their way. The term's nonce is random, so its first grant misses those.
-    pub fn skip_unsaved_epochs(&mut self, cx: &Context, id: VolumeId) {
-        let volume = self.volume_mut(id);
-        if std::mem::take(&mut volume.may_have_lost_epochs) {
-            volume.record.epoch.0 += cx.metadata_version.term_nonce.0 % (1 << 24);
-        }
-    }
-
     /// Makes the session the volume's owner, in a new epoch.
     pub fn set_owner(
         &mut self,
@@ -227,6 +218,11 @@ impl Volumes {
                 .filter(|tenure| tenure.claimant == claimant)
                 .unwrap_or(Tenure { claimant, began: record.epoch })
         });
+        // A history that the store has lost may have given the next epochs to gateways whose calls are still on their way.
+        // The term's nonce is random, so this misses those. Nothing was written in them, so the tenure covers them.
+        if std::mem::take(&mut volume.may_have_lost_epochs) {
+            record.epoch.0 += cx.metadata_version.term_nonce.0 % (1 << 24);
+        }
         record.owner = Some(session);
         record.has_new_policy = false;
         if let Some(writers) = new_writers {

@@ -205,7 +205,6 @@ impl ControllerState {
 
         self.volumes.update_default_caps(&mut self.cx, &mut self.sessions, &self.tenants, id);
         let rested = self.volumes.rest_of(self.cx.now, self.began, id);
-        self.volumes.skip_unsaved_epochs(&self.cx, id);
         self.volumes.set_owner(&mut self.cx, &mut self.sessions, id, session, claimant, new_writers);
         self.versions.forget_readers();
         let record = &self.volumes[id].record;

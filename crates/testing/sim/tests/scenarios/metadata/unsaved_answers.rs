@@ -232,3 +232,12 @@ fn a_connection_from_a_term_that_was_lost_does_not_write_after_a_newer_one() {
     cluster.attach(&volume, 0).write(0..1);
     assert_ne!(older.try_write(0..1), Outcome::Done);
 }
+
+#[test]
+fn skipped_epochs_do_not_make_the_first_write_to_a_shared_volume_seem_late() {
+    let cluster = Cluster::new(0, Shape::roomy(4));
+    let volume = cluster.create_volume("disk", 8, crate::copies(2), true);
+    cluster.restart(Controller(0));
+    cluster.world.run_for(20 * SECOND);
+    cluster.share(&volume, 0).write(0..8);
+}

@@ -100,7 +100,8 @@ fn a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant() {
     };
     let (began, first) = tenure_of(1);
     cluster.restart(cluster.active_controller());
-    cluster.world.run_for(2 * LEASE);
+    // After a few seconds the session's real gateway would be asked to take the volume, as another claimant.
+    cluster.world.run_for(SECOND);
     assert_eq!((began, tenure_of(1).0), (first, first));
     let (began, epoch) = tenure_of(2);
     assert_eq!(began, epoch);
