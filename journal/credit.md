@@ -98,6 +98,7 @@ A scenario killed the controllers at 100 moments after each event, with one volu
 
 On real processes, three volumes changed gateways up to four times a second, which keeps changing the gateways' shares, and then the controllers were killed. A writer at each of three gateways stayed where it was.
 Before, 10 of 45 writers stopped, in 6 of 15 outages. Now 3 of 90 did, all in one of 30 outages, which was not traced. The machine was overloaded both times, and no answer was wrong.
+The audit's `credit-swap-2` had a stalled writer with seed 2 on a77f192c. On 4fa8aa29 it held with seeds 2 to 4, but a seed does not fix its timing, so it can still meet the gap.
 
 **We had blamed the order of ending and giving, but most of the gap was idle.** The next credit waited for a tick, and then for a renewal that the leader was holding for 0.4 s. These changes were not tried apart:
 
