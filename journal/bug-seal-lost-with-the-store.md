@@ -66,4 +66,7 @@ A release could not simply wait until it is saved, since its gateway claims the 
 
 If the owner dies as well, its successor finds the end of such an extent anew, as it does after any crash.
 
-In one seed with 14 losses of the store, two nodes kept pieces that no record names, and status warned of them. We think that they came from a recovered store that saved nothing before it was lost in turn.
+In two seeds with the fault made frequent, nodes kept pieces that no record names, and status warned of them. We think that they came from a recovered store that saved nothing before it was lost in turn.
+That is a known issue, and has no test. The second of them was the only failure among the last 833 such seeds, which ran on three builds.
+
+A gateway that does not own a volume keeps a revision that was lost until it owns the volume or drops its route. Lists of clients still carry the records of volumes whose growth is not saved. No seed has shown harm from either.
