@@ -60,6 +60,19 @@ so nothing was marked. No term can tell that case from an ordinary failover, and
 **Two more corrections.** `Nowhere` was first given as soon as writes were not admitted. Three seeds then had a trim refused in a mass failure, which trims wait out. It now comes when a trim would be refused.
 And in one seed a detach was decided on attachments that were then lost. It found nothing to end and succeeded, and their repeated calls then brought them back. A change that names a later revision than the store has is now refused.
 
+**The random skip made epochs fall.** After a loss the next epoch is lower than the lost one in half of all cases, where that had been rare. An independent review found that a gateway which had only forwarded
+under the lost epoch then took the writer's for over, did not tell the owner of a new connection, and so let a late write land. We went through every comparison of epochs. Nodes make none.
+
+| Where a gateway compares epochs | What it does now |
+|---|---|
+| Whether the owner need be told of a new connection | A later epoch counts only if the controller names it after the lookup. An earlier one is believed after two answers. Only the first has a scenario |
+| Whether a silent owner has been replaced | Any other epoch counts |
+| How far the owners' logs have come, for repeats of writes | That is forgotten when a lower epoch is named, and a new epoch's position replaces the old |
+| Whether an epoch has been released | That is forgotten with the session |
+| Its own lost grant | Nothing new, since its session ends |
+| A write sequence above the owner's | Nothing new, since the write is refused as a conflict |
+| A write sequence in an epoch that the owner has since skipped | The owner remembers what it skipped, and refuses that write too |
+
 A release could not simply wait until it is saved, since its gateway claims the volume again only after the answer. Each row has a scenario, which fails with the fixes switched off.
 
 ## What is left
@@ -70,3 +83,5 @@ In two seeds with the fault made frequent, nodes kept pieces that no record name
 That is a known issue, and has no test. The second of them was the only failure among the last 833 such seeds, which ran on three builds.
 
 A gateway that does not own a volume keeps a revision that was lost until it owns the volume or drops its route. Lists of clients still carry the records of volumes whose growth is not saved. No seed has shown harm from either.
+
+One case with a lost epoch was found by reading, and left. A gateway that forwarded under it does not catch up with a grant whose answer it has missed, until it next claims the volume.

@@ -312,7 +312,7 @@ impl Route {
             match host.timeout(BETWEEN_INQUIRIES, &mut answer).await {
                 Ok(answer) => return Ok(Some(answer)),
                 Err(_) if link.times_heard() != times_heard => {}
-                Err(_) if self.owners_epoch() > Some(epoch) => return Ok(None),
+                Err(_) if self.has_owner_other_than(epoch) => return Ok(None),
                 Err(_) => self.inquire(&host)?,
             }
         }
@@ -336,6 +336,11 @@ impl Route {
             Owner::Elsewhere(_, epoch) => Some(*epoch),
             Owner::Unknown => None,
         }
+    }
+
+    /// The next epoch is a lower one if this one has been lost with the store.
+    fn has_owner_other_than(&self, epoch: Epoch) -> bool {
+        self.owners_epoch().is_some_and(|known| known != epoch)
     }
 
     fn has_heard_from_owner(&self, now: Instant) -> bool {
@@ -491,6 +496,7 @@ impl Route {
             }
             Ok(Claimed::Elsewhere { address, epoch }) => {
                 self.last_writers.take();
+                self.forget_progress_after(epoch);
                 self.claims.update(Claims::after_loss);
                 Owner::Elsewhere(routes.peer(cell, address), epoch)
             }
@@ -590,6 +596,7 @@ impl Route {
             volume.ownership.close();
         }
         self.last_writers.borrow_mut().forget_eviction();
+        self.released.take();
         self.disconnect_clients();
     }
 

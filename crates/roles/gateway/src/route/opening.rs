@@ -81,29 +81,38 @@ impl Route {
         writers_epoch: Option<Epoch>,
         caller: &dyn Caller,
     ) -> Result<WriteSequence, IoError> {
-        let (mut pauses, mut failures) = (0, 0);
+        // A later epoch that we knew before may have been lost with the store, so the controller must name it again.
+        if let Some(known) = self.owners_epoch().filter(|&known| writers_epoch.is_some_and(|it| known > it)) {
+            self.forget_owner(known);
+        }
+        let (mut pauses, mut failures, mut inquiries) = (0, 0, 0);
         loop {
             let owner = match self.usable_owner() {
                 Owner::Unknown => self.find_owner(caller).await?,
                 usable => usable,
             };
+            // The first answer may be older than the lookup. If the second names an earlier epoch too, the writer's is lost.
+            let is_outdated = |epoch| Some(epoch) < writers_epoch && inquiries < 2;
             match owner {
                 _ if writers_epoch.is_some() && self.owners_epoch() > writers_epoch => {
                     return Ok(Default::default());
                 }
                 // The volume has been taken from us, or granted to us again, and we have not heard.
-                Owner::Here(volume) if Some(volume.ownership.epoch) < writers_epoch => {
+                Owner::Here(volume) if is_outdated(volume.ownership.epoch) => {
                     let _claiming = self.claiming.lock().await;
-                    self.claim(None).await.map_err(|_| IoError::Closed)?;
+                    inquiries += u32::from(self.claim(None).await.map_err(|_| IoError::Closed)?.is_some());
                 }
                 Owner::Here(volume) => return Ok(volume.write_serializer.sequence()),
-                Owner::Elsewhere(_, epoch) if Some(epoch) < writers_epoch => self.forget_owner(epoch),
+                Owner::Elsewhere(_, epoch) if is_outdated(epoch) => {
+                    self.forget_owner(epoch);
+                    inquiries += 1;
+                }
                 Owner::Elsewhere(link, epoch) => {
                     let operation = Operation::Open(Gate::ALWAYS);
                     let writer = Writer::reading(id.fencing_token);
                     let probe = forwarding::probe(self, &link, epoch, writer, operation, 0);
                     // After a takeover the client's first write has yet to claim, and should not find the network full.
-                    let is_replaced = pin!(self.owner_named.until(|| self.owners_epoch() > Some(epoch)));
+                    let is_replaced = pin!(self.owner_named.until(|| self.has_owner_other_than(epoch)));
                     let answer = pin!(self.while_owner(&link, epoch, probe));
                     let Either::Left((answer, _)) = select(answer, is_replaced).await else { continue };
                     match answer? {

@@ -26,6 +26,8 @@ pub struct LastWriters {
     claimant: Option<u64>,
     /// Every write since this sequence is in `ranges`.
     known_since: WriteSequence,
+    /// The epochs that grants have passed over. A sequence in one of them is from an owner that was lost with the store.
+    skipped: Vec<Range<u64>>,
     latest: WriteSequence,
     /// The connections with lower tokens were looked up before an eviction of all.
     evicted_below: FencingToken,
@@ -82,7 +84,10 @@ impl LastWriters {
         if has_gone_back || tenure_began.0 > self.latest.epoch.0 + 1 {
             self.known_since = first_of(if has_gone_back { epoch } else { tenure_began });
             self.ranges.clear();
+            self.skipped.clear();
         }
+        let skipped = self.latest.epoch.max(tenure_began).0 + 1..epoch.0;
+        self.skipped.extend(Some(skipped).filter(|it| !it.is_empty()));
         self.latest = first_of(epoch);
     }
 
@@ -131,6 +136,7 @@ impl LastWriters {
         is_allowed: impl Fn(Written) -> bool,
     ) -> bool {
         (self.known_since..=self.latest).contains(&since)
+            && !self.skipped.iter().any(|epochs| epochs.contains(&since.epoch.0))
             && self.overlapping(bytes).all(|(_, written)| written.at <= since || is_allowed(written))
     }
 
@@ -375,5 +381,20 @@ mod tests {
         assert!(!writers.are_untouched(&(10..20), ONE, under(2).sequence()));
         writers.begin(Epoch(10), Epoch(9));
         assert!(!writers.are_untouched(&(10..20), ONE, opened));
+    }
+
+    #[test]
+    fn a_sequence_from_an_epoch_that_was_skipped_proves_nothing() {
+        let mut writers = LastWriters::default();
+        writers.begin(Epoch(1), Epoch(1));
+        writers.note(&(0..8), FencingToken(1), None);
+        let after = writers.sequence();
+        writers.begin(Epoch(900), Epoch(1));
+        assert!(writers.are_untouched(&(0..8), FencingToken(2), after));
+        assert!(!writers.are_untouched(
+            &(0..8),
+            FencingToken(2),
+            WriteSequence { epoch: Epoch(500), writes: 0 }
+        ));
     }
 }

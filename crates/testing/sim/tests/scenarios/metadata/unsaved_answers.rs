@@ -241,3 +241,32 @@ fn skipped_epochs_do_not_make_the_first_write_to_a_shared_volume_seem_late() {
     cluster.world.run_for(20 * SECOND);
     cluster.share(&volume, 0).write(0..8);
 }
+
+/// The second gateway only forwards under the grant that is lost. The next epoch is a lower one in about half of the seeds.
+#[test]
+fn a_gateway_that_forwarded_under_a_lost_epoch_lets_no_late_write_land() {
+    for seed in 0..8 {
+        let cluster =
+            Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, gateways: 3, ..Shape::roomy(7) });
+        let volume = replicated(&cluster, 2, 8);
+        cluster.world.run_for(20 * SECOND);
+        cluster.restart(Controller(0));
+        cluster.world.run_for(20 * SECOND);
+        let (saved, disks) = (cluster.stores[0].image(), [4, 5].map(|node| (node, cluster.image_of(node))));
+        (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+        let readers = [2, 1].map(|gateway| cluster.attach(&volume, gateway));
+        readers.iter().for_each(|reader| reader.verify(0..1));
+
+        cluster.world.reset_connections("c0");
+        [Controller(0), Node(6)].into_iter().for_each(|machine| cluster.process(machine).lose_power());
+        disks.iter().for_each(|(node, image)| cluster.roll_back(*node, image));
+        cluster.stores[0].replace(saved);
+        cluster.heal_but_for(&[6]);
+        cluster.world.run_for(20 * SECOND);
+        let writer = cluster.attach(&volume, 0);
+        writer.write(0..1);
+        let late = cluster.attach(&volume, 1);
+        writer.write(0..1);
+        assert_ne!(late.try_write(0..1), Outcome::Done, "seed {seed}");
+    }
+}
