@@ -31,12 +31,14 @@ const LITTLE_SLOTS: u32 = 32;
 /// together get only this much of a batch, which flash writes in half a millisecond.
 const HEAVY_SLOTS_BESIDE_LIGHT: u32 = 60;
 /// Where commits are slow, small batches would gain little and could not keep up. Heavy flows then get this
-/// many slots for each millisecond by which the last commit was slow. Flash transfers them in less than that
+/// many slots for each millisecond by which the last small write was slow. Flash transfers them in less than that
 /// time, so large batches shrink again.
 const HEAVY_SLOTS_PER_MILLISECOND: u128 = 80;
 /// Even quick flash may take this long over a commit, when it is busy with reads and fills. Larger batches would not
 /// help then, and would need a write and a sync that each wait in that queue.
 const SLOW_COMMIT_AFTER: Duration = Duration::from_millis(4);
+/// A device takes this much in one request.
+const MAX_SMALL_WRITE_BYTES: usize = 256 << 10;
 
 /// A call that waits for the journal.
 pub trait Waiting {
@@ -75,7 +77,7 @@ pub struct AppendQueue<T> {
     given_slots: FxHashMap<Flow, u32>,
     halved_at: Instant,
     light_flow_seen_at: Option<Instant>,
-    last_commit_time: Duration,
+    last_small_write_time: Duration,
 }
 
 impl<T> Default for AppendQueue<T> {
@@ -90,7 +92,7 @@ impl<T> Default for AppendQueue<T> {
             given_slots: FxHashMap::default(),
             halved_at: Instant::default(),
             light_flow_seen_at: None,
-            last_commit_time: Duration::ZERO,
+            last_small_write_time: Duration::ZERO,
         }
     }
 }
@@ -157,13 +159,13 @@ impl<T: Waiting> AppendQueue<T> {
         order.sort_unstable();
         let mut finished = Vec::with_capacity(self.calls.min(room.batch_slots) as usize);
         // Short queues and long ones have an allowance each, or a large append would keep small ones out of several batches.
-        let (mut heavy_slots, most_heavy_slots) = ([0; 2], self.most_heavy_slots_beside_light());
+        let mut allowances = self.allowances_beside_light();
         for (_, piece) in order.drain(..) {
             let queue = self.pieces.get_mut(&piece).expect("it has just been listed");
             let given = self.given_slots.entry(queue.flow).or_default();
             // Waiting slots count too, so that a flood is heavy from its first append.
             let is_heavy = *given + queue.slots >= HEAVY_SLOTS;
-            let heavy_slots = &mut heavy_slots[usize::from(queue.slots > LITTLE_SLOTS)];
+            let allowance = &mut allowances[usize::from(queue.slots > LITTLE_SLOTS)];
             if !is_heavy && piece.is_some() {
                 self.light_flow_seen_at = Some(now);
             }
@@ -172,7 +174,7 @@ impl<T: Waiting> AppendQueue<T> {
                 .batch_slots
                 .min(room.free_slots.saturating_sub(reserve_from(*given + queue.demand(now), room)));
             if is_heavy && is_beside_light {
-                most = most.min(most_heavy_slots.saturating_sub(*heavy_slots));
+                most = most.min(*allowance);
             }
             let (slots_before, finished_before) = (queue.slots, finished.len());
             let taken = queue.take(most, &mut add, &mut finished);
@@ -182,7 +184,7 @@ impl<T: Waiting> AppendQueue<T> {
             if taken > 0 {
                 queue.served_at = now;
             }
-            *heavy_slots += if is_heavy { taken } else { 0 };
+            *allowance = allowance.saturating_sub(if is_heavy { taken } else { 0 });
             // A call that nobody wants any more is dropped whole, so it may count for more than there was room for.
             room.batch_slots -= taken.min(most);
             room.free_slots -= taken.min(most);
@@ -196,12 +198,23 @@ impl<T: Waiting> AppendQueue<T> {
         finished
     }
 
-    pub fn note_commit(&mut self, took: Duration) {
-        self.last_commit_time = took;
+    /// Notes a durable write to the journal. A large one is slow by its size, and must not lead to a larger one still.
+    pub fn note_write(&mut self, bytes: usize, took: Duration) {
+        if bytes <= MAX_SMALL_WRITE_BYTES {
+            self.last_small_write_time = took;
+        }
+    }
+
+    /// Returns the slots that heavy flows may have for their short queues, and for their long ones. The long make room for a
+    /// few others, so that the batch is still one request to the device.
+    fn allowances_beside_light(&self) -> [u32; 2] {
+        let most = self.most_heavy_slots_beside_light();
+        let short = self.pieces.values().map(|queue| queue.slots).filter(|&slots| slots <= LITTLE_SLOTS);
+        [most, most - Some(short.sum()).filter(|&slots| slots <= most * 2 / 3).unwrap_or(0)]
     }
 
     fn most_heavy_slots_beside_light(&self) -> u32 {
-        let slow_by = self.last_commit_time.saturating_sub(SLOW_COMMIT_AFTER);
+        let slow_by = self.last_small_write_time.saturating_sub(SLOW_COMMIT_AFTER);
         let slots = slow_by.as_micros() * HEAVY_SLOTS_PER_MILLISECOND / 1000;
         u32::try_from(slots).unwrap_or(u32::MAX).max(HEAVY_SLOTS_BESIDE_LIGHT)
     }
@@ -313,14 +326,24 @@ mod tests {
         (0..40).for_each(|_| push(&mut queue, 0, 256));
         assert_eq!(batch(&mut queue, AMPLE), [1024, 0, 0]);
         push(&mut queue, 2, 1);
-        assert_eq!(batch(&mut queue, AMPLE), [60, 0, 1]);
-        queue.note_commit(Duration::from_millis(30));
+        assert_eq!(batch(&mut queue, AMPLE), [58, 0, 1]);
+        queue.note_write(4096, Duration::from_millis(30));
         assert_eq!(batch(&mut queue, AMPLE), [1024, 0, 0]);
-        queue.note_commit(Duration::from_millis(1));
+        queue.note_write(4096, Duration::from_millis(1));
         assert_eq!(batch(&mut queue, AMPLE), [60, 0, 0]);
         // One quick commit says nothing about a device whose queue is usually long.
-        queue.note_commit(Duration::from_millis(8));
+        queue.note_write(4096, Duration::from_millis(8));
         assert_eq!(batch(&mut queue, AMPLE), [320, 0, 0]);
+    }
+
+    #[test]
+    fn a_commit_that_was_slow_by_its_size_does_not_make_the_next_one_large() {
+        let mut queue = AppendQueue::default();
+        push(&mut queue, 0, 900);
+        push(&mut queue, 2, 1);
+        queue.light_flow_seen_at = Some(Instant(0));
+        queue.note_write(4 << 20, Duration::from_millis(15));
+        assert_eq!(batch(&mut queue, AMPLE), [58, 0, 1]);
     }
 
     #[test]
@@ -330,7 +353,7 @@ mod tests {
         batch(&mut queue, AMPLE);
         [256, 8, 1].into_iter().zip(0..).for_each(|(slots, flow)| push(&mut queue, flow, slots));
         queue.light_flow_seen_at = Some(Instant(0));
-        assert_eq!(batch(&mut queue, AMPLE), [60, 8, 1]);
+        assert_eq!(batch(&mut queue, AMPLE), [49, 8, 1]);
     }
 
     #[test]

@@ -258,7 +258,8 @@ impl Store {
         let (frames, began) = (batch.encode(mark), self.host.now());
         frames.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
         let outcome = self.host.promptly(self.write_frames(&journal, device, &frames)).await;
-        self.commits.appends.borrow_mut().note_commit(self.host.now() - began);
+        let bytes = frames.iter().map(|frame| frame.bytes).sum();
+        self.commits.appends.borrow_mut().note_write(bytes, self.host.now() - began);
         if outcome.is_err() {
             self.undo(&frames, contents);
             return false;

@@ -97,7 +97,9 @@ impl Store {
         let Some(geometry) = disk.flash_geometry().filter(|_| has_receipt) else { return Ok(()) };
         let place = self.twins_gate().map_or(0, |_| next_places.get().receipt);
         let receipt = self.mark_of(disk).encode(&sequence.get());
+        let (bytes, began) = (receipt.len(), self.host.now());
         device.write_durably(Class::Client, geometry.receipt_offset(place), vec![receipt]).await?;
+        self.commits.appends.borrow_mut().note_write(bytes, self.host.now() - began);
         next_places.update(|next| NextPlaces { receipt: 1 - place, ..next });
         Ok(())
     }
