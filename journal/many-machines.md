@@ -284,3 +284,24 @@ The question is which wait holds up their writes late in the rebuild, and whethe
 that kernel cannot delay packets, and the simulator takes five minutes for a few seconds of this load. So a build that logs each long wait, with a switch for each suspect, runs on the same 16 machines.
 
 [The answer](going-around-too-much.md) was that too many spindles were gone around. The next question is whether the mended build keeps up in three runs, in turn with 21f389c9 on the same 16 machines.
+
+It does. The hosts withheld 5 to 7 of the 64 cores, and no answer was wrong. The first run ignored the reports of late nodes altogether. The later three also had [smaller commits beside floods](neighbours.md#commits-that-outgrew-one-request).
+
+| Build, in turn | Op/s carried | Reads over 10 ms before, during and after | Echoes over 10 ms | Worst gateway's write p99 | Degraded at the most | Whole again / bound |
+|---|---|---|---|---|---|---|
+| ebc6d011 | 75,000 | 1.3, 1.8 and 2.6% | 2.1, 1.2 and 5.3% | 52 ms | 4,852 MiB | 39 / 49 s |
+| 21f389c9 | 75,000 | 14, 20 and 14% | 3.8, 3.0 and 1.8% | 0.3 s | 4,996 MiB | 43 / 58 s |
+| c95fa7c1 | 75,000 | 1.4, 2.1 and 1.8% | 1.1, 3.1 and 1.9% | 37 ms | 4,628 MiB | 35 / 48 s |
+| 21f389c9 | 74,200 | 27, 48 and 37% | 3.7, 11 and 6.4% | 6.5 s | 4,854 MiB | 34 / 45 s |
+| c95fa7c1 | 75,000 | 2.0, 1.6 and 2.9% | 0.9, 1.0 and 1.6% | 64 ms | 4,988 MiB | 41 / 54 s |
+| 21f389c9 | 72,600 | 35, 49 and 48% | 6.5, 11 and 10% | 9.4 s | 4,840 MiB | 43 / 58 s |
+| c95fa7c1 | 75,000 | 2.7, 2.5 and 1.4% | 1.4, 1.4 and 0.5% | 95 ms | 3,602 MiB | 28 / 41 s |
+
+- The new builds were those commits before they were rebased, on a77f192c. Status was watched for only 43 s from the cut, so the two rebuilds of that length may have taken longer.
+- Every block was read back, except in the fifth run. There our script stopped five machines while the other ten were still reading.
+- The old build fell behind too, in two runs of three. Its earlier success had been luck.
+- In the last run 14 and 16% of reads were slow in the two seconds around the cut. That was not traced.
+
+### Does it hold on 64 machines?
+
+Sixteen machines are within about a point of the echo. The question left is whether Harrowgate's own size is too, where seven volumes have 12,000 op/s and each gateway talks to four times as many nodes. No smaller cluster has that load.
