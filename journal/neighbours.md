@@ -81,6 +81,29 @@ Eight cores [had been too few before](floods.md#figures), so those runs settle n
 The next thing to do is to time a light append's three waits at a real node: for the batch before it, for its own, and for its receipt. Our guess is that batches now often pass 256 KiB, since floods have two allowances
 and compaction takes larger steps, and that on tmpfs each such write then waits for another thread.
 
+## Commits that outgrew one request
+
+We then timed those three waits. Small appends that took 4 ms or more at a node were mostly in batches of about 256 KiB, and the slowest often in batches of a megabyte. That had two causes.
+
+- **Sixty slots of a flood, a header and two or three other slots just pass 256 KiB.** Such a batch is two writes and a sync. Long queues now make room for the short ones.
+- **The limit still fed itself.** A large commit was slow by its size, and that allowed the next to be large. Now only writes of up to 256 KiB tell how slow the device is. Receipts are among them, so there always are some.
+
+The runs were shortened to 15 s of floods. They had 16 cores of a 32-core VM, while three other scenarios ran on the rest, and each has its own figure.
+
+| | Small appends of 4 ms or more at a node | Quiet write p99, ms | Floods write and read, MiB/s |
+|---|---|---|---|
+| Neither change | 537, 599, 703 | 14.8, 13.4, 14.5 | 333 to 346, and 1,248 to 1,367 |
+| Long queues make room | 367 | 9.7 | 332 and 1,161 |
+| Only small writes count | 318, 262 | **35**, 8.2 | 175 and 533, then 310 and 1,018 |
+| **Both** | 224 | 9.3 | 320 and 1,024 |
+| Both, with compaction in steps of 24 slots, and light volumes remembered for 10 s. Not kept | 338 | 13.4 | 316 and 1,238 |
+| Both, with such steps, and half as much in flight on flash. Not kept | 496 | 18.7 | 320 and 1,092 |
+
+The run with 35 ms was the VM's first, while the other clusters were being filled. The floods lose about a twentieth of their writes and up to a fifth of their reads.
+
+**As written, the scenario still failed three runs of three with both changes,** with 10.2, 14.6 and 14.2 ms. In the last two the load itself ran over 2 ms late. So the gain at the nodes is shown, and that in the p99 is not.
+The slow appends that are left wait longest before their batch, at journals that are three quarters full. Slow writes also spend 3 to 15 ms outside the nodes, which includes waiting for a processor. The scenario has not had a whole VM to itself since.
+
 ## The stopwatch
 
 | Option | Result |
