@@ -1,5 +1,7 @@
 # The last room of a full cell
 
+[A later entry](logs-into-stripes.md) goes on from here, and carries the whole rate.
+
 `full-cell` offers 1,800 writes a second to eight spindles that are 95% full, and [1,291 were carried](cleaning-when-full.md). It now carries 1,638, with a longest stall of 0.74 s, in one run on a quiet 32-core VM. **So it still fails.**
 The simulator gives about 1,660 for the same build. Without the last two rules below, for overloads and for the outputs' room, it carried all 1,800, so one of those costs the rest.
 

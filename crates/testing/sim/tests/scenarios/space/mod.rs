@@ -4,6 +4,7 @@ mod capacity;
 mod cleaning;
 mod full_cells;
 mod layout;
+mod long_stripes;
 mod narrowing;
 mod reservations;
 mod unusable_room;
