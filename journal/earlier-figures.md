@@ -6,6 +6,29 @@ Those from before 4debd44 are from nodes that the page cache served, so they can
 
 Where the sections before that of 4debd44 name no other build, they are of 531475d, on 32-core VMs. They are noisy, and most are from one run. No run had a wrong answer.
 
+## Throughput and latency at 0aa2a03e
+
+These are the loads of `peers/compare`, cut to 2 s, on twelve unthrottled nodes and eight gateways without TLS. They are skewed, so most reads come from a gateway's memory. A read that goes to a node takes about 0.12 ms.
+The two builds ran in turn, three times each, while the host took cores away. The newer one is from shortly before 0aa2a03e, which records them.
+
+| | 0.2.0 | 0aa2a03e | Ratio of the medians | Goal |
+|---|---|---|---|---|
+| 4 KiB with 70% reads on eight volumes, thousand op/s | 204, 132, 177 | 169, 300, 299 | 1.7 | 1.5 |
+| One read at a time, ms | 0.18, 0.21, 0.18 | 0.07, 0.08, 0.09 | 2.2 | 1.25 |
+| One write at a time, ms | 0.23, 0.27, 0.28 | 0.18, 0.20, 0.16 | 1.5 | 1.25 |
+
+A quieter VM [gave b1368389 more](#after-the-fast-path), but a ratio of only 1.2 in the first row.
+
+## One volume at cec8a378
+
+These are the loads of `peers/compare`, on twelve nodes without TLS and a processor without AVX-512. The builds took turns, in three runs of 1.5 s. The limits on taking more cores were tightened afterwards.
+
+| | 0.2.0 | cec8a378 | Ratio of the medians | Goal |
+|---|---|---|---|---|
+| 4 KiB at depth 64, thousand op/s | 64, 79, 72 | 190, 162, 161 | 2.2 | 2 |
+| Sequential reads, MiB/s | 2,172, 2,405, 2,199 | 2,281, 2,150, 1,925 | **1.0** | 1.6 |
+| Sequential writes, MiB/s | 870, 956, 1,003 | 1,101, 1,032, 1,053 | **1.1** | 1.5 |
+
 ## The main job at b51d1036
 
 This is `peak` on a 32-core VM, before the changes of [Slack](slack.md). [Its variants](peak.md#the-runs) ran shortly before.
