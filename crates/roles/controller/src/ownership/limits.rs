@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_core::{Epoch, SessionId, VolumeId};
 use weir_host::Instant;
@@ -59,6 +60,27 @@ impl Volumes {
         })?;
         self.announce(cx, sessions, self.find(&name)?);
         Ok(())
+    }
+
+    pub fn note_unsaved_growth(&mut self, cx: &mut Context, gate: Gate<10>, id: VolumeId) {
+        self.volume_mut(id).record.unsaved_growth = Added::new(gate, gate);
+        self.save_volume(cx, id);
+    }
+
+    pub fn has_unsaved_growth(&self, id: VolumeId) -> bool {
+        self.get(id).is_some_and(|it| it.record.unsaved_growth.get().is_some())
+    }
+
+    /// Call this when a volume's changes have been saved. The news of a growth may have been held back until now.
+    pub fn reveal_growth(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) {
+        if !self.has_unsaved_growth(id) {
+            return;
+        }
+        self.volume_mut(id).record.unsaved_growth = Added::default();
+        self.save_volume(cx, id);
+        if self[id].record.is_listed {
+            self.announce(cx, sessions, id);
+        }
     }
 
     pub fn cap_volume(

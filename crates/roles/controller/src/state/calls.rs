@@ -203,7 +203,7 @@ impl ControllerState {
     pub fn grow_volume(&mut self, call: GrowVolume) -> Result<(), AdminError> {
         let volume = self.volumes.find(&call.name);
         self.volumes.grow_volume(&mut self.cx, &self.cell, &mut self.sessions, &self.tenants, call)?;
-        volume.map(|volume| self.hide_until_saved([volume]))
+        volume.map(|volume| self.hide_growth_until_saved(volume))
     }
 
     pub fn cap_volume(&mut self, call: CapVolume) -> Result<(), AdminError> {

@@ -105,8 +105,28 @@ impl ControllerState {
         self.unsaved_volumes.extend(volumes.into_iter().map(|volume| (volume, ticket)));
     }
 
+    /// The volume's record says so too, since a later term would otherwise show the new size.
+    pub(super) fn hide_growth_until_saved(&mut self, volume: VolumeId) {
+        if let Some(gate) = self.recorders_gate() {
+            self.volumes.note_unsaved_growth(&mut self.cx, gate, volume);
+        }
+        self.hide_until_saved([volume]);
+    }
+
+    fn hide_inherited_growth(&mut self) {
+        let all = self.volumes.iter().map(|(id, _)| id);
+        let grown = Vec::from_iter(all.filter(|&id| self.volumes.has_unsaved_growth(id)));
+        if !grown.is_empty() {
+            self.hide_until_saved(grown);
+        }
+    }
+
     pub fn is_volume_saved(&self, volume: VolumeId) -> bool {
-        self.unsaved_volumes.get(&volume).is_none_or(|&ticket| self.nodes.is_saved(ticket))
+        match self.unsaved_volumes.get(&volume) {
+            Some(&ticket) => self.nodes.is_saved(ticket),
+            // A term answers renewals before it has taken any ticket.
+            None => !self.volumes.has_unsaved_growth(volume),
+        }
     }
 
     /// An NVMe host would write to a size that may yet be lost. Whatever is held back here is sent again if it is needed.
@@ -177,6 +197,7 @@ impl ControllerState {
         self.review_recorders();
         self.nodes.review_validation(&mut self.cx, &self.cell, &self.volumes);
         if !was_validated && self.is_validated() {
+            self.hide_inherited_growth();
             self.finish_restore_if_nothing_is_lost();
             self.go_on_ending_credits();
             self.nodes.start_inventories(&mut self.cx, &self.cell);
@@ -186,7 +207,9 @@ impl ControllerState {
     pub(super) fn watch_witnesses(&mut self) {
         self.review_validation();
         self.nodes.watch_witnesses(&mut self.cx, &self.cell);
-        self.unsaved_volumes.retain(|_, ticket| !self.nodes.is_saved(*ticket));
+        for (volume, _) in self.unsaved_volumes.extract_if(.., |_, ticket| self.nodes.is_saved(*ticket)) {
+            self.volumes.reveal_growth(&mut self.cx, &mut self.sessions, volume);
+        }
         self.unsaved_writes
             .retain(|_, &mut WriteTicket(it, copies)| !self.nodes.is_saved_for_writes(it, copies));
     }

@@ -403,3 +403,44 @@ fn a_host_can_write_to_a_new_size_only_once_that_would_outlast_the_store() {
         write_beyond().is_ok()
     });
 }
+
+/// The cap takes up the calls to the recorders, so that none of them gets the growth late.
+#[test]
+fn a_growth_that_is_not_saved_stays_hidden_after_a_failover() {
+    for (seed, is_lost) in (0..6).map(|seed| (seed, seed % 2 == 0)) {
+        let cluster = Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(7) });
+        let volume = crate::replicated(&cluster, 2, BLOCKS);
+        let uris = attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive);
+        let paths = both(&cluster, &volume, &uris);
+        write_insistently(&paths[0], 0);
+        cluster.world.run_for(5 * SECOND);
+        let sizes = || paths.each_ref().map(|path| path.controller().size_bytes());
+        let (old_bytes, saved) = (sizes()[0], cluster.stores[0].image());
+        let cut_off = |nodes| (0..nodes).for_each(|node| crate::cut_off(&cluster, Machine::Node(node)));
+        let stop_the_leader = || {
+            cluster.world.reset_connections("c0");
+            cluster.process(Machine::Controller(0)).lose_power();
+        };
+
+        cut_off(7);
+        cluster.try_ask(&CapVolume { name: "disk".into(), caps: Caps::default(), seen: Default::default() });
+        let grow = GrowVolume { name: "disk".into(), size_bytes: 2 * old_bytes, seen: Default::default() };
+        assert_eq!(cluster.try_ask(&grow), None);
+        stop_the_leader();
+        cluster.heal();
+        cut_off(3);
+        cluster.world.run_for(10 * SECOND);
+        assert_eq!(sizes(), [old_bytes; 2], "seed {seed}");
+        let write = paths[0].controller().write(old_bytes, vec![1; 4096].into());
+        assert_eq!(cluster.wait("a write", write), Err(HostError::Failed(Status::OUT_OF_RANGE)));
+
+        if is_lost {
+            stop_the_leader();
+            cluster.stores[0].replace(saved);
+        }
+        cluster.heal();
+        cluster.world.run_for(20 * SECOND);
+        let size_bytes = if is_lost { old_bytes } else { 2 * old_bytes };
+        assert_eq!((cluster.report_on(&volume).info.size_bytes, sizes()), (size_bytes, [size_bytes; 2]));
+    }
+}
