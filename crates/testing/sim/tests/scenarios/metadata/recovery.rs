@@ -250,6 +250,31 @@ fn what_a_repair_has_built_while_nothing_could_be_saved_is_deleted_after_a_recov
     cluster.check_nothing_is_left();
 }
 
+/// Kept pieces
+#[test]
+#[should_panic(expected = "pieces are kept")]
+fn what_a_repair_has_built_between_two_recoveries_is_deleted() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 2000);
+    // With this, the cell does not wait for two recorders.
+    let other = cluster.create_volume("other", 8, copies(3), false);
+    cluster.attach(&volume, 0).fill(2000);
+    cluster.close_volumes();
+    cluster.world.run_for(10 * SECOND);
+    // Two recorders are enough to recover the store, and too few to save that.
+    (0..2).for_each(|node| cut_off(&cluster, Node(node)));
+    cluster.process(Controller(0)).lose_power();
+    cluster.stores[0].replace(Image::default());
+    cluster.ensure_running(Controller(0));
+    cluster.wait_until("a repair", || cluster.status().counters.pieces_rebuilt > 0);
+    erase_in_a_blackout(&cluster, &[]);
+    cluster.read_back(&volume, 0);
+    cluster.world.run_for(30 * SECOND);
+    assert!(!warns(&cluster, WarningCode::UnrecordedPieces), "pieces are kept");
+    [volume, other].iter().for_each(|volume| cluster.delete_volume(volume));
+    cluster.check_nothing_is_left();
+}
+
 #[test]
 fn a_store_from_before_the_upgrade_is_caught_up() {
     for seed in 0..4 {

@@ -1,15 +1,17 @@
 //! A leader that runs ahead of its recorders tells an owner of a change. The store is then lost, but the owner lives on.
 
+use std::rc::Rc;
+
 use weir_core::Epoch;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, Outcome, Shape};
-use weir_wire::admin::CapVolume;
+use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_wire::admin::{CapVolume, DeleteVolumes, ListClients};
 use weir_wire::control::{Lookup, Standing};
 use weir_wire::snapshots::DeleteSnapshots;
 use weir_wire::usage::Caps;
 
-use crate::{MILLISECOND, SECOND, cut_off, replicated};
+use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};
 
 /// The nodes restart too, or they would still get the changes that were on their way to them.
 fn lose_the_store(cluster: &Cluster, away: &[usize]) {
@@ -269,4 +271,39 @@ fn a_gateway_that_forwarded_under_a_lost_epoch_lets_no_late_write_land() {
         writer.write(0..1);
         assert_ne!(late.try_write(0..1), Outcome::Done, "seed {seed}");
     }
+}
+
+/// The first gateway only forwards, and learns of the deletion from a list of clients.
+fn with_a_lost_deletion() -> (Cluster, Rc<Volume>) {
+    let shape = Shape { rebuild_after: 3600 * SECOND, keep_deleted: 3600 * SECOND, ..Shape::roomy(4) };
+    let cluster = Cluster::new(0, shape);
+    let volume = replicated(&cluster, 2, 8);
+    let guests = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
+    guests[1].write(0..8);
+    guests[0].verify(0..8);
+    let id = cluster.report_on(&volume).info.id;
+    cluster.world.run_for(30 * SECOND);
+    (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+    let delete = DeleteVolumes { names: vec!["disk".into()], force: true, seen: Default::default() };
+    assert_ne!(cluster.try_ask(&delete), Some(Ok(())));
+    cluster.ask(&ListClients { volumes: vec![id] });
+    cluster.world.run_for(SECOND);
+    lose_the_store(&cluster, &[]);
+    drop(guests);
+    (cluster, volume)
+}
+
+#[test]
+fn a_volume_whose_deletion_was_lost_is_served_once_its_clients_have_paused() {
+    let (cluster, volume) = with_a_lost_deletion();
+    cluster.world.run_for(15 * SECOND);
+    (0..2).for_each(|gateway| assert!(is_read_within(&cluster, &volume, gateway, 60 * SECOND)));
+}
+
+/// Lost revision
+#[test]
+#[should_panic(expected = "drops its clients")]
+fn a_volume_whose_deletion_was_lost_is_served_to_a_client_that_keeps_trying() {
+    let (cluster, volume) = with_a_lost_deletion();
+    assert!(is_read_within(&cluster, &volume, 0, 60 * SECOND), "the gateway drops its clients");
 }
