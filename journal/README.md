@@ -194,6 +194,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-lost-page](bug-lost-page.md) (P13): writes under a lost page of the map stopped takeovers and cleaning
 - [bug-cleaner-goes-in-circles](bug-cleaner-goes-in-circles.md): on a full cell the cleaner could open empty extents for ever
 - [bug-seal-lost-with-the-store](bug-seal-lost-with-the-store.md): an owner relied on seals and layouts that no recorder had saved, and cleaned blocks were lost after a recovery
+- [bug-growth-shown-after-a-failover](bug-growth-shown-after-a-failover.md): an NVMe host wrote to a size that was then lost with the store
 - [bug-second-restore](bug-second-restore.md) (M13): a second restore was refused as a rollback
 - [bug-trying-a-backup](bug-trying-a-backup.md) (P49): trying an older backup deleted what a later one needed
 - [bug-up-before-recording](bug-up-before-recording.md) (P30): status showed nodes as up before they were recorders again, and two more failures stopped all writes

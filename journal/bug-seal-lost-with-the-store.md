@@ -52,7 +52,7 @@ We then went through everything else that such a leader shows to gateways.
 | Another command, such as a cap | The owner kept the change | A leader that hears of a higher revision from the owner raises its own above that |
 | A grant | Its epoch was given out again. A late `Release` or `Seal` from the first holder would then have passed for the second's, where gateways have no credentials. We found this by reading | A volume's first grant in each term skips a random number of epochs, as sessions do |
 | A whole term | Its number was used again, and so were its fencing tokens. An older connection could then have the higher one, and write after a newer. We found this by reading | A lookup says if its term has saved nothing. The gateway then relies on that term as on an unsaved grant, and a writer's claim waits for a renewal in the new term |
-| A volume's growth | An NVMe host that was connected could write to the new size, which then vanished. We found this by reading | While nothing can be saved, renewals leave out the records of volumes whose change is not saved |
+| A volume's growth | An NVMe host that was connected could write to the new size, which then vanished. We found this by reading | While nothing can be saved, renewals leave out the records of volumes whose change is not saved. That [did not outlast a failover](bug-growth-shown-after-a-failover.md) at first |
 
 **The first attempt failed.** A recovery marked every volume's record, and made its epoch and revision skip. Three of 150 seeds then failed. A store that goes back only to what was saved needs no recovery,
 so nothing was marked. No term can tell that case from an ordinary failover, and so the fixes now hold in every term.
@@ -79,9 +79,22 @@ A release could not simply wait until it is saved, since its gateway claims the 
 
 If the owner dies as well, its successor finds the end of such an extent anew, as it does after any crash.
 
-In two seeds with the fault made frequent, nodes kept pieces that no record names, and status warned of them. We think that they came from a recovered store that saved nothing before it was lost in turn.
-That is a known issue, and has no test. The second of them was the only failure among the last 833 such seeds, which ran on three builds.
+**Kept pieces.** In two seeds with the fault made frequent, nodes kept pieces that no record names. The second was the only failure among the last 833 such seeds, which ran on three builds.
+A recovery [claims the next 2^43 piece identifiers](bug-unsaved-pieces.md), and its term issues those beyond. If that term repairs something and saves nothing, a second recovery claims the same range, which ends below the new pieces.
+A scenario now arranges this. It needs no second loss: in seed 84230073 with `--snapshots` at f59ae17f, a better copy turned up just after the recovered store had been validated, and the store was recovered again. We read that from its log, which does not name the pieces.
 
-A gateway that does not own a volume keeps a revision that was lost until it owns the volume or drops its route. Lists of clients still carry the records of volumes whose growth is not saved. No seed has shown harm from either.
+| Option | Verdict |
+|---|---|
+| Claim a wider range | The next term always begins beyond it |
+| Let the term begin within the range | A store that went back unnoticed would delete the later state's pieces |
+| Claim all that the replaced store has issued | It does nothing for an erased store, and a backup of the replaced store may need those pieces |
+| Start no repair until the recovery is saved | It risks data to save a little room |
+| Claim a second range once the recovery is saved | This should work, but it needs a new record and deletes more, so it needs the model first. Not built |
 
-One case with a lost epoch was found by reading, and left. A gateway that forwarded under it does not catch up with a grant whose answer it has missed, until it next claims the volume.
+**Three gaps were found by reading.** We found no way for them to give wrong bytes or lose data, now that no gateway learns [a size that is not saved](bug-growth-shown-after-a-failover.md). Until then, the first could also keep such a size.
+
+| Gap | What it can do |
+|---|---|
+| A gateway that does not own a volume keeps a lost revision, until it owns the volume or drops its route | After a lost deletion it drops the volume's clients, and each new try keeps the route. A scenario shows that. After two lost changes it would ignore the next growth, so that an NVMe host gets errors beyond the old end. Only owners place or delete data by the record, and a grant replaces theirs |
+| Lists of clients carry records that are not saved | A gateway takes in only those of deleted volumes, and then drops their clients, so nobody sees the size. This is how the lost deletion gets there |
+| A gateway that forwarded under a lost epoch does not catch up with a grant whose answer it has missed | It refuses what is forwarded to it, so those requests wait until it next claims the volume |
