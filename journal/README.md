@@ -28,7 +28,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [cleaning-when-full](cleaning-when-full.md): many extents at once, long runs, and pacing the writers
 - [nearly-full-cells](nearly-full-cells.md): where the last room goes, and hot volumes behind a slow store
 - [logs-into-stripes](logs-into-stripes.md): the roofline of a full cell, and deleting copies before they are destaged
-- [aged-main-job](aged-main-job.md): the main job at 80% full beside a backup, which passes only at a low rate
+- [aged-main-job](aged-main-job.md): the main job at 80% full beside a backup, its scenario, and why it still fails at the whole rate
 - [layout](layout.md): putting a scattered volume back in order
 - [sorting-for-backups](sorting-for-backups.md): making backups of nightly snapshots fast, without copying what they share
 - [garbage-allowance](garbage-allowance.md): how much garbage a cell can afford, and which volumes get it

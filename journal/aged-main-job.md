@@ -36,3 +36,37 @@ Pieces are under 2 MiB here, so most of that time goes on seeks. At true size th
 
 Fourteen nodes of 128 MiB held 800 MiB in 10+2, and took overwrites of 64 KiB. They carried 280 of 300 a second with a p99 of 4.4 s, and came to rest at 1.34 raw bytes for each.
 Three new nodes then got 31 MiB each within 40 s, beside 70 on the old ones. That was one run on a busy machine, before these changes.
+
+## A scenario for real processes
+
+`scripts/aged-main-job` derives its rates from the fleet's in its first lines. Its backups are weekly, which is 50 MB/s and less than in the runs above, and the volumes that are backed up count too.
+Its disks of 1,200 MiB are as large as 25 GB allow. With [longer stripes](logs-into-stripes.md), a cleaner's pieces average 3 MiB, so seeks still take half of its time. **It fails in every run.**
+
+Each row is one run, measured from the loss on, with 12,000 op/s offered. None had the final read-back, and all but the last were cut to between 110 and 155 s. None had a quiet machine.
+
+| Build and machine | Carried | Read p99, s | Write p99, s | Repaired after, s |
+|---|---|---|---|---|
+| Before the changes, but without the pace for overloads, on 8 cores of a busy machine | 7,485 | 14 | 17 | 21 |
+| With most of them, beside five other cells on 32 cores | 11,219 | 11 | 11 | 18 |
+| The same, with spindles that count as busy from 35% on and not 60% | 11,876 | 0.66 | 1.3 | 17 |
+| 960e1daa, on 8 cores of a busy machine | 9,939 | 28 | 28 | 17 |
+
+Reads wait that long because a volume's writes fill its 256 places. Before the backups and the loss, the first three runs carried the whole rate, and spindles made a seek for at most 0.5% of the reads.
+
+| Spindles at work | First row, before the loss | After it | Second row, after it |
+|---|---|---|---|
+| Destaging, with its syncs | 4.1 | 1.2 | 3.4 |
+| Cleaners' reads | 1.7 | 4.4 | 4.0 |
+| Their writes and syncs | 2.5 | 2.9 | 3.7 |
+| Clients and backups | 0.1 | 1.6 | 1.9 |
+| Repair and rewarming, averaged over 16 s and 36 s | | 3.4 | 1.4 |
+| Together, of 16 and then 15 | 8.5 | 13.6 | 14.3 |
+
+**The plan for one loss had not applied to this cell.** It counted the growth reserve and all open extents as taken, found under an eighth left for garbage, and gave up. So 950 MiB were free when the loss took 1,200.
+It now counts down to the GC reserve, and such a cell spares its room as a crowded one does. Then 1,550 to 1,690 MiB were free. The price is high: the cell moved twice as much before the loss, and its spindles were 80% busy in place of 53%.
+A part of that came from late reads that were decoded, which has been mended since. We did not measure the plan alone, nor the cleaners' larger share.
+
+**Rounds take 2 s here, so the log is still destaged,** and now in shorter extents. By computation the job fits if that is avoided: it needs about 11 of the 15 spindles.
+The third row suggests waiting for the cleaners sooner. It is one run, and that threshold also applies to `peak`, so it was not kept. Try it for crowded cells alone.
+
+An uncapped fill was refused with ENOSPC in one run, and probably in a second. New blocks do not wait for encoding, so the script holds the fill to 180 MB/s.
