@@ -132,6 +132,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [fuzzing](fuzzing.md): getting behind the checksums
 - [audit](audit.md): an independent attempt to break each promise
 - [review](review.md): the code as a newcomer reads it, and tests that were changed after they failed
+- [review-of-lost-stores](review-of-lost-stores.md): lost stores, detaches and paged grants on real processes, and three bugs in terms and epochs
 - [replaced-tests](replaced-tests.md): each test that was replaced or loosened while the review's bugs were fixed, and whether it is as strict
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [promise-check](promise-check.md): each promise, and whether a real cluster kept it through faults
