@@ -62,3 +62,18 @@ The last build has other changes too, and the two fixes above were not measured 
 | de0390f4 on a real disk | 0.51, 0.62% | 11.6 ms | **244 ms** | 29 / 50 s | **failed** |
 
 That last stall is not dated. Writes had a p99 of 303 ms in the load's first second, and of 89 ms in that of the kill, so it probably came from the cold start too.
+
+## Three runs side by side
+
+These are of 9d0ffb28 with f4ee0de4's change, and with some counters added. They shared one 32-core VM, so none but `all-at-once` had a quiet machine. The two of `long-rebuild` had six cores each, `late-node` four, and [`neighbours`](neighbours.md#commits-that-outgrew-one-request) sixteen.
+
+| Scenario | Read p99, ms | Write p99, ms | Longest stall, ms | |
+|---|---|---|---|---|
+| `late-node`, the worst of its phases | 2.9, 2.1, 2.8 | 6.8, 5.3, 6.8 | 16, 10, 10 | passed |
+| `all-at-once` | 15, 15, 14 | 7.6, 8.7, 6.5 | 61, 52, 52 | passed |
+| `neighbours` | 6.7, 6.3, 7.2 | **10.2, 14.6, 14.2** | 61, 57, 65 | **failed** |
+| `long-rebuild` on tmpfs | 9.0, 8.0, 8.6 | 14, 12, 13 | 124, 170, 160 | **1.02**, 0.93 and 0.93% of reads were slow from the kill. The last two failed only the check of the page cache |
+| `long-rebuild` on a real disk | 11.5, 9.0, 11.9 | **22**, 19, **31** | 127, **219, 232** | **failed** |
+
+Every rebuild kept its bound. On the real disk, our time limit ended the first and third runs during or just after their last phase, so their shares of slow reads are not known. The second had 0.96% from the kill, and its worst second for writes was the 28th, long before it.
+`long-rebuild`'s writes are twice as slow as at de0390f4, which had the whole VM. We do not know how much of that is the build.

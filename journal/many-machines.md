@@ -205,8 +205,13 @@ last summary is cut now, the four seeds pass with that too, and a unit test pins
 
 ## 64 machines, after the node was rebuilt
 
-On 531475d. [The figures](../docs/reference/scale.md#harrowgate-on-64-machines) are far worse than any above. The load was the same, but the generator was unchanged this time: each machine ran one copy of it for each
+On 531475d. The figures are far worse than any above. The load was the same, but the generator was unchanged this time: each machine ran one copy of it for each
 band of volumes whose rates lay within a factor of three. Controllers and etcd had their own VMs.
+
+| Policy | Op/s carried | Reads over 10 ms: before, for 20 s from the cut, afterwards | Bare UDP echoes over 10 ms | Whole again | Stated bound |
+|---|---|---|---|---|---|
+| 3 copies and 4+2 | 287,400 | 37, 48 and 42% | 4.8, 7.4 and 5.0% | 11 s | 18 s |
+| 2 copies and 4+1 | 296,800 | 16, 22 and 19% | 1.7, 3.0 and 2.5% | 8 s | 14 s |
 
 - **The busiest volumes decided it.** Seven machines each had one volume of about 12,000 op/s beside a 48 TB node. With 3 copies, 84 to 100% of their reads were slow. Such a volume has one connection
   with 128 requests in flight, so it falls behind as soon as its mean latency passes 11 ms. The worst carried 7,500 op/s, and ended with 163,000 requests unanswered.
@@ -299,9 +304,20 @@ It does. The hosts withheld 5 to 7 of the 64 cores, and no answer was wrong. The
 
 - The new builds were those commits before they were rebased, on a77f192c. Status was watched for only 43 s from the cut, so the two rebuilds of that length may have taken longer.
 - Every block was read back, except in the fifth run. There our script stopped five machines while the other ten were still reading.
-- The old build fell behind too, in two runs of three. Its earlier success had been luck.
+- The old build fell behind too, in two runs of three. It had kept up on other VMs.
 - In the last run 14 and 16% of reads were slow in the two seconds around the cut. That was not traced.
 
 ### Does it hold on 64 machines?
 
 Sixteen machines are within about a point of the echo. The question left is whether Harrowgate's own size is too, where seven volumes have 12,000 op/s and each gateway talks to four times as many nodes. No smaller cluster has that load.
+
+It is. [The figures](../docs/reference/scale.md#harrowgate-on-64-machines) are of three runs of each build, in turn. The three smallest machines also had the controllers and etcd.
+
+| | New | 21f389c9 |
+|---|---|---|
+| Write p99 at the median gateway | 20, 23 and 23 ms | 77, 68 and 78 ms |
+| At the worst | 729, 89 and 236 ms | 29, 25 and 36 s |
+| Cores for gateways and nodes | 28 | 34 |
+
+- The old build's busiest volumes never caught up. Three to seven loads ended each run with requests unanswered.
+- **A gateway on a late machine now decides a run,** since its guests cannot go around it. In the third run the host withheld over half of a VM that had a volume of 12,000 op/s. There 56% of reads were slow, which is over half of all the slow ones, and the load generator itself ran 11 ms late.
