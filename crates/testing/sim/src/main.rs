@@ -81,6 +81,9 @@ struct Kind {
     /// An upgrade is finished under load, and what the version before had written is refitted.
     #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late", "nvme"])]
     upgraded: bool,
+    /// A crowded cell with large extents, where faults strike while cleaners write long stripes.
+    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late", "nvme", "upgraded"])]
+    crowded: bool,
 }
 
 impl Kind {
@@ -92,6 +95,7 @@ impl Kind {
             _ if self.signed_late => println!("{:?}", weir_sim::run_with_late_signatures(seed)),
             _ if self.nvme => println!("{:?}", weir_sim::run_with_nvme_hosts(seed)),
             _ if self.upgraded => println!("{:?}", weir_sim::run_with_upgrade(seed)),
+            _ if self.crowded => println!("{:?}", weir_sim::run_crowded(seed)),
             _ if self.checked => println!("{:?}", weir_sim::run_with_checked_jobs(seed)),
             (false, false) => println!("{:?}", weir_sim::run(seed)),
             (false, true) => println!("{:?}", weir_sim::run_with_snapshots(seed)),
@@ -110,6 +114,7 @@ impl Kind {
             (self.signed_late, "--signed-late"),
             (self.nvme, "--nvme"),
             (self.upgraded, "--upgraded"),
+            (self.crowded, "--crowded"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }

@@ -4,6 +4,7 @@
 //! have its full redundancy. Only `tolerance` domains are ever harmed at once.
 
 mod absences;
+mod cleaners;
 mod disks;
 mod fault;
 mod outages;
@@ -74,6 +75,8 @@ pub struct Nemesis<'a> {
     dead_links: Vec<DeadLink>,
     /// What will undo the faults, each with the time at which it is due.
     heals: Vec<(Duration, Heal)>,
+    /// How often a fault has come just after a cleaner had opened a long stripe.
+    pub long_stripes_struck: u32,
 }
 
 impl<'a> Nemesis<'a> {
@@ -108,6 +111,7 @@ impl<'a> Nemesis<'a> {
             _operator: cluster.keep_dismissing_lost_copies(),
             dead_links: Vec::new(),
             heals,
+            long_stripes_struck: 0,
         }
     }
 
@@ -241,6 +245,9 @@ impl<'a> Nemesis<'a> {
 
     /// Gets requests under way.
     fn start_requests(&mut self) {
+        if self.cluster.shape.is_crowded {
+            self.load_until_a_long_stripe_is_opened();
+        }
         self.burst();
         let head_start = self.rng.duration_up_to(Duration::from_millis(100));
         self.advance(head_start);

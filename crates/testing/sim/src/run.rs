@@ -17,7 +17,7 @@ use crate::guest::{Workload, WorkloadProfile};
 use crate::nemesis::{Fault, Nemesis};
 use crate::random_choices::RandomChoices;
 use crate::snapshots::{SnapshotLoad, SnapshotTally};
-use crate::{Cluster, Shape, Tally, Volume};
+use crate::{Cluster, Shape, Tally, Volume, crowded};
 
 /// No volume of a tight cluster is larger, to keep a seed cheap.
 const MAX_VOLUME_BLOCKS: u32 = 3000;
@@ -32,6 +32,8 @@ pub struct Report {
     pub counters: Counters,
     pub rebalanced_bytes: u64,
     pub snapshots: SnapshotTally,
+    /// How often a fault came just after a cleaner had opened a long stripe.
+    pub long_stripes_struck: u32,
 }
 
 pub fn replay_command(seed: u64) -> String {
@@ -70,10 +72,17 @@ pub fn run_with_upgrade(seed: u64) -> Report {
     run_seed(seed, true, credentials, Some(Twist::Upgrade))
 }
 
+/// Runs a crowded cell with large extents, so that the faults meet cleaners that write long stripes. Odd seeds use
+/// snapshots.
+pub fn run_crowded(seed: u64) -> Report {
+    run_seed(seed, seed % 2 == 1, Credentials::Never, Some(Twist::Crowded))
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Twist {
     NvmeHosts,
     Upgrade,
+    Crowded,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -86,13 +95,20 @@ enum Credentials {
 fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Option<Twist>) -> Report {
     let (has_nvme_hosts, is_upgraded) = (twist == Some(Twist::NvmeHosts), twist == Some(Twist::Upgrade));
     let rng = &mut SmallRng::seed_from_u64(seed);
-    let tight = rng.random_bool(0.3);
+    let is_crowded = twist == Some(Twist::Crowded);
+    let tight = !is_crowded && rng.random_bool(0.3);
     let mut shape = Shape { checks_jobs: credentials == Credentials::Always, ..Shape::random(rng, tight) };
+    if is_crowded {
+        shape = crowded::shape(shape, rng);
+    }
     if has_snapshots {
         shape.keep_deleted = rng.one_of(Shape::TIMES_TO_KEEP_DELETED);
     }
     let fault_share = rng.one_of([0.15, 0.4, 1.0]);
-    let faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(fault_share)).collect();
+    let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(fault_share)).collect();
+    if is_crowded {
+        faults.extend(crowded::INTERRUPTIONS);
+    }
     let conditions = random_conditions(rng);
     tracing::info!(?shape, ?faults, ?conditions);
 
@@ -105,7 +121,11 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     for node in 0..late_domains * cluster.shape.nodes_per_machine {
         assert!(cluster.drain(node), "an empty node can be drained");
     }
-    let volumes = create_volumes(&cluster, rng, tight, cluster.shape.domains() - late_domains);
+    let (busy, filler) = is_crowded.then(|| crowded::fill(&cluster, rng)).unzip();
+    let volumes = match busy {
+        Some(busy) => vec![busy],
+        None => create_volumes(&cluster, rng, tight, cluster.shape.domains() - late_domains),
+    };
     let gateways = cluster.shape.gateways;
     for volume in &volumes {
         let share = if tight { rng.one_of([0.7, 1.0]) } else { rng.one_of([0.0, 0.3]) };
@@ -132,11 +152,24 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
             &host,
             volume,
             gateways,
-            if has_nvme_hosts { profile.over_nvme() } else { profile },
+            match twist {
+                Some(Twist::NvmeHosts) => profile.over_nvme(),
+                Some(Twist::Crowded) => profile.churning(),
+                _ => profile,
+            },
             orchestrator,
         )
     };
-    let workloads: Vec<Workload> = volumes.iter().map(start_load).collect();
+    let mut workloads: Vec<Workload> = volumes.iter().map(start_load).collect();
+    if let Some(filler) = &filler {
+        workloads.push(Workload::start(
+            &host,
+            filler,
+            gateways,
+            WorkloadProfile::random(rng).seeking(),
+            None,
+        ));
+    }
     let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, rng));
     for _ in 0..3 {
         workloads.iter().for_each(Workload::burst);
@@ -160,7 +193,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         _ => {}
     }
     for _ in 0..rng.random_range(1..=2) {
-        nemesis.inject_faults(rng.random_range(1..=24));
+        nemesis.inject_faults(rng.random_range(1..=if is_crowded { 8 } else { 24 }));
         if rng.random_bool(0.2) {
             nemesis.destroy_and_read_back();
         }
@@ -171,6 +204,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         nemesis.destroy_and_read_back();
         nemesis.heal_and_settle();
     }
+    let long_stripes_struck = nemesis.long_stripes_struck;
     drop(workloads);
     for volume in volumes.iter().filter(|volume| volume.needs_attachment.take()) {
         cluster.wait("a detach", cluster.orchestrator_of(volume).detach_for_good());
@@ -178,6 +212,10 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
 
     tracing::info!("the load has stopped");
     cluster.world.adjust(|conditions| conditions.buggify_rate = 0.0);
+    if let Some(filler) = filler {
+        cluster.read_back(&filler, 0);
+        cluster.delete_volume(&filler);
+    }
     let tally = snapshots.as_ref().map(SnapshotLoad::tally).unwrap_or_default();
     let survivors = snapshots.map_or_else(|| volumes.clone(), |snapshots| snapshots.finish(&cluster, rng));
     finish(&cluster, &survivors, rng);
@@ -190,6 +228,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         counters: status.counters,
         rebalanced_bytes: status.rebalance.moved_bytes,
         snapshots: tally,
+        long_stripes_struck,
         simulated: cluster.world.elapsed(),
         digest: cluster.world.digest(),
     }

@@ -150,6 +150,19 @@ fn nvme_hosts_with_several_paths_are_kept_every_promise() {
     assert!(drawn(0..25).map(sent_back).sum::<u64>() > 0, "no session has been reopened");
 }
 
+#[test]
+fn crowded_cells_keep_every_promise_through_faults_that_strike_their_cleaners() {
+    let struck = |seed| {
+        let report = std::panic::catch_unwind(|| weir_sim::run_crowded(seed));
+        report
+            .unwrap_or_else(|_| panic!("replay with: {} --crowded", replay_command(seed)))
+            .long_stripes_struck
+    };
+    // About one seed in ten strikes none, so more are run if the first three are such.
+    let has_struck = drawn(0..3).map(struck).sum::<u32>() > 0 || drawn(3..10).any(|seed| struck(seed) > 0);
+    assert!(has_struck, "no fault has met a long stripe");
+}
+
 /// This makes a test for each range, so that they share the cores.
 macro_rules! ranges {
     ($($name:ident: $seeds:expr,)*) => {

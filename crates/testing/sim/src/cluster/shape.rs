@@ -51,6 +51,8 @@ pub struct Shape {
     pub first_version: ClusterVersion,
     pub fencing_tokens_per_term: u32,
     pub extents_per_grant_page: usize,
+    /// Whether a seed nearly fills the nodes, however large they are.
+    pub is_crowded: bool,
 }
 
 impl Shape {
@@ -85,6 +87,7 @@ impl Shape {
             first_version: ClusterVersion::OF_THIS_RELEASE,
             fencing_tokens_per_term: u32::MAX / 2,
             extents_per_grant_page: 8192,
+            is_crowded: false,
         }
     }
 
@@ -144,6 +147,7 @@ impl Shape {
             first_version: ClusterVersion::OF_THIS_RELEASE,
             fencing_tokens_per_term: u32::MAX / 2,
             extents_per_grant_page: 12,
+            is_crowded: false,
         }
     }
 
@@ -153,7 +157,7 @@ impl Shape {
     }
 
     pub(crate) fn is_tight(&self) -> bool {
-        self.capacities.iter().any(|&bytes| bytes < ROOMY_BYTES)
+        self.is_crowded || self.capacities.iter().any(|&bytes| bytes < ROOMY_BYTES)
     }
 
     /// Returns all machines, with the controllers first.

@@ -75,6 +75,34 @@ impl WorkloadProfile {
         }
     }
 
+    /// Makes garbage all over the volume, and enough of it to keep a cleaner busy.
+    pub fn churning(self) -> Self {
+        Self {
+            burst_requests: 40,
+            max_request_blocks: 24,
+            read_share: 0.2,
+            zeros_share: 0.02,
+            hot_share: 0.1,
+            ..self
+        }
+    }
+
+    /// Only reads, at so many places that the spindles are busy for as long as bursts are asked for.
+    pub fn seeking(self) -> Self {
+        Self {
+            writing_connections: 0,
+            reading_connections: 1,
+            depth: 40,
+            burst_requests: 200,
+            rest: Duration::from_secs(10),
+            timeout: Duration::from_secs(20),
+            max_request_blocks: 1,
+            hot_share: 0.0,
+            migration_rate: 0.0,
+            ..self
+        }
+    }
+
     pub fn over_nvme(self) -> Self {
         Self { speaks_nvme: true, unaligned_share: 0.0, amendment_rate: 0.0, ..self }
     }
@@ -149,6 +177,10 @@ impl Workload {
     pub fn use_new_path(&self) {
         self.vm.new_path.set(None);
         self.burst();
+    }
+
+    pub fn only_reads(&self) -> bool {
+        self.vm.profile.writing_connections == 0
     }
 
     pub fn burst(&self) {
