@@ -39,6 +39,7 @@ second checkpoint. The model has no stripes, full cells or deferred blocks, and 
     cargo run --release -p weir-sim -- sweep --snapshots [--cells]
     cargo run --release -p weir-sim -- sweep --full
     cargo run --release -p weir-sim -- sweep --checked
+    cargo run --release -p weir-sim -- sweep --crowded
 
 Up to three operators take snapshots, alone and together, and read, compare, clone, flatten, roll back and delete them, through every fault of the
 [other seeds](simulator.md). They also rename clones, delete them and bring them back, evict clients, and change policies. Clones get workloads of their own.

@@ -69,4 +69,6 @@ The wider pace for overloads is gone, since the earlier entry's runs carried mor
 
 In the model, keeping young and old survivors strictly apart moved a seventh less, in outputs so much shorter that it saved only 4% of the time. Outputs of 32 MiB were no better than those of 16.
 
+The simulator has [seeds of their own](simulator.md#crowded-cells) in which faults strike these cleaners.
+
 **Try next.** Most of what is left above the floor is bytes moved. A leaf of the map shows how lately a block's neighbours were written, which could sort survivors by heat at no cost in memory.

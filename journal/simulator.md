@@ -28,7 +28,7 @@ the cluster, its clients and its checkers.
 - A write left in an abandoned connection may land late where [no gateway could tell](../docs/design/abandoned-writes.md).
 - Nothing is limited by CPU or bandwidth. A store is rolled back only in a scenario. Several cells have seeds of
   their own (`--cells`), which leave the nodes alone.
-- Extents have 16 to 256 slots, so reserves are thinner and padding weighs more than in any real cell.
+- Except in [crowded cells](#crowded-cells), extents have 16 to 256 slots, so reserves are thinner and padding weighs more than in any real cell.
 
 ## Bugs found
 
@@ -253,3 +253,22 @@ Of 4,200 seeds of all kinds, eight failed.
 | 83300212, 83300232 and 83300334 with `--beyond` | More blocks gave errors than the check allows, as in the two seeds where the check was at fault |
 | 83310278 with `--nvme` | A node gave up at its start, because its journal belonged to former disks |
 | 83320097 with `--signed-late` | A scrub did not end |
+
+## Crowded cells
+
+The other seeds' extents and journals are too small for [the way in which a crowded cell cleans its logs](logs-into-stripes.md), so no fault had raced with that code.
+`sweep --crowded` runs the same nemesis and checks on eight nodes of 64 MiB, with extents of 1,024 slots. One volume is overwritten all over, and another takes up room and is only read.
+Odd seeds have snapshots. Before each fault, the nemesis keeps up the load for up to 4 s, until a cleaner has opened a long stripe.
+Every seed may have crashes, power cuts, lapsed leases and blackouts that destroy nodes. As in other tight cells, writes need not be answered within 15 s of the last fault.
+
+Temporary probes counted the seeds that reached each path, at c099771d. No seed failed.
+
+| Version | Seeds | A fault just after a long stripe was opened | Copies among the victims of a round that takes the log along | A node awaited cleaners | It did so with its journal over half full |
+|---|---|---|---|---|---|
+| The first, with 32 MiB of flash and no reader | 27 | 25 | 27 | 0 | 0 |
+| As committed, seeds 100 to 221 | 122 | 114, with 635 such faults | 122 | 57 | 1 |
+| With 16 or 32 MiB of flash, and nodes changed to await cleaners from 300 slots on | 55 | 51 | Not counted | 53 | 37 |
+
+The first version's journals were too small, since a journal gets only 16% of the flash. Half of the seeds now have 160 MiB, and a reader keeps the spindles busy before half of the faults.
+**The committed seeds still seldom put off a destage,** which takes a journal that is over half full. The last row covered that once, with a change to the node that was not kept.
+No bug was planted to test these seeds. In a debug build a seed takes 17 s of CPU time on average, and some take over 2 GB of memory.
