@@ -241,7 +241,7 @@ fn skipped_epochs_do_not_make_the_first_write_to_a_shared_volume_seem_late() {
     let volume = cluster.create_volume("disk", 8, crate::copies(2), true);
     cluster.restart(Controller(0));
     cluster.world.run_for(20 * SECOND);
-    cluster.share(&volume, 0).write(0..8);
+    cluster.connect(&volume, &cluster.uri_of_sharer(&volume, 0)).unwrap().write(0..8);
 }
 
 /// The second gateway only forwards under the grant that is lost. The next epoch is a lower one in about half of the seeds.
