@@ -74,6 +74,7 @@ under the lost epoch then took the writer's for over, did not tell the owner of 
 | A write sequence in an epoch that the owner has since skipped | The owner remembers what it skipped, and refuses that write too |
 
 A release could not simply wait until it is saved, since its gateway claims the volume again only after the answer. Each row has a scenario, which fails with the fixes switched off.
+The scenario about skipped epochs and a shared volume at first passed without its fix, because its attachment accepted late writes. It now has an ordinary one, and fails without the fix.
 
 ## What is left
 
