@@ -477,7 +477,7 @@ It found **one check that is weaker and one test that is narrower,** each for a 
 
 ## Errors beyond the policy, and rejoins that are not saved
 
-[The seeds](bug-rare-seeds.md) are described elsewhere. Nobody but their author has checked these changes yet.
+[The seeds](bug-rare-seeds.md) are described elsewhere. [The verdicts](#verdicts-on-the-changes-since-9cdf7740) are below.
 
 | Test | Change |
 |---|---|
@@ -495,6 +495,7 @@ That is the late write which [is now refused by default](bug-migration.md#late-w
 
 - One is the same, with `--accept-late-writes`.
 - In the other, the target's write must be refused and leave the source's bytes. The target then connects again, and every later assertion is as before.
+
 ## The expected failure of P20
 
 `a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` ran up to 199 timings until one failed. [Its cause is mended](bug-no-room-for-a-checkpoint.md#a-level-that-hid-wasteful-placements), so it has lost its mark,
@@ -504,3 +505,28 @@ and runs 30 timings that must all pass. The cause has a test of its own in the c
 
 `a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant` claims a volume behind its gateway's back. A new term now [has that gateway take it](bug-seal-lost-with-the-store.md#its-siblings), which rightly ends the tenure.
 The test claims again 1 s after the failover, where it waited 12 s, and asserts the same.
+
+## Verdicts on the changes since 9cdf7740
+
+An independent review read every change to an existing test, and to the simulator's checks, faults and disks, from 9cdf7740 to b4296b2e. It judged by reading, except for `one-writer`.
+It found **two checks that are weaker and two tests that are narrower.** Only the first row lacks a sound reason. No test was removed without a successor.
+
+| Change | Verdict |
+|---|---|
+| `a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` runs 30 timings for 199 | It must now pass, but it is **narrower.** Its bug showed in 10 timings of 300, so 30 would miss a return about one time in three. The controller's new test covers the known cause |
+| `a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant` waits 1 s for 12 s | **Narrower,** since its made-up claimant cannot renew as a real one does. The assertions are the same, but it no longer shows a tenure that outlasts a lease |
+| The check of `--beyond` | **Weaker** in two cases in which the old one asked for blocks whose page was really gone. With stripes, a lost slot of pages now also lifts the limit on the count of lost blocks, though each must still be accounted for. It is stricter about pages that a snapshot or the last checkpoint has replaced. Wrong bytes, and blocks that do not come back, fail as before |
+| The nemesis's count of lost nodes | **Weaker,** but it counts what it always meant to. A node that is not draining has a reserve of 0 only if the controller takes it for lost, since any other's includes its metadata. That is inferred from a figure which is meant for a picture, and no test pins it |
+| The two pinned seeds of `seeds.rs` became scenarios | As strict for their causes, and they must now pass |
+| Two tests of blank disks expect `unconfirmed` | As strict. Each asserts the exact answer, and that one command is enough. One now also reads every block |
+| `an_empty_node_that_gets_data_before_it_records_is_suspect_but_degrades_nothing` | As strict. It still fails unless its state is reached |
+| `a_large_volume_is_granted_in_slices`, and two scenarios that lost their marks | Stricter. The first also checks every page of the grant, and what is left of H1 has a new marked test |
+| The check of credit no longer writes just before the outage | Stricter |
+| `LostStore` has a new variant | Stricter in kind. The old variants now get 60% of its draws |
+| Two tests of the append queue expect 58 and 49 slots for 60 | As strict: the figures are exact, and a flood gets less than before |
+| The test of a ready piece that waits for busy spindles | Stricter. It finds three thresholds, where it tried three points |
+| The simulated disks were made faster | The same model. Unsynced changes are still lost or torn in the order of their making, and a full or failing disk still takes a part of a write |
+| Seven planted bugs were brought up to date | Each plants the same fault. They were not run |
+| The handshake's short write, the scrub beside busy clients, three pairs of tests that now share their steps, and a message of `--full` | No assertion or limit changed |
+| `a_repeat_succeeds_while_the_first_try_is_still_under_way`, and the audit's `held-path` | Stricter, with two more calls and a second late write |
+| The corrected `one-writer` | Stricter. The review made the copy anew from [the text above](#the-outside-check-one-writer), and it passed all 12 cases on 4fa8aa29 and c099771d. The original fails only at the target's first write |
