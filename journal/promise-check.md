@@ -1,3 +1,82 @@
+# The check of the promises, up to b4296b2e
+
+An independent review checked four release builds against [the list](../audit/PROMISES.md), with [the audit](../audit/README.md) and seeds 4601 to 4605.
+**It found no write lost within the policy, no wrong read, no panic and no broken upgrade.**
+
+    audit/audit credit-power-3 --seed 4604 --seconds 40 --weir weir-c099771d
+
+There were 146 runs, on a machine with a load of up to 300, and 130 of them broke nothing.
+They had 1,950 recorded faults and 3,788,926 requests, of which 1,132,036 were acknowledged writes, trims and zeroings.
+The product at b4296b2e differs from c099771d only by b071cffd. Every trial ran on one of those two, with at least one policy, and they judged every promise but P59 to P61.
+
+| Build | Runs | Runs that broke nothing |
+|---|---|---|
+| 4fa8aa29 | 47 | 41 |
+| f59ae17f | 8 | 7 |
+| c099771d | 55 | 48 |
+| b4296b2e | 36 | 34 |
+
+Nine of the runs were of two variants of `lost-store`, which were written for this check and are not in `audit/`. All nine held.
+
+- In one, all nodes but up to two are cut off from the controllers and each other for 1 to 8 s. The store is then erased or set back, and the gateways live on.
+- In the other, as many nodes as may be lost stay away until just after `rebuild_after`, and another restarts. The store is lost within 3 s of their return.
+
+The first also held on 4fa8aa29, which lacks [the later fixes for such stores](bug-seal-lost-with-the-store.md#its-siblings). So it does not show that those work.
+
+## What 16 of these runs reported
+
+| Promise | Trial | Evidence | Verdict |
+|---|---|---|---|
+| P20 | `tight` three times, `full-snapshots-3` twice | Trims and zeroings got ENOSPC on a full cell. Each began or ended within a block | The decided limit |
+| P20 | `small-3` twice, `outage-3` | Whole blocks got it too, in trials that leave too few nodes that take writes | The decided limit |
+| P15 | `owners-3` twice | Eight times a client of a shared volume was disconnected while gateways were failing | The decided limit |
+| P52 | `cells-3` twice | With one cell down and the directory restarted, no volume was created | The decided limit |
+| P5, P14, P16 | `absent-3` | After a blackout, volumes waited about 50 s for a node, with a `rebuild_after` of 45 s | The decided limit |
+| P62 | `greedy-3` | Idle nodes had about 21 MiB resident | A known issue |
+| P64 | `credit-power-2` on 4fa8aa29 | One gateway of three took no write without controllers. The ten other runs of `credit` trials held | It fits the known issue, and was not traced |
+| P14, P16 | `credit-power-3` on c099771d | One write waited 22 s after a blackout. Its volume was served after 12 s, but its client gives up after a second, and did so four times | The load was 200, so this settles nothing |
+
+## Upgrades and outside scenarios
+
+On c099771d and on b4296b2e, `scripts/try-upgrade` passed all five of its trials, with 6ad5a2e and 21f389c9 as the earlier releases. They include TLS and several cells.
+
+On b4296b2e, `skew`, `skew-striped`, `node-faults`, `control-faults`, `power-loss`, `lose-the-giant`, `lose-a-disk`, `encode-race`, `snapshots` and `drain` each ran once, on tmpfs, and passed.
+`one-writer` passed 10 of its 11 cases on c099771d. [Its corrected copy](replaced-tests.md#the-outside-check-one-writer) passed all 12 there and on b4296b2e.
+
+`encode-race` ran four times in all, and failed both times that it had to share its cores. No run had a wrong answer.
+
+| Build | Its cores | Op/s, of 25,000 | Cores used | Verdict |
+|---|---|---|---|---|
+| 9d0ffb28 | Shared | 17,041 | 1.2 | Failed |
+| f59ae17f | Eight of its own | 25,979 | 4.4 | Passed |
+| c099771d | Shared | 13,084 | 1.8 | Failed, also by a stall of 2.3 s |
+| b4296b2e | Eight of its own | 25,962 | 4.2 | Passed |
+
+## The scripts of earlier bugs
+
+Each ran on 4fa8aa29, and again on c099771d or b4296b2e. A script that needed a change ran there only in its changed form, and that of R2 not at all.
+
+Of the 29 scripts for the bugs of 21f389c9, 27 pass as written. That of IPv6 passes once its cluster has a name. That of P13 passes with `weir node rejoin --lose-data` for an option that is gone.
+
+Of five other modes of those scripts, four pass. **That of one bad slot under 4+1 failed in 8 runs of 15** on b4296b2e. A slot rots and another node of its stripe dies, which is beyond the policy.
+In the seven runs whose logs were kept, one block of 4 KiB was lost, status named it, and all else was repaired and survived the next loss. The script's own text calls the loss of that row unavoidable, but its verdict allows none.
+
+Of the 78 scripts for the bugs of 6ad5a2e, 61 pass as written, and none shows its bug again.
+
+| The other 17 | What was needed |
+|---|---|
+| Ten that call a cluster by address, or start a role by hand | They pass when all processes and commands have one cluster name |
+| M7's `create-after-restore`, M9's `right-store-refused`, and both of M14 | They expect an old store to stay old or be refused, and it is now recovered. Copies pass that accept the recovered state, and still demand right bytes or the end of the drain |
+| H6 | It gives up during the wait for an absent node. It passes with a `rebuild_after` of 20 s |
+| H1 | It asks for more snapshots than a cell may have. With 99,000 it passed twice. In a third run, at a load of 170, the controller did not answer one `snapshot create` in time |
+| R2 | Its old trial gives no `weir node rejoin`, and does not finish. It shows nothing |
+
+**One of the 61 failed once in 12 runs, and that was not traced.** `old-tenant-stays-connected` pauses all nodes during a change of tenant. On b4296b2e the command once ended unconfirmed, and the new tenant was then refused.
+The script thus stopped before it tried the old tenant's connection.
+
+The 69 tests that came with those bugs are all in the project, one under a new name, and none is marked to fail. They were not run in this check.
+[The changed tests](replaced-tests.md#verdicts-on-the-changes-since-9cdf7740) have their own verdicts.
+
 # The check of the promises, up to 9ec143b3
 
 An independent review checked three release builds against [the list](../audit/PROMISES.md), with [the audit](../audit/README.md) and seeds 3301 to 3304.

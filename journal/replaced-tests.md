@@ -508,7 +508,7 @@ The test claims again 1 s after the failover, where it waited 12 s, and asserts 
 
 ## Verdicts on the changes since 9cdf7740
 
-An independent review read every change to an existing test, and to the simulator's checks, faults and disks, from 9cdf7740 to b4296b2e. It judged by reading, except for `one-writer`.
+An independent review read every change to an existing test, and to the simulator's checks, faults and disks, from 9cdf7740 to a9ca5e32. It judged by reading, except for `one-writer`.
 It found **two checks that are weaker and two tests that are narrower.** Only the first row lacks a sound reason. No test was removed without a successor.
 
 | Change | Verdict |
@@ -529,4 +529,6 @@ It found **two checks that are weaker and two tests that are narrower.** Only th
 | Seven planted bugs were brought up to date | Each plants the same fault. They were not run |
 | The handshake's short write, the scrub beside busy clients, three pairs of tests that now share their steps, and a message of `--full` | No assertion or limit changed |
 | `a_repeat_succeeds_while_the_first_try_is_still_under_way`, and the audit's `held-path` | Stricter, with two more calls and a second late write |
-| The corrected `one-writer` | Stricter. The review made the copy anew from [the text above](#the-outside-check-one-writer), and it passed all 12 cases on 4fa8aa29 and c099771d. The original fails only at the target's first write |
+| `skipped_epochs_do_not_make_the_first_write_to_a_shared_volume_seem_late` no longer accepts late writes | Stricter. It had passed without its fix |
+| Crowded seeds share the code of the other seeds | The others' draws, faults and checks are unchanged |
+| The corrected `one-writer` | Stricter. The review made the copy anew from [the text above](#the-outside-check-one-writer), and it passed all 12 cases on 4fa8aa29, c099771d and b4296b2e. The original fails only at the target's first write |
