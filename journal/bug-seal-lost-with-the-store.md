@@ -83,6 +83,7 @@ If the owner dies as well, its successor finds the end of such an extent anew, a
 **Kept pieces.** In two seeds with the fault made frequent, nodes kept pieces that no record names. The second was the only failure among the last 833 such seeds, which ran on three builds.
 A recovery [claims the next 2^43 piece identifiers](bug-unsaved-pieces.md), and its term issues those beyond. If that term repairs something and saves nothing, a second recovery claims the same range, which ends below the new pieces.
 A scenario now arranges this. It needs no second loss: in seed 84230073 with `--snapshots` at f59ae17f, a better copy turned up just after the recovered store had been validated, and the store was recovered again. We read that from its log, which does not name the pieces.
+Seed 84390271 with `--snapshots` at b4296b2e had only one recovery. But earlier its store had gone back just to what was saved, which needs no recovery, so nothing claimed what the leader had issued since. That is the likely cause there, and a second scenario arranges it.
 
 | Option | Verdict |
 |---|---|

@@ -6,6 +6,7 @@ use weir_core::Epoch;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_wire::WarningCode;
 use weir_wire::admin::{CapVolume, DeleteVolumes, ListClients};
 use weir_wire::control::{Lookup, Standing};
 use weir_wire::snapshots::DeleteSnapshots;
@@ -306,4 +307,26 @@ fn a_volume_whose_deletion_was_lost_is_served_once_its_clients_have_paused() {
 fn a_volume_whose_deletion_was_lost_is_served_to_a_client_that_keeps_trying() {
     let (cluster, volume) = with_a_lost_deletion();
     assert!(is_read_within(&cluster, &volume, 0, 60 * SECOND), "the gateway drops its clients");
+}
+
+/// Kept pieces. The second term has too few promises to ship anything, so nothing recovers the store after it.
+#[test]
+#[should_panic(expected = "pieces are kept")]
+fn what_a_repair_has_built_is_deleted_if_the_store_goes_back_only_to_what_was_saved() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 2000);
+    cluster.attach(&volume, 0).fill(2000);
+    cluster.close_volumes();
+    cluster.world.run_for(30 * SECOND);
+    let saved = cluster.stores[0].image();
+    (0..2).for_each(|node| cut_off(&cluster, Node(node)));
+    cluster.restart(Controller(0));
+    cluster.wait_until("a repair", || cluster.status().counters.pieces_rebuilt > 0);
+    cluster.black_out();
+    cluster.stores[0].replace(saved);
+    cluster.heal();
+    cluster.read_back(&volume, 0);
+    cluster.world.run_for(30 * SECOND);
+    let warnings = cluster.status().warnings;
+    assert!(warnings.iter().all(|it| it.code != WarningCode::UnrecordedPieces), "pieces are kept");
 }
