@@ -499,7 +499,7 @@ That is the late write which [is now refused by default](bug-migration.md#late-w
 ## The expected failure of P20
 
 `a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` ran up to 199 timings until one failed. [Its cause is mended](bug-no-room-for-a-checkpoint.md#a-level-that-hid-wasteful-placements), so it has lost its mark,
-and runs 30 timings that must all pass. The cause has a test of its own in the controller.
+and all 199 must pass. For a while it ran only 30, until the review below found that too narrow. The cause has a test of its own in the controller.
 
 `a_client_that_draws_out_its_handshake_does_not_outlast_a_deletion_whether_or_not_its_gateway_is_away` took a short write for a whole one. It now sends the rest, and asserts the same.
 
@@ -513,7 +513,7 @@ It found **two checks that are weaker and two tests that are narrower.** Only th
 
 | Change | Verdict |
 |---|---|
-| `a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` runs 30 timings for 199 | It must now pass, but it is **narrower.** Its bug showed in 10 timings of 300, so 30 would miss a return about one time in three. The controller's new test covers the known cause |
+| `a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` runs 30 timings for 199 | It must now pass, but it is **narrower.** Its bug showed in 10 timings of 300, so 30 would miss a return about one time in three. The controller's new test covers the known cause. The 199 have since been put back |
 | `a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant` waits 1 s for 12 s | **Narrower,** since its made-up claimant cannot renew as a real one does. The assertions are the same, but it no longer shows a tenure that outlasts a lease |
 | The check of `--beyond` | **Weaker** in two cases in which the old one asked for blocks whose page was really gone. With stripes, a lost slot of pages now also lifts the limit on the count of lost blocks, though each must still be accounted for. It is stricter about pages that a snapshot or the last checkpoint has replaced. Wrong bytes, and blocks that do not come back, fail as before |
 | The nemesis's count of lost nodes | **Weaker,** but it counts what it always meant to. A node that is not draining has a reserve of 0 only if the controller takes it for lost, since any other's includes its metadata. That is inferred from a figure which is meant for a picture, and no test pins it |

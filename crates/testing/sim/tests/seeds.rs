@@ -229,5 +229,5 @@ fn a_very_small_full_cell_takes_trims_of_shared_blocks() {
 
 #[test]
 fn a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing() {
-    (1..=30).for_each(|timing| weir_sim::run_full_with_other_timing(93001352, timing));
+    (1..200).for_each(|timing| weir_sim::run_full_with_other_timing(93001352, timing));
 }
