@@ -6,6 +6,48 @@ Those from before 4debd44 are from nodes that the page cache served, so they can
 
 Where the sections before that of 4debd44 name no other build, they are of 531475d, on 32-core VMs. They are noisy, and most are from one run. No run had a wrong answer.
 
+## The main job at 20d733ec
+
+**The target was met in one run of four: the only one in which the VM's host took next to no processor time.** On [separate machines](../docs/reference/scale.md#a-quarter-of-harrowgate-on-16-machines) it is missed, and so is the goal of 60 µs for an operation.
+20d733ec and 0.2.0, which is 21f389c9, ran in turn. c8c063b4 lacks only one small fix to the controller, and ran on another VM.
+
+| Build | Cores that the host took | Op/s | µs for an operation | Memory, MiB | Reads over 10 ms: before, for 20 s from the kill, afterwards | Read p99 | Write p99 | Longest stall | Whole again / bound | The load's own lag at p99 | |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 20d733ec | 0.0 | 299,907 | **70** | 3,616 | 0.62, 0.91, 0.61% | 8.0 ms | 14.5 ms | 150 ms | 9.5 / 15 s | 1.4 ms | passed |
+| 20d733ec | 0.4 | 299,906 | **70** | 3,787 | **1.5, 4.5, 1.3%** | **19 ms** | **34 ms** | 268 ms | 10.1 / 15 s | 2.8 ms | **failed** |
+| 20d733ec | 0.4 | 299,883 | **75** | 4,078 | **2.4, 12, 3.1%** | **73 ms** | **98 ms** | 467 ms | 11.4 / 16 s | 3.7 ms | **failed** |
+| c8c063b4 | 0.3 | 299,905 | **68** | 3,825 | 0.89, **1.8**, 0.81% | **11.5 ms** | 19.97 ms | 463 ms | 9.9 / 15 s | 2.05 ms | **failed** |
+| 0.2.0 | 0.0 | **264,793** | **96** | 6,750 | **60, 57, 48%** | **35 s** | **35 s** | **1,939 ms** | 9.8 / 16 s | 5.2 ms | **failed** |
+| 0.2.0 | 0.3 | **269,836** | **94** | 5,918 | **45, 47, 55%** | **25 s** | **25 s** | **1,072 ms** | 10.4 / 15 s | 4.2 ms | **failed** |
+| 0.2.0 | 1.7 | **220,605** | **110** | 7,073 | **71, 84, 78%** | **50 s** | **50 s** | **4,362 ms** | 15.4 / 16 s | 10.2 ms | **failed** |
+
+The judge calls a run's latency doubtful if its load lagged by over 2 ms, as it did in each of these failures. There were no errors, but the last run of 0.2.0 ended with requests unanswered.
+Processor time and memory are those of all Weir's processes, which took 20 to 23 cores, against 24 or 25 for 0.2.0. The volumes have only 4 MiB each and the load is skewed, so about nine reads in ten come from a gateway's memory.
+
+[An earlier build](#the-main-job-at-b51d1036) passed three times of three on a quiet host, with a read p99 of about 6 ms, but took more processor time and memory. It [later ran in turn with 9cdf7740](slack.md#there-was-no-regression), and passed two runs of three, where 9cdf7740 passed all three.
+
+These variants had one run each, of c8c063b4. `WEIR_TCP_ONLY=1` makes the roles use TCP between them.
+
+| | Cores that the host took | Op/s | µs | MiB | Reads over 10 ms | Read p99 | Write p99 | Longest stall | Whole again / bound | The load's lag | |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `peak-two-copies` | 1.0 | 299,918 | **63** | 3,471 | **1.8**, 0.93, 0.68% | **10.1 ms** | 16.9 ms | 154 ms | 7.8 / 11 s | 2.0 ms | **failed** |
+| `peak` over TCP | 0.1 | 299,903 | **72** | 3,745 | 0.82, **1.3**, 0.65% | 9.6 ms | 17.7 ms | 205 ms | 9.5 / 15 s | 1.7 ms | **failed** |
+
+## Late nodes and crowds at 02b4e048
+
+There is a figure for each run. `neighbours` is of afe8c6e1, with a shortened warm-up, and the others are of 02b4e048. In the second and third runs of `all-at-once` the host took 5 and 8 cores.
+
+| Scenario | Op/s | Reads over 10 ms | Read p99, ms | Write p99, ms | Longest stall, ms | |
+|---|---|---|---|---|---|---|
+| `late-node`, while all is well | 24,000 | 0, 0.07, 0.01% | 0.7, 0.9, 0.8 | 3.1, 3.3, 3.4 | 48, 31, 36 | passed |
+| The same, with a node stopped for 45 ms in 50 | 24,000 | 0.06, 0.04, 0.03% | 0.7, 0.8, 0.9 | 3.1, 3.4, 3.7 | 4, 7, 8 | passed |
+| The same, with a node's disks 20 ms slower | 24,000 | 0.04, 0.02, 0.03% | 0.7, 0.8, 0.9 | 3.2, 3.4, 3.7 | 6, 7, 6 | passed |
+| `all-at-once`: 3,000 guests begin in one second | 60,000 | 3.6, 4.4, 5.5% | 17, 18, 20 | 8.7, 17, 27 | 155, 69, 92 | passed |
+| `neighbours`: quiet volumes alone | 2,000 | | 1.3 | 1.5 | 18 | passed |
+| The same, beside floods | 2,000 | | 5.6 | **14.2**, against a limit of 10 | 63 | **failed** |
+
+`all-at-once` sets no limit on reads. The miss in `neighbours` is a [known issue](../docs/reference/known-issues.md#speed-and-memory).
+
 ## Throughput and latency at 0aa2a03e
 
 These are the loads of `peers/compare`, cut to 2 s, on twelve unthrottled nodes and eight gateways without TLS. They are skewed, so most reads come from a gateway's memory. A read that goes to a node takes about 0.12 ms.
@@ -17,7 +59,7 @@ The two builds ran in turn, three times each, while the host took cores away. Th
 | One read at a time, ms | 0.18, 0.21, 0.18 | 0.07, 0.08, 0.09 | 2.2 | 1.25 |
 | One write at a time, ms | 0.23, 0.27, 0.28 | 0.18, 0.20, 0.16 | 1.5 | 1.25 |
 
-A quieter VM [gave b1368389 more](#after-the-fast-path), but a ratio of only 1.2 in the first row.
+A quieter VM [gave b1368389 more](#after-the-fast-path), but a ratio of only 1.2 in the first row. **The ratio of 1.7 did not hold.** With the loads at full length on a quieter host, 0.2.0 did 296,000 to 362,000 op/s, and [9b478d86 was only 1.04 times as fast](../docs/reference/performance.md#beside-ceph-and-earlier-builds).
 
 ## One volume at cec8a378
 

@@ -91,7 +91,7 @@ These have all the changes, and the host took no more than 0.1 cores. Neither `p
 
 Before the loss, earlier builds had 0.50 to 0.54% of slow reads without TCP. The longer pauses explain about 0.04 of the difference, since they push more misses past 10 ms. We do not know whether TCP explains the rest.
 
-**Later, `peak` itself passed only [one run of four](../docs/reference/performance.md#the-main-job),** at c8c063b4 and 20d733ec. The host took 0.01 cores in that run, and 0.3 to 0.4 in the others. None fell seconds behind.
+**Later, `peak` itself passed only [one run of four](earlier-figures.md#the-main-job-at-20d733ec),** at c8c063b4 and 20d733ec. The host took 0.01 cores in that run, and 0.3 to 0.4 in the others. None fell seconds behind.
 `peak-two-copies` failed with a core taken, and `peak` over TCP failed again with next to none. So these changes saved time and memory, but have not been shown to give the target any slack.
 The run that passed had 0.91% of reads slow from the kill, where [b51d1036](earlier-figures.md#the-main-job-at-b51d1036) had 0.64 to 0.70%. The longer pauses may be the cause. So may the VM, on which 21f389c9 carried at most 270,000 op/s, against 277,000 to 297,000 before.
 Running b51d1036 and this build in turn would tell.
