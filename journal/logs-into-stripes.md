@@ -72,3 +72,8 @@ In the model, keeping young and old survivors strictly apart moved a seventh les
 The simulator has [seeds of their own](simulator.md#crowded-cells) in which faults strike these cleaners.
 
 **Try next.** Most of what is left above the floor is bytes moved. A leaf of the map shows how lately a block's neighbours were written, which could sort survivors by heat at no cost in memory.
+
+## On an idle machine
+
+`one-stream` had written only 360 to 402 MiB/s, and we feared a regression. It was the machine's load: b4296b2e wrote 586 and 526 once that had ended. Our own time limit stopped a third run before its writes.
+Three runs of `full-cell` beside those all passed.

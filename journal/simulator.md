@@ -272,3 +272,18 @@ Temporary probes counted the seeds that reached each path, at c099771d. No seed 
 The first version's journals were too small, since a journal gets only 16% of the flash. Half of the seeds now have 160 MiB, and a reader keeps the spindles busy before half of the faults.
 **The committed seeds still seldom put off a destage,** which takes a journal that is over half full. The last row covered that once, with a change to the node that was not kept.
 No bug was planted to test these seeds. In a debug build a seed takes 17 s of CPU time on average, and some take over 2 GB of memory.
+
+## The sweeps after 9ec143b3
+
+The kinds took turns, from seed 84110000 on, without `--crowded`. b4296b2e has the last change to the product, so the goal of 50,000 clean seeds on that build is far from met.
+
+| Build | Seeds | Those that failed |
+|---|---|---|
+| 9ec143b3 | 3,500 | 84120089, [a lost seal](bug-seal-lost-with-the-store.md), and 84150132, [a credit of one group](bug-rare-seeds.md). Both are mended |
+| a77f192c | 2,000 | 84200133, a slow scrub, which is mended |
+| 4fa8aa29 | 500 | None |
+| f59ae17f | 1,100 | 84230073 with `--snapshots`: [kept pieces](open-bugs.md) |
+| c099771d | 2,700 | None |
+| b4296b2e | 6,400 | 84390271 with `--snapshots`, which also ends with pieces that no record names |
+
+With `--crowded`, 120 more seeds were clean on that code, and 0 failed.
