@@ -45,7 +45,7 @@ def _host_of(connector: Json | None) -> str | None:
 class WeirDriver(driver.VolumeDriver):
     """Serves Weir's volumes over NVMe/TCP."""
 
-    VERSION = "0.3.0"
+    VERSION = "0.3.1"
     SUPPORTS_ACTIVE_ACTIVE = True
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:

@@ -15,12 +15,12 @@ use tokio::sync::OnceCell;
 use weir_core::compat::Gate;
 use weir_core::{CellId, Role};
 use weir_host::Host;
-use weir_wire::admin::{GetStatus, Outcome};
+use weir_wire::admin::{DescribeVolume, GetStatus, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::spares::{Duty, GetReadiness, Readiness};
 use weir_wire::status::Status;
-use weir_wire::{ErrorCode, refusal};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use crate::Result;
 
@@ -209,18 +209,22 @@ impl Client {
         let started = self.host.now();
         let pester = async |index: usize| loop {
             sent.set(sent.get() + 1);
-            let outcome = self.controllers[index].call(call).await;
+            // A server that lacks the call closes the connection, which must not fail the calls beside it.
+            let own_link = C::IS_RECENT.then(|| self.controllers[index].another());
+            let outcome = own_link.as_ref().unwrap_or(&self.controllers[index]).call(call).await;
             if outcome.as_ref().is_err_and(was_not_taken) {
                 sent.set(sent.get() - 1);
             }
             absent[index].set(matches!(outcome, Err(LinkError::Unreachable(_))));
-            refusing[index].set(matches!(
-                outcome,
-                Err(LinkError::Rejected(_) | LinkError::Untrusted(_) | LinkError::Incompatible(_))
-            ));
+            refusing[index]
+                .set(outcome.as_ref().is_err_and(|why| is_refusal(why) && !why.shows_lack_of::<C>()));
             errors.borrow_mut()[index] = match outcome {
                 Ok(Ok(reply)) => return Some(Ok(reply)),
-                Err(misfit @ LinkError::Misfit(_)) => return Some(Err(misfit)),
+                Err(misfit @ LinkError::Misfit(_)) => return Some(Err(refusal!(Rejected, "{misfit}"))),
+                Err(why) if why.shows_lack_of::<C>() => match is_active(&self.controllers[index]).await {
+                    true => return Some(Err(too_old(&self.controllers[index]))),
+                    false => STANDING_BY.into(),
+                },
                 Ok(Err(_)) => STANDING_BY.into(),
                 Err(broken) => broken.to_string(),
             };
@@ -234,7 +238,7 @@ impl Client {
         };
         let first = select_all((0..self.controllers.len()).map(|index| Box::pin(pester(index))));
         if let Ok((Some(reply), ..)) = self.host.timeout(CALL_TIMEOUT, first).await {
-            return reply.map_err(|misfit| refusal!(Rejected, "{misfit}"));
+            return reply;
         }
         if let Some(status) = self.status_of_active_controller().await {
             let why = status.warnings.first().map_or("See `weir status`.", |warning| &warning.message);
@@ -280,6 +284,23 @@ impl Client {
         let first = select_ok(self.controllers.iter().map(|link| Box::pin(ask(link))));
         Some(self.host.timeout(EXPLAINED_WITHIN, first).await.ok()?.ok()?.0)
     }
+}
+
+/// Asks what every role may ask of every release.
+async fn is_active(link: &Link) -> bool {
+    matches!(link.call(&DescribeVolume { name: String::new() }).await, Ok(Ok(_)))
+}
+
+fn too_old(leader: &Link) -> AdminError {
+    refusal!(
+        NeedsUpgrade,
+        "the leader at {} has an older release, which cannot do this safely: upgrade the controllers and the directory first",
+        leader.address()
+    )
+}
+
+fn is_refusal(why: &LinkError) -> bool {
+    matches!(why, LinkError::Rejected(_) | LinkError::Untrusted(_) | LinkError::Incompatible(_))
 }
 
 fn was_not_taken(why: &LinkError) -> bool {
