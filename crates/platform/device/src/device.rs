@@ -80,6 +80,11 @@ impl Device {
         }
     }
 
+    /// Succeeds if the device answers reads, even though some of its sectors are bad.
+    pub async fn probe(&self, class: Class) -> io::Result<()> {
+        watchdog::probe(&self.0.dispatcher, class).await
+    }
+
     /// Starts a read if it need not wait in any queue. [`DirectReads`](crate::DirectReads) waits for it.
     pub fn try_read(&self, class: Class, offset: u64, bytes: usize) -> Option<DirectRequest> {
         self.range(offset, bytes as u64).ok()?;
@@ -235,9 +240,13 @@ impl Device {
         self.0.dispatcher.is_closed()
     }
 
+    pub(crate) fn dispatcher(&self) -> &Dispatcher {
+        &self.0.dispatcher
+    }
+
     /// Checks a range. An offset may have been read from a damaged disk, so one that is out of bounds is an
     /// error and not a bug.
-    fn range(&self, offset: u64, bytes: u64) -> io::Result<Range<u64>> {
+    pub(crate) fn range(&self, offset: u64, bytes: u64) -> io::Result<Range<u64>> {
         match offset.checked_add(bytes) {
             Some(end) if end <= self.size_bytes() => Ok(offset..end),
             _ => Err(io::Error::other(format!("{bytes} bytes at {offset} go past the end of the device"))),

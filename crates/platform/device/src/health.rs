@@ -1,6 +1,7 @@
 //! Tracks whether a device has failed, and counts its errors.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -16,6 +17,10 @@ pub struct Health {
     failure: RefCell<Option<String>>,
     /// The bytes of the queued write that has made the device fail, if one has.
     pub failed_write: RefCell<Option<Range<u64>>>,
+    /// The offsets of sectors that were bad when they were last read. They need not be searched for again.
+    pub bad_sectors: RefCell<BTreeSet<u64>>,
+    /// Which of the pages that probes read has last answered.
+    pub answering_probe: Cell<u64>,
     /// This is raised when the device fails or is tried again, and when a read fails.
     pub changed: Signal,
 }

@@ -13,6 +13,7 @@
 //! | `stand_in` | A device that makes the one below it as slow as a data sheet says, or faulty on order |
 
 mod alarm;
+mod bad_sectors;
 mod config;
 mod device;
 mod dispatch;
@@ -23,6 +24,7 @@ mod stand_in;
 mod watchdog;
 
 pub use alarm::Alarm;
+pub use bad_sectors::{AtBadSector, Readable};
 pub use config::{DeviceConfig, LocalDisks, StandInModel};
 pub use device::Device;
 pub use dispatch::{DeviceStats, DirectReads, DirectRequest};

@@ -1,5 +1,6 @@
 //! Notices a device that has died without failing a write: one that hangs, or that answers no read.
 
+use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -42,7 +43,7 @@ async fn check_each_period(device: &Rc<Dispatcher>) {
         if is_silent && device.in_flight.get() == 0 {
             // An idle device is read, so that it is not found dead only when it is needed.
             let idle = device.clone();
-            device.host.spawn(async move { _ = probe(&idle, Class::Scrub, 0).await });
+            device.host.spawn(async move { _ = probe(&idle, Class::Scrub).await });
         }
     }
 }
@@ -52,21 +53,26 @@ async fn check_after_read_errors(device: &Dispatcher) {
     let mut checked_errors = 0;
     loop {
         health.changed.until(|| health.errors.get().read > checked_errors).await;
-        for number in 0..PROBES {
-            match probe(device, Class::Client, number).await {
-                Outcome::Failed(error) if number + 1 == PROBES => {
-                    device.fail(&format!("every read fails: {error}"))
-                }
-                Outcome::Failed(_) => {}
-                _ => break,
-            }
+        if let Err(error) = probe(device, Class::Client).await {
+            device.fail(&format!("every read fails: {error}"));
         }
         checked_errors = health.errors.get().read;
     }
 }
 
-async fn probe(device: &Dispatcher, class: Class, number: u64) -> Outcome {
-    let page = PAGE_BYTES as u64;
-    let offset = device.size_bytes / page * number / PROBES * page;
-    device.request(Op::UnmergedRead, class.into(), offset..offset + page, 0..0, Vec::new()).await
+/// Reads pages until one answers. It begins with the one that last did, since a bad sector may take seconds to fail.
+pub async fn probe(device: &Dispatcher, class: Class) -> io::Result<()> {
+    let (page, first) = (PAGE_BYTES as u64, device.health.answering_probe.get());
+    let mut outcome = Ok(());
+    for number in (first..PROBES).chain(0..first) {
+        let offset = device.size_bytes / page * number / PROBES * page;
+        match device.request(Op::UnmergedRead, class.into(), offset..offset + page, 0..0, Vec::new()).await {
+            Outcome::Failed(error) => outcome = Err(error),
+            _ => {
+                device.health.answering_probe.set(number);
+                return Ok(());
+            }
+        }
+    }
+    outcome
 }

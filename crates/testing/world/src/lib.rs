@@ -34,7 +34,7 @@ use std::time::Duration;
 
 pub use clock::Clock;
 pub use conditions::{Conditions, Latency};
-pub use drive::{DiskFaults, Drive, DriveImage, Drives, DrivesImage};
+pub use drive::{DiskFaults, Drive, DriveImage, Drives, DrivesImage, Rot};
 pub use process::Process;
 use weir_host::{Host, Instant};
 

@@ -18,6 +18,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
 use weir_core::PieceId;
 use weir_core::slot;
+use weir_device::AtBadSector;
 use weir_wire::node::{Class, NodeError};
 
 use super::commit::RewriteCopy;
@@ -149,7 +150,8 @@ impl Store {
     /// Takes slots from the write buffer where it has them, and reads the rest.
     async fn gather(&self, piece: PieceId, indices: Range<u32>) -> Result<Gathered, NodeError> {
         let (mut runs, to_read) = self.sources_of(piece, indices.clone());
-        let fetched = join_all(to_read.iter().map(|slots| self.fetch_to_destage(piece, slots.clone()))).await;
+        let fetch = |slots| self.fetch(piece, slots, Class::Destage.into(), AtBadSector::GoOn);
+        let fetched = join_all(to_read.iter().cloned().map(fetch)).await;
         let mut are_intact = true;
         for (Range { start, .. }, fetched) in to_read.into_iter().zip(fetched) {
             let Fetched { slots, damaged } = fetched?;
@@ -209,16 +211,6 @@ impl Store {
             }
         }
         Ok((slot, false))
-    }
-
-    async fn fetch_to_destage(&self, piece: PieceId, slots: Range<u32>) -> Result<Fetched, NodeError> {
-        match self.fetch(piece, slots.clone(), Class::Destage.into()).await {
-            Err(NodeError::DiskFailed) => {
-                self.verify(piece, slots.clone(), Class::Destage).await?;
-                self.fetch(piece, slots, Class::Destage.into()).await
-            }
-            outcome => outcome,
-        }
     }
 
     fn finish_step(&self, Step { piece: id, slots, .. }: Step, written: Result<Gathered, NodeError>) {

@@ -1,5 +1,7 @@
 //! Reads slots from the journal and the spindles. Reads take no locks: a slot that moves or is deleted during
 //! a read fails its salted checksum, and the read looks it up again.
+//!
+//! A bad sector reads as zeros, which no checksum passes. So a slot that cannot be read is a damaged slot for every reader.
 
 use std::io;
 use std::ops::Range;
@@ -10,7 +12,7 @@ use futures::future::join_all;
 use smallvec::SmallVec;
 use weir_core::PieceId;
 use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES, bytes_of};
-use weir_device::{DirectRequest, PAGE_BYTES, Priority, Tier};
+use weir_device::{AtBadSector, DirectRequest, Priority, Tier};
 use weir_host::Host;
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 
@@ -52,7 +54,7 @@ impl Store {
             return Err(NodeError::Invalid);
         }
         let _admitted = self.admit(&self.pending_reads, who, slots.len() as u32)?;
-        let Fetched { slots, damaged } = self.fetch(piece, slots, who).await?;
+        let Fetched { slots, damaged } = self.fetch(piece, slots, who, AtBadSector::Stop).await?;
         damaged.map_or(Ok(slots), |at| Err(NodeError::Damaged { at }))
     }
 
@@ -69,8 +71,8 @@ impl Store {
     pub async fn probe_reading(&self) -> Result<(), NodeError> {
         let readable = self.disks().into_iter().filter(|disk| disk.is_readable());
         let disk = readable.min_by_key(|disk| disk.tier == Tier::Slow).ok_or(NodeError::DiskFailed)?;
-        let read = async { disk.for_reading()?.read(Class::Client, 0, PAGE_BYTES).await };
-        read.await.map(drop).map_err(|_| NodeError::DiskFailed)
+        let probe = async { disk.for_reading()?.probe(Class::Client).await };
+        probe.await.map_err(|_| NodeError::DiskFailed)
     }
 
     /// Reads slots, and reports any damage beside them. A slot counts as damaged once it has failed its
@@ -80,11 +82,12 @@ impl Store {
         piece: PieceId,
         wanted: Range<u32>,
         who: Priority,
+        at_bad_sector: AtBadSector,
     ) -> Result<Fetched, NodeError> {
         let (mut last_mismatch, mut has_failed) = (None, false);
         loop {
             let plan = self.plan(piece, wanted.clone())?;
-            let mut slots = match read_parts(&self.host, &plan, who).await {
+            let mut slots = match read_parts(&self.host, &plan, who, at_bad_sector).await {
                 Ok(slots) => slots,
                 Err(_) if std::mem::replace(&mut has_failed, true) => return Err(NodeError::DiskFailed),
                 Err(error) => {
@@ -172,9 +175,18 @@ fn place_of(plan: &Plan, mut position: usize) -> (Option<&Rc<Disk>>, u64) {
     unreachable!("the position is within the read")
 }
 
-async fn read_parts(host: &Host, plan: &Plan, who: Priority) -> io::Result<BytesMut> {
+async fn read_parts(
+    host: &Host,
+    plan: &Plan,
+    who: Priority,
+    at_bad_sector: AtBadSector,
+) -> io::Result<BytesMut> {
     let read = async |part: &Part| match &part.disk {
-        Some(disk) => disk.for_reading()?.read(who, part.offset, part.bytes).await,
+        Some(disk) => {
+            let read =
+                disk.for_reading()?.read_around_bad_sectors(who, part.offset, part.bytes, at_bad_sector);
+            read.await.map(|readable| readable.bytes)
+        }
         None => Ok(BytesMut::zeroed(part.bytes)),
     };
     if let [only] = &plan[..] {

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use weir_core::PieceId;
 use weir_core::slot::bytes_of;
-use weir_device::PAGE_BYTES;
+use weir_device::AtBadSector;
 use weir_wire::node::{Class, NodeError, Scrub, Scrubbed};
 
 use super::Store;
@@ -18,8 +18,6 @@ const STEP_SLOTS: u32 = 256;
 const PAUSE: Duration = Duration::from_micros(100);
 const MAX_PIECES_PER_CALL: usize = 4096;
 const CHECKS_AFTER_START: usize = 8;
-/// How often a verification fetches slots before it blames a bad sector. Each fetch tries twice.
-const FETCH_ATTEMPTS: u32 = 8;
 
 impl Store {
     pub async fn scrub(&self, scrub: Scrub) -> Result<Scrubbed, NodeError> {
@@ -67,19 +65,10 @@ impl Store {
         slots: Range<u32>,
         class: Class,
     ) -> Result<bool, NodeError> {
-        for _ in 0..FETCH_ATTEMPTS {
-            match self.fetch(piece, slots.clone(), class.into()).await {
-                Err(NodeError::DiskFailed) => {}
-                outcome => return Ok(outcome.is_ok_and(|fetched| fetched.damaged.is_none())),
-            }
+        match self.fetch(piece, slots, class.into(), AtBadSector::Stop).await {
+            Err(NodeError::DiskFailed) => Err(NodeError::DiskFailed),
+            outcome => Ok(outcome.is_ok_and(|fetched| fetched.damaged.is_none())),
         }
-        let first = slots.start;
-        for disk in self.plan(piece, slots)?.into_iter().filter_map(|part| part.disk) {
-            let label = async { disk.for_reading()?.read(class, 0, PAGE_BYTES).await };
-            label.await.map_err(|_| NodeError::DiskFailed)?;
-        }
-        self.catalog.borrow_mut().mark_damaged(piece, first);
-        Ok(false)
     }
 
     /// Chooses the pieces for one call, and where the next should resume. Slots on a failed device are left

@@ -8,6 +8,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
 use weir_wire::lost_slots::Surveyed;
 use weir_wire::{Subject, WarningCode};
+use weir_world::Rot;
 
 use crate::{Cluster, Machine, Volume};
 
@@ -104,8 +105,14 @@ impl<'a> Ledger<'a> {
 
     /// Flips a bit of the block's last version, wherever it is on the node's disks.
     pub fn rot(&self, node: usize, block: u64) {
+        self.rot_as(Rot::FlippedBit, node, block);
+    }
+
+    pub fn rot_as(&self, rot: Rot, node: usize, block: u64) {
         for drive in self.cluster.drives_of(node, "") {
-            drive.find(&self.label(block)).into_iter().for_each(|at| drive.flip_bit(at));
+            // A sector in the middle of the block holds nothing of its neighbours.
+            let within = if rot == Rot::FlippedBit { 0 } else { BLOCK / 2 };
+            drive.find(&self.label(block)).into_iter().for_each(|at| drive.rot(at + within, rot));
         }
     }
 

@@ -32,6 +32,8 @@ pub struct Contents {
     /// Each page as some write or discard left it.
     unsynced: BTreeMap<Change, Option<Page>>,
     changes_made: u64,
+    /// The offsets of the sectors that give read errors, each with whether a write mends it.
+    bad_sectors: BTreeMap<u64, bool>,
 }
 
 /// Cuts a range of bytes into page numbers and ranges within those pages.
@@ -181,6 +183,15 @@ impl Contents {
         }
     }
 
+    pub fn spoil(&mut self, bytes: Range<u64>, is_mended_by_a_write: bool) {
+        let sectors = (bytes.start - bytes.start % SECTOR_BYTES as u64..bytes.end).step_by(SECTOR_BYTES);
+        self.bad_sectors.extend(sectors.map(|sector| (sector, is_mended_by_a_write)));
+    }
+
+    pub fn has_bad_sector(&self, sectors: Range<u64>) -> bool {
+        self.bad_sectors.range(sectors).next().is_some()
+    }
+
     /// Returns them in the order in which they were made.
     fn take_changes_before(&mut self, mark: u64) -> Vec<(Change, Option<Page>)> {
         let mut changes = Vec::from_iter(self.unsynced.extract_if(.., |change, _| change.serial < mark));
@@ -189,6 +200,8 @@ impl Contents {
     }
 
     fn change(&mut self, number: u64, page: Option<Page>) {
+        let bytes = number * PAGE_BYTES as u64..(number + 1) * PAGE_BYTES as u64;
+        self.bad_sectors.extract_if(bytes, |_, is_mended| *is_mended).for_each(drop);
         put(&mut self.visible, number, page.clone());
         self.unsynced.insert(Change { number, serial: self.changes_made }, page);
         self.changes_made += 1;

@@ -65,6 +65,16 @@ pub struct DiskFaults {
     pub capacity_bytes: Option<u64>,
 }
 
+/// How a place on a drive goes bad.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rot {
+    FlippedBit,
+    /// The sector gives read errors until it is written again.
+    BadSector,
+    /// The sector gives read errors for good, although it takes writes.
+    DeadSector,
+}
+
 /// A copy of what one drive holds.
 #[derive(Clone, Default)]
 pub struct DriveImage(Pages);
@@ -262,14 +272,30 @@ impl Drive {
         self.contents().borrow_mut().flip(offset, 1 << self.0.kernel.pick(0..8));
     }
 
-    /// Flips one bit of what has been written, if anything has.
+    pub fn rot(&self, offset: u64, rot: Rot) {
+        match rot {
+            Rot::FlippedBit => self.flip_bit(offset),
+            _ => self.contents().borrow_mut().spoil(offset..offset + 1, rot == Rot::BadSector),
+        }
+    }
+
+    /// Every read that touches these bytes fails from now on.
+    pub fn spoil_sectors(&self, bytes: Range<u64>) {
+        self.contents().borrow_mut().spoil(bytes, false);
+    }
+
     pub fn flip_random_bit(&self) {
+        self.rot_at_random(Rot::FlippedBit);
+    }
+
+    /// Rots one place of what has been written, if anything has.
+    pub fn rot_at_random(&self, rot: Rot) {
         let pages: Vec<u64> = self.contents().borrow().pages().keys().copied().collect();
         if !pages.is_empty() {
             let number = pages[self.0.kernel.pick(0..pages.len())];
             let offset = number * PAGE_BYTES as u64 + self.0.kernel.pick(0..PAGE_BYTES as u64);
-            tracing::info!("flipping a bit at {offset}");
-            self.flip_bit(offset);
+            tracing::info!("{rot:?} at {offset}");
+            self.rot(offset, rot);
         }
     }
 

@@ -142,7 +142,9 @@ impl BlockDevice for Handle {
             .reads
             .update(|reads| Reads { count: reads.count + 1, bytes: reads.bytes + bytes as u64 });
         self.request(true, move |handle| {
-            if handle.drive.0.kernel.chance(handle.drive.0.faults.get().read_failure_rate) {
+            if handle.drive.0.kernel.chance(handle.drive.0.faults.get().read_failure_rate)
+                || handle.contents.borrow().has_bad_sector(offset..offset + bytes as u64)
+            {
                 return Err(device_error());
             }
             Ok(handle.contents.borrow().read_into(offset, bytes, into))

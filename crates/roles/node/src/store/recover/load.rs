@@ -7,48 +7,30 @@ use bytes::{BufMut, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 use weir_core::PieceId;
-use weir_device::{Device, PAGE_BYTES};
+use weir_device::{AtBadSector, Device, PAGE_BYTES, Readable};
 use weir_wire::node::Class;
 
 use crate::format::{
-    FlashGeometry, Frames, JournalHeader, LoggedChange, Membership, Salt, SavedMetadataVersions,
+    FlashGeometry, Frames, JournalHeader, LoggedChange, Membership, PAGE, Salt, SavedMetadataVersions,
     ScannedFrame, SegmentContents, SpindleGeometry, Table, TableArea,
 };
 use crate::store::commit::NextPlaces;
 
-const READ_ATTEMPTS: u32 = 8;
 /// With more bad sectors than this in one read, the device is taken to have failed.
 const MAX_BAD_PAGES: usize = 8;
 const SEGMENTS_AT_ONCE: usize = 8;
 
 /// Reads bytes for which there is no other source. A bad sector reads as zeros, like any other damage.
 pub async fn read_with_retries(device: &Device, offset: u64, bytes: usize) -> io::Result<BytesMut> {
-    let retry_read = async |offset, bytes| {
-        for _ in 1..READ_ATTEMPTS {
-            if let Ok(found) = device.read(Class::Client, offset, bytes).await {
-                return Ok(found);
-            }
-        }
-        device.read(Class::Client, offset, bytes).await
-    };
-    if let Ok(found) = retry_read(offset, bytes).await {
-        return Ok(found);
-    }
-    let (mut found, mut bad_pages) = (BytesMut::with_capacity(bytes), 0);
-    for start in (0..bytes).step_by(PAGE_BYTES) {
-        match retry_read(offset + start as u64, PAGE_BYTES).await {
-            Ok(page) => found.put_slice(&page),
-            Err(error) => {
-                bad_pages += 1;
-                if bad_pages > MAX_BAD_PAGES
-                    || bad_pages * PAGE_BYTES >= bytes.max(2 * PAGE_BYTES)
-                    || device.failure().is_some()
-                {
-                    return Err(error);
-                }
-                found.put_bytes(0, PAGE_BYTES);
-            }
-        }
+    Ok(read_what_is_left(device, offset, bytes).await?.bytes)
+}
+
+/// This is [`read_with_retries`] for a caller to whom zeros would mean that nothing was written.
+pub async fn read_what_is_left(device: &Device, offset: u64, bytes: usize) -> io::Result<Readable> {
+    let found = device.read_around_bad_sectors(Class::Client, offset, bytes, AtBadSector::GoOn).await?;
+    let bad_pages = found.bad.chunk_by(|one, next| one.start / PAGE == next.start / PAGE).count();
+    if bad_pages > MAX_BAD_PAGES || bad_pages * PAGE_BYTES >= bytes.max(2 * PAGE_BYTES) {
+        return Err(io::Error::other(format!("{bad_pages} pages from byte {offset} on cannot be read")));
     }
     Ok(found)
 }
@@ -100,6 +82,8 @@ pub struct JournalRecords {
     pub next_places: NextPlaces,
     /// Whether a frame cannot be found that is too recent for any summary or length to tell what it held.
     pub has_hole: bool,
+    /// Whether a receipt or a twin cannot be read, so that nothing shows the last frame that was found to be the last.
+    pub lacks_evidence: bool,
 }
 
 /// A segment that has frames. They are listed unless it has a summary.
@@ -151,7 +135,11 @@ impl JournalReader<'_> {
         {
             records = self.read_frames(evidence.sequence).await?;
         }
-        Ok(JournalRecords { next_places: evidence.next_places, ..records })
+        Ok(JournalRecords {
+            next_places: evidence.next_places,
+            lacks_evidence: evidence.is_incomplete,
+            ..records
+        })
     }
 
     async fn read_frames(self, receipt: u64) -> io::Result<JournalRecords> {

@@ -13,7 +13,7 @@ use weir_wire::status::NodeState;
 
 use crate::{SECOND, copies, give_up};
 
-const BLOCKS: u64 = 48;
+pub const BLOCKS: u64 = 48;
 pub const NONE: [u64; 0] = [];
 
 pub fn shape(checks_jobs: bool) -> Shape {
@@ -25,7 +25,7 @@ pub fn cell(checks_jobs: bool) -> Cluster {
 }
 
 /// Runs the test with each policy, both with credentials and without.
-fn with_each_policy(test: impl Fn(&Cluster, Policy)) {
+pub fn with_each_policy(test: impl Fn(&Cluster, Policy)) {
     let striped = |copies| Policy::with_usual_stripe(copies).unwrap();
     for policy in [copies(2), copies(3), striped(2), striped(3)] {
         for checks_jobs in [false, true] {
@@ -36,7 +36,7 @@ fn with_each_policy(test: impl Fn(&Cluster, Policy)) {
 }
 
 /// All of its blocks are in the cell's first extent, and nobody has it open.
-fn settled(cluster: &Cluster, policy: Policy) -> Ledger<'_> {
+pub fn settled(cluster: &Cluster, policy: Policy) -> Ledger<'_> {
     cluster.create_volume("disk", BLOCKS as u32, policy, false);
     let mut disk = Ledger::new(cluster, "disk", BLOCKS);
     disk.write(0..BLOCKS);

@@ -1,5 +1,6 @@
 //! Encoding, repair and the checks of stored data.
 
+mod bad_sectors;
 mod encoding;
 mod endless_waits;
 pub mod false_slots;

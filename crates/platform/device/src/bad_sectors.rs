@@ -1,0 +1,134 @@
+//! Tells a bad sector from a passing error and from a dead device, and reads what lies around it.
+//!
+//! A sector is bad if it keeps failing while the device answers other reads in between.
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use weir_host::device::covering;
+
+use crate::{Device, Priority};
+
+const ATTEMPTS: u32 = 8;
+/// A drive that takes this long over its errors has made many attempts of its own, so two of ours are enough.
+const LONG_ENOUGH: Duration = Duration::from_secs(5);
+/// A range that fails is cut into this many. Halving would take more reads that fail, and each of those may take seconds.
+const PARTS: u64 = 16;
+const MAX_REMEMBERED: usize = 4096;
+
+/// What a read does when it has met a bad sector.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AtBadSector {
+    /// All that follows reads as zeros too.
+    Stop,
+    GoOn,
+}
+
+/// What could be read of a range.
+pub struct Readable {
+    /// Bad sectors are zeros here.
+    pub bytes: BytesMut,
+    /// The parts of the range that lie on bad sectors, in order, as offsets into the device.
+    pub bad: Vec<Range<u64>>,
+}
+
+impl Device {
+    /// Like [`Device::read`], but an error means that the whole device does not answer, and says nothing about the range.
+    pub async fn read_around_bad_sectors(
+        &self,
+        who: impl Into<Priority>,
+        offset: u64,
+        bytes: usize,
+        at_bad_sector: AtBadSector,
+    ) -> io::Result<Readable> {
+        let (who, wanted) = (who.into(), self.range(offset, bytes as u64)?);
+        if !self.has_been_bad(&wanted)
+            && let Some(bytes) = self.attempt(who, &wanted).await?
+        {
+            return Ok(Readable { bytes, bad: Vec::new() });
+        }
+        Box::pin(self.read_in_parts(who, wanted, at_bad_sector)).await
+    }
+
+    async fn read_in_parts(
+        &self,
+        who: Priority,
+        wanted: Range<u64>,
+        at_bad_sector: AtBadSector,
+    ) -> io::Result<Readable> {
+        let within = |offset: u64| (offset - wanted.start) as usize;
+        let mut found = Readable { bytes: BytesMut::zeroed(within(wanted.end)), bad: Vec::new() };
+        let mut unread = Vec::from_iter(self.parts_of(&wanted).rev());
+        while let Some(part) = unread.pop() {
+            let is_one_sector = self.parts_of(&part).nth(1).is_none();
+            let bytes = match is_one_sector {
+                true => self.read_sector(who, &part).await?,
+                false if self.has_been_bad(&part) => None,
+                false => self.attempt(who, &part).await?,
+            };
+            match bytes {
+                Some(bytes) => found.bytes[within(part.start)..within(part.end)].copy_from_slice(&bytes),
+                None if is_one_sector => found.bad.push(part),
+                None => unread.extend(self.parts_of(&part).rev()),
+            }
+            if at_bad_sector == AtBadSector::Stop && !found.bad.is_empty() {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Returns None if the sector is bad. One that has been bad before is still tried once, since a write may have mended it.
+    async fn read_sector(&self, who: Priority, part: &Range<u64>) -> io::Result<Option<BytesMut>> {
+        let (host, known) = (&self.dispatcher().host, &self.dispatcher().health.bad_sectors);
+        let (sector, mut failing_for) = (self.sectors_of(part).start, Duration::ZERO);
+        for attempts in 1..=ATTEMPTS {
+            let began = host.now();
+            if let Some(bytes) = self.attempt(who, part).await? {
+                known.borrow_mut().remove(&sector);
+                return Ok(Some(bytes));
+            }
+            failing_for += host.now() - began;
+            self.probe(who.class).await?;
+            if self.has_been_bad(part) || attempts > 1 && failing_for >= LONG_ENOUGH {
+                break;
+            }
+        }
+        let mut known = known.borrow_mut();
+        if known.len() >= MAX_REMEMBERED {
+            known.pop_first();
+        }
+        known.insert(sector);
+        Ok(None)
+    }
+
+    /// Returns None if the read fails by itself. A failure of the device cuts off good reads too, so that is an error.
+    async fn attempt(&self, who: Priority, range: &Range<u64>) -> io::Result<Option<BytesMut>> {
+        let health = &self.dispatcher().health;
+        let retries = health.retries.get();
+        match self.read(who, range.start, (range.end - range.start) as usize).await {
+            Err(error) if health.check().is_err() || health.retries.get() != retries => Err(error),
+            outcome => Ok(outcome.ok()),
+        }
+    }
+
+    fn has_been_bad(&self, range: &Range<u64>) -> bool {
+        let known = self.dispatcher().health.bad_sectors.borrow();
+        !range.is_empty() && known.range(self.sectors_of(range)).next().is_some()
+    }
+
+    fn sectors_of(&self, range: &Range<u64>) -> Range<u64> {
+        covering(range.start, (range.end - range.start) as usize, self.dispatcher().sector_bytes)
+    }
+
+    /// Cuts a range where sectors end.
+    fn parts_of(&self, range: &Range<u64>) -> impl DoubleEndedIterator<Item = Range<u64>> + use<> {
+        let (&Range { start, end }, sectors) = (range, self.sectors_of(range));
+        let bytes = sectors.end - sectors.start;
+        let step = bytes.div_ceil(PARTS).next_multiple_of(self.dispatcher().sector_bytes as u64);
+        let starts = (0..bytes.div_ceil(step)).map(move |nth| sectors.start + nth * step);
+        starts.map(move |first| first.max(start)..end.min(first + step))
+    }
+}
