@@ -104,6 +104,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [rollback-quorum](rollback-quorum.md): why no rollback lets two gateways serve one volume, after four patches that did not do
 - [leases-on-nodes](leases-on-nodes.md): recorders extend leases while no controller does, short leases, and a design for writes
 - [credit](credit.md): gateways open extents by themselves while no controller answers
+- [one-verdict-on-stores](one-verdict-on-stores.md): one verdict on a store, a backup and a copy
 - [recorders](recorders.md): nodes keep a copy of the metadata, so that losing the store loses nothing
 - [controller-owners](controller-owners.md): the controller's state as owners that guard their invariants, and what stays shared
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
@@ -277,6 +278,14 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-no-room-for-a-checkpoint](bug-no-room-for-a-checkpoint.md) (P20): a full cell had no room left for a checkpoint, and admitted new blocks against room that never came back
 - [bug-sparse-volume-on-a-full-cell](bug-sparse-volume-on-a-full-cell.md) (P20): the cleaner of a sparse volume kept moving the map's pages on a full cell, and freed next to nothing
 - [bug-writes-evict-hot-blocks](bug-writes-evict-hot-blocks.md) (F1): writes evicted hot blocks from a cache that held nothing colder
+- [bug-old-move-overwrites-copies](bug-old-move-overwrites-copies.md): a restore overwrote whole copies in a cell that had once been moved
+- [bug-backup-from-before-the-upgrade](bug-backup-from-before-the-upgrade.md): a backup from before the upgrade was believed while the copies could not be read
+- [bug-clone-of-doubted-snapshot](bug-clone-of-doubted-snapshot.md): a clone of a doubted snapshot served older bytes
+- [bug-later-backup-passed-over](bug-later-backup-passed-over.md): after an earlier restore, a later backup was passed over
+- [bug-doubt-among-mixed-releases](bug-doubt-among-mixed-releases.md): doubts after a restore were wrong while releases were mixed
+- [bug-roster-before-the-finish](bug-roster-before-the-finish.md): `recover --without` before the finish barred going back
+- [bug-first-copy-names-no-recorders](bug-first-copy-names-no-recorders.md): a recovery from a cell's first copy waited for nobody
+- [bug-unsealed-copies-false-advice](bug-unsealed-copies-false-advice.md): turning TLS on together with a new store gave false advice
 - [bug-open-extents-take-reserved-room](bug-open-extents-take-reserved-room.md): a volume was refused within its reservation, because another had empty extents open
 - [bug-last-spindle](bug-last-spindle.md) (P4, P29): a node whose last spindle was draining still counted as room
 - [disks-by-command](disks-by-command.md) (L3, P25, P29): only a command changes a node's disks, and none gives up last copies unasked

@@ -76,6 +76,11 @@ pub trait Platform: net::Network {
     /// Starts another event loop, with a host of its own on the same clock. See [`Host::start_thread`].
     fn spawn_thread(&self, name: &str, main: ThreadMain) -> io::Result<()>;
 
+    /// The time of day, which may be wrong or jump. It is zero on a machine whose clock has not been set.
+    fn unix_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// How many threads of this process can run at once.
     fn cores(&self) -> usize;
 

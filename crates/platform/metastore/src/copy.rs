@@ -8,7 +8,7 @@
 use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_core::{MetadataVersion, StoreId, Term};
+use weir_core::{MetadataVersion, Restoration, StoreId, Term};
 use weir_wire::recorder::{Ballot, CopyId, Label, Promise};
 
 use crate::history::codec::{self, Change};
@@ -131,6 +131,12 @@ pub enum CopyError {
 pub struct WholeCopy {
     pub state: Backup,
     pub(crate) term_history: TermHistory,
+}
+
+impl WholeCopy {
+    pub fn restoration(&self) -> Option<Restoration> {
+        self.term_history.restoration(self.state.metadata_version.store)
+    }
 }
 
 /// Decodes a copy as it arrives.

@@ -74,6 +74,10 @@ impl Platform for Secured {
         self.plain.spawn_thread(name, Box::new(secured_main))
     }
 
+    fn unix_time(&self) -> Duration {
+        self.plain.unix_time()
+    }
+
     fn cores(&self) -> usize {
         self.plain.cores()
     }

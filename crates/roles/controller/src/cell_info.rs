@@ -4,6 +4,7 @@
 //! store had come. If one of them has seen more than this store holds, all grants, repairs and deletions stop.
 //! Their word has no proof, so an operator can dismiss it.
 
+mod backup_faith;
 mod directory;
 
 use std::time::Duration;
@@ -16,8 +17,9 @@ use weir_wire::directory::Permit;
 use weir_wire::recorder::Recovery;
 use weir_wire::{AdminError, Warning, refusal, warning};
 
+use self::backup_faith::BackupFaith;
 use crate::context::Context;
-use crate::records::{CellRecord, Key};
+use crate::records::{CellRecord, DOUBTS, Key};
 
 /// A caller that knows another store may just be in the wrong cell, so it counts only while it keeps calling.
 const CALLER_COUNTS_FOR: Duration = Duration::from_secs(10);
@@ -25,6 +27,8 @@ const MAX_NAME_CHARS: usize = 64;
 /// The record lists no more objectors than this, and no more that were dismissed.
 const MAX_NAMES: usize = 256;
 const MAX_RELEASE_BYTES: usize = 64;
+/// A caller must not be able to use up the revisions by showing a high one.
+const MAX_BELIEVED_REVISION: u64 = 1 << 62;
 
 /// Says whether the store holds all that a metadata version stands for.
 pub type History = Box<dyn Fn(MetadataVersion) -> bool>;
@@ -34,9 +38,11 @@ pub type History = Box<dyn Fn(MetadataVersion) -> bool>;
 pub struct CellInfo {
     record: CellRecord,
     history: History,
-    /// The backup's version, for as long as its restore is unfinished and nobody in this term has seen more.
-    backup: Option<MetadataVersion>,
-    has_been_shown_a_version: bool,
+    /// This is kept while a cell without recorders has an unfinished restore, and until its store is validated.
+    backup: Option<BackupFaith>,
+    highest_revision_shown: u64,
+    /// Whether the stored record has the objection of [`DOUBTS`], which `record` never has.
+    stops_older_leaders: bool,
     has_given_up_pieces: bool,
     /// How far the recovery has come, if a node has a copy with something that this store lacks.
     recovery: Option<Recovery>,
@@ -84,11 +90,12 @@ impl CellInfo {
         let former_store =
             former_store.filter(|&it| it != cx.metadata_version.store && record.next_volume == 0);
         let mut cell = Self {
+            stops_older_leaders: record.remove_objector(DOUBTS),
             former_store: former_store.map(|store| (store, cx.config.name.clone())),
-            backup: backup.filter(|_| record.has_unfinished_restore() && has_witnesses),
+            backup: backup.filter(|_| record.has_unfinished_restore() && has_witnesses).map(BackupFaith::new),
             record,
             history,
-            has_been_shown_a_version: false,
+            highest_revision_shown: 0,
             has_given_up_pieces: false,
             recovery: None,
             foreign_caller: None,
@@ -126,7 +133,30 @@ impl CellInfo {
     }
 
     pub fn save(&self, cx: &mut Context) {
-        cx.put(Key::Cell, &self.record);
+        match self.stops_older_leaders {
+            true => cx.put(Key::Cell, &self.record.with_objection_of_doubts()),
+            false => cx.put(Key::Cell, &self.record),
+        }
+    }
+
+    pub fn stop_older_leaders(&mut self, cx: &mut Context, stops: bool) {
+        if std::mem::replace(&mut self.stops_older_leaders, stops) != stops {
+            self.save(cx);
+        }
+    }
+
+    /// Returns whether an operator has told an older leader to go on in spite of the doubts, and never says so again.
+    pub fn take_dismissal_of_doubts(&mut self, cx: &mut Context) -> bool {
+        let is_dismissed = self.is_dismissed(DOUBTS);
+        if is_dismissed {
+            self.record.dismissed.get_mut().into_iter().for_each(|names| names.retain(|it| it != DOUBTS));
+            self.save(cx);
+        }
+        is_dismissed
+    }
+
+    pub fn highest_revision_shown(&self) -> u64 {
+        self.highest_revision_shown
     }
 
     pub fn has_been_restored(&self) -> bool {
@@ -139,8 +169,8 @@ impl CellInfo {
     }
 
     /// Returns whether the backup has all that anybody has shown, and never says so again.
-    pub fn take_faith_in_backup(&mut self) -> bool {
-        self.backup.take().is_some() && self.has_been_shown_a_version
+    pub fn take_faith_in_backup(&mut self, nodes: usize) -> bool {
+        self.backup.take().is_some_and(|faith| faith.holds_among(nodes))
     }
 
     /// Pieces below this are deleted if nothing refers to them, whoever issued them. The word that was given to a controller
@@ -165,6 +195,7 @@ impl CellInfo {
     /// Raises the cell's version to that of this release.
     pub fn raise_version(&mut self, cx: &mut Context) {
         self.record.cluster_version = ClusterVersion::OF_THIS_RELEASE;
+        self.stops_older_leaders = false;
         self.record_failure_domain(cx);
         self.save(cx);
     }
@@ -190,12 +221,16 @@ impl CellInfo {
         seen: Option<MetadataVersion>,
     ) -> Result<(), Refusal> {
         if let Some(seen) = seen.filter(|seen| seen.store == cx.metadata_version.store) {
-            self.has_been_shown_a_version = true;
-            // Revisions can be compared only within a term, since a store that goes back repeats them.
-            self.backup.take_if(|it| it.term_nonce != seen.term_nonce || it.revision < seen.revision);
+            self.backup.iter_mut().for_each(|faith| faith.note_shown(seen));
         }
+        let believed = seen.map(|seen| seen.revision).filter(|&it| it <= MAX_BELIEVED_REVISION);
+        self.highest_revision_shown = self.highest_revision_shown.max(believed.unwrap_or_default());
         let Some(seen) = seen.filter(|&seen| !(self.history)(seen)) else { return Ok(()) };
-        let caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
+        let mut caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
+        if caller == DOUBTS {
+            // To dismiss this caller must not be to accept every loss.
+            caller.insert_str(0, "caller-");
+        }
         if seen.store != cx.metadata_version.store {
             let store = name_of(seen.store);
             match self.is_dismissed(&store) {
@@ -225,7 +260,7 @@ impl CellInfo {
     }
 
     pub fn objectors(&self) -> impl Iterator<Item = &String> {
-        self.record.rolled_back.iter().chain(listed(&self.record.other_objectors))
+        self.record.objectors()
     }
 
     pub fn follows(&self, seen: MetadataVersion) -> bool {
@@ -260,9 +295,7 @@ impl CellInfo {
         }
         tracing::warn!(name, "an objection to the metadata store has been dismissed");
         self.foreign_caller.take_if(|_| is_store);
-        let mut left =
-            Vec::from_iter(self.objectors().filter(|&objector| objector != name).cloned()).into_iter();
-        (self.record.rolled_back, self.record.other_objectors) = (left.next(), Added::always(left.collect()));
+        self.record.remove_objector(name);
         let dismissed = [name.into()].into_iter().chain(listed(&self.record.dismissed).iter().cloned());
         self.record.dismissed = Added::always(dismissed.take(MAX_NAMES).collect());
         self.save(cx);
@@ -271,7 +304,8 @@ impl CellInfo {
 
     /// A node that this store has on record knows it too. If it has ever had volumes, it is then no empty or wrong
     /// store, and whoever knows another is a stray.
-    pub fn note_known_to_a_member(&mut self) {
+    pub fn note_known_to_a_member(&mut self, name: &str, seen: MetadataVersion) {
+        self.backup.iter_mut().for_each(|faith| faith.note_node(name, seen));
         self.is_known_to_a_member = !self.has_never_had_volumes();
     }
 

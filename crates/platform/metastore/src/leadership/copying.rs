@@ -125,14 +125,17 @@ impl Leadership {
         self.replace_state(records, first, Term(term.0 + SKIPPED_TERMS), term_history, progress).await
     }
 
-    /// Does what [`restore`](crate::restore) does, and ends the term.
+    /// Does what [`restore`](crate::restore) does, and ends the term. `passed` is the highest revision and term that
+    /// anybody is known to have seen, which matters if the clock is behind.
     pub async fn restore_from(
         &self,
         backup: Backup,
+        passed: (u64, Term),
         progress: impl Fn(u64, u64),
     ) -> Result<(), RestoreError> {
         let own = (self.metadata_version(), self.term());
-        let (revision, term) = leap_past(&backup, Some(own), Default::default())?;
+        let (revision, term) =
+            leap_past(&backup, Some(own), passed, self.0.leader_term.store.host.unix_time())?;
         let first = MetadataVersion { revision, term_nonce: self.new_nonce(), ..backup.metadata_version };
         let term_history = TermHistory::after(Restoration { backup: backup.metadata_version, first });
         self.replace_state(backup.records, first, term, term_history, progress).await

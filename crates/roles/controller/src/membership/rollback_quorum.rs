@@ -134,7 +134,11 @@ impl Membership {
     /// knows of.
     pub fn note_ack(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId, beat: &Heartbeat) {
         // A store from before the cell had recorders must find their copies before it believes its witnesses.
-        if self.validated_with.is_none() && self.recording.reports.is_still_to_be_asked(&beat.profile.name) {
+        let (reports, name) = (&self.recording.reports, &beat.profile.name);
+        // A copy that has been given up stays on its node, and may be one that nobody can verify.
+        let is_given_up = self.recording.supersedes_copies() && reports.has_answered(name);
+        let may_hide_copy = reports.may_hide_copy(name) && !is_given_up;
+        if self.validated_with.is_none() && may_hide_copy {
             return;
         }
         // Without a metadata version of this term, it may have been sent before the last term asked the node to record

@@ -67,9 +67,18 @@ impl Volumes {
         head.is_some_and(|head| head.record.is_in_doubt())
     }
 
-    pub fn end_all_doubts(&mut self, cx: &mut Context) {
-        for id in Vec::from_iter(self.all.keys().copied().filter(|&id| self[id].record.is_in_doubt())) {
-            self.volume_mut(id).record.accepted_loss = Added::always(AcceptedLoss::NEEDLESS);
+    pub fn doubted(&self) -> impl Iterator<Item = &VolumeRecord> {
+        self.all.values().map(|volume| &volume.record).filter(|record| record.is_in_doubt())
+    }
+
+    pub fn end_doubts(
+        &mut self,
+        cx: &mut Context,
+        mark: Added<9, AcceptedLoss>,
+        is_over: impl Fn(&VolumeRecord) -> bool,
+    ) {
+        for id in Vec::from_iter(self.doubted().filter(|it| is_over(it)).map(|it| it.info.id)) {
+            self.volume_mut(id).record.accepted_loss = mark;
             self.save_volume(cx, id);
         }
     }

@@ -19,7 +19,7 @@ use std::time::Duration;
 pub use candidates::{Candidate, Fitness, choose_panel, reopen_cramped_seats};
 use delegation::Delegation;
 pub use delegation::DueRoll;
-pub use reports::Reports;
+pub use reports::{Reports, Unverified};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
 use weir_core::{Hearing, MetadataVersion, Panel, Roster};

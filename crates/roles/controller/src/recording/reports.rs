@@ -30,7 +30,17 @@ struct Report {
     led_until: Option<Instant>,
 }
 
+/// Why a node's label cannot be verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unverified {
+    OtherSecret,
+    /// It was written before the cell had credentials, and any node could forge the like.
+    Unsealed,
+}
+
 struct Caller {
+    /// Its disks have been in a cell that had recorders, or was about to.
+    may_have_copy: bool,
     address: String,
     called_at: Instant,
     has_been_asked: bool,
@@ -46,20 +56,28 @@ pub struct Reports {
     goals: BTreeMap<String, (u64, Instant)>,
     /// The labels whose copies have turned out to be something else.
     false_labels: BTreeMap<String, Label>,
+    unverified: BTreeMap<String, Unverified>,
+    shows_a_cell_with_copies: bool,
     outdated_serial: u64,
     highest_ballot: u64,
 }
 
 impl Reports {
     /// Returns whether the node is new.
-    pub fn note_caller(&mut self, now: Instant, name: &str, address: &str) -> bool {
+    pub fn note_caller(&mut self, now: Instant, name: &str, address: &str, may_have_copy: bool) -> bool {
+        self.shows_a_cell_with_copies |= may_have_copy;
         if let Some(caller) = self.callers.get_mut(name) {
             address.clone_into(&mut caller.address);
-            caller.called_at = now;
+            (caller.called_at, caller.may_have_copy) = (now, may_have_copy);
             return false;
         }
-        let caller =
-            Caller { address: address.into(), called_at: now, has_been_asked: false, failed_at: None };
+        let caller = Caller {
+            may_have_copy,
+            address: address.into(),
+            called_at: now,
+            has_been_asked: false,
+            failed_at: None,
+        };
         self.callers.len() < MAX_NODES && self.callers.insert(name.into(), caller).is_none()
     }
 
@@ -71,8 +89,35 @@ impl Reports {
         self.callers.get(name).map(|caller| &caller.address)
     }
 
-    pub fn is_still_to_be_asked(&self, name: &str) -> bool {
-        self.callers.get(name).is_some_and(|caller| !caller.has_been_asked)
+    pub fn note_copy_of_this_cell(&mut self) {
+        self.shows_a_cell_with_copies = true;
+    }
+
+    pub fn shows_a_cell_with_copies(&self) -> bool {
+        self.shows_a_cell_with_copies
+    }
+
+    /// Whether the node has shown a copy that can be used, or has said that it has none.
+    pub fn has_shown_all(&self, name: &str) -> bool {
+        let has_another = self.unverified.contains_key(name) || self.false_labels.contains_key(name);
+        self.label_of(name).is_some() || self.has_answered(name) && !has_another
+    }
+
+    /// Whether the node calls, and may have a copy that it has not shown.
+    pub fn may_hide_copy(&self, name: &str) -> bool {
+        let hides = |it: &Caller| !it.has_been_asked || it.may_have_copy && !self.has_shown_all(name);
+        self.callers.get(name).is_some_and(hides)
+    }
+
+    pub fn note_verification(&mut self, name: &str, failure: Option<Unverified>) {
+        match failure {
+            Some(why) => self.unverified.insert(name.into(), why),
+            None => self.unverified.remove(name),
+        };
+    }
+
+    pub fn unverified(&self) -> &BTreeMap<String, Unverified> {
+        &self.unverified
     }
 
     pub fn could_record(&self, now: Instant, name: &str) -> bool {
@@ -84,6 +129,7 @@ impl Reports {
         self.callers.retain(|_, caller| now - caller.called_at < CALLER_COUNTS_FOR);
         self.all.retain(|name, _| is_called(name));
         self.goals.retain(|name, _| is_called(name));
+        self.unverified.retain(|name, _| is_called(name));
     }
 
     pub(super) fn forget_up_to(&mut self, serial: u64) {

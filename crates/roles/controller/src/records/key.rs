@@ -51,6 +51,14 @@ impl Key {
         Key::parse(&name).ok_or_else(|| RecordError::UnknownKey(name.into()))
     }
 
+    /// Returns a version whose release knows this kind of record, as all later ones do.
+    pub fn known_since(self) -> u8 {
+        match self {
+            Key::Roster | Key::Clock | Key::Growth | Key::Credit(_) => 10,
+            _ => 9,
+        }
+    }
+
     pub fn parse(text: &str) -> Option<Key> {
         let volume = |text: &str| {
             let (cell, serial) = text.split_once('.')?;

@@ -303,7 +303,7 @@ fn heartbeat(
     is_relayed: bool,
 ) -> impl Future<Output = Answer<Result<HeartbeatReply, Refusal>>> {
     let name = beat.profile.name.clone();
-    leader.decide(|state| state.note_caller(&beat.profile));
+    leader.decide(|state| state.note_caller(&beat));
     // The answer reveals only the node's own record. It must not wait for a slow store to commit anything else.
     let reply = match leader.decide(|state| (state.heartbeat(beat), state.has_changes())) {
         (reply @ Ok(_), has_changed) => leader.durable_for_node(&name, has_changed, reply).left_future(),

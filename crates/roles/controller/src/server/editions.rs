@@ -1,10 +1,10 @@
-//! Under which secret each node's copy is sealed, so that an old secret is retired and a missing one is named.
+//! Under which secret each node's copy is sealed, so that an old secret is retired.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use weir_metastore::CopyEnd;
-use weir_wire::recorder::{Label, Recovery};
+use weir_wire::recorder::Label;
 
 use super::leader::Leader;
 use crate::state::ControllerState;
@@ -28,25 +28,6 @@ impl Leader {
         };
         if self.look(are_all_resealed) {
             self.seal.note_resealed(present);
-        }
-    }
-
-    /// A copy that cannot be verified counts as none, but starting its node again would not help.
-    pub fn explain_wait(&self, recovery: Recovery) -> Recovery {
-        let Recovery::WaitingFor(awaited) = &recovery else { return recovery };
-        let editions = self.editions.0.borrow();
-        let unverified = editions.iter().filter(|(_, edition)| edition.is_none()).map(|(name, _)| name);
-        let needed = unverified.filter(|name| awaited.is_empty() || awaited.contains(name));
-        let names = Vec::from_iter(
-            needed.filter(|name| !self.look(|state| state.left_out().contains(name))).cloned(),
-        );
-        match names.is_empty() {
-            true => recovery,
-            false => Recovery::Impossible(format!(
-                "{recovery}, but those on {} are sealed under a secret that no controller has. Renew a controller's \
-                 credentials, or start one that the cell has had before",
-                names.join(", ")
-            )),
         }
     }
 }

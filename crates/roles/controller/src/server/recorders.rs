@@ -17,7 +17,7 @@ use weir_core::MetadataVersion;
 use weir_core::Roster;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_host::{Backoff, Task};
-use weir_metastore::{CopyEnd, MAX_FRAME_BYTES, ReadError, is_genuine_promise, sign_promise};
+use weir_metastore::{CopyEnd, MAX_FRAME_BYTES, ReadError, Unsealed, is_genuine_promise, sign_promise};
 use weir_wire::recorder::{
     Ballot, Canvass, CopyId, Delegate, Label, Mandate, RecallAll, Record, RecorderError,
 };
@@ -25,7 +25,7 @@ use weir_wire::rpc::{Addressee, Call, Link};
 
 use super::leader::Leader;
 use crate::membership::Membership;
-use crate::recording::{DueRoll, Errand};
+use crate::recording::{DueRoll, Errand, Unverified};
 use crate::state::{ControllerState, RecorderEvent};
 
 /// A recorder is called this often, so that each side knows that the other is there.
@@ -158,7 +158,11 @@ impl RecorderLink {
         })?;
         standing.kept.promise.take_if(|promise| !is_genuine_promise(seal, promise));
         self.leader.note_edition(&self.name, standing.kept.label.as_ref());
-        standing.kept.label.take_if(|label| CopyEnd::at(label, &self.name, seal).is_none());
+        let unverified = standing.kept.label.take_if(|label| CopyEnd::at(label, &self.name, seal).is_none());
+        self.note(RecorderEvent::Verified(unverified.map(|label| {
+            CopyEnd::at(&label, &self.name, &Unsealed)
+                .map_or(Unverified::OtherSecret, |_| Unverified::Unsealed)
+        })));
         let label = standing.kept.label.clone();
         self.note(RecorderEvent::Answered(errand, standing));
         Ok(label)

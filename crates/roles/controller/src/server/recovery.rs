@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use weir_core::Term;
 use weir_metastore::{Backup, CopyError, CopyReader, RestoreError, WholeCopy};
 use weir_wire::recorder::{FetchCopy, Label, MAX_CALL_BYTES, Recovery};
 
@@ -14,7 +15,8 @@ use super::leader::Leader;
 use super::recorders::{Failure, RecorderLink, gate};
 use crate::context::TICK;
 use crate::records::{self, CopySummary, RecordError};
-use crate::state::{ControllerState, RecorderEvent, Replacement};
+use crate::state::{ControllerState, RecorderEvent};
+use crate::verdict::Replacement;
 
 const FETCHES_UNDER_WAY: usize = 4;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
@@ -63,7 +65,8 @@ async fn recover(leader: &Rc<Leader>) -> Result<(), RecoveryError> {
                     Some(same) => same,
                     None => fetch(leader, &name, &label).await?,
                 };
-                leader.decide(|state| state.weigh_copy(&label, &fetched.insert(best).summary))
+                let Fetched { summary, copy, .. } = fetched.insert(best);
+                leader.decide(|state| state.weigh_copy(&label, summary, copy.restoration()))
             }
         };
         if let Some(replacement) = replacement {
@@ -108,6 +111,9 @@ async fn replace(
         leader.decide(|state| state.note_progress(Recovery::Writing { done_bytes, total_bytes }))
     };
     tracing::warn!(?replacement, ?without, "replacing the metadata store's state");
+    let (gate, shown) = leader.look(|state| (state.gate_of_copies(), state.highest_revision_shown()));
+    let copied = fetched.as_ref().map(|it| (it.label.version.revision, it.copy.state.term));
+    let passed = copied.map_or((shown, Term(0)), |(revision, term)| (revision.max(shown), term));
     let mut backup: Backup = match (replacement, fetched) {
         (Replacement::Copy, Some(mut it)) => {
             records::claim_unsaved_pieces(&mut it.copy.state.records)?;
@@ -118,8 +124,16 @@ async fn replace(
     };
     let prepare = move || {
         records::restore(&mut backup)?;
-        records::supersede_copies(&mut backup.records, &without).map(|()| backup)
+        gate.map_or(Ok(()), |gate| records::supersede_copies(&mut backup.records, gate, &without))
+            .map(|()| backup)
     };
-    let backup = leader.host.offload_if_large(usize::MAX, prepare).await?;
-    Ok(leadership.restore_from(backup, progress).await?)
+    let mut backup = leader.host.offload_if_large(usize::MAX, prepare).await?;
+    // The history must go on naming the file that is being tried.
+    let unused =
+        leader.look(ControllerState::unused_backup).filter(|_| replacement == Replacement::StoreAsBackup);
+    backup.metadata_version = unused.filter(|_| gate.is_some()).unwrap_or(backup.metadata_version);
+    leader.look(|state| {
+        state.check_storable(backup.records.iter().map(|(key, it)| (&key[..], Some(&it[..]))))
+    })?;
+    Ok(leadership.restore_from(backup, passed, progress).await?)
 }

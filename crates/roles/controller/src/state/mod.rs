@@ -39,10 +39,9 @@ use policy_check::LongCheck;
 use rand::rngs::{SmallRng, StdRng};
 pub use recorders::RecorderEvent;
 use recovery::RecoveryState;
-pub use recovery::Replacement;
 use status::{Expiries, Ledger, SlowDisks, Spares};
 pub use validation::WriteTicket;
-use weir_core::{MetadataVersion, StoreId, Term, VolumeId};
+use weir_core::{MetadataVersion, Restoration, StoreId, Term, VolumeId};
 use weir_host::{Instant, Outage};
 use weir_wire::Warning;
 use weir_wire::latency::Latencies;
@@ -68,8 +67,8 @@ pub struct TermStart {
     pub term: Term,
     pub metadata_version: MetadataVersion,
     pub history: History,
-    /// The version of the backup that was last restored.
-    pub backup: Option<MetadataVersion>,
+    /// The store's last restore.
+    pub backup: Option<Restoration>,
     /// Works like `history`, but takes no version on trust after a restore.
     pub sure_history: History,
     /// The store that this controller has last known to have had volumes.
@@ -154,7 +153,7 @@ impl ControllerState {
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
         let nodes = records.nodes.into_values().zip(pieces);
         let tenants = Tenants::new(records.quotas, cx.config.has_directory);
-        let cell = CellInfo::new(&mut cx, records.cell, history, backup, former_store);
+        let cell = CellInfo::new(&mut cx, records.cell, history, backup.map(|it| it.backup), former_store);
         let space = SpaceAccounts::new(space_map, piece_ids, cell.kept_below());
         let has_recorders = records.roster.as_ref().is_some_and(|record| record.roster.is_some());
         let mut state = Self {
@@ -169,7 +168,7 @@ impl ControllerState {
             began: now,
             clock: CellClock::new(now, records.clock, leaderless_interval),
             roster_ticket: None,
-            recovery: RecoveryState::new(sure_history, backup.map(|it| it.revision)),
+            recovery: RecoveryState::new(sure_history, backup),
             cx,
             sessions: Sessions::new(
                 now,
@@ -225,6 +224,7 @@ impl ControllerState {
         self.versions.work_out_shared_policies(&self.volumes);
         self.space.evaluate_stripes(&self.volumes, &self.versions);
         self.inherit_extents();
+        self.end_doubts_that_were_passed_over();
         self.distrust_extents_of_earlier_restores();
         self.measure_members();
         self.space.note_fault(self.cx.now);
@@ -273,6 +273,7 @@ impl ControllerState {
         }
         self.watch_marks();
         self.watch_losses();
+        self.guard_doubts();
         self.repairs.observe_clients(self.cx.now, &self.space, &self.jobs, &self.counters, &self.latencies);
         self.with_repairs(|repairs, env| repairs.watch_repairs(env));
         self.space.watch_room(self.cx.now, &mut self.volumes);

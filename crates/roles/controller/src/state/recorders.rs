@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use weir_core::compat::Gate;
 use weir_core::{NodeId, Panel};
-use weir_wire::control::NodeProfile;
+use weir_wire::control::{Heartbeat, NodeProfile};
 use weir_wire::recorder::{Ballot, Delegated, Label, Standing};
 
 use super::ControllerState;
 use crate::membership::{MAX_TEXT_BYTES, SaveTicket};
-use crate::recording::{Candidate, Errand, Fitness, Recording, choose_panel, reopen_cramped_seats};
+use crate::recording::{
+    Candidate, Errand, Fitness, Recording, Unverified, choose_panel, reopen_cramped_seats,
+};
 
 const FIRST_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 
@@ -20,6 +22,8 @@ pub enum RecorderEvent {
     Shipped(Errand, Label),
     Delegated(Errand, Delegated),
     Outvoted(Errand, Ballot),
+    /// Its label has been checked, if it has one.
+    Verified(Option<Unverified>),
     Silent,
     FailedToRecord,
     GaveFalseCopy(Label),
@@ -30,9 +34,17 @@ impl ControllerState {
         &self.nodes.recording
     }
 
-    pub fn note_caller(&mut self, NodeProfile { name, address, software, .. }: &NodeProfile) {
+    pub fn note_caller(&mut self, beat: &Heartbeat) {
+        let NodeProfile { name, address, software, .. } = &beat.profile;
         if software.version >= 10 && name.len().max(address.len()) <= MAX_TEXT_BYTES {
-            let is_new = self.nodes.recording.reports.note_caller(self.cx.now, name, address);
+            // A store that has had volumes takes no other store's copy.
+            let counts = |store| {
+                store == self.cx.metadata_version.store
+                    || self.cell.has_never_had_volumes() && self.recorders_gate().is_some()
+            };
+            let may_have_copy = beat.disks.cluster_version.get().is_some()
+                && beat.seen.is_some_and(|seen| counts(seen.store));
+            let is_new = self.nodes.recording.reports.note_caller(self.cx.now, name, address, may_have_copy);
             self.cx.wake_if(is_new);
         }
     }
@@ -65,6 +77,7 @@ impl ControllerState {
                 self.nodes.recording.note_delegated(now, name, errand, answer);
                 self.review_leases();
             }
+            RecorderEvent::Verified(failure) => return reports.note_verification(name, failure),
             RecorderEvent::Silent => reports.note_silence(name),
             RecorderEvent::FailedToRecord => reports.note_failure_to_record(now, name),
             RecorderEvent::GaveFalseCopy(label) => reports.note_false_label(name, label),

@@ -1,19 +1,21 @@
-//! Decides whether the store must be recovered from the nodes' copies, and when enough of them have been heard.
+//! Gathers the facts for the [verdict](crate::verdict) on a store that is not validated, and says what it waits for.
 //!
 //! The best copy says who the recorders were. Once so many of those have answered that it must have all that was ever
 //! saved, it takes the store's place, and nothing is lost. An operator may leave nodes out. If the rest do not suffice,
 //! what they have counts only as a backup.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::compat::{ClusterVersion, Gate};
-use weir_core::{Hearing, PieceId, Roster, StoreId};
+use weir_core::{Hearing, MetadataVersion, PieceId, Restoration, Roster, StoreId};
 use weir_host::Instant;
 use weir_wire::recorder::{Label, RecoverMetadata, Recovery};
 
 use super::ControllerState;
 use crate::cell_info::History;
+use crate::recording::Unverified;
 use crate::records::CopySummary;
+use crate::verdict::{self, CopyFacts, Heard, OpenRestore, Replacement, StoreFacts, Verdict};
 
 /// The command repeats its call, so nodes are left out only for as long as it runs.
 const LEFT_OUT_FOR: Duration = Duration::from_secs(5);
@@ -23,28 +25,23 @@ const ALL_CALL_WITHIN: Duration = Duration::from_secs(1);
 pub struct RecoveryState {
     /// Says whether the store holds all that a version stands for, without taking any on trust after a restore.
     sure_history: History,
-    /// The revision of the backup that was last restored.
-    backup_revision: Option<u64>,
+    restoration: Option<Restoration>,
     left_out: Option<(Instant, Vec<String>)>,
 }
 
 impl RecoveryState {
-    pub fn new(sure_history: History, backup_revision: Option<u64>) -> Self {
-        Self { sure_history, backup_revision, left_out: None }
+    pub fn new(sure_history: History, restoration: Option<Restoration>) -> Self {
+        Self { sure_history, restoration, left_out: None }
     }
-}
-
-/// What is to take the place of the store's state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Replacement {
-    Copy,
-    CopyAsBackup,
-    StoreAsBackup,
 }
 
 impl ControllerState {
     pub(super) fn have_all_nodes_called(&self) -> bool {
         self.cx.now - self.began >= ALL_CALL_WITHIN
+    }
+
+    pub fn highest_revision_shown(&self) -> u64 {
+        self.cell.highest_revision_shown()
     }
 
     pub fn left_out(&self) -> &[String] {
@@ -66,22 +63,60 @@ impl ControllerState {
             self.watch_recorders();
             self.review_validation();
         }
+        let recovery = self.state_of_recovery();
+        let awaited = match &recovery {
+            Recovery::WaitingFor(names) => names,
+            // What an objector has seen may be in those copies.
+            Recovery::Impossible(_) if self.cell.recovery().is_none() => &Vec::new(),
+            _ => return recovery,
+        };
+        self.explain_unverified_copies(awaited).map_or(recovery, Recovery::Impossible)
+    }
+
+    /// Starting such a node again would not help. If no node in particular is `awaited`, all are.
+    pub(super) fn explain_unverified_copies(&self, awaited: &[String]) -> Option<String> {
+        let all = self.recording().reports.unverified().iter().filter(|_| !self.is_validated());
+        let (names, reasons): (Vec<&str>, Vec<Unverified>) = all
+            .filter(|(name, _)| awaited.is_empty() || awaited.contains(name))
+            .map(|(name, &why)| (name.as_str(), why))
+            .unzip();
+        let why = match reasons.contains(&Unverified::OtherSecret) {
+            true => {
+                "are sealed under a secret that no controller has. Renew a controller's credentials, or start one that \
+                 the cell has had before"
+            }
+            false => {
+                "are from before the cell had credentials, and only a store that has been used without any believes such \
+                 copies. Start the controllers on the former store, with their credentials, and move once status is healthy. \
+                 If that store is gone, first run the cell without credentials on an empty one"
+            }
+        };
+        (!names.is_empty()).then(|| format!("the copies on {} {why}", names.join(", ")))
+    }
+
+    fn state_of_recovery(&self) -> Recovery {
+        let hiding = Vec::from_iter(self.callers_that_may_hide_copies().cloned());
         match (self.cell.recovery(), self.cell.objectors().next()) {
             (Some(recovery), _) => recovery.clone(),
+            (None, Some(_)) if self.awaits_copies_of_a_later_version() => {
+                Recovery::WaitingFor(self.unheard_recorders())
+            }
+            (None, Some(_)) if !hiding.is_empty() => Recovery::WaitingFor(hiding),
             (None, Some(objector)) => Recovery::Impossible(format!(
                 "{objector} has seen changes that no copy has so far. Start the other nodes, or give those changes up \
                  with --without {objector}"
             )),
             (None, None) => {
                 let unheard = self.unheard_recorders();
-                let is_in_vain =
-                    |name: &&String| !self.nodes.has_recorders() && self.left_out().contains(name);
+                let is_in_vain = |name: &&String| {
+                    !self.nodes.has_recorders() && !self.predates_copies() && self.left_out().contains(name)
+                };
                 match unheard.iter().find(is_in_vain) {
                     Some(name) => Recovery::Impossible(format!(
                         "the store is from before the cell had recorders, so it waits for the nodes themselves and not for \
                          their copies. If {name} is gone for good, run `weir node forget {name}`"
                     )),
-                    None => Recovery::WaitingFor(unheard),
+                    None => waiting_for(unheard.into_iter().chain(hiding)),
                 }
             }
         }
@@ -91,8 +126,37 @@ impl ControllerState {
     pub(super) fn unheard_recorders(&self) -> Vec<String> {
         match self.recording().roster() {
             Some(roster) => self.unheard_among(roster, self.cx.metadata_version.store),
+            None if self.predates_copies() => self.yet_to_show(self.names_of_nodes()),
             None => self.nodes.unheard_nodes().map(|node| node.name().into()).collect(),
         }
+    }
+
+    fn names_of_nodes(&self) -> impl Iterator<Item = &String> {
+        let records = self.nodes.iter().map(|(_, node)| &node.record);
+        records.filter(|record| !record.forgotten).map(|record| &record.profile.name)
+    }
+
+    /// Whether the store is from before its cell had recorders, and their copies have not been given up.
+    pub(super) fn predates_copies(&self) -> bool {
+        self.recorders_gate().is_none()
+            && self.gate_of_copies().is_some()
+            && !self.recording().supersedes_copies()
+    }
+
+    /// Such a store cannot say who the recorders were, so its witnesses do not suffice.
+    pub(super) fn awaits_copies_of_a_later_version(&self) -> bool {
+        self.predates_copies() && !(self.have_all_nodes_called() && self.unheard_recorders().is_empty())
+    }
+
+    fn callers_that_may_hide_copies(&self) -> impl Iterator<Item = &String> {
+        let reports = &self.recording().reports;
+        reports.callers().filter(|name| reports.may_hide_copy(name) && !self.left_out().contains(name))
+    }
+
+    /// Returns who could have a copy that has not been seen, if any of these `nodes` may be a recorder.
+    fn yet_to_show<'a>(&'a self, nodes: impl Iterator<Item = &'a String>) -> Vec<String> {
+        let silent = nodes.filter(|name| !self.recording().reports.has_shown_all(name));
+        BTreeSet::from_iter(silent.chain(self.callers_that_may_hide_copies())).into_iter().cloned().collect()
     }
 
     fn unheard_among(&self, roster: &Roster<String>, store: StoreId) -> Vec<String> {
@@ -151,26 +215,37 @@ impl ControllerState {
         roster.has_heard_enough(|name| self.recording().reports.hearing(name, store, None))
     }
 
-    /// Whether the store comes from a backup that has not yet been weighed against the copies.
-    fn is_fresh_from_backup(&self) -> bool {
-        self.cell.kept_below() > PieceId(0) && !self.recording().supersedes_copies()
-    }
-
-    fn keep_backup(&mut self) {
-        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("only a cell of version 10 has copies");
-        for name in self.left_out().to_vec() {
-            self.nodes.recording.give_up(&mut self.cx, gate, &name);
+    fn heard_under(&self, roster: &Roster<String>, store: StoreId) -> Heard {
+        match self.suffices(roster, store, &[]) {
+            true => Heard::Enough,
+            false => self.last_resort_if(self.suffices(roster, store, self.left_out())),
         }
-        self.cell.take_faith_in_backup();
-        self.nodes.recording.supersede_copies(&mut self.cx, gate);
-        self.review_validation();
     }
 
-    /// Decides on a copy that has been fetched under `label`.
-    pub fn weigh_copy(&mut self, label: &Label, copy: &CopySummary) -> Option<Replacement> {
+    fn heard_but_for(&self, unheard: &[String]) -> Heard {
+        match unheard {
+            [] => Heard::Enough,
+            _ => self.last_resort_if(unheard.iter().all(|name| self.left_out().contains(name))),
+        }
+    }
+
+    /// An old roster does not name the later recorders, so nothing is given up while a running node may be one.
+    fn last_resort_if(&self, is_rest_given_up: bool) -> Heard {
+        match is_rest_given_up && self.callers_that_may_hide_copies().next().is_none() {
+            true => Heard::AllThatAreLeft,
+            false => Heard::TooFew,
+        }
+    }
+
+    /// Decides on a copy that has been fetched under `label`, and whose last restore was `restoration`.
+    pub fn weigh_copy(
+        &mut self,
+        label: &Label,
+        copy: &CopySummary,
+        restoration: Option<Restoration>,
+    ) -> Option<Replacement> {
         let is_best = |(_, best): &(_, &Label)| (best.rank(), best.version) == (label.rank(), label.version);
         self.better_copy().filter(is_best).filter(|_| !self.is_validated() && !self.is_led_elsewhere())?;
-        let (store, without) = (label.version.store, self.left_out());
         if let Some(cell) = copy.cell.filter(|&cell| cell != self.cell.id()) {
             let why = format!(
                 "the nodes' copy is of cell {cell}, and this controller is of cell {}",
@@ -179,42 +254,91 @@ impl ControllerState {
             self.note_progress(Recovery::Impossible(why));
             return None;
         }
-        let was_restored_since = self.is_fresh_from_backup() && self.cell.follows(label.version);
-        let is_last_resort =
-            !without.is_empty() && copy.roster.iter().all(|roster| self.suffices(roster, store, without));
-        // Until a restore is finished, an operator may try one backup after another.
-        let tries_another_backup = was_restored_since && copy.is_on_trial;
-        let has_later_backup =
-            was_restored_since && self.recovery.backup_revision >= Some(label.version.revision);
-        match &copy.roster {
-            _ if !self.have_all_nodes_called() => {}
-            _ if tries_another_backup => self.keep_backup(),
-            Some(roster) if self.suffices(roster, store, &[]) => return Some(Replacement::Copy),
-            _ if is_last_resort && has_later_backup => self.keep_backup(),
-            _ if is_last_resort => return Some(Replacement::CopyAsBackup),
-            roster => {
-                let unheard = roster.iter().flat_map(|roster| self.unheard_among(roster, store));
-                self.note_progress(Recovery::WaitingFor(unheard.collect()));
+        self.nodes.recording.reports.note_copy_of_this_cell();
+        let version = label.version;
+        let (heard, unheard) = match &copy.roster {
+            Some(roster) => {
+                (self.heard_under(roster, version.store), self.unheard_among(roster, version.store))
             }
+            None => {
+                let unheard = self.yet_to_show(copy.nodes.iter());
+                (self.heard_but_for(&unheard), unheard)
+            }
+        };
+        if heard == Heard::TooFew && self.have_all_nodes_called() {
+            let hiding = self.callers_that_may_hide_copies().cloned();
+            self.note_progress(waiting_for(unheard.into_iter().chain(hiding)));
+        }
+        let restore = restoration.filter(|_| copy.has_unfinished_restore);
+        let restore =
+            restore.map(|restoration| OpenRestore { restoration, was_chosen: copy.supersedes_copies });
+        self.follow_verdict(
+            Some(CopyFacts { version, restore, names_recorders: copy.roster.is_some() }),
+            heard,
+        )
+    }
+
+    /// Decides on the store itself, when no better copy has been found.
+    pub fn weigh_store(&mut self) -> Option<Replacement> {
+        (!self.is_validated() && self.better_copy().is_none()).then_some(())?;
+        let heard = match self.recording().roster() {
+            Some(roster) => self.heard_under(roster, self.cx.metadata_version.store),
+            None if self.predates_copies() => self.heard_but_for(&self.unheard_recorders()),
+            None => Heard::Enough,
+        };
+        let gives_up_objector = self.cell.objectors().any(|objector| self.left_out().contains(objector));
+        let heard =
+            if heard == Heard::Enough && gives_up_objector { self.last_resort_if(true) } else { heard };
+        self.follow_verdict(None, heard)
+    }
+
+    fn facts_of_store(&self) -> StoreFacts {
+        let was_chosen = self.recording().supersedes_copies();
+        let restore = self.recovery.restoration.filter(|_| self.cell.kept_below() > PieceId(0));
+        let mut records = self.volumes.iter().map(|(_, volume)| &volume.record);
+        StoreFacts {
+            restore: restore.map(|restoration| OpenRestore { restoration, was_chosen }),
+            doubts_everything: records.all(|it| it.info.is_snapshot || it.is_in_doubt())
+                && self.volumes.doubted().next().is_some(),
+        }
+    }
+
+    /// Returns the backup from which the store has been restored, if it has served nothing since.
+    pub fn unused_backup(&self) -> Option<MetadataVersion> {
+        let StoreFacts { restore, doubts_everything } = self.facts_of_store();
+        restore.filter(|it| doubts_everything && !it.was_chosen).map(|it| it.restoration.backup)
+    }
+
+    fn follow_verdict(&mut self, copy: Option<CopyFacts>, heard: Heard) -> Option<Replacement> {
+        self.have_all_nodes_called().then_some(())?;
+        match verdict::decide(self.facts_of_store(), copy, heard) {
+            Verdict::Wait => {}
+            Verdict::AskOperator => self.ask_which_is_to_go(),
+            Verdict::KeepBackup => self.keep_backup(),
+            Verdict::Replace(replacement) => return Some(replacement),
         }
         None
     }
 
-    /// Decides on the store itself, when no better copy has been found and the operator leaves out those who may have one.
-    pub fn weigh_store(&mut self) -> Option<Replacement> {
-        let (store, without) = (self.cx.metadata_version.store, self.left_out());
-        let suffices = |without| self.recording().roster().iter().all(|it| self.suffices(it, store, without));
-        let reports = &self.recording().reports;
-        let is_due = !self.is_validated()
-            && self.have_all_nodes_called()
-            && self.better_copy().is_none()
-            && self.nodes_to_canvass().iter().all(|name| !reports.is_still_to_be_asked(name))
-            && suffices(without)
-            && (!suffices(&[]) || self.cell.objectors().any(|objector| without.contains(objector)));
-        if is_due && self.is_fresh_from_backup() && self.check_store().is_ok() {
-            self.keep_backup();
-            return None;
-        }
-        is_due.then_some(Replacement::StoreAsBackup)
+    fn ask_which_is_to_go(&mut self) {
+        let holders = Vec::from_iter(self.recording().reports.labels().map(|(name, _)| name.as_str()));
+        self.note_progress(Recovery::Impossible(format!(
+            "the cell has gone on from an earlier backup than this one, so each lacks something. To keep what the cell has \
+             now, start the controllers on an empty store. To give that up for this backup, add --without {}",
+            holders.join(",")
+        )));
     }
+
+    fn keep_backup(&mut self) {
+        let gate = self.gate_of_copies().expect("a copy has been weighed");
+        for name in self.left_out().to_vec() {
+            self.nodes.recording.give_up(&mut self.cx, gate, &name);
+        }
+        self.nodes.recording.supersede_copies(&mut self.cx, gate);
+        self.review_validation();
+    }
+}
+
+fn waiting_for(names: impl Iterator<Item = String>) -> Recovery {
+    Recovery::WaitingFor(BTreeSet::from_iter(names).into_iter().collect())
 }

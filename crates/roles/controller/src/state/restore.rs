@@ -7,6 +7,7 @@
 //! That word covers a range of identifiers, and the store issues none in it afterwards. So it holds for a node that
 //! returns at any time, but not for what this store goes on to write and might forget in turn.
 
+use weir_core::compat::Added;
 use weir_core::{ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, VolumeId};
 use weir_wire::admin::FinishRestore;
 use weir_wire::control::{Extent, ExtentState};
@@ -18,7 +19,7 @@ use weir_wire::{AdminError, Warning, refusal, warning};
 use super::ControllerState;
 use crate::extents::is_open;
 use crate::membership::PieceFault;
-use crate::records::{AcceptedLoss, MAX_NUMBER, SKIPPED_PIECES};
+use crate::records::{AcceptedLoss, MAX_NUMBER, SKIPPED_PIECES, VolumeRecord};
 
 /// Nodes that are away may have newer pieces than any that has been seen. This covers at least 256 terms of them.
 const MARGIN: u64 = 1 << 48;
@@ -53,16 +54,45 @@ impl ControllerState {
     }
 
     /// Call this when the store has just been validated. Nodes then learn its versions, so no later term finds the same.
-    pub(super) fn finish_restore_if_nothing_is_lost(&mut self) {
-        if self.cell.take_faith_in_backup()
-            // Recorders validate a backup only once an operator has given up what some of them had.
-            && !self.nodes.has_recorders()
+    pub(super) fn settle_restore(&mut self) {
+        let nodes = self.nodes.iter().filter(|(_, node)| !node.record.forgotten).count();
+        if self.cell.take_faith_in_backup(nodes)
+            // Where there have been copies, a backup is validated only once what they had has been given up.
+            && self.gate_of_copies().is_none()
             && self.nodes.unheard_nodes().next().is_none()
             && self.give_up_unrecorded_pieces().is_ok()
         {
             tracing::info!("the backup that was restored lacks nothing");
-            self.volumes.end_all_doubts(&mut self.cx);
+            self.volumes.end_doubts(&mut self.cx, Added::always(AcceptedLoss::NEEDLESS), |_| true);
         }
+        // The store writes no copies of its own, so one on a node that was forgotten would outrank it at any later time.
+        if let Some(gate) = self.gate_of_copies().filter(|_| self.predates_copies()) {
+            self.nodes.recording.supersede_copies(&mut self.cx, gate);
+        }
+        self.guard_doubts();
+    }
+
+    /// Keeps a controller of 0.2.0, which knows no doubt, from serving for as long as a volume has one.
+    pub(super) fn guard_doubts(&mut self) {
+        if self.recorders_gate().is_none() && self.cell.has_been_restored() && self.is_validated() {
+            let has_doubts = self.volumes.doubted().any(|record| record.is_listed);
+            self.cell.stop_older_leaders(&mut self.cx, has_doubts);
+        }
+    }
+
+    /// A controller of 0.2.0 that is the first to lead after a restore takes that as the operator's word, and serves
+    /// the volumes with their marks. What guests have gone on from cannot be doubted afterwards.
+    pub(super) fn end_doubts_that_were_passed_over(&mut self) {
+        if self.recorders_gate().is_some() {
+            return;
+        }
+        let was_served = |record: &VolumeRecord| {
+            let mut extents = self.extents.of(record.info.id);
+            record.owner.is_some() || extents.any(|(id, _)| !id.number.precedes_restore(record.next_extent))
+        };
+        let was_finished = self.cell.kept_below() == PieceId(0) && self.volumes.doubted().any(was_served);
+        let are_all_over = self.cell.take_dismissal_of_doubts(&mut self.cx) || was_finished;
+        self.volumes.end_doubts(&mut self.cx, Added::default(), |record| are_all_over || was_served(record));
     }
 
     pub fn accept_loss(&mut self, call: AcceptLoss) -> Result<(), AdminError> {
@@ -71,6 +101,7 @@ impl ControllerState {
         self.volumes.accept_loss(&mut self.cx, call)?;
         if was_in_doubt {
             self.distrust_extents_of_backup(call.volume);
+            self.guard_doubts();
         }
         Ok(())
     }
@@ -104,9 +135,7 @@ impl ControllerState {
     }
 
     pub(super) fn doubted_volumes_warning(&self) -> Option<Warning> {
-        let records = self.volumes.iter().map(|(_, volume)| &volume.record);
-        let names =
-            Vec::from_iter(records.filter(|it| it.is_listed && it.is_in_doubt()).map(|it| &*it.info.name));
+        let names = Vec::from_iter(self.volumes.doubted().filter(|it| it.is_listed).map(|it| &*it.info.name));
         let first = names.first().filter(|_| self.is_validated())?;
         let which =
             if names.len() > 1 { format!("{first} and {} more", names.len() - 1) } else { (*first).into() };
@@ -119,11 +148,15 @@ impl ControllerState {
                 ("A gateway was lost together with most of the nodes that held its notes", "You can only go")
             }
         };
+        let until_then = match self.recorders_gate() {
+            Some(_) => "",
+            None => " Until then, a controller of an earlier release serves nothing if it takes over.",
+        };
         let warning = warning!(
             LossAwaitsAcceptance,
             "{why}, so {which} may have lost writes, and every \
              request gets an error. {remedy} on without those writes: run \
-             `weir volume accept-loss {first}`, which takes several names."
+             `weir volume accept-loss {first}`, which takes several names.{until_then}"
         );
         Some(names.iter().take(MAX_SUBJECTS).fold(warning, |warning, name| warning.volume(name)))
     }
@@ -160,18 +193,24 @@ impl ControllerState {
     }
 
     pub(super) fn unfinished_restore_warning(&self) -> Option<Warning> {
-        self.space.keeps_pieces_for_restore().then(|| {
+        (self.cell.kept_below() > PieceId(0) && self.is_validated()).then(|| {
             warning!(RestoreUnfinished, "The restore has not been finished, so every piece from before it is kept. Until then, overwriting, \
-             trimming, deleting or moving that data gives no room back, and a full cell refuses writes.")
+             trimming, deleting or moving that data gives no room back, and a full cell refuses writes. \
+             If you will try no other backup, run {}.", self.command_to_finish())
         })
+    }
+
+    fn command_to_finish(&self) -> String {
+        let cell =
+            if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
+        format!("`weir metadata finish-restore{cell}`")
     }
 
     /// Returns what to do about pieces of which the store has no record.
     pub(super) fn advice_on_foreign_pieces(&self) -> String {
-        let cell =
-            if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
         format!(
-            "A later backup may need it. If none will be restored, run `weir metadata finish-restore{cell}` to delete it"
+            "A later backup may need it. If none will be restored, run {} to delete it",
+            self.command_to_finish()
         )
     }
 

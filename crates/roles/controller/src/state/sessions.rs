@@ -141,7 +141,8 @@ impl ControllerState {
 
     /// A store that has lost the session is stale too, so this comes before asking whether it has ended.
     fn validate_store_for(&mut self, id: SessionId, seen: Option<MetadataVersion>) -> Result<(), Refusal> {
-        let name = self.sessions.get(&id).map_or("a gateway", |session| &session.record.name).to_owned();
+        let name =
+            self.sessions.get(&id).map_or("unknown-gateway", |session| &session.record.name).to_owned();
         self.cell.validate_store(&mut self.cx, &name, seen)?;
         self.sessions.note_version_shown(&mut self.cx, id);
         Ok(())

@@ -1,10 +1,11 @@
 //! Which releases may be part of the cell, and raising its version once all of them have the next.
 
-use weir_core::compat::{Added, VERSION};
+use weir_core::compat::{Added, ClusterVersion, Gate, VERSION};
 use weir_wire::AdminError;
 use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn, UpgradeReport};
 
 use super::ControllerState;
+use crate::records::{RecordError, check_readable_at};
 
 impl ControllerState {
     /// Nodes count until they are forgotten, and gateways for as long as their leases may hold.
@@ -31,6 +32,29 @@ impl ControllerState {
         let partly_switched_to =
             on_disks.filter(|&it| it > cluster_version.get()).map(Added::always).unwrap_or_default();
         UpgradeReport { cluster_version, partly_switched_to, processes }.tidied()
+    }
+
+    /// Returns the oldest version to which the cell could still go back. A store from before the last switch has an older
+    /// one on record, but the nodes' disks and their copies do not go back with it.
+    fn oldest_usable_version(&self) -> ClusterVersion {
+        match self.recording().reports.shows_a_cell_with_copies() {
+            true => ClusterVersion::OF_THIS_RELEASE,
+            false => self.cell.cluster_version(),
+        }
+    }
+
+    /// This is open if nodes may ever have kept copies, whatever the store says.
+    pub fn gate_of_copies(&self) -> Option<Gate<10>> {
+        Gate::open(self.oldest_usable_version()).ok()
+    }
+
+    /// All that a leader writes to its store passes through here.
+    pub fn check_storable<'a>(
+        &self,
+        mut changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> Result<(), RecordError> {
+        let version = self.oldest_usable_version();
+        changes.try_for_each(|(key, value)| check_readable_at(version, key, value))
     }
 
     pub fn switch_on(&mut self, SwitchOn { version, cell }: SwitchOn) -> Result<(), AdminError> {

@@ -195,10 +195,12 @@ impl ControllerState {
     pub(super) fn review_validation(&mut self) {
         let was_validated = self.is_validated();
         self.review_recorders();
-        self.nodes.review_validation(&mut self.cx, &self.cell, &self.volumes);
+        if was_validated || !self.awaits_copies_of_a_later_version() {
+            self.nodes.review_validation(&mut self.cx, &self.cell, &self.volumes);
+        }
         if !was_validated && self.is_validated() {
             self.hide_inherited_growth();
-            self.finish_restore_if_nothing_is_lost();
+            self.settle_restore();
             self.go_on_ending_credits();
             self.nodes.start_inventories(&mut self.cx, &self.cell);
         }

@@ -24,6 +24,8 @@ pub struct Branch {
     pub origin: Option<String>,
     /// It goes on from that of an older head, so that no late request to attach or detach fits it again.
     pub attachments_revision: u64,
+    /// The snapshot may not be the one that last had its name.
+    pub is_in_doubt: bool,
 }
 
 impl Versions {
@@ -33,7 +35,7 @@ impl Versions {
         sessions: &mut Sessions,
         volumes: &mut Volumes,
         extents: &Extents,
-        Branch { snapshot, info, request, named_by, first_id, origin, attachments_revision }: Branch,
+        Branch { snapshot, info, request, named_by, first_id, origin, attachments_revision, is_in_doubt }: Branch,
     ) {
         let (id, tree) = (info.id, &mut self.tree);
         tree.branch(snapshot, id, |span| extents.within(span).next().is_some());
@@ -48,6 +50,9 @@ impl Versions {
             sessions,
             VolumeRecord { holding, next_extent, origin, named_by, first_id, ..record },
         );
+        if is_in_doubt {
+            volumes.put_in_doubt(cx, id);
+        }
         self.save_version(cx, volumes, id);
         self.consider_for_review(volumes, id);
     }

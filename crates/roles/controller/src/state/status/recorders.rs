@@ -32,8 +32,12 @@ impl ControllerState {
 
     fn canvass_warning(&self) -> Option<Warning> {
         let unheard = Some(self.unheard_recorders()).filter(|unheard| !unheard.is_empty())?;
-        let (blank, silent): (Vec<&str>, Vec<&str>) =
-            unheard.iter().map(String::as_str).partition(|name| self.recording().reports.has_answered(name));
+        let reports = &self.recording().reports;
+        let (blank, silent): (Vec<&str>, Vec<&str>) = unheard
+            .iter()
+            .map(String::as_str)
+            .filter(|&name| !reports.unverified().contains_key(name))
+            .partition(|name| reports.has_answered(name));
         let mut text = String::from(
             "No volume is served and no command is taken until more nodes have confirmed that the metadata store is current.",
         );

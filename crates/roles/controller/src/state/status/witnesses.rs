@@ -13,6 +13,12 @@ impl ControllerState {
         }
         .into_iter()
         .collect();
+        warnings.extend(self.explain_unverified_copies(&[]).map(|why| {
+            warning!(
+                StoreUnvalidated,
+                "The metadata store cannot be compared with the nodes' copies, since {why}."
+            )
+        }));
         if self.check_store().is_err()
             && self.cell.recovery().is_none()
             && self.nodes.has_validated_store()
@@ -53,6 +59,17 @@ impl ControllerState {
         // Nodes that refuse the store are unheard too, and must not be forgotten for that.
         if self.cell.objectors().next().is_some() {
             return None;
+        }
+        if !self.is_validated() && self.predates_copies() {
+            let unheard = Some(self.unheard_recorders()).filter(|names| !names.is_empty())?;
+            let names = list(unheard.iter().map(String::as_str));
+            let warning = warning!(
+                StoreUnvalidated,
+                "The metadata store is from before the upgrade was finished, so no volume is served and no command is \
+                 taken until the nodes have shown their copies of it. Start {names}, and let the controller reach them. \
+                 Name any that are gone for good in `weir metadata recover --without`."
+            );
+            return Some(warning.nodes(names.iter()));
         }
         let waiting =
             self.volumes.copies_in_use().filter(|&copies| !self.nodes.has_heard_enough_nodes(copies));

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use weir_core::compat::ClusterVersion;
 use weir_core::compat::{Gate, Software};
 use weir_core::size::MIB;
 use weir_core::*;
@@ -116,17 +117,24 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Contro
 
 impl Rig {
     pub fn new(node_mib: &[u64]) -> Self {
-        Self::start(node_mib, true)
+        Self::start(node_mib, true, ClusterVersion::OF_THIS_RELEASE)
     }
 
     /// Its cluster has no credentials, so that extents are not signed.
     pub fn without_keys(node_mib: &[u64]) -> Self {
-        Self::start(node_mib, false)
+        Self::start(node_mib, false, ClusterVersion::OF_THIS_RELEASE)
     }
 
-    fn start(node_mib: &[u64], checks_jobs: bool) -> Self {
+    pub fn before_upgrade(node_mib: &[u64]) -> Self {
+        Self::start(node_mib, false, ClusterVersion::default())
+    }
+
+    fn start(node_mib: &[u64], checks_jobs: bool, first_version: ClusterVersion) -> Self {
         let config = Config {
             checks_jobs,
+            first_version,
+            // Before version 10 a cell takes nodes without labels only if it is told to.
+            failure_domain: (first_version.get() < 10).then_some(crate::FailureDomain::Node),
             keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(5),
             encode_after: Duration::from_secs(10),

@@ -1,7 +1,11 @@
+use weir_core::compat::Gate;
 use weir_core::{NodeId, SessionId, VolumeId};
 use weir_wire::control::Claimed;
+use weir_wire::recorder::RecoverMetadata;
 
 use super::rig::*;
+use crate::recording::Unverified;
+use crate::state::RecorderEvent;
 
 /// A cell that has run for a while, with a volume that nobody owns.
 fn mature(nodes: usize) -> (Rig, SessionId, VolumeId) {
@@ -117,4 +121,15 @@ fn a_session_that_a_rollback_has_lost_is_not_given_out_again() {
     rig.store = old;
     rig.fail_over();
     assert_ne!(rig.join("g2"), lost);
+}
+
+#[test]
+fn unsealed_copies_are_named_as_such_and_nobody_is_told_to_give_them_up() {
+    let (mut rig, ..) = mature(3);
+    rig.fail_over();
+    rig.cell.note_recorder("n0", RecorderEvent::Verified(Some(Unverified::Unsealed)));
+    let call = RecoverMetadata { gate: Gate::early(), without: Vec::new() };
+    let words = "the copies on n0 are from before the cell had credentials";
+    assert!(rig.cell.recover_metadata(call).to_string().contains(words));
+    assert!(rig.warns(words) && !rig.warns("dismiss"));
 }

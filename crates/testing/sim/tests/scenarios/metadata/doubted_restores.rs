@@ -121,3 +121,21 @@ fn the_drain_of_a_node_with_an_open_extent_that_waits_for_a_loss_to_be_accepted_
     let is_empty = || cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0);
     cluster.wait_until("the drain to end", is_empty);
 }
+
+#[test]
+fn a_clone_of_a_doubted_snapshot_and_a_rollback_to_one_are_in_doubt_too() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let volume = cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), false);
+    cluster.attach(&volume, 0).write(0..8);
+    let snapshot = cluster.snapshot(&volume, "base");
+    cluster.verify_snapshot(&snapshot, 0);
+    restore_after(&cluster, SECOND, true);
+    cluster.world.run_for(15 * SECOND);
+    cluster.roll_back_to(&snapshot);
+    assert_eq!(read(&cluster, 0), None);
+    cluster.clone_snapshot(&snapshot, "clone");
+    accept_loss(&cluster);
+    assert!(read(&cluster, 0).is_some());
+    let names_clone = |warning: &Warning| warning.message.contains("`weir volume accept-loss clone`");
+    assert!(cluster.status().warnings.iter().any(names_clone));
+}

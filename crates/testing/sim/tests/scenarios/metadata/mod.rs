@@ -8,6 +8,7 @@ mod failed_witnesses;
 mod failover;
 mod finished_restores;
 mod giving_way;
+mod histories;
 mod late_witnesses;
 mod recovery;
 mod restored_leaves;

@@ -24,7 +24,7 @@ fn gate() -> Gate<10> {
     Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap()
 }
 
-fn patient(nodes: usize) -> Shape {
+pub fn patient(nodes: usize) -> Shape {
     Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(nodes) }
 }
 
@@ -34,7 +34,7 @@ fn written(cluster: &Cluster, copies: u8) -> Rc<Volume> {
     volume
 }
 
-fn recover(cluster: &Cluster, without: &[usize]) -> Recovery {
+pub fn recover(cluster: &Cluster, without: &[usize]) -> Recovery {
     let without = without.iter().map(|&node| Node(node).to_string()).collect();
     cluster.ask(&RecoverMetadata { gate: gate(), without })
 }
@@ -43,7 +43,7 @@ fn warns(cluster: &Cluster, code: WarningCode) -> bool {
     cluster.status().warnings.iter().any(|warning| warning.code == code)
 }
 
-fn label_on(cluster: &Cluster, node: usize) -> Option<Label> {
+pub fn label_on(cluster: &Cluster, node: usize) -> Option<Label> {
     let link = Link::new(&cluster.world.host(), &Node(node).address());
     let link = link.meant_for(Addressee::node_of_any_cell(&Node(node).to_string()));
     cluster.wait("an answer", link.call(&Canvass { gate: gate(), mandate: None })).ok()?.ok()?.kept.label
@@ -57,7 +57,7 @@ fn recorders(cluster: &Cluster) -> Vec<usize> {
         .collect()
 }
 
-fn erase_in_a_blackout(cluster: &Cluster, away: &[usize]) {
+pub fn erase_in_a_blackout(cluster: &Cluster, away: &[usize]) {
     cluster.black_out();
     cluster.stores[0].replace(Image::default());
     cluster.heal_but_for(away);

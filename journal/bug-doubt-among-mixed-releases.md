@@ -1,0 +1,11 @@
+# Doubts after a restore were wrong while releases were mixed
+
+An independent test of the operator's tools at 4c34823a found three cases. The first two come from a mark that 0.2.0 neither obeys nor clears.
+
+**A standby of 0.2.0 served a doubted volume's older bytes.** Now the cell's record has an objection named `volumes-in-doubt` while a volume is in doubt before the finish. This release ignores it, and earlier ones stop for it. To dismiss it there accepts every loss. The cost is that such a leader serves no volume at all meanwhile, and that holds for 0.3.0 too. A record of version 10 was rejected because 0.2.0 would exit, the mark for deletion because it lapses, and a made-up lost extent because repair and drains would chase it.
+
+**Guests got EIO at the upgrade, long after a restore under 0.2.0.** A term of version 9 now ends the doubt of a volume that has an owner or an extent from after the restore, which only 0.2.0 can have given it. If that restore has been finished too, it ends all doubts. A finished restore alone does not do, since 0.3.0 finishes one and keeps the doubts. So a volume that 0.2.0 has left no trace on may still need a needless `accept-loss`. Leaving the marks out of the restore was rejected, since a leader of 0.3.0 relies on them.
+
+**A whole backup was doubted because a node had missed its last term.** Any other term counted as a later one. It now counts as earlier if most nodes have come further in the backup's term, since a later term would have needed one of those. Comparing revisions alone is wrong, as a store that goes back repeats them. An exact answer needs the history of terms in the backup, which is a new format.
+
+**Tests.** [`last_release.rs`](../crates/roles/controller/src/state/tests/last_release.rs), and `a_backup_that_lacks_nothing_is_not_doubted_for_a_node_that_missed_its_last_term` in [`histories.rs`](../crates/testing/sim/tests/scenarios/metadata/histories.rs).
