@@ -12,6 +12,7 @@ use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_pla
 
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
+use crate::guarded::{DetachIfUnused, DetachOthers, IfUnchanged, RemoveVolumes, RollBackIfUnchanged};
 use crate::loss::AcceptLoss;
 use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
 use crate::pages::{ListSnapshotPage, ListVolumePage};
@@ -23,7 +24,9 @@ use crate::snapshots::{
     RollBack, SnapshotReport,
 };
 use crate::status::Status;
-use crate::tenants::{Allocations, ListAllocations, ListQuotas, Quotas, SetQuota, SetTenant};
+use crate::tenants::{
+    AdjustQuota, Allocations, ListAllocations, ListQuotas, Quotas, SetQuota, SetTenant, TenantQuota,
+};
 use crate::upgrade::{GetSoftware, ProcessReport, SwitchOn};
 use crate::usage::{Caps, Usage};
 use crate::writers::{Attachment, AttachmentId, Attachments, ClientList, Whom};
@@ -74,6 +77,12 @@ crate::service! {
         450: RenameVolume by Operator | Platform => Outcome<()>,
         451: ListDeleted by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<DeletedVolume>>,
         452: UndeleteVolume by Operator | Platform => Outcome<()>,
+        1300: RemoveVolumes by Operator | Platform | TenantAdmin => Outcome<()>,
+        1301: IfUnchanged by Operator | Platform => Outcome<()>,
+        1302: RollBackIfUnchanged by Operator | Platform | TenantAdmin => Outcome<()>,
+        1303: DetachIfUnused by Operator | Platform | TenantAdmin => Outcome<Fence>,
+        1304: DetachOthers by Operator | Platform | TenantAdmin => Outcome<Fence>,
+        1305: AdjustQuota by Operator | Platform => Outcome<TenantQuota>,
         453: PurgeVolumes by Operator | Platform => Outcome<()>,
         455: SetTenant by Controller | Operator | Platform => Outcome<()>,
         456: SetQuota by Operator | Platform => Outcome<()>,
@@ -293,6 +302,21 @@ pub enum AttachmentChange {
     DetachOne(Gate<9>, AttachmentId),
     /// Makes the target of a migration the holder, and ends all that are older, as its first write would.
     CompleteMigration(Gate<10>, AttachmentId),
+}
+
+impl Attachments {
+    /// Returns those that end if the `change` is made.
+    pub fn ended_by(&self, change: &AttachmentChange) -> Vec<&Attachment> {
+        match *change {
+            AttachmentChange::Detach | AttachmentChange::Attach(_, AttachMode::Force) => self.all().collect(),
+            AttachmentChange::AbortMigration => self.successors.iter().collect(),
+            AttachmentChange::DetachOne(_, id) => self.all().filter(|it| it.id == id).collect(),
+            AttachmentChange::CompleteMigration(_, id) if self.has(id) => {
+                self.all().take_while(|it| it.id != id).collect()
+            }
+            AttachmentChange::Attach(..) | AttachmentChange::CompleteMigration(..) => Vec::new(),
+        }
+    }
 }
 
 /// What becomes of the attachments that the volume has already.

@@ -6,12 +6,16 @@
 use weir_core::VolumeId;
 
 use crate::AdminError;
-use crate::admin::{AdminCall, AttachmentChange, CreateVolumes, DeleteVolumes};
+use crate::admin::{
+    AdminCall, AttachmentChange, CapVolume, ChangeAttachments, ChangePolicy, CreateVolumes, DeleteVolumes,
+    ReserveSpace,
+};
 use crate::directory::DirectoryCall;
+use crate::guarded::VolumeChange;
 use crate::names::{RenameVolume, UndeleteVolume};
 use crate::rpc::{Call, Replier, Responder};
-use crate::snapshots::CloneSnapshot;
-use crate::tenants::{SetQuota, SetTenant};
+use crate::snapshots::{CloneSnapshot, RollBack};
+use crate::tenants::{AdjustQuota, SetQuota, SetTenant};
 
 /// A call with more names than this takes several lines.
 const NAMES_PER_LINE: usize = 200;
@@ -24,6 +28,8 @@ pub struct Change {
     /// The volumes, snapshots, tenants or nodes that it is about.
     names: Vec<String>,
     details: String,
+    /// A guarded call is logged under the name of the plain one, so that one search finds both.
+    plain_call: Option<&'static str>,
 }
 
 /// A change that has been logged, and may yet be refused.
@@ -47,17 +53,21 @@ fn bounded(text: &str) -> String {
 impl Change {
     fn of(names: impl IntoIterator<Item: AsRef<str>>, details: impl AsRef<str>) -> Self {
         let names = names.into_iter().map(|name| bounded(name.as_ref())).collect();
-        Self { names, details: bounded(details.as_ref()) }
+        Self { names, details: bounded(details.as_ref()), plain_call: None }
+    }
+
+    fn logged_as(self, call: &'static str) -> Self {
+        Self { plain_call: Some(call), ..self }
     }
 
     pub fn asked_in<C: Call>(self, to: &Responder<C>) -> Asked {
-        Asked { change: self, call: C::NAME, from: to.replier() }
+        Asked { call: self.plain_call.unwrap_or(C::NAME), change: self, from: to.replier() }
     }
 }
 
 impl Asked {
     pub fn log(self) -> Logged {
-        let Self { change: Change { names, details }, call, from } = self;
+        let Self { change: Change { names, details, .. }, call, from } = self;
         let caller = from.caller().map_or("a caller without credentials".into(), ToString::to_string);
         let via = from.agent().map(ToString::to_string);
         let details = Some(&*details).filter(|details| !details.is_empty());
@@ -80,6 +90,7 @@ impl AdminCall {
     /// Returns `None` for a call that changes nothing, or of which there is no more to say than its name.
     pub fn change(&self, name_of: impl Fn(VolumeId) -> String) -> Option<Change> {
         let named = |ids: &[VolumeId]| Vec::from_iter(ids.iter().copied().map(&name_of));
+        let rollback = |call: &RollBack| Change::of(call.targets.iter().map(|it| name_of(it.snapshot)), "");
         Some(match self {
             Self::CreateVolumes(call, _) => creation(call),
             Self::DeleteVolumes(call, _) => deletion(call),
@@ -90,13 +101,31 @@ impl AdminCall {
             Self::SetTenant(call, _) => new_tenant(call),
             Self::SetQuota(call, _) => new_quota(call),
             Self::SwitchOn(call, _) => new_version(call.version),
-            Self::CapVolume(call, _) => Change::of([&call.name], format!("{:?}", call.caps)),
-            Self::ReserveSpace(call, _) => Change::of([&call.name], format!("{} bytes", call.bytes)),
-            Self::ChangePolicy(call, _) => Change::of([&call.name], call.policy.to_string()),
+            Self::CapVolume(call, _) => new_caps(call),
+            Self::ReserveSpace(call, _) => new_reservation(call),
+            Self::ChangePolicy(call, _) => new_policy(call),
             Self::ChangeAttachments(call, _) => Change::of([name_of(call.volume)], attaching(&call.change)),
             Self::CreateSnapshots(call, _) => Change::of(&call.names, flag("together", call.together)),
             Self::DeleteSnapshots(call, _) => Change::of(named(&call.snapshots), flag("force", call.force)),
-            Self::RollBack(call, _) => Change::of(call.targets.iter().map(|it| name_of(it.snapshot)), ""),
+            Self::RollBack(call, _) => rollback(call),
+            Self::RollBackIfUnchanged(call, _) => rollback(&call.rollback).logged_as(RollBack::NAME),
+            Self::RemoveVolumes(call, _) => {
+                let flags = [
+                    ("force", call.deletion.force),
+                    ("with snapshots", call.with_snapshots),
+                    ("purge", call.purge),
+                ];
+                let given =
+                    Vec::from_iter(flags.into_iter().filter_map(|(name, is_set)| is_set.then_some(name)));
+                Change::of(&call.deletion.names, given.join(", ")).logged_as(DeleteVolumes::NAME)
+            }
+            Self::IfUnchanged(call, _) => guarded(&call.change),
+            Self::AdjustQuota(call, _) => adjustment(call),
+            Self::DetachIfUnused(it, _) => Change::of([name_of(it.call.volume)], attaching(&it.call.change))
+                .logged_as(ChangeAttachments::NAME),
+            Self::DetachOthers(call, _) => {
+                Change::of([name_of(call.volume)], "detach all but one").logged_as(ChangeAttachments::NAME)
+            }
             Self::FlattenVolume(call, _) => Change::of([&call.name], flag("cancel", call.cancel)),
             Self::PurgeVolumes(call, _) => Change::of(named(&call.volumes), ""),
             Self::EvictClients(call, _) => Change::of(named(&call.volumes), format!("{:?}", call.whom)),
@@ -132,6 +161,8 @@ impl DirectoryCall {
             Self::SetTenant(call, _) => new_tenant(call),
             Self::SetQuota(call, _) => new_quota(call),
             Self::SwitchOn(call, _) => new_version(call.version),
+            Self::IfUnchanged(call, _) => guarded(&call.change),
+            Self::AdjustQuota(call, _) => adjustment(call),
             _ => return None,
         })
     }
@@ -178,8 +209,35 @@ fn new_quota(call: &SetQuota) -> Change {
     Change::of([&call.tenant], format!("{:?}", call.quota))
 }
 
+fn adjustment(call: &AdjustQuota) -> Change {
+    Change::of([&call.tenant], format!("{:?}, {:?}", call.quota, call.default_caps)).logged_as(SetQuota::NAME)
+}
+
+fn new_caps(call: &CapVolume) -> Change {
+    Change::of([&call.name], format!("{:?}", call.caps))
+}
+
+fn new_reservation(call: &ReserveSpace) -> Change {
+    Change::of([&call.name], format!("{} bytes", call.bytes))
+}
+
+fn new_policy(call: &ChangePolicy) -> Change {
+    Change::of([&call.name], call.policy.to_string())
+}
+
+fn guarded(change: &VolumeChange) -> Change {
+    let (call, change) = match change {
+        VolumeChange::Caps(call) => (CapVolume::NAME, new_caps(call)),
+        VolumeChange::Policy(call) => (ChangePolicy::NAME, new_policy(call)),
+        VolumeChange::Reservation(call) => (ReserveSpace::NAME, new_reservation(call)),
+        VolumeChange::Tenant(call) => (SetTenant::NAME, new_tenant(call)),
+        VolumeChange::Name(call) => (RenameVolume::NAME, renaming(call)),
+    };
+    change.logged_as(call)
+}
+
 fn new_version(version: u8) -> Change {
-    Change { names: Vec::new(), details: format!("version {version}") }
+    Change { details: format!("version {version}"), ..Change::default() }
 }
 
 fn attaching(change: &AttachmentChange) -> String {

@@ -10,11 +10,12 @@ use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
 
 use crate::admin::{CreateVolumes, DeleteVolumes, GrowVolume, ListCells, Outcome};
 use crate::control::{Answer, ListNames, Ping, VolumeInfo};
+use crate::guarded::IfUnchanged;
 use crate::names::{RenameVolume, UndeleteVolume};
 use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
 use crate::spares::GetReadiness;
-use crate::tenants::{ListQuotas, Quotas, SetQuota, SetTenant};
+use crate::tenants::{AdjustQuota, ListQuotas, Quotas, SetQuota, SetTenant};
 use crate::upgrade::{GetSoftware, SwitchOn};
 
 crate::service! {
@@ -26,6 +27,7 @@ crate::service! {
     and as a controller does {
         Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, RenameVolume, UndeleteVolume,
         GrowVolume, SetTenant, SetQuota, ListQuotas, GetSoftware, SwitchOn, FindBearers, GetReadiness,
+        IfUnchanged, AdjustQuota,
     }
 }
 

@@ -15,6 +15,7 @@ pub mod directory;
 pub mod disk;
 pub mod extent_key;
 pub mod forward;
+pub mod guarded;
 pub mod health_report;
 pub mod latency;
 pub mod log_end;

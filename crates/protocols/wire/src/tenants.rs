@@ -4,9 +4,10 @@
 //! operator asks for more, and never fails a guest's write.
 
 use std::collections::BTreeMap;
+use std::num::{NonZeroU32, NonZeroU64};
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Added;
+use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::size::Size;
 
 use crate::admin::check_tenant;
@@ -91,6 +92,72 @@ impl SetQuota {
     /// Returns `None` if the call lifts every limit.
     pub fn limits(&self) -> Option<TenantQuota> {
         Some(self.quota).filter(|&quota| quota != TenantQuota::default())
+    }
+}
+
+/// What is `None` here stays as it is, and `Some(None)` is lifted.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct QuotaChange {
+    pub volumes: Option<Option<u64>>,
+    pub size_bytes: Option<Option<u64>>,
+}
+
+/// This is read like a [`QuotaChange`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CapsChange {
+    pub ops_per_second: Option<Option<NonZeroU64>>,
+    pub bytes_per_second: Option<Option<NonZeroU64>>,
+    pub burst_seconds: Option<Option<NonZeroU32>>,
+}
+
+impl CapsChange {
+    pub const LIFT_ALL: Self =
+        Self { ops_per_second: Some(None), bytes_per_second: Some(None), burst_seconds: Some(None) };
+
+    pub fn keeps_some(self) -> bool {
+        self.ops_per_second.is_none() || self.bytes_per_second.is_none() || self.burst_seconds.is_none()
+    }
+
+    /// Only a burst needs the `gate`.
+    pub fn applied_to(self, caps: Caps, gate: Result<Gate<10>, AdminError>) -> Result<Caps, AdminError> {
+        let burst_seconds = match self.burst_seconds {
+            None => caps.burst_seconds,
+            Some(None) => Added::default(),
+            Some(Some(seconds)) if seconds.get() > Caps::MAX_BURST_SECONDS => {
+                return Err(refusal!(InvalidRequest, "a burst is at most a day's worth"));
+            }
+            Some(Some(seconds)) => Added::new(gate?, seconds),
+        };
+        Ok(Caps {
+            ops_per_second: self.ops_per_second.unwrap_or(caps.ops_per_second),
+            bytes_per_second: self.bytes_per_second.unwrap_or(caps.bytes_per_second),
+            burst_seconds,
+        })
+    }
+}
+
+/// Changes some of a tenant's limits, and leaves the others. The reply has them all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdjustQuota {
+    pub gate: Gate<10>,
+    pub tenant: String,
+    pub quota: QuotaChange,
+    pub default_caps: CapsChange,
+}
+
+impl AdjustQuota {
+    /// Returns the call that makes this change to these `quotas`.
+    pub fn merged(&self, quotas: &Quotas, version: ClusterVersion) -> Result<SetQuota, AdminError> {
+        let (old, gate) =
+            (quotas.get(&self.tenant).copied().unwrap_or_default(), || Ok(Gate::open(version)?));
+        let caps =
+            self.default_caps.applied_to(old.default_caps.get().copied().unwrap_or_default(), gate())?;
+        let quota = TenantQuota {
+            volumes: self.quota.volumes.unwrap_or(old.volumes),
+            size_bytes: self.quota.size_bytes.unwrap_or(old.size_bytes),
+            default_caps: if caps == Caps::default() { Added::default() } else { Added::new(gate()?, caps) },
+        };
+        Ok(SetQuota { tenant: self.tenant.clone(), quota })
     }
 }
 

@@ -203,7 +203,7 @@ pub fn parse_export_name(export: &str) -> Option<(&str, Option<AttachmentId>)> {
 /// The attachments of one volume that have not ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachments {
-    /// This rises with each change that an operator makes.
+    /// This rises with each change that an operator makes, and with a detach that finds nothing to end.
     pub revision: u64,
     /// The attachment that may write now. While there is none, the volume's plain name may be used for writing.
     pub holder: Option<Attachment>,

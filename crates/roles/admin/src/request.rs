@@ -3,6 +3,7 @@
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::Serialize;
 use weir_core::{VolumeId, compat};
+use weir_wire::guarded::Revisions;
 
 use weir_wire::seen::no_longer_the_same;
 
@@ -37,11 +38,13 @@ pub struct Named {
     pub name: String,
     /// The volume's `lasting_id` or the snapshot's `id`. Without it, whatever has the name now is meant.
     pub id: Option<VolumeId>,
+    /// A deletion of the volume, or a change of its settings, is refused unless it still has these.
+    pub revisions: Revisions,
 }
 
 impl Named {
     pub fn with_id(name: &str, id: VolumeId) -> Self {
-        Self { name: name.into(), id: Some(id) }
+        Self { id: Some(id), ..name.into() }
     }
 
     /// Fails if what has been `found` under the name is not what is meant.
@@ -52,7 +55,7 @@ impl Named {
 
 impl<T: Into<String>> From<T> for Named {
     fn from(name: T) -> Self {
-        Self { name: name.into(), id: None }
+        Self { name: name.into(), id: None, revisions: Revisions::default() }
     }
 }
 

@@ -67,6 +67,13 @@ impl<'a> Sighting<'a> {
         Ok(())
     }
 
+    /// If one cell has all the volumes, returns it with what a call to it must carry for these `names`.
+    pub fn in_one_cell(&self, names: &[String]) -> Result<Option<(&'a Client, Seen)>> {
+        let [(cell, ids)] = &self.cells[..] else { return Ok(None) };
+        let ids = ids.as_ref().map_err(Clone::clone)?;
+        Ok(Some((cell, seen(names.iter().map(|name| ids[name].now)))))
+    }
+
     /// Fails if a cell could not tell the identifiers.
     pub fn ids(&self) -> Result<Vec<Identifier>> {
         let cells: Result<Vec<_>> = self.cells.iter().map(|(_, ids)| ids.clone()).collect();

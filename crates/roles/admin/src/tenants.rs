@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use weir_wire::tenants::{Allocation, ListAllocations, ListQuotas, SetQuota, TenantQuota};
+use weir_core::compat::Gate;
+pub use weir_wire::tenants::QuotaChange;
+use weir_wire::tenants::{AdjustQuota, Allocation, CapsChange, ListAllocations, ListQuotas, TenantQuota};
 use weir_wire::usage::Caps;
 
 use crate::{Client, Listing, Result};
@@ -22,13 +24,6 @@ pub struct Tenant {
 pub struct Quota {
     pub volumes: Option<u64>,
     pub size_bytes: Option<u64>,
-}
-
-/// What is `None` here stays as it is, and `Some(None)` is lifted.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct QuotaChange {
-    pub volumes: Option<Option<u64>>,
-    pub size_bytes: Option<Option<u64>>,
 }
 
 #[derive(Debug, Serialize)]
@@ -58,15 +53,17 @@ impl Client {
     }
 
     pub async fn set_quota(&self, tenant: &str, change: QuotaChange) -> Result<QuotaSet> {
-        let old = self.quota_of(tenant).await?;
-        let (volumes, size_bytes) =
-            (change.volumes.unwrap_or(old.volumes), change.size_bytes.unwrap_or(old.size_bytes));
-        self.order(&SetQuota { tenant: tenant.into(), quota: TenantQuota { volumes, size_bytes, ..old } })
-            .await?;
+        let TenantQuota { volumes, size_bytes, .. } =
+            self.adjust_quota(tenant, change, CapsChange::default()).await?;
         Ok(QuotaSet { tenant: tenant.into(), quota: Quota { volumes, size_bytes } })
     }
 
-    pub(crate) async fn quota_of(&self, tenant: &str) -> Result<TenantQuota> {
-        Ok(self.ask(&ListQuotas).await?.remove(tenant).unwrap_or_default())
+    pub(crate) async fn adjust_quota(
+        &self,
+        tenant: &str,
+        quota: QuotaChange,
+        default_caps: CapsChange,
+    ) -> Result<TenantQuota> {
+        self.order(&AdjustQuota { gate: Gate::early(), tenant: tenant.into(), quota, default_caps }).await
     }
 }

@@ -13,6 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use weir_admin::Named;
 use weir_core::{CellId, VolumeId, is_plain_name};
 use weir_wire::admin::check_tenant;
+use weir_wire::guarded::Revisions;
 use weir_wire::pages::Window;
 use weir_wire::{AdminError, refusal};
 
@@ -76,7 +77,7 @@ impl<'de> Deserialize<'de> for Id {
 
 /// Returns what is meant by a name, and perhaps by an identifier too.
 pub fn named(name: String, id: Option<Id>) -> Named {
-    Named { name, id: id.map(|id| id.0) }
+    Named { id: id.map(|id| id.0), ..name.into() }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -85,6 +86,27 @@ pub fn named(name: String, id: Option<Id>) -> Named {
 pub struct Guard {
     /// The volume's `lasting_id`. With it, a late repeat cannot act on another volume that has been given the name.
     pub id: Option<Id>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Unchanged {
+    /// The volume's `lasting_id`. With it, a late repeat cannot act on another volume that has been given the name.
+    pub id: Option<Id>,
+    /// The volume's `attachments_revision`. With it, the request is refused after any later attach or detach.
+    pub revision: Option<u64>,
+    /// The volume's `settings_revision`. With it, a late repeat cannot undo a change that has been made since.
+    pub settings_revision: Option<u64>,
+}
+
+impl Unchanged {
+    pub fn volume(&self, name: String) -> Named {
+        Named {
+            revisions: Revisions { attachments: self.revision, settings: self.settings_revision },
+            ..named(name, self.id)
+        }
+    }
 }
 
 #[derive(Deserialize)]

@@ -62,6 +62,8 @@ pub struct CellInfo {
     directory_called_at: Instant,
     /// When it last said that it could undelete, or else when this term began.
     could_undelete_at: Instant,
+    /// The directory may hold a name that the cell has given up. A term cannot know that of the one before it.
+    is_list_outdated: bool,
     /// When a directory with another store was last refused.
     directory_refused_at: Option<Instant>,
     marks_lapsed_at: Option<Instant>,
@@ -107,6 +109,7 @@ impl CellInfo {
             could_undelete_at: cx.now,
             directory_refused_at: None,
             marks_lapsed_at: None,
+            is_list_outdated: true,
         };
         if is_new {
             cell.save(cx);

@@ -193,7 +193,17 @@ impl Dispatcher {
                 self.carry_out(change, to, async move |leader, _| Ok(leader.set_tenant(&call).await));
             }
             DirectoryCall::SetQuota(call, to) => {
-                self.carry_out(change, to, async move |leader, _| Ok(leader.set_quota(&call).await));
+                self.carry_out(change, to, async move |leader, _| {
+                    Ok(leader.set_quota(|_, _| Ok(call.clone())).await.map(|set| set.map(drop)))
+                });
+            }
+            DirectoryCall::AdjustQuota(call, to) => {
+                self.carry_out(change, to, async move |leader, _| {
+                    Ok(leader.set_quota(|quotas, version| call.merged(quotas, version)).await)
+                });
+            }
+            DirectoryCall::IfUnchanged(call, to) => {
+                self.carry_out(change, to, async move |leader, _| leader.change_if_unchanged(&call).await);
             }
             DirectoryCall::ListQuotas(_, to) => {
                 let scope = Scope::of(to.caller());
@@ -209,11 +219,11 @@ impl Dispatcher {
     }
 
     /// Logs a change, and answers it. `work` fails if the change is beyond the caller's scope.
-    fn carry_out<C: Call<Reply = Outcome<()>>>(
+    fn carry_out<C: Call<Reply = Outcome<T>>, T>(
         &self,
         change: Option<Change>,
         to: Responder<C>,
-        work: impl AsyncFnOnce(&Leader, Scope) -> Result<Outcome<()>, AdminError> + 'static,
+        work: impl AsyncFnOnce(&Leader, Scope) -> Result<Outcome<T>, AdminError> + 'static,
     ) {
         let (asked, scope) = (change.unwrap_or_default().asked_in(&to), Scope::of(to.caller()));
         self.answer(to, async move |leader| {

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 pub use list::Snapshot;
 use serde::Serialize;
 pub use take::Take;
+use weir_core::compat::Gate;
 use weir_core::{CellId, VolumeId};
+use weir_wire::guarded::{Revisions, RollBackIfUnchanged};
 use weir_wire::refusal;
 use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport};
 
@@ -67,10 +69,23 @@ impl Client {
 
     /// Makes volumes as they were at these snapshots. It is refused if somebody else has rolled one back since it was found.
     pub async fn roll_back(&self, request: &RequestId, snapshots: &[Found]) -> Result<RolledBack> {
+        self.roll_back_if_unchanged(request, snapshots, Revisions::default()).await
+    }
+
+    pub async fn roll_back_if_unchanged(
+        &self,
+        request: &RequestId,
+        snapshots: &[Found],
+        revisions: Revisions,
+    ) -> Result<RolledBack> {
         let request = request.number("roll back", Vec::from_iter(snapshots.iter().map(|it| it.id)));
         let roll_back = async |cell: &Client, snapshots: &[&Found]| {
             let targets = snapshots.iter().map(|it| RollbackTarget { volume: it.volume_id, snapshot: it.id });
-            cell.order(&RollBack { request, targets: targets.collect() }).await
+            let rollback = RollBack { request, targets: targets.collect() };
+            match revisions == Revisions::default() {
+                true => cell.order(&rollback).await,
+                false => cell.order(&RollBackIfUnchanged { gate: Gate::early(), revisions, rollback }).await,
+            }
         };
         Ok(RolledBack { rolled_back: self.in_each_cell(snapshots, roll_back).await? })
     }

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use serde::Serialize;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, VolumeReport};
+use weir_wire::admin::{
+    AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, Outcome, VolumeReport,
+};
+use weir_wire::guarded::DetachIfUnused;
+use weir_wire::rpc::Call;
 use weir_wire::writers::{Attachment, AttachmentId, MadeFor};
 use weir_wire::{AdminError, refusal};
 
@@ -83,9 +87,14 @@ impl Client {
             .number("attach", (volume.info.id, &gateways, &address, mode, accepts_late_writes, nvme_tls));
         let is_own = |it: &&Attachment| it.id.0.wrapping_sub(base) <= volume.attachments.revision;
         let own = volume.attachments.all().find(is_own).cloned();
+        let is_current = revision.is_none_or(|seen| seen == volume.attachments.revision);
         volume.attachments.revision = revision.unwrap_or(volume.attachments.revision);
         let attachment = match own {
-            Some(own) => own,
+            Some(own) => {
+                // Another's first write may end it now, and leave the revision. It must not be made again then.
+                volume.attachments.revision = own.id.0.wrapping_sub(base);
+                own
+            }
             None => {
                 let address = match address {
                     Some(address) => address,
@@ -96,10 +105,11 @@ impl Client {
                 new.made_for = made_for;
                 self.add_paths(cell, &mut new, &gateways[1..], nvme_tls).await?;
                 if mode == AttachMode::Migrate
+                    && is_current
                     && let Some(old) = migration::in_the_way(cell, &volume).await?
                 {
                     change(cell, &volume, AttachmentChange::DetachOne(Gate::ALWAYS, old)).await?;
-                    volume = cell.describe_again(&volume.info).await.map_err(AdminError::in_part)?;
+                    volume.attachments.revision += 1;
                 }
                 Attachment { id: AttachmentId(base.wrapping_add(volume.attachments.revision)), ..new }
             }
@@ -113,34 +123,33 @@ impl Client {
     }
 
     /// Returns once the attachments that have ended can write no more.
-    pub async fn detach(&self, Detach { volume, ending, revision }: Detach) -> Result<Detached> {
+    pub async fn detach(&self, detach: Detach) -> Result<Detached> {
+        self.detach_if(detach, false).await
+    }
+
+    /// With `if_unused`, it is refused if one of those has a client, or may have one.
+    pub async fn detach_if(
+        &self,
+        Detach { volume, ending, revision }: Detach,
+        if_unused: bool,
+    ) -> Result<Detached> {
         let (cell, mut volume) = self.describe(&volume).await?;
         volume.attachments.revision = revision.unwrap_or(volume.attachments.revision);
-        let all = || volume.attachments.all();
-        let one = |id| {
-            (AttachmentChange::DetachOne(Gate::ALWAYS, id), Vec::from_iter(all().filter(|it| it.id == id)))
-        };
-        let plan = match ending {
-            Ending::All => Some((AttachmentChange::Detach, all().collect())),
-            Ending::One(id) => Some(one(id)),
+        let one = |id| AttachmentChange::DetachOne(Gate::ALWAYS, id);
+        let how = match ending {
+            Ending::All => AttachmentChange::Detach,
+            Ending::One(id) => one(id),
             Ending::AbortMigration(named) => {
-                migration::to_abort(cell, &volume, named).await?.or(named).map(one)
+                one(migration::to_abort(cell, &volume, named).await?.unwrap_or(AttachmentId::HIDDEN))
             }
             Ending::CompleteMigration(named) => {
                 let id = migration::to_complete(cell, &volume, named).await?;
-                let gate = cell.gate().await?;
-                Some((
-                    AttachmentChange::CompleteMigration(gate, id),
-                    all().take_while(|it| it.id != id).collect(),
-                ))
+                AttachmentChange::CompleteMigration(cell.gate().await?, id)
             }
         };
-        let mut detached_from = Vec::new();
+        let detached_from = volume.attachments.ended_by(&how).iter().map(|it| it.gateway.clone()).collect();
         // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
-        if let Some((how, ended)) = plan {
-            change(cell, &volume, how).await?;
-            detached_from.extend(ended.iter().map(|attachment| attachment.gateway.clone()));
-        }
+        end(cell, &volume, how, if_unused).await?;
         Ok(Detached { name: volume.info.name, detached_from })
     }
 
@@ -166,7 +175,27 @@ impl Client {
 
 /// Returns once no attachment that has ended can write any more, and its host cannot read.
 pub(super) async fn change(cell: &Client, volume: &VolumeReport, change: AttachmentChange) -> Result<()> {
+    end(cell, volume, change, false).await
+}
+
+pub(super) async fn end(
+    cell: &Client,
+    volume: &VolumeReport,
+    change: AttachmentChange,
+    if_unused: bool,
+) -> Result<()> {
     let call = ChangeAttachments { volume: volume.info.id, revision: volume.attachments.revision, change };
+    match if_unused {
+        true => until_fenced(cell, volume, DetachIfUnused { gate: Gate::early(), call }).await,
+        false => until_fenced(cell, volume, call).await,
+    }
+}
+
+pub(super) async fn until_fenced(
+    cell: &Client,
+    volume: &VolumeReport,
+    call: impl Call<Reply = Outcome<Fence>>,
+) -> Result<()> {
     let (name, deadline) = (&volume.info.name, cell.host().now() + FENCED_WITHIN);
     let mut fence = cell.order(&call).await?;
     while fence == Fence::Pending {

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use weir_core::VolumeId;
 use weir_wire::admin::{DeleteVolumes, ListVolumes};
-use weir_wire::names::ListDeleted;
+use weir_wire::guarded::{RemoveVolumes, Revisions};
+use weir_wire::names::{ListDeleted, PurgeVolumes};
 use weir_wire::seen::no_longer_the_same;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -39,6 +40,7 @@ pub struct Deletion<'a> {
     sighting: Sighting<'a>,
     cells: Vec<(&'a Client, Vec<String>)>,
     to_purge: Vec<VolumeId>,
+    with_snapshots: bool,
 }
 
 impl Client {
@@ -47,8 +49,52 @@ impl Client {
         self.prepare_deletion(request).await?.carry_out().await
     }
 
+    /// Deletes a volume if it is there.
+    pub async fn ensure_deleted(
+        &self,
+        volume: &Named,
+        with_snapshots: bool,
+        force: bool,
+        purge: bool,
+    ) -> Result<()> {
+        let delete = async |volume: &Named, with_snapshots| {
+            let deletion =
+                self.prepare_deletion(Delete { volumes: vec![volume.clone()], force, purge }).await?;
+            Deletion { with_snapshots, ..deletion }.carry_out().await.map(drop)
+        };
+        let is_missed =
+            |why: &AdminError| matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged);
+        let (volume, with_snapshots) = match self.describe(volume).await {
+            Ok((_, found)) => (
+                Named { id: Some(found.lasting_id()), ..volume.clone() },
+                with_snapshots && found.snapshots > 0,
+            ),
+            Err(why) if is_missed(&why) => (volume.clone(), false),
+            Err(why) => return Err(why),
+        };
+        match delete(&volume, with_snapshots).await {
+            Err(why) if why.code == ErrorCode::NoSuchVolume && volume.id.is_none() => Ok(()),
+            // Another try may have deleted it meanwhile.
+            Err(why) if is_missed(&why) => match self.describe(&volume).await {
+                Err(why) if is_missed(&why) => delete(&volume, with_snapshots).await,
+                _ => Err(refusal!(Busy, "another is deleting or changing '{}'", volume.name)
+                    .volume(&volume.name)
+                    .in_part()),
+            },
+            outcome => outcome,
+        }
+    }
+
     /// Changes nothing.
     pub async fn prepare_deletion(&self, request: Delete) -> Result<Deletion<'_>> {
+        self.check_may::<DeleteVolumes>()?;
+        if request.purge {
+            self.check_may::<PurgeVolumes>()?;
+        }
+        if request.volumes.len() > 1 && request.volumes.iter().any(|it| it.revisions != Revisions::default())
+        {
+            return Err(refusal!(InvalidRequest, "a deletion that gives revisions takes one volume"));
+        }
         let (mut remaining, mut cells, mut to_purge) = (Vec::new(), Vec::new(), Vec::new());
         for volume in &request.volumes {
             let Some(id) = self.if_deleted_already(volume).await? else {
@@ -62,14 +108,32 @@ impl Client {
                 to_purge.extend(kept.filter(|kept| kept.lasting_id() == id).map(|kept| kept.info.id));
             }
         }
-        let (sighting, names) = (Sighting::in_cluster(self, &remaining).await?, names_of(&remaining));
+        let (sighting, names) = (Sighting::in_cluster(self, &remaining).await, names_of(&remaining));
+        if request.purge && sighting.as_ref().is_err_and(|why| why.code == ErrorCode::NoSuchVolume) {
+            self.check_none_is_only_kept(&names).await?;
+        }
+        let sighting = sighting?;
         if request.purge {
             let ids =
                 sighting.ids().map_err(|why| why.context("--purge needs the volumes' cells to answer"))?;
             to_purge.extend(ids.iter().map(|id| id.now));
         }
         cells.extend(self.by_cell(&names).await?);
-        Ok(Deletion { client: self, request, names, sighting, cells, to_purge })
+        Ok(Deletion { client: self, request, names, sighting, cells, to_purge, with_snapshots: false })
+    }
+
+    /// A deleted volume has lost its name, so the name cannot say that it is the one to purge.
+    async fn check_none_is_only_kept(&self, names: &[String]) -> Result<()> {
+        let names = BTreeSet::from_iter(names);
+        for kept in self.ask_all(&ListDeleted).await?.into_iter().flatten() {
+            let (name, id) = (&kept.info.name, kept.lasting_id());
+            if names.contains(name) && self.volume_if_any(&name.into()).await?.is_none() {
+                let advice = format!("Run `weir volume purge {name}`, or give the API its id, {id}");
+                return Err(refusal!(Ambiguous, "'{name}' was deleted before, and is still kept. {advice}")
+                    .volume(name));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the volume's identifier if it has one, and has been deleted.
@@ -104,7 +168,7 @@ impl Client {
 }
 
 impl Deletion<'_> {
-    pub async fn carry_out(self) -> Result<Deleted> {
+    pub async fn carry_out(mut self) -> Result<Deleted> {
         if !self.names.is_empty() {
             self.delete_remaining().await?;
         }
@@ -113,10 +177,28 @@ impl Deletion<'_> {
         Ok(Deleted { deleted: names_of(&self.request.volumes), kept_for_seconds: kept_for.unwrap_or(0) })
     }
 
-    async fn delete_remaining(&self) -> Result<()> {
+    async fn delete_remaining(&mut self) -> Result<()> {
         self.sighting.check_unchanged().await?;
         let (names, seen) = (self.names.clone(), self.sighting.seen.clone());
-        let outcome = self.client.order(&DeleteVolumes { names, force: self.request.force, seen }).await;
+        let (&Delete { force, purge, .. }, with_snapshots) = (&self.request, self.with_snapshots);
+        let (call, revisions) = (DeleteVolumes { names, force, seen }, self.request.volumes[0].revisions);
+        let is_plain = !purge && !with_snapshots && revisions == Revisions::default();
+        let outcome = match if is_plain { None } else { self.sighting.in_one_cell(&self.names)? } {
+            None => self.client.order(&call).await,
+            Some((cell, seen)) => {
+                let plain = DeleteVolumes { seen, ..call.clone() }.into();
+                let outcome = cell.order(&RemoveVolumes { with_snapshots, purge, revisions, ..plain }).await;
+                if outcome.is_ok() {
+                    let purged = BTreeSet::from_iter(self.sighting.ids()?.into_iter().map(|id| id.now));
+                    self.to_purge.retain(|id| !purged.contains(id));
+                    if !std::ptr::eq(cell, self.client) {
+                        // This has the directory free the names now. Otherwise it does when it next hears from the cell.
+                        let _ = self.client.order(&DeleteVolumes { force: false, ..call }).await;
+                    }
+                }
+                outcome
+            }
+        };
         // A call that was repeated finds its own work done.
         if outcome.is_err()
             && let Ok(ids) = self.sighting.ids()

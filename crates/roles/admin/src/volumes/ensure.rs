@@ -5,11 +5,11 @@ use std::slice;
 use std::time::Duration;
 
 use weir_core::size::Size;
-use weir_wire::admin::{AnnounceVolume, CreateVolumes, DeleteVolumes, check_names, check_size, check_tenant};
+use weir_wire::admin::{AnnounceVolume, CreateVolumes, check_names, check_size, check_tenant};
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::{AdminError, ErrorCode, Subject, refusal};
 
-use super::{Create, Delete, MakeClones, Volume, VolumeInUse};
+use super::{Create, MakeClones, Volume};
 use crate::phrase::some_of;
 use crate::snapshots::{Snapshot, Take};
 use crate::{Client, Named, RequestId, Result};
@@ -196,83 +196,6 @@ impl Client {
             it: self.snapshot(&name.into(), unix_seconds).await.map_err(AdminError::in_part)?,
             is_new,
         })
-    }
-
-    /// Deletes a volume if it is there. If it is in use, its snapshots stay too, unless `force` is set.
-    pub async fn ensure_deleted(
-        &self,
-        volume: &Named,
-        with_snapshots: bool,
-        force: bool,
-        purge: bool,
-    ) -> Result<()> {
-        self.check_may::<DeleteVolumes>()?;
-        if purge {
-            self.check_may::<weir_wire::names::PurgeVolumes>()?;
-        }
-        let found = match self.volume(volume).await {
-            Ok(found) => found,
-            // The deletion itself tells a volume that is gone from one that has been renamed, and purges it.
-            Err(why)
-                if volume.id.is_some()
-                    && matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged) =>
-            {
-                return self
-                    .delete_volumes(Delete { volumes: vec![volume.clone()], force, purge })
-                    .await
-                    .map(drop);
-            }
-            Err(why) if why.code == ErrorCode::NoSuchVolume => return Ok(()),
-            Err(why) => return Err(why),
-        };
-        match self.delete_found(&found, with_snapshots, force, purge).await {
-            // Another try may have deleted it meanwhile.
-            Err(why) if matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged) => {
-                if self.volume(&found.named()).await.is_ok() {
-                    let name = &found.name;
-                    return Err(refusal!(Busy, "another is deleting or changing '{name}'")
-                        .volume(name)
-                        .in_part());
-                }
-                let again = Delete { volumes: vec![found.named()], force, purge };
-                match self.delete_volumes(again).await {
-                    Err(later) if !later.class.is_worth_retrying() => Err(why),
-                    outcome => outcome.map(drop).map_err(AdminError::in_part),
-                }
-            }
-            outcome => outcome,
-        }
-    }
-
-    async fn delete_found(
-        &self,
-        found: &Volume,
-        with_snapshots: bool,
-        force: bool,
-        purge: bool,
-    ) -> Result<()> {
-        let has_snapshots = with_snapshots && found.snapshots > 0;
-        if has_snapshots {
-            if !force {
-                self.check_unused(found).await?;
-            }
-            self.delete_snapshots_of(found, "", force).await?;
-        }
-        let deleted = self.delete_volumes(Delete { volumes: vec![found.named()], force, purge }).await;
-        deleted.map(drop).map_err(|why| {
-            if has_snapshots { why.context("its snapshots are deleted").in_part() } else { why }
-        })
-    }
-
-    async fn check_unused(&self, volume: &Volume) -> Result<()> {
-        let VolumeInUse { volume, clients } = self.volume_in_use(&volume.named()).await?;
-        let attached = volume.attachments().map(|it| format!("attached for {}", it.hypervisor));
-        let uses = Vec::from_iter(attached.chain(clients.iter().map(|client| format!("used by {client}"))));
-        if uses.is_empty() {
-            return Ok(());
-        }
-        Err(refusal!(VolumeInUse, "volume '{}' is {}: end that use", volume.name, some_of(&uses))
-            .volume(&volume.name))
     }
 
     /// Grows a volume, and returns once every gateway that serves it has the new size.

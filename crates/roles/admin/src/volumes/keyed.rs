@@ -2,16 +2,14 @@
 //! one without knowing how a migration has gone.
 
 use weir_core::compat::Gate;
-use weir_wire::admin::{AttachmentChange, ChangeAttachments};
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, VolumeReport};
+use weir_wire::guarded::DetachOthers;
 use weir_wire::writers::{AttachmentId, Attachments};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
-use super::attach::change;
-use super::{Attach, Attachment, Ensured};
+use super::attach::{change, end, until_fenced};
+use super::{Attach, Attachment, Ensured, MAX_TRIES};
 use crate::{Client, Named, Result};
-
-/// A change is tried this often while others keep changing the volume's attachments.
-const MAX_TRIES: usize = 64;
 
 impl Client {
     /// Makes an attachment, unless there is one under its key.
@@ -35,7 +33,14 @@ impl Client {
                     return Err(why.volume(name));
                 }
                 if !is_new {
-                    change(cell, &volume, await_fence()).await?;
+                    match bring_about_mode(cell, volume.clone(), found.id, &attach).await {
+                        Err(why)
+                            if why.code == ErrorCode::AttachmentsChanged && attach.revision.is_none() =>
+                        {
+                            continue;
+                        }
+                        outcome => outcome?,
+                    }
                 }
                 return Ok(Ensured { it: Attachment::new(self, name, found), is_new });
             }
@@ -63,13 +68,22 @@ impl Client {
     }
 
     /// Ends the attachment with that key and no other, if there is one. It returns once that can write no more.
-    pub async fn end_attachment(&self, volume: &Named, key: &str, revision: Option<u64>) -> Result<()> {
+    pub async fn end_attachment(
+        &self,
+        volume: &Named,
+        key: &str,
+        revision: Option<u64>,
+        if_unused: bool,
+    ) -> Result<()> {
         self.check_may::<ChangeAttachments>()?;
         let gate = self.gate().await?;
         for _ in 0..MAX_TRIES {
             let (cell, mut report) = self.describe(volume).await?;
             report.attachments.revision = revision.unwrap_or(report.attachments.revision);
-            match change(cell, &report, ending(&report.attachments, key, gate)).await {
+            let has_it = |report: &VolumeReport| report.attachments.all().any(|it| it.key() == Some(key));
+            match end(cell, &report, ending(&report.attachments, key, gate), if_unused).await {
+                // An attach has come between the look and the change, which has therefore not called it off.
+                Ok(()) if !has_it(&report) && has_it(&self.describe(volume).await?.1) => {}
                 // The first write of a migration's target changes the attachments, and not their revision.
                 Err(why) if why.code == ErrorCode::AttachmentConflict => {}
                 Err(why) if why.code == ErrorCode::AttachmentsChanged && revision.is_none() => {}
@@ -80,11 +94,45 @@ impl Client {
     }
 }
 
+/// Does to the other attachments what the request's mode says, given that the volume has the one that is wanted.
+async fn bring_about_mode(
+    cell: &Client,
+    mut volume: VolumeReport,
+    kept: AttachmentId,
+    attach: &Attach,
+) -> Result<()> {
+    let (name, all) = (&volume.info.name, &volume.attachments);
+    let other = all.all().find(|it| it.id != kept);
+    match (attach.mode, volume.info.shared, other) {
+        (AttachMode::Force | AttachMode::Migrate, true, _) => {
+            Err(refusal!(AttachmentConflict, "'{name}' is shared, so no attachment ends another")
+                .volume(name))
+        }
+        (AttachMode::Exclusive, false, Some(other)) => {
+            Err(refusal!(AlreadyAttached, "'{name}' is attached for {} too", other.hypervisor()).volume(name))
+        }
+        (AttachMode::Force | AttachMode::Exclusive, ..) if !all.successors.is_empty() => {
+            let revision = attach.revision.unwrap_or(all.revision);
+            until_fenced(
+                cell,
+                &volume,
+                DetachOthers { gate: Gate::early(), volume: volume.info.id, revision, kept },
+            )
+            .await
+        }
+        _ => {
+            // At the present revision, this would call off the requests of others.
+            volume.attachments.revision = 0;
+            change(cell, &volume, await_fence()).await
+        }
+    }
+}
+
 fn keeps_changing(name: &str) -> AdminError {
     refusal!(Busy, "others keep changing the attachments of '{name}'").volume(name)
 }
 
-/// This changes nothing. It waits for the fence of an earlier try, which may have been interrupted.
+/// This ends nothing. It waits for the fence of an earlier try, which may have been interrupted.
 fn await_fence() -> AttachmentChange {
     AttachmentChange::DetachOne(Gate::ALWAYS, AttachmentId::HIDDEN)
 }

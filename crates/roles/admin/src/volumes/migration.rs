@@ -41,12 +41,24 @@ pub async fn to_abort(
         }
         return Ok(None);
     };
-    if !volume.attachments.is_source_connected(target, &clients_of(cell, volume).await?) {
+    let clients = clients_of(cell, volume).await?;
+    if !volume.attachments.is_source_connected(target, &clients) {
         return Err(refusal!(MigrationUnclear, "the migration of '{name}' to {} is not aborted: its source is not seen to be connected, so the guest may be \
          running at the target. Try again once the source has connected. If you are sure, run \
          `weir volume detach {name} --attachment {}`",
         target.gateway,
         target.id).volume(name));
+    }
+    // After an abort, the latest migration is the one before, which may have succeeded while its source lingers.
+    let is_unheard = target.gateways().any(|it| clients.silent_gateways.contains(it));
+    if named.is_none() && (clients.is_any_on(target) || is_unheard) {
+        let (gateway, id) = (&target.gateway, target.id);
+        let why = refusal!(
+            MigrationUnclear,
+            "the migration of '{name}' to {gateway} is not aborted: its target may be connected too, so the guest may \
+             be running there. If it is not, run `weir volume detach {name} --abort-migration --attachment {id}`"
+        );
+        return Err(why.volume(name));
     }
     Ok(Some(target.id))
 }

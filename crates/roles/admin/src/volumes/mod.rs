@@ -30,6 +30,9 @@ use weir_wire::seen::no_longer_the_same;
 use crate::sighting::no_such_volume;
 use crate::{Client, Named, Result};
 
+/// A change is tried this often while others keep changing the volume.
+const MAX_TRIES: usize = 64;
+
 impl Client {
     /// Returns the client of the volume's cell, and the volume's report.
     pub(crate) async fn describe(&self, volume: &Named) -> Result<(&Client, VolumeReport)> {

@@ -53,6 +53,8 @@ pub struct Volume {
     pub sharers: Vec<Attachment>,
     /// This rises with each change to the attachments.
     pub attachments_revision: u64,
+    #[serde(skip)]
+    pub settings_revision: u64,
     pub stored_bytes: u64,
     pub raw_bytes: u64,
     pub garbage_bytes: u64,
@@ -111,6 +113,7 @@ impl Volume {
             reserved_bytes: report.info.reserved_bytes.get().copied().unwrap_or(0),
             caps_in_force: report.info.caps_in_force(),
             attachments_revision: report.attachments.revision,
+            settings_revision: report.info.revision,
             attachment: report.attachments.holder.as_ref().map(with_uri),
             migrations: report.attachments.successors.iter().map(with_uri).collect(),
             sharers: report.attachments.sharers().iter().map(with_uri).collect(),

@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::Serialize;
 use weir_core::{Policy, PolicyError};
 use weir_wire::admin::ChangePolicy;
+use weir_wire::control::VolumeInfo;
+use weir_wire::guarded::VolumeChange;
 use weir_wire::snapshots::FlattenVolume;
 use weir_wire::{AdminError, refusal};
 
@@ -62,12 +64,19 @@ impl Client {
         stripe: Option<&str>,
         wait: Wait<'_>,
     ) -> Result<Converting> {
-        let (name, (cell, before)) = (volume.name.clone(), self.describe(volume).await?);
-        let policy = changed(before.info.policy, copies, stripe)?;
-        cell.order(&ChangePolicy { name: name.clone(), policy, seen: seen([before.info.id]) }).await?;
+        let plan = |info: &mut VolumeInfo| {
+            info.policy = changed(info.policy, copies, stripe)?;
+            Ok(VolumeChange::Policy(ChangePolicy {
+                name: info.name.clone(),
+                policy: info.policy,
+                seen: seen([info.id]),
+            }))
+        };
+        let (cell, info) = self.change_settings(volume, copies.is_none() || stripe.is_none(), plan).await?;
+        let (name, policy) = (info.name.clone(), info.policy);
         let mut progress = Progress::default();
         let converting_bytes = loop {
-            let now = cell.describe_again(&before.info).await.map_err(AdminError::in_part)?;
+            let now = cell.describe_again(&info).await.map_err(AdminError::in_part)?;
             if now.info.policy != policy {
                 return Err(
                     refusal!(Overtaken, "'{name}' has been given {} meanwhile", now.info.policy).volume(name)

@@ -4,13 +4,16 @@ use std::slice;
 
 use serde::Serialize;
 use weir_core::VolumeId;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_wire::admin::{GrowVolume, ReserveSpace};
+use weir_wire::control::VolumeInfo;
+use weir_wire::guarded::{IfUnchanged, Revisions, VolumeChange};
 use weir_wire::loss::AcceptLoss;
 use weir_wire::names::RenameVolume;
 use weir_wire::tenants::SetTenant;
+use weir_wire::{ErrorCode, refusal};
 
-use super::Volume;
+use super::{MAX_TRIES, Volume};
 use crate::sighting::{Sighting, seen};
 use crate::{Client, Named, RequestId, Result};
 
@@ -45,6 +48,56 @@ pub struct LossAccepted {
 }
 
 impl Client {
+    /// Makes the change that `plan` derives from the volume's settings, and returns its cell with the settings as `plan`
+    /// has left them. A change that `keeps_some` of what it has read is planned again if that has changed meanwhile.
+    pub(crate) async fn change_settings(
+        &self,
+        volume: &Named,
+        keeps_some: bool,
+        plan: impl Fn(&mut VolumeInfo) -> Result<VolumeChange>,
+    ) -> Result<(&Client, VolumeInfo)> {
+        let (cell, mut report) = self.describe(volume).await?;
+        for _ in 0..MAX_TRIES {
+            let mut info = report.info.clone();
+            let change = plan(&mut info)?;
+            // A repeat finds its own work done, which has raised the revision.
+            let settings = match volume.revisions.settings {
+                Some(seen) if info != report.info => Some(seen),
+                seen => (keeps_some || seen.is_some()).then_some(info.revision),
+            };
+            let revisions = Revisions { settings, ..volume.revisions };
+            revisions.check(&report.info, &report.attachments)?;
+            match self.order_change(cell, info.id, revisions, change).await {
+                Err(why) if why.code == ErrorCode::VolumeChanged && settings.is_some() => {
+                    report = cell.describe_again(&info).await?
+                }
+                outcome => return outcome.map(|()| (cell, info)),
+            }
+        }
+        Err(refusal!(Busy, "others keep changing '{}'", volume.name).volume(&volume.name))
+    }
+
+    async fn order_change(
+        &self,
+        cell: &Client,
+        volume: VolumeId,
+        revisions: Revisions,
+        change: VolumeChange,
+    ) -> Result<()> {
+        let decider =
+            if matches!(change, VolumeChange::Tenant(_) | VolumeChange::Name(_)) { self } else { cell };
+        if revisions != Revisions::default() {
+            return decider.order(&IfUnchanged { gate: Gate::early(), volume, revisions, change }).await;
+        }
+        match change {
+            VolumeChange::Caps(call) => decider.order(&call).await,
+            VolumeChange::Policy(call) => decider.order(&call).await,
+            VolumeChange::Reservation(call) => decider.order(&call).await,
+            VolumeChange::Tenant(call) => decider.order(&call).await,
+            VolumeChange::Name(call) => decider.order(&call).await,
+        }
+    }
+
     /// Takes the new size and not how much more, so that a repeat adds nothing.
     pub async fn grow_volume(&self, volume: &Named, size_bytes: u64) -> Result<Grown> {
         let info = self.describe(volume).await?.1.info;
@@ -55,17 +108,30 @@ impl Client {
 
     /// Replaces the volume's reservation. With zero it has none.
     pub async fn reserve_space(&self, volume: &Named, bytes: u64) -> Result<Reserved> {
-        let (cell, report) = self.describe(volume).await?;
-        let (gate, name) = (cell.gate().await?, report.info.name);
-        cell.order(&ReserveSpace { gate, name: name.clone(), bytes, seen: seen([report.info.id]) }).await?;
-        Ok(Reserved { name, reserved_bytes: bytes })
+        let gate = self.cell_of_volume(&volume.name).await?.gate().await?;
+        let plan = |info: &mut VolumeInfo| {
+            info.reserved_bytes = if bytes == 0 { Added::default() } else { Added::new(gate, bytes) };
+            Ok(VolumeChange::Reservation(ReserveSpace {
+                gate,
+                name: info.name.clone(),
+                bytes,
+                seen: seen([info.id]),
+            }))
+        };
+        Ok(Reserved { name: self.change_settings(volume, false, plan).await?.1.name, reserved_bytes: bytes })
     }
 
     pub async fn rename_volume(&self, request: &RequestId, volume: &Named, to: &str) -> Result<Renamed> {
         let request = request.number("rename", (&volume.name, to));
         let call = |seen| RenameVolume { request, from: volume.name.clone(), to: to.into(), seen };
         match Sighting::in_cluster(self, slice::from_ref(volume)).await {
-            Ok(sighting) => self.order(&call(sighting.seen)).await?,
+            Ok(sighting) if volume.revisions == Revisions::default() => {
+                self.order(&call(sighting.seen)).await?
+            }
+            Ok(sighting) => {
+                let id = sighting.ids()?[0].now;
+                self.order_change(self, id, volume.revisions, VolumeChange::Name(call(sighting.seen))).await?
+            }
             Err(missed) => self.unless_repeated(missed, &call(seen([VolumeId::NOBODY]))).await?,
         }
         Ok(Renamed { name: to.into(), old_name: volume.name.clone() })
@@ -73,10 +139,15 @@ impl Client {
 
     /// Returns once the old tenant's clients have been disconnected.
     pub async fn set_tenant(&self, volume: &Named, tenant: Option<String>) -> Result<Given> {
-        let info = self.describe(volume).await?.1.info;
-        let call = SetTenant { name: info.name, tenant, seen: seen([info.id]) };
-        self.order(&call).await?;
-        Ok(Given { name: call.name, tenant: call.tenant })
+        let plan = |info: &mut VolumeInfo| {
+            info.tenant = tenant.clone();
+            Ok(VolumeChange::Tenant(SetTenant {
+                name: info.name.clone(),
+                tenant: tenant.clone(),
+                seen: seen([info.id]),
+            }))
+        };
+        Ok(Given { name: self.change_settings(volume, false, plan).await?.1.name, tenant })
     }
 
     /// Lets a volume go on without the last writes that no node can supply.

@@ -152,31 +152,48 @@ pub async fn attach(
     made(caller.run(attach).await?)
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Detaching {
+    /// The volume's `lasting_id`. With it, a late repeat cannot detach another volume that has been given the name.
+    id: Option<Id>,
+    /// The volume's `attachments_revision`. With it, a late repeat cannot end an attachment that has been made since.
+    revision: Option<u64>,
+    /// Refuse if an attachment that would end has a client, or may have one at a gateway that does not answer.
+    #[serde(default)]
+    if_unused: bool,
+}
+
 /// End one attachment
 ///
 /// It returns once that can write no more. Ending the source of a migration completes it, and ending the target aborts it.
-#[utoipa::path(delete, path = "/v1/volumes/{volume}/attachments/{key}", params(("volume" = Name, Path), ("key" = Name, Path, description = "The caller's own name for the attachment, such as that of a host."), Seen),
+#[utoipa::path(delete, path = "/v1/volumes/{volume}/attachments/{key}", params(("volume" = Name, Path), ("key" = Name, Path, description = "The caller's own name for the attachment, such as that of a host."), Detaching),
     responses((status = 204, description = "It has ended, or was not there.")))]
 pub async fn detach(
     caller: Caller,
     At((name, key)): At<(String, String)>,
-    Asking(Seen { id, revision }): Asking<Seen>,
+    Asking(Detaching { id, revision, if_unused }): Asking<Detaching>,
 ) -> Gone {
-    caller.run(async move |client| client.end_attachment(&named(name, id), &key, revision).await).await?;
+    caller
+        .run(async move |client| client.end_attachment(&named(name, id), &key, revision, if_unused).await)
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// End every attachment of a volume
-#[utoipa::path(delete, path = "/v1/volumes/{volume}/attachments", params(("volume" = Name, Path), Seen),
+#[utoipa::path(delete, path = "/v1/volumes/{volume}/attachments", params(("volume" = Name, Path), Detaching),
     responses((status = 204, description = "None can write any more.")))]
 pub async fn detach_all(
     caller: Caller,
     At(name): At<String>,
-    Asking(Seen { id, revision }): Asking<Seen>,
+    Asking(Detaching { id, revision, if_unused }): Asking<Detaching>,
 ) -> Gone {
     caller
         .run(async move |client| {
-            client.detach(Detach { volume: named(name, id), ending: Ending::All, revision }).await
+            client
+                .detach_if(Detach { volume: named(name, id), ending: Ending::All, revision }, if_unused)
+                .await
         })
         .await?;
     Ok(StatusCode::NO_CONTENT)

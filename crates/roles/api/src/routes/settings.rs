@@ -13,7 +13,7 @@ use weir_wire::{AdminError, ErrorCode, refusal, usage};
 use super::Reply;
 use super::volumes::Volume;
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Nothing, named};
+use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Unchanged, named};
 
 /// Makes a change, and returns the volume as it is afterwards.
 async fn changed<T>(
@@ -88,14 +88,15 @@ impl From<Caps> for CapsChange {
 }
 
 /// Replace a volume's caps
-#[utoipa::path(put, path = "/v1/volumes/{volume}/caps", params(("volume" = Name, Path), Guard), request_body = Caps, responses((status = 200, description = "The volume.", body = Volume)))]
+#[utoipa::path(put, path = "/v1/volumes/{volume}/caps", params(("volume" = Name, Path), Unchanged), request_body = Caps, responses((status = 200, description = "The volume.", body = Volume)))]
 pub async fn cap_volume(
     caller: Caller,
     At(name): At<String>,
-    Asking(Guard { id }): Asking<Guard>,
+    Asking(seen): Asking<Unchanged>,
     Body(new): Body<Caps>,
 ) -> Reply<Volume> {
-    changed(caller, named(name, id), async |client, volume| client.cap_volume(volume, new.into()).await).await
+    changed(caller, seen.volume(name), async |client, volume| client.cap_volume(volume, new.into()).await)
+        .await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -111,11 +112,11 @@ pub struct NewPolicy {
 /// Give a volume other copies or another stripe
 ///
 /// It returns once new writes have the policy. The data is converted in the background.
-#[utoipa::path(put, path = "/v1/volumes/{volume}/policy", params(("volume" = Name, Path), Guard), request_body = NewPolicy, responses((status = 200, description = "The volume.", body = Volume)))]
+#[utoipa::path(put, path = "/v1/volumes/{volume}/policy", params(("volume" = Name, Path), Unchanged), request_body = NewPolicy, responses((status = 200, description = "The volume.", body = Volume)))]
 pub async fn set_policy(
     caller: Caller,
     At(name): At<String>,
-    Asking(Guard { id }): Asking<Guard>,
+    Asking(seen): Asking<Unchanged>,
     Body(new): Body<NewPolicy>,
 ) -> Reply<Volume> {
     let policy = weir_admin::volumes::policy_of(new.copies, new.stripe.as_deref())?;
@@ -123,7 +124,7 @@ pub async fn set_policy(
     let change = async move |client: &Client, volume: &Named| {
         client.change_policy(volume, Some(new.copies), Some(&stripe), None).await
     };
-    changed(caller, named(name, id), change).await
+    changed(caller, seen.volume(name), change).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -138,15 +139,15 @@ pub struct NewTenant {
 /// Give a volume and its snapshots to another tenant
 ///
 /// It returns once the old tenant's clients have been disconnected. A tenant's volume must be detached first.
-#[utoipa::path(put, path = "/v1/volumes/{volume}/tenant", params(("volume" = Name, Path), Guard), request_body = NewTenant, responses((status = 200, description = "The volume.", body = Volume)))]
+#[utoipa::path(put, path = "/v1/volumes/{volume}/tenant", params(("volume" = Name, Path), Unchanged), request_body = NewTenant, responses((status = 200, description = "The volume.", body = Volume)))]
 pub async fn set_tenant(
     caller: Caller,
     At(name): At<String>,
-    Asking(Guard { id }): Asking<Guard>,
+    Asking(seen): Asking<Unchanged>,
     Body(new): Body<NewTenant>,
 ) -> Reply<Volume> {
     let tenant = new.tenant.map(|name| name.0);
-    changed(caller, named(name, id), async |client, volume| client.set_tenant(volume, tenant).await).await
+    changed(caller, seen.volume(name), async |client, volume| client.set_tenant(volume, tenant).await).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -160,17 +161,21 @@ pub struct Renaming {
 /// Rename a volume and its snapshots
 ///
 /// Its clients go on, and its attachments stay valid.
-#[utoipa::path(post, path = "/v1/volumes/{volume}/rename", params(("volume" = Name, Path)), request_body = Renaming,
+#[utoipa::path(post, path = "/v1/volumes/{volume}/rename", params(("volume" = Name, Path), Unchanged), request_body = Renaming,
     responses((status = 200, description = "The volume.", body = Volume)))]
 pub async fn rename_volume(
     caller: Caller,
     At(old): At<String>,
-    _: Asking<Nothing>,
+    Asking(seen): Asking<Unchanged>,
     Body(new): Body<Renaming>,
 ) -> Reply<Volume> {
     let rename = async move |client: &Client| {
         client.check_may::<RenameVolume>()?;
-        let [old, new] = [old, new.name.0].map(|name| named(name, Some(new.lasting_id)));
+        if seen.id.is_some_and(|id| id.0 != new.lasting_id.0) {
+            return Err(refusal!(InvalidRequest, "id and lasting_id differ"));
+        }
+        let seen = Unchanged { id: Some(new.lasting_id), ..seen };
+        let [old, new] = [old, new.name.0].map(|name| seen.volume(name));
         let renamed = client.rename_volume(&client.new_request(), &old, &new.name).await;
         match (client.volume(&new).await, renamed) {
             (Ok(volume), _) => Ok(volume),
@@ -197,14 +202,14 @@ pub struct Reservation {
 /// Replace a volume's reservation
 ///
 /// The volume can then still write when others have filled the cell. What its snapshots keep does not count against it.
-#[utoipa::path(put, path = "/v1/volumes/{volume}/reservation", params(("volume" = Name, Path), Guard), request_body = Reservation, responses((status = 200, description = "The volume.", body = Volume)))]
+#[utoipa::path(put, path = "/v1/volumes/{volume}/reservation", params(("volume" = Name, Path), Unchanged), request_body = Reservation, responses((status = 200, description = "The volume.", body = Volume)))]
 pub async fn reserve_space(
     caller: Caller,
     At(name): At<String>,
-    Asking(Guard { id }): Asking<Guard>,
+    Asking(seen): Asking<Unchanged>,
     Body(Reservation { reserved_bytes }): Body<Reservation>,
 ) -> Reply<Volume> {
-    changed(caller, named(name, id), async move |client, volume| {
+    changed(caller, seen.volume(name), async move |client, volume| {
         client.reserve_space(volume, reserved_bytes).await
     })
     .await

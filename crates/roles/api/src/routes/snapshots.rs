@@ -12,7 +12,7 @@ use weir_wire::{AdminError, ErrorCode};
 use super::volumes::Volume;
 use super::{Gone, Made, Reply, made};
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Nothing, named, now, window};
+use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Nothing, Unchanged, named, now, window};
 
 #[derive(Serialize, ToSchema)]
 pub struct Snapshot {
@@ -177,19 +177,23 @@ pub struct Rollback {
 /// Make a volume as it was at a snapshot
 ///
 /// The volume must have no attachment and no client. It gets the snapshot's size.
-#[utoipa::path(post, path = "/v1/volumes/{volume}/rollback", params(("volume" = Name, Path)), request_body = Rollback,
+#[utoipa::path(post, path = "/v1/volumes/{volume}/rollback", params(("volume" = Name, Path), Unchanged), request_body = Rollback,
     responses((status = 200, description = "The volume.", body = Volume)))]
 pub async fn roll_back(
     caller: Caller,
     At(volume): At<String>,
-    _: Asking<Nothing>,
+    Asking(seen): Asking<Unchanged>,
     Body(to): Body<Rollback>,
 ) -> Reply<Volume> {
     let roll_back = async move |client: &Client| {
         let snapshot = client.snapshot(&format!("{volume}@{}", to.snapshot.0).into(), now()).await?;
         let found = Found { volume_id: to.volume_id.0, ..snapshot.found() };
-        client.roll_back(&RequestId(found.volume_id.to_string()), &[found]).await?;
-        client.volume(&volume.into()).await.map_err(AdminError::in_part)
+        let volume = seen.volume(volume);
+        client.volume(&volume).await?;
+        client
+            .roll_back_if_unchanged(&RequestId(found.volume_id.to_string()), &[found], volume.revisions)
+            .await?;
+        client.volume(&volume).await.map_err(AdminError::in_part)
     };
     Ok(Json(caller.run(roll_back).await?.into()))
 }

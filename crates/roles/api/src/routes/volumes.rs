@@ -12,7 +12,7 @@ use super::attachments::Attachment;
 use super::settings::Caps;
 use super::{Gone, Made, Reply, made};
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Nothing, named, now, window};
+use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Nothing, Unchanged, named, now, window};
 
 #[derive(Serialize, ToSchema)]
 pub struct Volume {
@@ -44,8 +44,10 @@ pub struct Volume {
     /// How many snapshots it has.
     snapshots: u64,
     attachments: Vec<Attachment>,
-    /// This rises with each change that is made to the attachments.
+    /// This rises with each change that is made to the attachments, and with each detach.
     attachments_revision: u64,
+    /// This rises with each change to its settings or its name, and may rise at other times.
+    settings_revision: u64,
 }
 
 impl From<volumes::Volume> for Volume {
@@ -68,6 +70,7 @@ impl From<volumes::Volume> for Volume {
             origin: it.origin,
             snapshots: it.snapshots,
             attachments_revision: it.attachments_revision,
+            settings_revision: it.settings_revision,
         }
     }
 }
@@ -178,6 +181,10 @@ pub async fn create_volume(
 pub struct Deleting {
     /// The volume's `lasting_id`. With it, a late repeat cannot delete another volume that has been given the name.
     id: Option<Id>,
+    /// The volume's `attachments_revision`. With it, a late request cannot delete a volume that has been attached since.
+    revision: Option<u64>,
+    /// The volume's `settings_revision`. With it, a late request cannot delete a volume that has been changed since.
+    settings_revision: Option<u64>,
     /// Delete its snapshots too. They cannot be brought back. Its clones are not affected.
     #[serde(default)]
     with_snapshots: bool,
@@ -192,9 +199,10 @@ pub struct Deleting {
 /// Delete a volume
 #[utoipa::path(delete, path = "/v1/volumes/{volume}", params(("volume" = Name, Path), Deleting), responses((status = 204, description = "It is gone, or was not there.")))]
 pub async fn delete_volume(caller: Caller, At(name): At<String>, Asking(how): Asking<Deleting>) -> Gone {
-    let Deleting { id, with_snapshots, force, purge } = how;
+    let Deleting { id, revision, settings_revision, with_snapshots, force, purge } = how;
+    let volume = Unchanged { id, revision, settings_revision }.volume(name);
     caller
-        .run(async move |client| client.ensure_deleted(&named(name, id), with_snapshots, force, purge).await)
+        .run(async move |client| client.ensure_deleted(&volume, with_snapshots, force, purge).await)
         .await?;
     Ok(StatusCode::NO_CONTENT)
 }

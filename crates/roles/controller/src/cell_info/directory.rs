@@ -71,7 +71,19 @@ impl CellInfo {
             }
         }
         // A cell whose names are unchecked may have stood alone, and have given volumes to other tenants.
-        !is_obeyed || self.record.unsettled.get().is_some_and(|it| it.is_restored || it.cells_compared == 0)
+        !is_obeyed
+            || self.is_list_outdated
+            || self.record.unsettled.get().is_some_and(|it| it.is_restored || it.cells_compared == 0)
+    }
+
+    /// Call this before a volume loses its name other than at the directory's word.
+    pub fn outdate_volume_list(&mut self, cx: &mut Context) -> Result<(), AdminError> {
+        self.is_list_outdated = true;
+        self.void_permit(cx)
+    }
+
+    pub fn note_volume_list(&mut self) {
+        self.is_list_outdated = false;
     }
 
     /// Whether the cell has a directory that may be unable to bring back a deleted volume.

@@ -154,7 +154,7 @@ impl Writers {
             }
         };
         if is_in_effect {
-            return Ok(self.clone());
+            return Ok(self.after_needless(change, revision));
         }
         if revision != self.attachments.revision {
             return Err(ChangeRefusal::ChangedMeanwhile);
@@ -202,6 +202,15 @@ impl Writers {
         })
     }
 
+    /// A detach that finds nothing to end may have overtaken an attach. It raises the revision, which calls that off.
+    fn after_needless(&self, change: &AttachmentChange, revision: u64) -> Self {
+        let mut after = self.clone();
+        if revision == self.attachments.revision && !matches!(change, AttachmentChange::Attach(..)) {
+            after.attachments.revision += 1;
+        }
+        after
+    }
+
     /// A later revision has been lost with the store. The calls that made it may yet be repeated, so a detach that was meant
     /// for their attachments must not seem to have been done.
     fn check_has_reached(&self, revision: u64) -> Result<(), ChangeRefusal> {
@@ -239,7 +248,7 @@ impl Writers {
             AttachmentChange::CompleteMigration(..) => return Err(ChangeRefusal::NoSuchMigration),
         }
         if sharers == self.attachments.sharers() {
-            return Ok(self.clone());
+            return Ok(self.after_needless(change, revision));
         }
         if revision != self.attachments.revision {
             return Err(ChangeRefusal::ChangedMeanwhile);

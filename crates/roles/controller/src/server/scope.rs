@@ -8,7 +8,7 @@ use weir_wire::admin::{AdminCall, Outcome};
 use weir_wire::control::{NotActive, VolumeInfo};
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::scope::Scope;
-use weir_wire::snapshots::volume_name_of;
+use weir_wire::snapshots::{RollBack, volume_name_of};
 use weir_wire::{AdminError, refusal};
 
 use super::commands::Commands;
@@ -49,14 +49,23 @@ pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
             snapshots.try_for_each(|snapshot| it.scope.check_snapshot_name(&snapshot.name))
         })
         .map(|to| AdminCall::DeleteSnapshots(call, to)),
-        AdminCall::RollBack(call, to) => check(commands, to, |it| {
-            call.targets.iter().try_for_each(|target| {
-                it.check_id(target.snapshot)?;
-                // After the first try, the volume has another identifier.
-                it.state.volumes().get(target.volume).map_or(Ok(()), |_| it.check_id(target.volume))
-            })
+        AdminCall::RollBack(call, to) => {
+            check(commands, to, |it| it.check_rollback(&call)).map(|to| AdminCall::RollBack(call, to))
+        }
+        AdminCall::RollBackIfUnchanged(call, to) => {
+            check(commands, to, |it| it.check_rollback(&call.rollback))
+                .map(|to| AdminCall::RollBackIfUnchanged(call, to))
+        }
+        AdminCall::RemoveVolumes(call, to) => check(commands, to, |it| match call.purge {
+            true => Err(refusal!(Forbidden, "these credentials may not purge a volume")),
+            false => it.check_names(&call.deletion.names),
         })
-        .map(|to| AdminCall::RollBack(call, to)),
+        .map(|to| AdminCall::RemoveVolumes(call, to)),
+        AdminCall::DetachIfUnused(detach, to) => check(commands, to, |it| it.check_id(detach.call.volume))
+            .map(|to| AdminCall::DetachIfUnused(detach, to)),
+        AdminCall::DetachOthers(call, to) => {
+            check(commands, to, |it| it.check_id(call.volume)).map(|to| AdminCall::DetachOthers(call, to))
+        }
         AdminCall::ChangeAttachments(call, to) => check(commands, to, |it| it.check_id(call.volume))
             .map(|to| AdminCall::ChangeAttachments(call, to)),
         AdminCall::AnnounceVolume(call, to) => {
@@ -97,6 +106,14 @@ impl Sight<'_> {
         self.visible(id)
             .map(drop)
             .ok_or_else(|| refusal!(VolumeChanged, "the volume or snapshot has been deleted"))
+    }
+
+    fn check_rollback(&self, call: &RollBack) -> Result<(), AdminError> {
+        call.targets.iter().try_for_each(|target| {
+            self.check_id(target.snapshot)?;
+            // After the first try, the volume has another identifier.
+            self.state.volumes().get(target.volume).map_or(Ok(()), |_| self.check_id(target.volume))
+        })
     }
 
     /// A name that nothing has is left for the call itself to refuse, in the same words.

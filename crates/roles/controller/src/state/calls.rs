@@ -157,7 +157,7 @@ impl ControllerState {
         self.volumes.note_clients(&mut self.cx, &self.sessions, call)
     }
 
-    fn end_client_poll(&mut self, id: PollId) -> ClientList {
+    pub(super) fn end_client_poll(&mut self, id: PollId) -> ClientList {
         self.volumes.end_client_poll(&self.sessions, id)
     }
 

@@ -77,6 +77,7 @@ impl ControllerState {
         let directory = self.cell.admit_directory(&mut self.cx, call.directory.get().copied())?;
         let cluster_version = self.cell.cluster_version();
         self.cell.void_permit(&mut self.cx)?;
+        self.cell.note_volume_list();
         let mark = Gate::open(cluster_version).ok().map(|gate| self.volumes.list_mark(&mut self.cx, gate));
         let changed = call.since.get().and_then(|since| self.volumes.names_changed_since(since));
         let is_partial = changed.is_some();

@@ -11,6 +11,7 @@ mod directory;
 mod disks;
 mod evictions;
 mod extents;
+mod guarded;
 mod leases;
 mod log;
 mod lost_slots;

@@ -17,7 +17,7 @@ use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{CellId, MetadataVersion};
 use weir_host::{Host, Signal};
 use weir_metastore::Leadership;
-use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome};
+use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome, check_is_served};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::{CheckClone, Room};
 use weir_wire::seen::{Bearer, Seen, check_seen};
@@ -192,6 +192,7 @@ impl Leader {
         };
         let record = |volume_index: &mut VolumeIndex| {
             let mut rooms = rooms?;
+            check_is_served(call.size_bytes, volume_index.cluster_version().ok_or(NotActive)?)?;
             admission.as_ref().map_err(Clone::clone)?;
             for (cell, room) in &mut rooms {
                 room.promised_bytes = room.promised_bytes.saturating_add(volume_index.pending_bytes(*cell));

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::lock::MutexGuard;
-use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome};
+use weir_core::compat::ClusterVersion;
+use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome, VolumeReport};
 use weir_wire::control::{Answer, NotActive, VolumeInfo};
 use weir_wire::directory::Checked;
-use weir_wire::tenants::{Allocation, Quotas, SetQuota, SetTenant};
+use weir_wire::guarded::{IfUnchanged, VolumeChange};
+use weir_wire::seen::no_longer_the_same;
+use weir_wire::tenants::{Allocation, Quotas, SetQuota, SetTenant, TenantQuota};
 use weir_wire::{AdminError, refusal};
 
 use super::{CELL_TIMEOUT, Leader};
@@ -30,23 +33,29 @@ impl Leader {
         self.read(quotas).await?.ok_or(NotActive)
     }
 
-    pub async fn set_quota(&self, call: &SetQuota) -> Outcome<()> {
+    /// `merge` says what becomes of the tenant's quota, given all of them.
+    pub async fn set_quota(
+        &self,
+        merge: impl Fn(&Quotas, ClusterVersion) -> Result<SetQuota, AdminError>,
+    ) -> Outcome<TenantQuota> {
         let _checked_again_below = self.learn_names_until(|_| false).await;
         let set = |index: &mut VolumeIndex| {
-            call.check()
-                .and(self.check_has_heard_all(index))
-                .map(|()| index.set_quota(&call.tenant, call.limits()))
+            self.check_has_heard_all(index)?;
+            let version = index.cluster_version().expect("every cell has been heard");
+            let call = merge(index.quotas(), version)?;
+            call.check().map(|()| (index.set_quota(&call.tenant, call.limits()), version, call))
         };
-        let revision = match self.change(set).await? {
-            Ok(revision) => revision,
+        let (revision, version, call) = match self.change(set).await? {
+            Ok(set) => set,
             Err(refusal) => return Ok(Err(refusal)),
         };
         self.reconcilers.iter().for_each(Reconciler::wake);
-        let is_kept = self
-            .changed
-            .until(|| self.look(|index| index.is_quota_kept(revision, &call.tenant, call.limits())));
+        let has_it = |quotas: &Quotas| {
+            merge(quotas, version).is_ok_and(|it| it.limits().as_ref() == quotas.get(&it.tenant))
+        };
+        let is_kept = self.changed.until(|| self.look(|index| index.is_quota_kept(revision, has_it)));
         let kept = self.host.timeout(CELL_TIMEOUT, is_kept).await;
-        self.confirmed(kept.map_err(|_| {
+        self.confirmed(kept.map(|()| call.quota).map_err(|_| {
             refusal!(ChangePending, "the quota may not last, since no cell has taken a copy: repeat this")
                 .tenant(&call.tenant)
         }))
@@ -95,6 +104,32 @@ impl Leader {
         Ok(self.pass_on_if_admitted(&call.name, wanted, pass_on).await)
     }
 
+    pub async fn change_if_unchanged(&self, call: &IfUnchanged) -> Result<Outcome<()>, AdminError> {
+        let check = async |name: &str| match self.describe(name).await?.1 {
+            now if now.info.id == call.volume => call.revisions.check(&now.info, &now.attachments),
+            _ => Err(no_longer_the_same(name)),
+        };
+        match &call.change {
+            VolumeChange::Tenant(change) => {
+                check(&change.name).await?;
+                Ok(self.set_tenant(change).await)
+            }
+            VolumeChange::Name(change) => {
+                check(&change.from).await?;
+                Ok(self.rename(change).await)
+            }
+            _ => Err(refusal!(InvalidRequest, "that change is for the volume's cell")),
+        }
+    }
+
+    async fn describe(&self, name: &str) -> Result<(&Reconciler, VolumeReport), AdminError> {
+        let missing = || refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name);
+        self.learn_names_until(|index| index.cell_of(name).is_some()).await?;
+        let reconciler = self.reconciler(self.volume_index.borrow().cell_of(name).ok_or_else(missing)?);
+        let report = reconciler.call(&self.host, &DescribeVolume { name: name.into() }, CELL_TIMEOUT).await?;
+        Ok((reconciler, report.ok_or_else(missing)?))
+    }
+
     /// Forwards a call to the volume's cell if the quota allows it. `wanted` says which tenant the call gives more, and
     /// how much.
     async fn pass_on_if_admitted(
@@ -103,11 +138,7 @@ impl Leader {
         wanted: impl FnOnce(VolumeInfo) -> (Option<String>, Allocation),
         pass_on: impl AsyncFnOnce(&Reconciler, Checked) -> Result<(), AdminError>,
     ) -> Result<(), AdminError> {
-        let missing = || refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name);
-        self.learn_names_until(|index| index.cell_of(name).is_some()).await?;
-        let reconciler = self.reconciler(self.volume_index.borrow().cell_of(name).ok_or_else(missing)?);
-        let report = reconciler.call(&self.host, &DescribeVolume { name: name.into() }, CELL_TIMEOUT).await?;
-        let info = report.ok_or_else(missing)?.info;
+        let (reconciler, VolumeReport { info, .. }) = self.describe(name).await?;
         let checked = Checked { tenant: info.tenant.clone(), size_bytes: info.size_bytes };
         let (tenant, more) = wanted(info);
         let _admission = self.admit(tenant.as_deref(), more).await?;

@@ -32,9 +32,8 @@ impl VolumeIndex {
 
     /// Whether a quota would outlive the store, or no cell can help that. Its revision alone does not show that, since
     /// another directory may have given the same one.
-    pub fn is_quota_kept(&self, revision: u64, tenant: &str, quota: Option<TenantQuota>) -> bool {
-        let has_it =
-            |copy: &QuotaCopy| copy.revision >= revision && copy.quotas.get(tenant) == quota.as_ref();
+    pub fn is_quota_kept(&self, revision: u64, is_in: impl Fn(&Quotas) -> bool) -> bool {
+        let has_it = |copy: &QuotaCopy| copy.revision >= revision && is_in(&copy.quotas);
         self.quota_copies.is_empty() || self.quota_copies.values().any(has_it)
     }
 

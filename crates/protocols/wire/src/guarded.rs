@@ -1,0 +1,104 @@
+//! Calls that check and change in one step of the server, so that nothing can come between the two.
+
+use serde::{Deserialize, Serialize};
+use weir_core::VolumeId;
+use weir_core::compat::Gate;
+
+use crate::admin::{CapVolume, ChangeAttachments, ChangePolicy, DeleteVolumes, ReserveSpace};
+use crate::control::VolumeInfo;
+use crate::names::RenameVolume;
+use crate::snapshots::RollBack;
+use crate::tenants::SetTenant;
+use crate::writers::{AttachmentId, Attachments};
+use crate::{AdminError, refusal};
+
+/// The revisions of a volume that a caller has seen. One that is left out is not compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revisions {
+    pub attachments: Option<u64>,
+    pub settings: Option<u64>,
+}
+
+impl Revisions {
+    pub fn check(self, info: &VolumeInfo, attachments: &Attachments) -> Result<(), AdminError> {
+        let name = &info.name;
+        if self.attachments.is_some_and(|seen| seen != attachments.revision) {
+            return Err(refusal!(AttachmentsChanged, "the attachments of '{name}' have changed meanwhile")
+                .volume(name));
+        }
+        if self.settings.is_some_and(|seen| seen != info.revision) {
+            return Err(
+                refusal!(VolumeChanged, "the settings of '{name}' have changed meanwhile").volume(name)
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Makes a change only if the volume is still as the caller has seen it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IfUnchanged {
+    pub gate: Gate<10>,
+    pub volume: VolumeId,
+    pub revisions: Revisions,
+    pub change: VolumeChange,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum VolumeChange {
+    Caps(CapVolume),
+    Policy(ChangePolicy),
+    Reservation(ReserveSpace),
+    /// This and the next are for the directory, if there is one.
+    Tenant(SetTenant),
+    Name(RenameVolume),
+}
+
+/// Works like [`IfUnchanged`], for the change that a tenant's admin may make too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RollBackIfUnchanged {
+    pub gate: Gate<10>,
+    pub revisions: Revisions,
+    pub rollback: RollBack,
+}
+
+/// Deletes volumes of one cell together with their snapshots or their data. It does all of that, or nothing.
+///
+/// The cell takes this even if it has a directory, which frees the names when it next lists the cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveVolumes {
+    pub gate: Gate<10>,
+    pub deletion: DeleteVolumes,
+    pub with_snapshots: bool,
+    pub purge: bool,
+    /// Each of the volumes must have these.
+    pub revisions: Revisions,
+}
+
+impl From<DeleteVolumes> for RemoveVolumes {
+    fn from(deletion: DeleteVolumes) -> Self {
+        Self {
+            gate: Gate::early(),
+            deletion,
+            with_snapshots: false,
+            purge: false,
+            revisions: Revisions::default(),
+        }
+    }
+}
+
+/// Works like [`ChangeAttachments`], but is refused if an attachment that would end has a client, or may have one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DetachIfUnused {
+    pub gate: Gate<10>,
+    pub call: ChangeAttachments,
+}
+
+/// Makes an attachment the volume's only one. It is refused if that has ended, and is repeated like [`ChangeAttachments`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DetachOthers {
+    pub gate: Gate<10>,
+    pub volume: VolumeId,
+    pub revision: u64,
+    pub kept: AttachmentId,
+}

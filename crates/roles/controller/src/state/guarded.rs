@@ -1,0 +1,96 @@
+//! The steps of [the calls that check and change at once](weir_wire::guarded). Each checks all before it changes anything.
+
+use weir_core::VolumeId;
+use weir_core::compat::Gate;
+use weir_wire::admin::{AttachmentChange, ChangeAttachments};
+use weir_wire::control::PollId;
+use weir_wire::guarded::{DetachOthers, RemoveVolumes, Revisions};
+use weir_wire::tenants::{AdjustQuota, TenantQuota};
+use weir_wire::{AdminError, refusal};
+
+use super::ControllerState;
+use crate::records::VolumeRecord;
+
+impl ControllerState {
+    fn listed_record(&self, id: VolumeId) -> Result<&VolumeRecord, AdminError> {
+        let record = self.volumes.get(id).map(|volume| &volume.record).filter(|record| record.is_listed);
+        record.ok_or_else(|| refusal!(VolumeChanged, "the volume has been deleted or rolled back"))
+    }
+
+    pub fn check_unchanged(&self, id: VolumeId, revisions: Revisions) -> Result<(), AdminError> {
+        let record = self.listed_record(id)?;
+        revisions.check(&record.info, &record.writers.attachments)
+    }
+
+    /// Returns the volumes that the call would delete, and then their snapshots.
+    pub fn find_to_remove(&self, call: &RemoveVolumes) -> Result<Vec<VolumeId>, AdminError> {
+        let names = &call.deletion.names;
+        self.volumes.check_seen(&call.deletion.seen, names.iter().map(String::as_str))?;
+        let mut ids = self.volumes.find_volumes(names)?;
+        ids.sort_unstable();
+        ids.dedup();
+        for id in ids.clone() {
+            self.check_unchanged(id, call.revisions)?;
+            if call.with_snapshots {
+                ids.extend(self.volumes.snapshots_of(&self.volumes[id].record.info.name));
+            }
+        }
+        Ok(ids)
+    }
+
+    pub fn remove_volumes(&mut self, call: &RemoveVolumes) -> Result<(), AdminError> {
+        let (snapshots, heads): (Vec<_>, Vec<_>) =
+            self.find_to_remove(call)?.into_iter().partition(|&id| self.volumes[id].record.info.is_snapshot);
+        self.cell.check_store(self.cx.now)?;
+        if self.cx.config.has_directory {
+            self.cell.outdate_volume_list(&mut self.cx)?;
+        }
+        if !snapshots.is_empty() {
+            self.delete_snapshots(&snapshots)?;
+        }
+        self.delete_remaining(&heads)?;
+        if call.purge { self.purge_volumes(&heads) } else { Ok(()) }
+    }
+
+    pub fn adjust_quota(&mut self, call: &AdjustQuota) -> Result<TenantQuota, AdminError> {
+        self.check_stands_alone()?;
+        let merged = call.merged(self.tenants.quotas(), self.cell.cluster_version())?;
+        self.set_quota(merged.clone()).map(|()| merged.quota)
+    }
+
+    /// Ends the poll of the volume's clients.
+    pub fn detach_if_unused(&mut self, poll: PollId, call: &ChangeAttachments) -> Result<(), AdminError> {
+        let checked = self.listed_record(call.volume).and_then(|record| {
+            let ended = record.writers.attachments.ended_by(&call.change);
+            if !ended.is_empty() {
+                self.check_unchanged(
+                    call.volume,
+                    Revisions { attachments: Some(call.revision), settings: None },
+                )?;
+            }
+            ended.into_iter().try_for_each(|it| {
+                self.volumes.check_attachment_unused(self.cx.now, &self.sessions, poll, &record.info, it)
+            })
+        });
+        let outcome = checked.and_then(|()| self.change_attachments(call));
+        self.end_client_poll(poll);
+        outcome
+    }
+
+    pub fn detach_others(&mut self, call: &DetachOthers) -> Result<(), AdminError> {
+        let &DetachOthers { gate, volume, revision, kept } = call;
+        let record = self.listed_record(volume)?;
+        let (name, all) = (&record.info.name, &record.writers.attachments);
+        if !all.has(kept) {
+            return Err(refusal!(AttachmentsChanged, "that attachment of '{name}' has ended").volume(name));
+        }
+        let is_target = all.successors.iter().any(|it| it.id == kept);
+        let later = all.successors.iter().rev().take_while(|it| it.id != kept);
+        let mut changes = Vec::from_iter(later.map(|it| AttachmentChange::DetachOne(Gate::ALWAYS, it.id)));
+        changes.extend(is_target.then_some(AttachmentChange::CompleteMigration(gate, kept)));
+        // Only the first of these can be refused.
+        changes.into_iter().enumerate().try_for_each(|(nth, change)| {
+            self.change_attachments(&ChangeAttachments { volume, revision: revision + nth as u64, change })
+        })
+    }
+}
