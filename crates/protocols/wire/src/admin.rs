@@ -68,7 +68,7 @@ crate::service! {
         741: RejoinNode by Operator => Outcome<Vec<AdminError>>,
         430: StartScrub by Operator => Answer<u64>,
         440: CreateSnapshots by Operator | Platform | TenantAdmin | Backup => Outcome<Creation>,
-        441: ListSnapshots by Operator | Platform | Backup | Reader => Outcome<Vec<SnapshotReport>>,
+        441: ListSnapshots by Operator | Platform | TenantAdmin | Backup | Reader => Outcome<Vec<SnapshotReport>>,
         442: FindSnapshots by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Outcome<Vec<SnapshotReport>>,
         443: DeleteSnapshots by Operator | Platform | TenantAdmin | Backup => Outcome<()>,
         444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,
@@ -83,6 +83,7 @@ crate::service! {
         1303: DetachIfUnused by Operator | Platform | TenantAdmin => Outcome<Fence>,
         1304: DetachOthers by Operator | Platform | TenantAdmin => Outcome<Fence>,
         1305: AdjustQuota by Operator | Platform => Outcome<TenantQuota>,
+        1306: GetClusterVersion by Operator | Platform | TenantAdmin => Answer<ClusterVersion>,
         453: PurgeVolumes by Operator | Platform => Outcome<()>,
         455: SetTenant by Controller | Operator | Platform => Outcome<()>,
         456: SetQuota by Operator | Platform => Outcome<()>,
@@ -102,6 +103,12 @@ pub type Outcome<T> = Answer<Result<T, AdminError>>;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
+
+/// This is for a caller that may not see status.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetClusterVersion {
+    pub gate: Gate<10>,
+}
 
 /// A directory lists each cell's controllers, in the order of the cells' numbers. A controller lists nothing.
 /// Either answers even while it stands by.
@@ -131,6 +138,7 @@ pub struct ExtentReport {
 pub struct CreateVolumes {
     /// This is drawn at random, so that a repeat of the call is not mistaken for a clash of names.
     pub request: u64,
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub names: Vec<String>,
     pub size_bytes: u64,
     pub policy: Policy,
@@ -245,6 +253,7 @@ pub struct DescribeVolume {
 /// Makes the controller ask the gateways which clients have these volumes open just now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListClients {
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub volumes: Vec<VolumeId>,
 }
 
@@ -252,6 +261,7 @@ pub struct ListClients {
 /// afterwards, and those that have gone while a write of theirs may still land.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EvictClients {
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub volumes: Vec<VolumeId>,
     pub whom: Whom,
 }
@@ -398,6 +408,7 @@ pub struct ChangePolicy {
 /// Deletes all of the named volumes, or none of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteVolumes {
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub names: Vec<String>,
     /// Unless this is set, the call is refused if one of the volumes is attached or has a client.
     pub force: bool,

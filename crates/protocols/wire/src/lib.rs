@@ -5,6 +5,7 @@
 //! explains the words.
 
 pub mod admin;
+mod bounded;
 pub mod change_log;
 mod cluster_status;
 pub mod codes;

@@ -75,5 +75,6 @@ impl UndeleteVolume {
 /// Frees the space of deleted volumes now. Those that are gone are skipped, and it is refused if one has come back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PurgeVolumes {
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub volumes: Vec<VolumeId>,
 }

@@ -22,6 +22,7 @@ pub type Seen = Added<9, Vec<Bearer>>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindBearers {
     pub gate: Gate<9>,
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub names: Vec<String>,
 }
 

@@ -36,6 +36,7 @@ pub struct CreateSnapshots {
     /// This is drawn at random, so that a repeat of the call is not mistaken for a clash of names.
     pub request: u64,
     /// Each is `VOLUME@NAME`.
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub names: Vec<String>,
     /// Whether all are to be taken at one instant.
     pub together: bool,
@@ -73,12 +74,14 @@ pub enum Creation {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSnapshots {
     /// If this is empty, the snapshots of all volumes are listed.
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub volumes: Vec<String>,
 }
 
 /// Reports on each snapshot in turn. It is refused if one of them does not exist.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindSnapshots {
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub names: Vec<String>,
 }
 
@@ -105,6 +108,7 @@ pub struct SnapshotReport {
 /// Deletes all of the snapshots or none. Those that have been deleted already are skipped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteSnapshots {
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub snapshots: Vec<VolumeId>,
     /// Unless this is set, the call is refused if one of the snapshots has a client.
     pub force: bool,
@@ -115,6 +119,7 @@ pub struct DeleteSnapshots {
 pub struct RollBack {
     /// This is drawn at random, so that a repeat is recognised.
     pub request: u64,
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub targets: Vec<RollbackTarget>,
 }
 
@@ -132,6 +137,7 @@ pub struct CloneSnapshot {
     pub request: u64,
     /// The snapshot's name, as `VOLUME@NAME`.
     pub snapshot: String,
+    #[serde(deserialize_with = "crate::bounded::list")]
     pub names: Vec<String>,
     pub shared: bool,
     /// By default, the clones belong to the snapshot's tenant.

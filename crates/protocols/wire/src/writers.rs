@@ -136,10 +136,10 @@ impl Attachment {
     pub fn check(&self) -> Result<(), AdminError> {
         let mut texts =
             self.gateways().chain([&self.address]).chain(self.portals.get().into_iter().flatten());
-        if texts.any(|text| text.len() > Self::MAX_TEXT_BYTES) {
+        if texts.any(|text| text.len() > Self::MAX_TEXT_BYTES || text.contains(char::is_control)) {
             return Err(refusal!(
                 InvalidRequest,
-                "a gateway's name or address has at most {} bytes",
+                "a gateway's name or address has at most {} bytes, and no line break or other control character",
                 Self::MAX_TEXT_BYTES
             ));
         }

@@ -76,7 +76,9 @@ fn a_migration_that_is_aborted_leaves_the_source_writing() {
     let mut target = Vm::start(&cluster, "disk", "g1", "--migrate");
     assert_eq!(items(&cluster.json("volume show disk")["migrations"]).len(), 1);
 
-    cluster.run("volume detach disk --abort-migration");
+    let refusal = refuse(&mut cluster.command("volume detach disk --abort-migration"));
+    assert!(refusal.contains("the guest may be running there"), "{refusal}");
+    cluster.run(&format!("volume detach disk --abort-migration --attachment {}", target.export));
     assert!(!target.write() && !target.writes_on_a_new_connection(&cluster));
     assert!(source.write());
 }
@@ -85,6 +87,7 @@ fn a_migration_that_is_aborted_leaves_the_source_writing() {
 fn no_abort_ends_the_attachment_of_a_guest_that_has_not_written_since_it_migrated() {
     let (cluster, vm) = after_a_quiet_migration();
     let failed = Vm::start(&cluster, "disk", "g0", "--migrate");
+    failed.hang_up(&cluster, 1);
     assert_eq!(cluster.json("volume detach disk --abort-migration")["detached_from"], json!(["g0"]));
 
     let refuses_aborts = || {

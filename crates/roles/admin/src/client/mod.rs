@@ -15,7 +15,7 @@ use tokio::sync::OnceCell;
 use weir_core::compat::Gate;
 use weir_core::{CellId, Role};
 use weir_host::Host;
-use weir_wire::admin::{DescribeVolume, GetStatus, Outcome};
+use weir_wire::admin::{DescribeVolume, GetClusterVersion, GetStatus, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::spares::{Duty, GetReadiness, Readiness};
@@ -104,9 +104,19 @@ impl Client {
     /// Fails until this release's version has been switched on in every cell that answers.
     pub async fn gate(&self) -> Result<Gate<10>> {
         if self.gate.get().is_none() {
-            let versions =
-                self.ask_those_up(&GetStatus).await?.0.into_iter().map(|it| it.upgrade.cluster_version);
-            self.gate.set(versions.min().map(Gate::open).transpose()?);
+            let lowest = match self.check_may::<GetStatus>() {
+                Ok(()) => self
+                    .ask_those_up(&GetStatus)
+                    .await?
+                    .0
+                    .into_iter()
+                    .map(|it| it.upgrade.cluster_version)
+                    .min(),
+                Err(_) => {
+                    self.ask_those_up(&GetClusterVersion { gate: Gate::early() }).await?.0.into_iter().min()
+                }
+            };
+            self.gate.set(lowest.map(Gate::open).transpose()?);
         }
         Ok(self.gate.get().expect("a cell has answered"))
     }

@@ -35,6 +35,8 @@ pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
             it.check_names([&call.snapshot])
         })
         .map(|to| AdminCall::CloneSnapshot(call, to)),
+        AdminCall::ListSnapshots(call, to) => check(commands, to, |it| it.check_names(&call.volumes))
+            .map(|to| AdminCall::ListSnapshots(call, to)),
         AdminCall::FindSnapshots(call, to) => {
             check(commands, to, |it| it.check_names(&call.names)).map(|to| AdminCall::FindSnapshots(call, to))
         }

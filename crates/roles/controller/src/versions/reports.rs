@@ -3,6 +3,8 @@
 //! A child refers to no more of an extent than its parent does. So the data that only a snapshot holds is what it
 //! uses of its own extents, less what its heir uses of them. Owners report both figures, and no maps are compared.
 
+use std::collections::BTreeSet;
+
 use weir_core::VolumeId;
 use weir_core::slot::BLOCK_BYTES;
 use weir_wire::AdminError;
@@ -28,7 +30,9 @@ impl Versions {
     ) -> Result<Vec<SnapshotReport>, AdminError> {
         names.iter().try_for_each(|name| volumes.find(name).map(drop))?;
         let all = if names.is_empty() { volumes.names() } else { Vec::new() };
-        let snapshots = names.iter().chain(&all).flat_map(|name| volumes.snapshots_by_age(name));
+        let snapshots = BTreeSet::from_iter(names.iter().chain(&all))
+            .into_iter()
+            .flat_map(|name| volumes.snapshots_by_age(name));
         Ok(snapshots.map(|id| self.report_on_snapshot(volumes, id)).collect())
     }
 

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod faults;
+mod one_step;
 mod roles;
 mod volumes;
 
