@@ -290,3 +290,8 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-last-spindle](bug-last-spindle.md) (P4, P29): a node whose last spindle was draining still counted as room
 - [disks-by-command](disks-by-command.md) (L3, P25, P29): only a command changes a node's disks, and none gives up last copies unasked
 - [bug-many-starts](bug-many-starts.md): after 128 starts, intact disks were said to have lost writes
+- [bug-deletion-in-steps](bug-deletion-in-steps.md): a refused deletion destroyed snapshots, and a purge could stop halfway
+- [bug-limits-undo-each-other](bug-limits-undo-each-other.md): confirmed quotas and caps undid each other
+- [bug-attach-by-key](bug-attach-by-key.md): a forced attach fenced nobody, and an attach landed after its detach
+- [bug-abort-beside-a-lingering-source](bug-abort-beside-a-lingering-source.md): a repeated abort took the running guest's disk
+- [bug-unchecked-lists-and-names](bug-unchecked-lists-and-names.md): one list took gigabytes, a gateway's name forged log lines, and a tenant's admin could not attach

@@ -40,6 +40,10 @@ impl ControllerState {
         &self.sessions
     }
 
+    pub fn cell(&self) -> &crate::cell_info::CellInfo {
+        &self.cell
+    }
+
     pub fn volumes(&self) -> &Volumes {
         &self.volumes
     }
