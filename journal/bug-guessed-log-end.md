@@ -73,7 +73,7 @@ The cache is one page smaller, so it starts empty after the upgrade. Receipts be
 **What was rejected.** No evidence within one write can do, because a tear may leave any sector as garbage. A receipt that nobody waits for leaves open just the moment of the power cut. A confirming
 frame in the journal needs room there, which a full journal lacks.
 
-**The limit.** Damage that takes both the receipt and the last frame's header leaves a disk that has gone back unnoticed.
+**The limit.** Damage that takes both the receipt and the last frame's header leaves a disk that has gone back unnoticed. [Read errors there are noticed.](bug-unreadable-receipt.md)
 
 **An independent review** ran the node's random power cuts at version 9 and across the switch, and every copy stayed intact. Then it spoiled the header of each frame in turn, and found five ways in which a copy still
 vouched for less than was acknowledged. Each has a test in `tests/node/damage.rs`.

@@ -1,0 +1,34 @@
+# A sector that gave a read error stopped its extent's repair for good
+
+Independent tests of repair and of the nodes' disks found this at 4c34823a. All handling of damage worked only for sectors that return wrong bytes, and real ones return EIO.
+
+## How it showed
+
+- With one dead node and one unreadable sector, even of garbage, the extent was never repaired. When the worn node died later, 488 intact blocks went with it.
+- With one such sector in each of two copies, in different blocks, neither was rebuilt, and a read over both got no answer.
+- An error that a client or a job met marked nothing, so status said "Healthy" until the next scrub.
+- With a bad sector at the start of flash, a node failed every probe, and got no new data after any short pause.
+
+## The cause
+
+The node answered a failed read with `DiskFailed`, which names no slot. Jobs gave up the whole piece, and gateways repeated the same range. Scrub, destaging, compaction and the start each had
+their own way to tell a bad sector from a dead disk, and most of them judged a disk by its first page.
+
+## The fix
+
+`Device::read_around_bad_sectors` is now the one place that decides. It cuts a range that fails into sixteenths until it has single sectors. A sector is bad if it fails eight times while the device answers a probe
+after each, and it then reads as zeros. No checksum passes those, so every reader takes the path that it already had for wrong bytes, and no message changed. A probe tries eight pages across the device.
+A read that a failure of the device has cut off proves nothing, so a disk that keeps failing and returning gets no false damage.
+
+The tests are `bad_sectors.rs` among the node's tests and among the scenarios.
+
+## What it cost
+
+The first read of a bad sector takes about a dozen failed requests. A real drive may spend seconds on each, so two attempts are enough once they have taken 5 s. That was not tried on such a drive.
+Each device remembers 4,096 bad sectors, and tries each of those once in a later read.
+
+## What was rejected
+
+- Halving takes about three times as many reads that fail.
+- Not reading a remembered sector at all would need every write to clear that memory, and a race there would turn good data into zeros.
+- Teaching each reader about `DiskFailed` would have left the same rule in five places, and readers of older releases without it.

@@ -1,0 +1,23 @@
+# Open bugs that independent tests found at 4c34823a
+
+[The known issues](../docs/reference/known-issues.md) list every kind that is open. These seven are the newest. Each repeated on real processes, and passed without its trigger. None has a fix or a test of the project yet.
+
+| Found by a test of | The scene | The cause |
+|---|---|---|
+| Clients' records | **An acknowledged write is lost,** in 4 of 4 runs. A migration fails while a slow link holds the target's first write, and the source rewrites that block. The migration is tried again with the same URI, and `detach --complete-migration` is given. The old write then lands | Completing clears `last_claims`, in the controller's `ownership/writers.rs`. By reading, the API's `keyed.rs` makes the same change |
+| Clients' records | One dead link between gateways disconnects a shared volume's writer that keeps to its own range, if its own writes in flight overlap | By reading, `are_untouched_but_by` in `volume/last_writers.rs` |
+| The API | A snapshot is cloned, deleted and taken again. A `PUT` of the same clone gets 200, though the clone has the former snapshot's bytes | `is_met_by` in `ensure.rs` compares the origin by name |
+| Caps | Lowering a cap from 50 op/s to 40 let 2,484 reads through in 2 s | A change refills the burst, in the gateway's `ownership/limits.rs` |
+| The data path | In a full cell, a striped template with a clone of `--stripe none` is deleted. A volume with all its size reserved then gets ENOSPC | The clone inherits the stripes, and their conversion ignores reservations |
+| The operator's tools | With two cells, a guest's only gateway is stopped in order, and status gives no `gateway_missing` | The warning needs a recorded use, which a stop seems to clear |
+| The operator's tools | `weir assign` reads `n0 48 TB` as 48 bytes in the domain `TB` | `parse` in `commands/assign.rs` |
+
+One lead ran once, with no control. Three of five nodes were accepted for maintenance and stopped, and after a gateway's restart nothing was served. `can_do_without` ignores recorders.
+
+## Attempts that were not kept
+
+- **A takeover that decides again.** A watcher beside the replay called `end_extent` again for each end that some copy lacked, and began afresh if it came out shorter. A damaged, unacknowledged slot was cut once silent nodes were lost.
+  Its test could not set its scene, since the read was answered before the holder died, and the changed model was not run. A change to where logs are cut needs both, so it was left out.
+- **One gate for commands' answers.** `Commands::answer_query` would wait for `Leader::saved`, so that refusals and lists show only saved state. Status, forced commands, dismissals, disks' commands and the directory's watch would be exempt. It was drafted and never run.
+  For reused identifiers, a recovery must skip `next_volume`, and lookups must hide unsaved ones, since a store that goes back only to what was saved has no recovery.
+- **Credit in one rack.** `end_outdated_credits` needs one more reason, a group with two nodes in one domain. That too was drafted and never run.
