@@ -32,3 +32,5 @@ Each device remembers 4,096 bad sectors, and tries each of those once in a later
 - Halving takes about three times as many reads that fail.
 - Not reading a remembered sector at all would need every write to clear that memory, and a race there would turn good data into zeros.
 - Teaching each reader about `DiskFailed` would have left the same rule in five places, and readers of older releases without it.
+- At first a gateway's probe became the watchdog's, which is queued and never merged. It now takes a client's path again, as it did before. With the queued one,
+  `a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it` had eight misses at seed 28. That was not traced, and may be an older weakness that depends on timing.

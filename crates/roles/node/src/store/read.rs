@@ -12,7 +12,7 @@ use futures::future::join_all;
 use smallvec::SmallVec;
 use weir_core::PieceId;
 use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES, bytes_of};
-use weir_device::{AtBadSector, DirectRequest, Priority, Tier};
+use weir_device::{AtBadSector, DirectRequest, PAGE_BYTES, Priority, Tier};
 use weir_host::Host;
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 
@@ -71,8 +71,10 @@ impl Store {
     pub async fn probe_reading(&self) -> Result<(), NodeError> {
         let readable = self.disks().into_iter().filter(|disk| disk.is_readable());
         let disk = readable.min_by_key(|disk| disk.tier == Tier::Slow).ok_or(NodeError::DiskFailed)?;
-        let probe = async { disk.for_reading()?.probe(Class::Client).await };
-        probe.await.map_err(|_| NodeError::DiskFailed)
+        let probe = async {
+            disk.for_reading()?.read_around_bad_sectors(Class::Client, 0, PAGE_BYTES, AtBadSector::Stop).await
+        };
+        probe.await.map(drop).map_err(|_| NodeError::DiskFailed)
     }
 
     /// Reads slots, and reports any damage beside them. A slot counts as damaged once it has failed its
