@@ -143,6 +143,9 @@ pub struct Queue {
     writes: VecDeque<Entry>,
     /// How many of the writes have come since the controller was last asked for room.
     unasked_writes: usize,
+    /// No client's record is sent while this is set. Once the lease has run out, an operator may have been told that the
+    /// client's right has ended, and the next owner would replay a record that entered the log then.
+    pub lacks_lease: bool,
 }
 
 /// The extent that the next slots would go to.
@@ -259,7 +262,8 @@ impl Queue {
             _ if takes_writes => &mut self.writes,
             _ => return None,
         };
-        let front = lane.front_mut()?;
+        let front =
+            lane.front_mut().filter(|front| !self.lacks_lease || front.submission.caller.is_none())?;
         let mut entry =
             if front.count() > room.slots { front.split_to(room.slots) } else { lane.pop_front()? };
         entry.was_sent = true;

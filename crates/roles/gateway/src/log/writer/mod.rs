@@ -86,7 +86,7 @@ impl Writer {
             self.take_answers(cx, queue, now);
             self.close_unwanted_extents(now);
             let has_asked = self.advance_cut(queue, now);
-            let has_sent = !log.cut.is_holding() && self.send(queue, now);
+            let has_sent = !log.cut.is_holding() && self.send(cx, queue, now);
             self.retire_finished(queue);
             let has_asked = self.open_if_needed(queue, now) || has_asked;
             if !(has_asked || has_sent || self.look_at_late_append(cx, queue, now)) {
@@ -265,7 +265,11 @@ impl Writer {
     }
 
     /// Sends the records that may go now, and returns whether there were any.
-    fn send(&mut self, queue: &mut Queue, now: Instant) -> bool {
+    fn send(&mut self, cx: &mut Context<'_>, queue: &mut Queue, now: Instant) -> bool {
+        queue.lacks_lease = !queue.is_empty() && !self.ownership.is_leased();
+        if queue.lacks_lease {
+            self.ownership.cell.lease_changed.register(cx);
+        }
         let (write_admission, flow, before) =
             (self.ownership.write_admission(), self.ownership.info.id.into(), self.answers.len());
         self.state.send_ready(queue, write_admission, now, |entries, extent| {
