@@ -119,8 +119,9 @@ impl Attachment {
     }
 
     /// Whether it has been made for an NVMe host or a hypervisor, which is never asked whose tenant it is.
-    pub fn is_right_by_itself(&self) -> bool {
-        self.portals.get().is_some() || self.made_for.get().is_some()
+    /// In a cluster with credentials, the hypervisor of its gateway may open one that names nobody.
+    pub fn is_right_by_itself(&self, has_credentials: bool) -> bool {
+        has_credentials || self.portals.get().is_some() || self.made_for.get().is_some()
     }
 
     /// The preferred one comes first.

@@ -25,7 +25,9 @@ impl Volumes {
         if let AttachmentChange::Attach(new, _) = &call.change {
             new.check()?;
             // It would outlast the change of tenant.
-            if let Some(volume) = self.get(call.volume).filter(|_| new.is_right_by_itself()) {
+            if let Some(volume) =
+                self.get(call.volume).filter(|_| new.is_right_by_itself(cx.config.checks_jobs))
+            {
                 self.check_keeps_tenant(&volume.record.info.name)?;
             }
         }

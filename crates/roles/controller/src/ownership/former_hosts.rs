@@ -25,8 +25,7 @@ impl Volumes {
         before: &Attachments,
     ) {
         let record = &mut self.volume_mut(id).record;
-        // With credentials, a hypervisor may have opened any attachment.
-        let was_a_right = |it: &&Attachment| it.is_right_by_itself() || cx.config.checks_jobs;
+        let was_a_right = |it: &&Attachment| it.is_right_by_itself(cx.config.checks_jobs);
         let ended = before.all().filter(|it| !record.writers.attachments.has(it.id)).filter(was_a_right);
         let gateways = Vec::from_iter(ended.flat_map(Attachment::gateways));
         if gateways.is_empty() {

@@ -25,7 +25,8 @@ impl ControllerState {
         if info.tenant == call.tenant {
             return Ok(());
         }
-        if info.tenant.is_some() && record.writers.attachments.all().any(Attachment::is_right_by_itself) {
+        let is_a_right = |it: &Attachment| it.is_right_by_itself(self.cx.config.checks_jobs);
+        if info.tenant.is_some() && record.writers.attachments.all().any(is_a_right) {
             let why = refusal!(
                 VolumeInUse,
                 "volume '{}' has an attachment through which its present tenant could go on using it: detach it first",
