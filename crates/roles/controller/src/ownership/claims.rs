@@ -156,7 +156,7 @@ impl Volumes {
         ClaimDecision::Grant(new_writers)
     }
 
-    fn save_writers(&mut self, cx: &mut Context, id: VolumeId, new_writers: Option<Writers>) {
+    pub fn save_writers(&mut self, cx: &mut Context, id: VolumeId, new_writers: Option<Writers>) {
         if let Some(writers) = new_writers {
             self.volume_mut(id).record.writers = writers;
             self.save_volume(cx, id);

@@ -162,7 +162,20 @@ impl ControllerState {
         if after != before && !matches!(claimed, Ok(Claimed::Granted(_))) {
             self.hold_writes_until_saved(claim.volume);
         }
-        claimed
+        match claimed {
+            Ok(Claimed::Kept) if self.awaits_former_hosts(&claim) => Ok(Claimed::Wait),
+            other => other,
+        }
+    }
+
+    /// Whether a host whose attachment has ended might read what this claim's connection would write. The other writers of
+    /// a shared volume go on, and the detach waits instead.
+    fn awaits_former_hosts(&self, claim: &Claim) -> bool {
+        let (Some(writer), Some(volume)) = (claim.writer, self.volumes.get(claim.volume)) else {
+            return false;
+        };
+        let is_attached = writer.attachment.is_some_and(|id| volume.record.writers.attachments.has(id));
+        is_attached && !volume.record.info.shared && self.volumes.may_have_former_hosts(claim.volume)
     }
 
     fn answer_claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
@@ -179,7 +192,7 @@ impl ControllerState {
         if self.volumes.is_in_doubt(claim.volume) {
             return Err(Refusal::in_doubt());
         }
-        if self.has_credits_of_a_backup() {
+        if self.has_credits_of_a_backup() || self.awaits_former_hosts(&claim) {
             return Ok(Claimed::Wait);
         }
         let new_writers = match self.volumes.decide_claim(&mut self.cx, &mut self.sessions, claim) {
@@ -190,7 +203,18 @@ impl ControllerState {
         if self.wait_for_grace_period() || !self.nodes.has_heard_enough_nodes(copies) {
             return Ok(Claimed::Wait);
         }
+        // A grant cannot be held back, so the attachments end first, and a later claim gets the volume.
+        if new_writers.as_ref().is_some_and(|new| self.ends_a_right(claim.volume, new)) {
+            self.volumes.save_writers(&mut self.cx, claim.volume, new_writers);
+            return Ok(Claimed::Wait);
+        }
         Ok(Claimed::Granted(self.grant(claim, new_writers)))
+    }
+
+    fn ends_a_right(&self, id: VolumeId, new: &Writers) -> bool {
+        let mut ended =
+            self.volumes[id].record.writers.attachments.all().filter(|it| !new.attachments.has(it.id));
+        ended.any(|it| it.is_right_by_itself(self.cx.config.checks_jobs))
     }
 
     fn grant(&mut self, claim: Claim, new_writers: Option<Writers>) -> Grant {
