@@ -21,6 +21,7 @@ mod writes_under_way;
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -114,6 +115,8 @@ pub struct Route {
     clients: RefCell<Vec<Rc<dyn Client>>>,
     writes_under_way: WritesUnderWay,
     astray_writes: RefCell<AstrayWrites>,
+    /// For each session that an eviction has named by a former token, that token. The eviction looks for it.
+    evicted_as: RefCell<BTreeMap<FencingToken, FencingToken>>,
     permits: Permits,
     shut_outs: RefCell<ShutOutLog>,
     /// Each request that another gateway has forwarded holds this for reading.
@@ -155,6 +158,7 @@ impl Route {
             clients: RefCell::default(),
             writes_under_way: WritesUnderWay::default(),
             astray_writes: RefCell::default(),
+            evicted_as: RefCell::default(),
             permits: Permits::default(),
             shut_outs: RefCell::default(),
             forwarded: tokio::sync::RwLock::default(),
@@ -264,7 +268,11 @@ impl Route {
             }
             (None, _) => writers.clear(),
         }
-        writers.into_iter().map(describe).collect()
+        let as_evicted = |writer| match (self.evicted_as.borrow().get(&writer), evicted) {
+            (Some(former), Whom::Connections(named)) if named.contains(former) => *former,
+            _ => writer,
+        };
+        writers.into_iter().map(as_evicted).map(describe).collect()
     }
 
     /// Disconnects some clients. What they have queued is dropped, as if they had hung up. What has been offered to the
@@ -279,11 +287,20 @@ impl Route {
             Whom::FormerHosts(..) => "disconnecting a client whose attachment has ended",
             _ => "an operator has evicted a client",
         };
-        for client in clients.iter().filter(|client| whom.includes(&self.describe(client), client.as_host()))
-        {
+        let (mut evicted_as, mut writers) = (self.evicted_as.take(), self.writes_under_way.writers());
+        writers.extend(self.astray_writes.borrow().writers(self.host.now()));
+        evicted_as.retain(|writer, _| writers.contains(writer));
+        let named = if let Whom::Connections(named) = whom { &named[..] } else { &[] };
+        for client in clients.iter() {
+            if let Some(&former) = named.iter().find(|&&token| client.was_known_as(token)) {
+                evicted_as.insert(client.fencing_token(), former);
+            } else if !whom.includes(&self.describe(client), client.as_host()) {
+                continue;
+            }
             tracing::warn!(volume = self.info.name, client = client.name(), "{what}");
             client.disconnect();
         }
+        self.evicted_as.replace(evicted_as);
     }
 
     /// A deleted volume that is still kept gets an owner for its background work. That gateway may have had a client of

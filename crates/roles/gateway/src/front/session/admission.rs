@@ -1,5 +1,7 @@
 //! Admits a client whose handshake has chosen a volume, and takes its queues to that volume's thread.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -38,6 +40,8 @@ pub struct Admission {
     pub(super) rights: Rights,
     /// The session is found by this, whatever token it has since been given.
     pub(super) first_token: FencingToken,
+    /// The tokens that the session had before its latest reopenings, newest first.
+    pub(super) former_tokens: RefCell<VecDeque<FencingToken>>,
     pub(super) needs_attachment: bool,
     pub identity: Option<Identity>,
     pub origin: Option<IpAddr>,
@@ -89,6 +93,7 @@ pub async fn admit(
     let admission = Admission {
         rights: Rights { id, opened: export.opened },
         first_token: id.fencing_token,
+        former_tokens: RefCell::default(),
         needs_attachment: export.needs_attachment,
         identity: stream.peer().cloned(),
         origin: stream.origin(),

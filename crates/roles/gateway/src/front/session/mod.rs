@@ -30,6 +30,9 @@ use write_groups::WriteGroups;
 use crate::route::{Client, ClientSession, Route};
 use crate::volume::{IoError, Reply};
 
+/// Each reopening takes a lookup and a probe, so far fewer fit between an eviction's list and its order.
+const MAX_FORMER_TOKENS: usize = 4096;
+
 /// Begins to serve a queue on its session's thread. It must [add](Session::add) the queue to the session.
 pub type Join = Box<dyn FnOnce(Rc<Session>) + Send>;
 
@@ -93,7 +96,9 @@ impl Session {
     /// Goes on as if the client had connected again with these `rights`. No write may be under way, and the client must have
     /// shown, after they were granted, that it had given up none of its requests.
     pub fn reopen(&self, rights: Rights) {
-        self.peer.rights.set(rights);
+        let mut former_tokens = self.peer.admission.former_tokens.borrow_mut();
+        former_tokens.push_front(self.peer.rights.replace(rights).id.fencing_token);
+        former_tokens.truncate(MAX_FORMER_TOKENS);
         self.volume.reopen(rights.id, rights.opened);
     }
 

@@ -85,6 +85,10 @@ impl Client for Peer {
         self.rights.get().id.fencing_token
     }
 
+    fn was_known_as(&self, token: FencingToken) -> bool {
+        self.admission.former_tokens.borrow().contains(&token)
+    }
+
     fn tenant(&self) -> Option<String> {
         let identity = self.admission.identity.as_ref()?;
         matches!(identity.role(), Role::Tenant | Role::TenantAdmin).then(|| identity.name().into())
