@@ -211,6 +211,11 @@ impl Controller {
         self.shared.size_bytes.get()
     }
 
+    /// Asks for the size again, as a host's scan does.
+    pub async fn rescan(&self) -> Result<u64, HostError> {
+        self.shared.learn_size().await.map(|()| self.size_bytes())
+    }
+
     pub fn max_transfer_bytes(&self) -> u64 {
         self.max_transfer_bytes
     }

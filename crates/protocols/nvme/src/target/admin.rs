@@ -198,6 +198,11 @@ impl Admin {
         })
     }
 
+    /// Whether the answer to this command states the namespace's size.
+    pub fn tells_size(command: &Command) -> bool {
+        command.opcode() == opcode::IDENTIFY && command.word(10) as u8 == identify::NAMESPACE
+    }
+
     fn identify(&self, command: &Command) -> Result<Vec<u8>, Status> {
         let is_other_command_set = command.word(11) >> 24 != 0;
         Ok(match (command.word(10) as u8, command.namespace()) {

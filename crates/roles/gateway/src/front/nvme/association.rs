@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
-use futures::future::{LocalBoxFuture, join3, ready, select};
+use futures::future::{Either, LocalBoxFuture, join3, ready, select};
 use weir_host::Signal;
 use weir_nvme::target::Replies;
 use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status};
@@ -61,6 +61,21 @@ pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool) -> Join {
             let serve =
                 join3(association.report_size(), association.reopen_when_needed(), association.make_way());
             select(pin!(peer.changed.until(|| peer.is_disconnected())), pin!(serve)).await;
+        });
+    })
+}
+
+/// Has the session answer with its volume's size, at an instant at which the lease holds.
+pub fn ask_for_size(answer: oneshot::Sender<u64>) -> Join {
+    Box::new(move |session| {
+        session.host().clone().spawn(async move {
+            let (peer, route) = (&session.peer, session.volume.route());
+            let leased = route.cell.lease_changed.until(|| route.cell.leased_session().is_some());
+            if let Either::Left(_) =
+                select(pin!(leased), pin!(peer.changed.until(|| peer.is_disconnected()))).await
+            {
+                let _ = answer.send(route.limits.size_bytes());
+            }
         });
     })
 }

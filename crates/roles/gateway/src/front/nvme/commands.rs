@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_nvme::target::{Action, Io, Transfers};
-use weir_nvme::{Kind, MAX_TRANSFER_BYTES, Parsed, Violation};
+use weir_nvme::{Kind, MAX_TRANSFER_BYTES, Parsed, Status, Violation};
 use weir_wire::forward::Operation;
 
 use super::queue::{self, IoQueue, Unread, WRITES};
@@ -231,7 +231,10 @@ impl Reader<'_> {
         match action {
             Action::Fetch(bytes) => self.transfers.open(io, bytes, room, &queue.replies),
             Action::Complete(status) => {
-                queue.replies.complete(id, status);
+                // Without a lease, this gateway may have missed a growth.
+                let is_unsure = status == Status::OUT_OF_RANGE
+                    && queue.session.volume.route().cell.leased_session().is_none();
+                queue.replies.complete(id, if is_unsure { Status::PATH_ERROR } else { status });
                 room.hold_until_sent(queue);
             }
             Action::Deallocate(ranges) => {
