@@ -99,6 +99,12 @@ impl Writers {
                 return Err(WriteRefusal::MustReconnect(Gate::ALWAYS));
             }
             (Some(place), _) => *holder = successors.drain(..=place).next_back(),
+            // The same holds for the first write after an operator has completed the migration.
+            (_, Some(last))
+                if sharer.is_none() && !self.may_have_writer() && writer < last.next_fencing_token =>
+            {
+                return Err(WriteRefusal::MustReconnect(Gate::ALWAYS));
+            }
             _ if sharer.is_none() && writer < self.lowest_fencing_token => {
                 return Err(WriteRefusal::Superseded);
             }
@@ -217,14 +223,17 @@ impl Writers {
         if revision > self.attachments.revision { Err(ChangeRefusal::ChangedMeanwhile) } else { Ok(()) }
     }
 
-    /// The target has not written, and its source will not be resumed. So any connection that it has may be the first.
+    /// The target has not written. The source's last claim is kept, since a connection from before it may belong to an
+    /// earlier try of the migration, after which the source was resumed.
     fn migrated_to(&self, target: AttachmentId) -> Result<Self, ChangeRefusal> {
         let mut attachments = self.attachments.clone();
         let place = attachments.successors.iter().position(|successor| successor.id == target);
         attachments.holder =
             attachments.successors.drain(..=place.ok_or(ChangeRefusal::NoSuchMigration)?).next_back();
         attachments.revision += 1;
-        Ok(Self { attachments, ..Self::default() })
+        let refuses_late_writes = attachments.holder.as_ref().is_some_and(Attachment::refuses_late_writes);
+        let last_claims = if refuses_late_writes { self.last_claims.clone() } else { Added::default() };
+        Ok(Self { attachments, last_claims, ..Self::default() })
     }
 
     /// Works like [`Self::changed`], for a shared volume.
@@ -376,6 +385,16 @@ mod tests {
         assert_eq!(write(&writers, 22, Some(1)), Err(WriteRefusal::AttachmentEnded));
         assert_eq!(write(&writers, 22, Some(2)), Err(WriteRefusal::AttachmentEnded));
         assert!(write(&writers, 22, Some(4)).is_ok());
+    }
+
+    #[test]
+    fn completing_a_migration_lets_no_connection_write_that_was_open_when_the_source_wrote() {
+        let writers = after(&[attach(1, AttachMode::Exclusive), attach(2, AttachMode::Migrate)]);
+        let completion = AttachmentChange::CompleteMigration(Gate::early(), AttachmentId(2));
+        let writers =
+            write(&writers, 20, Some(1)).unwrap().changed(&completion, 2, FencingToken(30)).unwrap();
+        assert!(matches!(write(&writers, 15, Some(2)), Err(WriteRefusal::MustReconnect(_))));
+        assert!(write(&writers, 21, Some(2)).is_ok());
     }
 
     #[test]
