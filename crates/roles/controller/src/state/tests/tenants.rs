@@ -73,11 +73,25 @@ fn a_volume_s_snapshots_change_tenant_with_it_and_its_clones_do_not() {
 
 #[test]
 fn no_attachment_for_nvme_outlasts_a_change_of_tenant() {
+    let rig = Rig::new(&[64; 5]);
+    let portals = Added::new(Gate::open(rig.cell.cluster_version()).unwrap(), vec!["g:4420".into()]);
+    check_outlasts_no_tenant(rig, Attachment { portals, ..plain_attachment() });
+}
+
+#[test]
+fn with_credentials_no_attachment_at_all_outlasts_a_change_of_tenant() {
     let mut rig = Rig::new(&[64; 5]);
+    rig.cell.cx.config.checks_jobs = true;
+    check_outlasts_no_tenant(rig, plain_attachment());
+}
+
+fn plain_attachment() -> Attachment {
+    Attachment::at(AttachmentId(1), "g".into(), "g:10809".into(), false)
+}
+
+fn check_outlasts_no_tenant(mut rig: Rig, new: Attachment) {
     let volume = rig.attach(copies(3)).1.volume;
     give(&mut rig, "v", "red").unwrap();
-    let portals = Added::new(Gate::open(rig.cell.cluster_version()).unwrap(), vec!["g:4420".into()]);
-    let new = Attachment { portals, ..Attachment::at(AttachmentId(1), "g".into(), "g:10809".into(), false) };
     let attach = || AttachmentChange::Attach(new.clone(), AttachMode::Exclusive);
     let change = |rig: &mut Rig, revision, change| {
         rig.cell.change_attachments(&ChangeAttachments { volume, revision, change }).map_err(|why| why.code)
