@@ -87,8 +87,8 @@ fn a_migration_that_is_aborted_leaves_the_source_writing() {
 fn no_abort_ends_the_attachment_of_a_guest_that_has_not_written_since_it_migrated() {
     let (cluster, vm) = after_a_quiet_migration();
     let failed = Vm::start(&cluster, "disk", "g0", "--migrate");
-    failed.hang_up(&cluster, 1);
-    assert_eq!(cluster.json("volume detach disk --abort-migration")["detached_from"], json!(["g0"]));
+    let abort = format!("volume detach disk --abort-migration --attachment {}", failed.export);
+    assert_eq!(cluster.json(&abort)["detached_from"], json!(["g0"]));
 
     let refuses_aborts = || {
         for named in [String::new(), format!("--attachment {}", vm.export)] {
@@ -137,17 +137,23 @@ fn a_disk_that_is_never_written_outlasts_any_number_of_migrations_whether_they_s
 }
 
 #[test]
-fn a_migration_that_is_completed_ends_its_source_and_lets_its_target_write_on_the_connection_that_it_has() {
-    for gateway in ["g0", "g1"] {
+fn a_migration_that_is_completed_ends_its_source_and_lets_its_target_write_but_not_an_earlier_try() {
+    for (gateway, accepts_late_writes) in [("g0", false), ("g1", false), ("g0", true), ("g1", true)] {
         let (cluster, mut source) = with_a_vm();
-        let mut target = Vm::start(&cluster, "disk", gateway, "--migrate");
+        let flags = if accepts_late_writes { "--migrate --accept-late-writes" } else { "--migrate" };
+        let mut target = Vm::start(&cluster, "disk", gateway, flags);
         assert!(source.write());
+        let earlier_try = (!accepts_late_writes).then(|| {
+            let second_try = Vm::connect(&cluster, gateway, &target.export).unwrap();
+            std::mem::replace(&mut target, second_try)
+        });
         for ended in [json!(["g0"]), json!([])] {
             assert_eq!(cluster.json("volume detach disk --complete-migration")["detached_from"], ended);
         }
         assert!(!source.write() && !source.writes_on_a_new_connection(&cluster));
         let volume = cluster.json("volume show disk");
         assert_eq!((&volume["attachment"]["gateway"], &volume["migrations"]), (&json!(gateway), &json!([])));
+        assert!(!earlier_try.is_some_and(|mut late| late.write()));
         assert!(target.write());
     }
 }
