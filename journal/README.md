@@ -290,6 +290,12 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-last-spindle](bug-last-spindle.md) (P4, P29): a node whose last spindle was draining still counted as room
 - [disks-by-command](disks-by-command.md) (L3, P25, P29): only a command changes a node's disks, and none gives up last copies unasked
 - [bug-many-starts](bug-many-starts.md): after 128 starts, intact disks were said to have lost writes
+- [bug-writes-after-detach](bug-writes-after-detach.md): writes that waited for a cap landed long after a detach
+- [bug-evicted-host-writes-on](bug-evicted-host-writes-on.md): an evicted NVMe host stayed connected under a new number
+- [bug-old-size-without-a-lease](bug-old-size-without-a-lease.md): a gateway without a lease made Linux shrink a disk
+- [bug-old-tenants-guest](bug-old-tenants-guest.md): the old tenant's guest kept a volume after `set-tenant`
+- [bug-former-host-reads-on](bug-former-host-reads-on.md): a migration's source read what its target wrote
+- [bug-late-write-after-completion](bug-late-write-after-completion.md): completing a migration let a write of its earlier try replace an acknowledged one
 - [bug-deletion-in-steps](bug-deletion-in-steps.md): a refused deletion destroyed snapshots, and a purge could stop halfway
 - [bug-limits-undo-each-other](bug-limits-undo-each-other.md): confirmed quotas and caps undid each other
 - [bug-attach-by-key](bug-attach-by-key.md): a forced attach fenced nobody, and an attach landed after its detach

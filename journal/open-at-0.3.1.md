@@ -4,7 +4,6 @@
 
 | Found by a test of | The scene | The cause |
 |---|---|---|
-| Clients' records | **An acknowledged write is lost,** in 4 of 4 runs. A migration fails while a slow link holds the target's first write, and the source rewrites that block. The migration is tried again with the same URI, and `detach --complete-migration` is given. The old write then lands | Completing clears `last_claims`, in the controller's `ownership/writers.rs`. By reading, the API's `keyed.rs` makes the same change |
 | Clients' records | One dead link between gateways disconnects a shared volume's writer that keeps to its own range, if its own writes in flight overlap | By reading, `are_untouched_but_by` in `volume/last_writers.rs` |
 | The API | A snapshot is cloned, deleted and taken again. A `PUT` of the same clone gets 200, though the clone has the former snapshot's bytes | `is_met_by` in `ensure.rs` compares the origin by name |
 | Caps | Lowering a cap from 50 op/s to 40 let 2,484 reads through in 2 s | A change refills the burst, in the gateway's `ownership/limits.rs` |
