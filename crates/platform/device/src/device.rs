@@ -1,5 +1,6 @@
 //! The interface through which a node's store uses one device.
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
@@ -26,13 +27,35 @@ const MAX_DIRECT_WRITE_BYTES: u64 = 160 << 10;
 /// The device fails when a write or a sync fails, when it hangs, or when it answers no read. From then on every
 /// request fails at once, including those that were in flight, until [`Device::retry`].
 #[derive(Clone)]
-pub struct Device(Rc<Shared>);
+pub struct Device(Rc<Shared>, Holder);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Holder {
+    User,
+    /// See [`Device::retry_if`].
+    Examiner,
+}
+
+/// Fails the device unless it has passed, also if the examination is given up halfway.
+struct Examination<'a> {
+    device: &'a Device,
+    objection: Option<String>,
+}
+
+impl Drop for Examination<'_> {
+    fn drop(&mut self) {
+        self.objection.iter().for_each(|why| self.device.fail(why));
+        self.device.0.is_examined.set(false);
+        self.device.0.dispatcher.health.changed.raise();
+    }
+}
 
 struct Shared {
     config: DeviceConfig,
     dispatcher: Rc<Dispatcher>,
     faults: Rc<InjectedFaults>,
     opening: u64,
+    is_examined: Cell<bool>,
     _tasks: [Task; 2],
 }
 
@@ -55,7 +78,9 @@ impl Device {
             host.spawn_scoped(dispatcher.clone().run()),
             host.spawn_scoped(watchdog::watch(dispatcher.clone())),
         ];
-        Ok(Self(Rc::new(Shared { config, dispatcher, faults, opening: host.random(), _tasks: tasks })))
+        let (opening, is_examined) = (host.random(), Cell::new(false));
+        let shared = Shared { config, dispatcher, faults, opening, is_examined, _tasks: tasks };
+        Ok(Self(Rc::new(shared), Holder::User))
     }
 
     pub fn config(&self) -> &DeviceConfig {
@@ -87,7 +112,7 @@ impl Device {
 
     /// Starts a read if it need not wait in any queue. [`DirectReads`](crate::DirectReads) waits for it.
     pub fn try_read(&self, class: Class, offset: u64, bytes: usize) -> Option<DirectRequest> {
-        self.range(offset, bytes as u64).ok()?;
+        self.range(offset, bytes as u64).ok().filter(|_| !self.must_wait())?;
         DirectRequest::try_issue(&self.0.dispatcher, Op::Read, class, bytes, |target| {
             target.read(offset, bytes)
         })
@@ -98,6 +123,7 @@ impl Device {
         let sectors = covering(wanted.start, (wanted.end - wanted.start) as usize, dispatcher.sector_bytes);
         let mut op = Op::Read;
         loop {
+            self.examined().await;
             match dispatcher.request(op, who, sectors.clone(), wanted.clone(), Vec::new()).await {
                 Outcome::Done(bytes) => return Ok(bytes),
                 Outcome::Failed(error) => return Err(error),
@@ -120,7 +146,10 @@ impl Device {
         mut parts: Vec<Bytes>,
     ) -> io::Result<()> {
         let (who, bytes) = (who.into(), bytes_in(&parts));
-        if self.config().tier == Tier::Flash && (1..=MAX_DIRECT_WRITE_BYTES).contains(&bytes) {
+        if self.config().tier == Tier::Flash
+            && (1..=MAX_DIRECT_WRITE_BYTES).contains(&bytes)
+            && !self.must_wait()
+        {
             self.pages(offset, bytes)?;
             let start =
                 |target: &StandIn| target.write(offset, std::mem::take(&mut parts), Durability::OnCompletion);
@@ -219,6 +248,30 @@ impl Device {
         self.0.dispatcher.retry().await;
     }
 
+    /// Like [`Device::retry`], but what answers after a failure may be another disk. So all other requests wait while
+    /// `examine` uses the handle that it is given, and if that returns an error, they fail with the device.
+    pub async fn retry_if<T>(&self, examine: impl AsyncFnOnce(&Device) -> io::Result<T>) -> io::Result<T> {
+        self.0.is_examined.set(self.failure().is_some());
+        let mut examination = Examination { device: self, objection: Some("its check was cut short".into()) };
+        self.retry().await;
+        let outcome = examine(&Self(self.0.clone(), Holder::Examiner)).await;
+        examination.objection = outcome.as_ref().err().map(io::Error::to_string);
+        outcome
+    }
+
+    /// Whether it has failed, and has not passed since.
+    pub fn is_in_doubt(&self) -> bool {
+        self.0.is_examined.get() || self.failure().is_some()
+    }
+
+    fn must_wait(&self) -> bool {
+        self.0.is_examined.get() && self.1 == Holder::User && self.failure().is_none()
+    }
+
+    async fn examined(&self) {
+        self.0.dispatcher.health.changed.until(|| !self.must_wait()).await;
+    }
+
     /// Fails the device for good, and releases its path even though handles to it remain.
     pub fn close(&self) {
         self.0.dispatcher.close();
@@ -277,6 +330,7 @@ impl Device {
     }
 
     async fn change(&self, op: Op, who: Priority, range: Range<u64>, parts: Vec<Bytes>) -> io::Result<()> {
+        self.examined().await;
         match self.0.dispatcher.request(op, who, range, 0..0, parts).await {
             Outcome::Done(_) => Ok(()),
             Outcome::Failed(error) => Err(error),

@@ -193,9 +193,8 @@ impl Search {
     ) -> Result<Rc<Store>, DiskError> {
         let leave = self.recorded.as_ref().and_then(|it| it.leave);
         let format_foreign = self.config.format_foreign || leave.is_some_and(|it| it.overwrite);
-        let mut store =
-            Store::open(&self.host, devices, Opening { node, founding, format_foreign, unused: self.unused })
-                .await?;
+        let opening = Opening { node, founding, format_foreign, unused: self.unused, has_old_journal: false };
+        let mut store = Store::open(&self.host, devices, opening).await?;
         // This comes before the controller hears of the node, or it would begin to rebuild what is on the missing disks.
         disks.look_for_missing(&store).await;
         while store.is_stopped() {
@@ -222,6 +221,7 @@ impl Search {
             founding: Founding::Never,
             unused: None,
             format_foreign: self.config.format_foreign,
+            has_old_journal: stopped.has_old_journal(),
         };
         loop {
             match Store::open(&self.host, devices.clone(), opening).await {

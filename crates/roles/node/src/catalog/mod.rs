@@ -27,7 +27,7 @@ pub use batch::{Batch, EncodedFrame};
 pub use journal::JournalSlot;
 use piece::pages_for;
 pub use piece::{Piece, State, locate, shares_page};
-pub use restore::{Restore, SpindleState};
+pub use restore::{Restore, SpindleState, records_in};
 use room::FIRST_OF_ROOMS;
 pub use segments::{RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments};
 pub use space::Access;

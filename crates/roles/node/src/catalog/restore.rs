@@ -324,7 +324,7 @@ impl Catalog {
 }
 
 /// Returns the newest record of each piece in a table, with the number of the batch that it came in.
-fn records_in(table: Table) -> FxHashMap<PieceId, (usize, Record)> {
+pub fn records_in(table: Table) -> FxHashMap<PieceId, (usize, Record)> {
     let mut records = FxHashMap::default();
     for (number, batch) in table.batches.into_iter().enumerate() {
         for change in batch.changes {

@@ -26,11 +26,29 @@ pub(super) const SLOT_ALIGNMENT: usize = 16;
 #[derive(Clone, Copy)]
 pub struct Frames(pub DeviceId);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Prefix {
     header_bytes: usize,
     header_checksum: u32,
     pub slots: u32,
+}
+
+/// The place and the prefix of a frame. No other device has it, and no copy of this one from before it was written.
+#[derive(Clone, Copy)]
+pub struct Landmark {
+    pub offset: u64,
+    frames: Frames,
+    prefix: Prefix,
+}
+
+impl Landmark {
+    pub fn of(frames: Frames, offset: u64, start: &[u8]) -> Option<Self> {
+        Some(Self { offset, frames, prefix: frames.prefix(start)? })
+    }
+
+    pub fn begins(&self, bytes: &[u8]) -> bool {
+        self.frames.prefix(bytes) == Some(self.prefix)
+    }
 }
 
 impl Frames {

@@ -15,7 +15,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-pub use frame::{Frames, padding_after};
+pub use frame::{Frames, Landmark, padding_after};
 pub use geometry::{FlashGeometry, PAGE, SpindleGeometry};
 pub use journal::{Address, JournalHeader, LoggedChange, PlacedRun, Run, ScannedFrame, SegmentContents};
 pub use label::{DeviceId, LABEL_BYTES, Label, LabelError};

@@ -14,7 +14,7 @@ use weir_wire::node::Class;
 
 use super::Store;
 use super::disk::Disk;
-use crate::format::{DeviceId, Frames, Table, TableBatch};
+use crate::format::{DeviceId, Frames, Landmark, Table, TableBatch};
 
 /// Recovery reads all of an area, so the next generation begins once the batches take this much more than their snapshot.
 const MAX_EXCESS_BYTES: u64 = 1 << 20;
@@ -145,8 +145,11 @@ impl Store {
         }
         let membership_revision = self.membership.borrow().revision;
         let digest = digest_of(&frame) + if start == 0 { 0 } else { cursor.digest };
-        device.write_durably(class, geometry.table_offset(area) + start, vec![frame]).await?;
+        let offset = geometry.table_offset(area) + start;
+        let landmark = Landmark::of(frames, offset, &frame);
+        device.write_durably(class, offset, vec![frame]).await?;
 
+        disk.landmark.set(landmark);
         (cursor.area, cursor.end_bytes, cursor.digest) = (area, Some(end_bytes), digest);
         (cursor.metadata_versions_revision, cursor.membership_revision) =
             (batch.metadata_versions.revision, membership_revision);

@@ -10,7 +10,7 @@ use weir_device::{Device, Tier};
 use weir_host::{Instant, Signal, Task};
 
 use super::checkpoint::TableCursor;
-use crate::format::{DeviceId, FlashGeometry, Label, SpindleGeometry};
+use crate::format::{DeviceId, FlashGeometry, Label, Landmark, SpindleGeometry};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Condition {
@@ -35,6 +35,8 @@ pub struct Disk {
     pub condition: RefCell<Condition>,
     /// The secret in its label.
     pub secret: Cell<Option<DeviceId>>,
+    /// The last frame that became durable in its table or journal. No later write goes there until another has.
+    pub landmark: Cell<Option<Landmark>>,
     /// The identity in the label of an unusable device, if that is not the node's.
     pub stranger: Option<DiskId>,
     pub is_draining: Cell<bool>,
@@ -88,6 +90,7 @@ impl Disk {
             device: None,
             condition: RefCell::new(Condition::Missing),
             secret: Cell::new(None),
+            landmark: Cell::new(None),
             stranger: None,
             is_draining: Cell::new(false),
             is_astray: Cell::new(false),

@@ -106,6 +106,7 @@ impl Store {
         self.catalog.borrow_mut().replace_journal(segments, &mut deferred_frees);
         let journal = spare.map(|disk| disk.id);
         let left = self.journal().filter(|disk| disk.is_loaded()).map(|disk| disk.id);
+        self.journal().inspect(|disk| disk.landmark.set(None));
         self.membership.borrow_mut().journal = journal;
         self.membership.borrow_mut().revision += REVISIONS_PER_MOVE;
         self.unconfirmed_slots.take();

@@ -76,7 +76,7 @@ pub enum Rot {
 }
 
 /// A copy of what one drive holds.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct DriveImage(Pages);
 
 /// A copy of what all of a machine's drives hold.
@@ -251,6 +251,12 @@ impl Drive {
     /// A process that has the drive open keeps the old contents, as it would keep a replaced file on Linux.
     pub fn restore(&self, image: &DriveImage) {
         self.0.contents.replace(Rc::new(RefCell::new(Contents::holding(image.0.clone()))));
+    }
+
+    /// The drive works again, as the same device for whoever has it open, but holds the image.
+    pub fn revive_with(&self, image: &DriveImage) {
+        self.contents().replace(Contents::holding(image.0.clone()));
+        self.revive();
     }
 
     pub fn wipe(&self) {

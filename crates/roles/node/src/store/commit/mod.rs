@@ -34,6 +34,7 @@ use super::append_queue::AppendQueue;
 use super::disk::Disk;
 use super::{Phase, Store};
 use crate::catalog::{EncodedFrame, JournalSlot};
+use crate::format::Landmark;
 
 #[derive(Default)]
 pub struct Commits {
@@ -263,6 +264,9 @@ impl Store {
         if outcome.is_err() {
             self.undo(&frames, contents);
             return false;
+        }
+        if let Some(last) = frames.last() {
+            journal.landmark.set(Landmark::of(mark, last.offset, &last.parts[0]));
         }
         let has_all_records = contents.has_all_records;
         self.apply(&journal, &frames, contents);

@@ -68,6 +68,8 @@ pub struct Opening {
     pub format_foreign: bool,
     /// Founding may format the disks with this identity, which are known to hold nothing.
     pub unused: Option<DiskId>,
+    /// The last store has seen that the journal lacks a durable frame, which the disks alone may not show.
+    pub has_old_journal: bool,
 }
 
 /// Whether disks that have no list of members are formatted, and made into a new one.
@@ -81,7 +83,7 @@ pub enum Founding {
 
 /// Identifies the devices, and reads the metadata of the node's own. It changes nothing if it refuses to start.
 pub async fn assemble(host: &Host, devices: Vec<Device>, opening: Opening) -> Result<DiskSet, DiskError> {
-    let Opening { node, founding, format_foreign, unused } = opening;
+    let Opening { node, founding, format_foreign, unused, .. } = opening;
     let identities = join_all(devices.iter().map(identify)).await;
     check_flags(&devices, &identities, opening)?;
     let mut disk_set =

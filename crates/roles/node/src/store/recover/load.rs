@@ -11,8 +11,8 @@ use weir_device::{AtBadSector, Device, PAGE_BYTES, Readable};
 use weir_wire::node::Class;
 
 use crate::format::{
-    FlashGeometry, Frames, JournalHeader, LoggedChange, Membership, PAGE, Salt, SavedMetadataVersions,
-    ScannedFrame, SegmentContents, SpindleGeometry, Table, TableArea,
+    FlashGeometry, Frames, JournalHeader, Landmark, LoggedChange, Membership, PAGE, Salt,
+    SavedMetadataVersions, ScannedFrame, SegmentContents, SpindleGeometry, Table, TableArea,
 };
 use crate::store::commit::NextPlaces;
 
@@ -77,6 +77,8 @@ pub struct JournalRecords {
     pub head: Option<(u32, SegmentContents)>,
     /// Whether the secret marks the last frame, which shows that it is durable in the label.
     pub uses_secret: bool,
+    /// The head's first frame.
+    pub landmark: Option<Landmark>,
     /// The last frame that is known to have been durable, or zero.
     pub receipt: u64,
     pub next_places: NextPlaces,
@@ -179,7 +181,10 @@ impl JournalReader<'_> {
         }
         order.sort_unstable_by_key(|found| (*found.sequences.start(), found.segment));
         if let Some((secret, newest)) = self.secret.zip(order.last()) {
-            records.uses_secret = self.frames_of(&self.read_start(newest.segment).await?).0 == secret.0;
+            let start = self.read_start(newest.segment).await?;
+            records.uses_secret = self.frames_of(&start).0 == secret.0;
+            let offset = self.geometry.first_frame_offset(newest.segment);
+            records.landmark = Landmark::of(secret, offset, &start).filter(|_| records.head.is_some());
         }
         records.ends = self.ends_before_secret(&order).await?;
         // Where no segment has a summary, the commit after the head's first has the lengths.

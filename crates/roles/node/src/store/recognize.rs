@@ -1,0 +1,112 @@
+//! Finds out whether a device is still the disk that the catalog describes.
+//!
+//! An open device is no identity: what answers after a failure may be empty, somebody else's, or an older state of the
+//! same disk. The label tells which disk it is, and its [`Landmark`](crate::format::Landmark) that it is no older.
+
+use std::io;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_core::PieceId;
+use weir_device::{Device, PAGE_BYTES, Tier};
+use weir_wire::node::Class;
+
+use super::Store;
+use super::disk::Disk;
+use super::recover::{read_label, read_table, read_what_is_left};
+use crate::catalog::records_in;
+use crate::format::{Frames, SpindleGeometry};
+
+/// A disk can also be exchanged or erased between two requests, with no error.
+const LABEL_READ_EVERY: Duration = Duration::from_secs(5);
+const READS_AT_ONCE: usize = 8;
+pub const NO_LABEL: &str = "it no longer has its label, so it has been erased or is another disk";
+
+/// How far a device that is the disk may be used.
+#[derive(PartialEq, Eq)]
+pub enum Recognized {
+    Fully,
+    /// No start would find it, and somebody else may have begun to use it. So it is only read.
+    WithoutLabel,
+}
+
+impl Store {
+    pub fn has_old_journal(&self) -> bool {
+        self.has_old_journal.get()
+    }
+
+    /// Lets requests reach a device that has failed, if it is the disk.
+    pub(super) async fn readmit(&self, disk: &Disk, device: &Device) -> io::Result<Recognized> {
+        device
+            .retry_if(async |device| {
+                device.probe(Class::Client).await?;
+                match (self.has_label(disk, device).await, has_landmark(disk, device).await?) {
+                    (Ok(true), Some(false)) if disk.tier == Tier::Flash => {
+                        self.has_old_journal.set(true);
+                        Err(io::Error::other("it has come back without its last writes"))
+                    }
+                    (Ok(true), _) => Ok(Recognized::Fully),
+                    (_, Some(true)) => Ok(Recognized::WithoutLabel),
+                    (Ok(false), _) => Err(io::Error::other(NO_LABEL)),
+                    (Err(error), _) => Err(error),
+                }
+            })
+            .await
+    }
+
+    /// Fails the device once it lacks the disk's label.
+    pub(super) async fn watch_label(&self, disk: &Disk, device: &Device) {
+        loop {
+            self.host.sleep(LABEL_READ_EVERY).await;
+            match self.has_label(disk, device).await {
+                Ok(true) => {}
+                Ok(false) => return device.fail(NO_LABEL),
+                Err(error) => return device.fail(&error.to_string()),
+            }
+        }
+    }
+
+    async fn has_label(&self, disk: &Disk, device: &Device) -> io::Result<bool> {
+        let label = read_label(device).await.map_err(io::Error::other)?;
+        Ok(label.is_some_and(|label| (label.node, label.device) == (self.disk, disk.id)))
+    }
+
+    /// Marks the pieces as damaged whose last writes a spindle has come back without. This must come before its table
+    /// is written, since nothing would show afterwards which they might be.
+    pub(super) async fn find_lost_writes(
+        &self,
+        disk: &Disk,
+        device: &Device,
+        geometry: SpindleGeometry,
+    ) -> io::Result<()> {
+        let in_table = match has_landmark(disk, device).await? {
+            Some(true) => None,
+            _ => Some(records_in(read_table(device, Frames(disk.id), geometry).await.unwrap_or_default())),
+        };
+        let last_slots: Vec<(PieceId, u32)> = {
+            let catalog = self.catalog.borrow();
+            let unproven = catalog.pieces_on(disk.id).filter(|&(id, piece)| match &in_table {
+                None => catalog.unsaved.is_dirty(id, disk.id),
+                Some(records) => records.get(&id).is_none_or(|(_, it)| *it != piece.record(id, false)),
+            });
+            unproven
+                .filter(|(id, piece)| piece.has_record() && !catalog.damaged().contains(id))
+                .filter_map(|(id, piece)| {
+                    let on_spindle = catalog.backlog.range_of(id).map_or(piece.destaged, |tail| tail.start);
+                    Some((id, on_spindle.checked_sub(1)?))
+                })
+                .collect()
+        };
+        let checks = stream::iter(last_slots).map(|(id, at)| self.verify(id, at..at + 1, Class::Client));
+        let checked = checks.buffer_unordered(READS_AT_ONCE).try_for_each(async |_| Ok(())).await;
+        checked.map_err(|_| io::Error::other("its pieces cannot be read"))
+    }
+}
+
+/// Returns None if the disk has none, or it lies on a bad sector.
+async fn has_landmark(disk: &Disk, device: &Device) -> io::Result<Option<bool>> {
+    let Some(landmark) = disk.landmark.get() else { return Ok(None) };
+    let page = read_what_is_left(device, landmark.offset, PAGE_BYTES).await?;
+    let is_readable = page.bad.first().is_none_or(|bad| bad.start > landmark.offset);
+    Ok(is_readable.then(|| landmark.begins(&page.bytes)))
+}

@@ -1,0 +1,116 @@
+//! What answers after a failure, as the same open device, may be empty, somebody else's or old.
+
+use weir_core::PieceId;
+use weir_device::Tier;
+use weir_wire::disk::{DiskAction, DiskState};
+use weir_wire::node::NodeError;
+use weir_world::DriveImage;
+
+use crate::disks::{FLASH, SPINDLE, command, state_of, whole_pieces};
+use crate::rig::*;
+
+fn fail(rig: &Rig, prefix: &str) {
+    rig.drives(prefix).iter().for_each(|drive| drive.fail());
+    rig.world.run_for(12 * SECOND);
+}
+
+fn revive(rig: &Rig, path: &str, image: &DriveImage) {
+    rig.drives(path)[0].revive_with(image);
+    rig.world.run_for(12 * SECOND);
+}
+
+#[test]
+fn a_disk_that_returns_empty_or_as_anothers_is_left_alone_and_costs_nothing_once_the_right_one_is_back() {
+    for path in [SPINDLE, FLASH] {
+        for other in [DriveImage::default(), Rig::small(2).drives(path)[0].image()] {
+            let rig = Rig::small(1);
+            (0..9).for_each(|piece| rig.put(piece, 10).unwrap());
+            rig.append(9, 20, 0..10).unwrap();
+            fail(&rig, path);
+            let (own, left) = (rig.drives(path)[0].image(), whole_pieces(&rig));
+            revive(&rig, path, &other);
+            assert!(state_of(&rig, path).is_lost());
+            assert_eq!(whole_pieces(&rig), left);
+            for piece in (0..10).filter(|piece| !left.contains(piece)) {
+                assert_eq!(rig.read(piece, 0..10), Err(NodeError::DiskFailed));
+            }
+            assert!(rig.drives(path)[0].image() == other, "{path} has been written");
+
+            revive(&rig, path, &own);
+            assert_eq!((state_of(&rig, path), whole_pieces(&rig).len()), (DiskState::Active, 10));
+            assert_eq!(rig.next_heartbeat().damaged, []);
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_is_emptied_without_an_error_leaves_service_until_it_is_added() {
+    for (path, tier) in [(SPINDLE, Tier::Slow), (FLASH, Tier::Flash)] {
+        let mut rig = Rig::small(1);
+        (0..9).for_each(|piece| rig.put(piece, 10).unwrap());
+        rig.world.run_for(10 * SECOND);
+        revive(&rig, path, &DriveImage::default());
+        assert!(state_of(&rig, path).is_lost());
+        command(&rig, path, DiskAction::Add { tier, file_bytes: None, overwrite: false }).unwrap();
+        rig.restart();
+        assert_eq!(state_of(&rig, path), DiskState::Active);
+    }
+}
+
+#[test]
+fn a_spindle_that_has_lost_only_its_label_is_read_until_its_pieces_have_moved() {
+    let rig = Rig::small(1);
+    (0..9).for_each(|piece| rig.put(piece, 10).unwrap());
+    rig.drives(SPINDLE)[0].overwrite(0, &[0; 8192]);
+    rig.world.run_for(12 * SECOND);
+    assert!(state_of(&rig, SPINDLE).is_lost());
+    assert_eq!((whole_pieces(&rig).len(), rig.next_heartbeat().disks.evacuating.len()), (9, 3));
+}
+
+#[test]
+fn the_pieces_that_an_old_spindle_lacks_are_reported_before_anybody_reads_them() {
+    for settled_for in [SECOND / 100, 10 * SECOND] {
+        let rig = Rig::small(1);
+        (0..9).for_each(|piece| rig.put(piece, 10).unwrap());
+        let old = rig.drives(SPINDLE)[0].image();
+        (9..18).for_each(|piece| rig.put(piece, 10).unwrap());
+        rig.world.run_for(settled_for);
+        fail(&rig, SPINDLE);
+        revive(&rig, SPINDLE, &old);
+        let reported = rig.next_heartbeat().damaged;
+        assert_eq!(reported.len(), 3);
+        assert_eq!(reported, Vec::from_iter((0..18).filter(|&it| rig.read(it, 0..10).is_err()).map(PieceId)));
+    }
+}
+
+#[test]
+fn a_node_whose_flash_returns_old_does_not_vouch_for_a_short_copy() {
+    for prefix in [FLASH, ""] {
+        let mut rig = Rig::small(1);
+        let opened = rig.incarnation();
+        rig.append(1, 40, 0..10).unwrap();
+        let old = Vec::from_iter(rig.drives(prefix).into_iter().map(|drive| (drive.image(), drive)));
+        rig.append(1, 40, 10..20).unwrap();
+        fail(&rig, prefix);
+        old.iter().for_each(|(image, drive)| drive.revive_with(image));
+        rig.world.run_for(20 * SECOND);
+        for _ in 0..2 {
+            let fenced = rig.fence(1, opened).unwrap();
+            assert_eq!((fenced.slots, fenced.intact, fenced.is_authoritative), (10, false, false));
+            assert_eq!(state_of(&rig, FLASH), DiskState::Active);
+            rig.restart();
+        }
+    }
+}
+
+#[test]
+fn a_bad_first_sector_keeps_no_disk_from_passing_its_check() {
+    for path in [SPINDLE, FLASH] {
+        let rig = Rig::small(1);
+        rig.drives(path)[0].spoil_sectors(0..512);
+        fail(&rig, path);
+        rig.drives(path)[0].revive();
+        rig.world.run_for(12 * SECOND);
+        assert_eq!(state_of(&rig, path), DiskState::Active);
+    }
+}

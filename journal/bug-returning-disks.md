@@ -1,0 +1,34 @@
+# A disk that came back empty counted as whole
+
+An independent test of the nodes' disks at 4c34823a let a spindle fail under a running node, and return empty as the same device. It was `active` again within seconds.
+Its pieces counted as copies, their repair stopped, and the death of one more node cost 6 to 69 MiB of 256. The disk also took new pieces without a label, so the next start did not know it. Somebody else's disk was overwritten in the same way.
+
+## The cause
+
+The check of a failed disk took the open device for the disk's identity. It wrote first, and never compared a label. While it ran, clients' reads and the cache's writes reached the device too.
+
+## The fix
+
+- **Nothing else reaches a failed device until it has been examined.** `Device::retry_if` holds all other requests back meanwhile. Otherwise the cache could write to a stranger, and a read could mark a good piece as damaged.
+- **The label says which disk it is.** Any other stays failed and untouched. The right one may still come back, and `weir disk add` takes a blank one.
+- **A landmark says that it is no older.** That is the place and the prefix of the last frame that became durable in its table or journal.
+- **On a spindle, the last slot of each doubtful piece is read** before the table is written again. With the landmark there, those are the pieces that changed since the last checkpoint. Without it, they are all whose records differ from the table's. What fails its checksum is damaged, and is repaired.
+- **An old journal stops the store.** The next one reads the disks as a start does, and vouches for no earlier incarnation. It is told so, since all disks may have gone back together.
+- **A disk's failure is recorded on the others,** with how far it had come. So an old disk that returns as a new device, or after a restart, is noticed too.
+- **Each label is read every 5 s,** since a disk can be erased with no error. A disk that has its landmark and no label is only read, until its pieces have moved.
+
+The tests are in `returning_disks.rs` of the node.
+
+## What it cost
+
+Each disk gets one read of 8 KiB every 5 s. After a failure, reads wait for three more reads. A journal whose last frame has rotted looks old if its device then fails, so the node's open copies count as harmed.
+
+## What was rejected
+
+- **Opening the store again after every failure** is one rule for all cases. But each passing error would cost an incarnation, and a disk that takes no writes would do that every second.
+- **Opening it again for an old spindle.** A rotten table looks the same, and the catalog in memory is then the only record of pieces that are intact.
+- **Comparing the table's digest** reads up to all of an area, and does not show the pieces that were written after the last checkpoint.
+
+## What remains
+
+A disk that goes back without any error is found only by checksums, as lost writes are. Flash with the right label passes if its landmark lies on a bad sector. A disk that is exchanged with no error can be written for up to 5 s.
