@@ -92,6 +92,11 @@ pub trait Devices {
     /// With `file_bytes`, a file that is missing is created, and has that size. Without it, the size is found from
     /// the device or the file.
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>>;
+
+    /// Returns false if the path leads to no device, or if opening it would make one.
+    fn exists(&self, _path: &str) -> Completion<bool> {
+        Box::pin(std::future::ready(Ok(true)))
+    }
 }
 
 pub trait BlockDevice {

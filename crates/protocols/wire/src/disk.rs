@@ -28,6 +28,8 @@ pub enum DiskState {
 
 /// The reason begins like this if a failed disk still serves what it holds.
 pub const READ_ONLY: &str = "it can be read but not written";
+/// This is the reason if a disk's path is no longer the node's, so that only a command which names it may use it.
+pub const NOT_NAMED: &str = "the node's flags do not name its path";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErrorCounts {
@@ -146,6 +148,10 @@ impl DiskState {
     /// Whether what was on the disk is out of reach.
     pub fn is_lost(&self) -> bool {
         matches!(self, Self::Failed(_) | Self::Missing)
+    }
+
+    pub fn is_not_named(&self) -> bool {
+        matches!(self, Self::Failed(why) if why == NOT_NAMED)
     }
 
     pub fn name(&self) -> &'static str {

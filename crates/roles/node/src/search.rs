@@ -21,7 +21,7 @@ use weir_wire::rpc::Link;
 
 use crate::disks::Disks;
 use crate::format::{DeviceId, Label};
-use crate::store::{DiskError, Founding, Opening, Store, read_label};
+use crate::store::{DiskError, Flags, Founding, Opening, Store, read_label};
 use crate::{Config, StartError};
 
 /// The paths are looked at again if no controller has answered for this long.
@@ -31,6 +31,7 @@ const OPEN_PAUSE: Duration = Duration::from_secs(1);
 pub struct Search {
     host: Host,
     config: Config,
+    flags: Flags,
     /// The identity that blank disks would get.
     fresh: DiskId,
     /// What the controller has last said.
@@ -47,13 +48,21 @@ pub struct Search {
 /// What the paths lead to.
 struct Found {
     devices: Vec<Device>,
+    /// The labels at the paths that the flags name.
     labels: Vec<Label>,
+    /// Those at the other paths on record that have the recorded identity. Any other device there is closed again.
+    unnamed: Vec<Label>,
     unopened: Vec<(String, io::Error)>,
 }
 
 impl Found {
     fn devices_of(&self, node: DiskId) -> BTreeSet<DeviceId> {
-        self.labels.iter().filter(|label| label.node == node).map(|label| label.device).collect()
+        self.labels
+            .iter()
+            .chain(&self.unnamed)
+            .filter(|label| label.node == node)
+            .map(|label| label.device)
+            .collect()
     }
 
     fn only_identity(&self) -> Option<DiskId> {
@@ -79,6 +88,7 @@ impl Search {
         Self {
             host: host.clone(),
             config: config.clone(),
+            flags: Flags::of(&config.disks),
             fresh,
             recorded: None,
             tried,
@@ -122,9 +132,21 @@ impl Search {
     }
 
     async fn look(&self, disks: &Disks) -> Found {
-        let (devices, unopened) = disks.open_all(self.recorded.as_ref().map_or(&[], |it| &it.paths)).await;
-        let labels = join_all(devices.iter().map(read_label)).await.into_iter().flatten().flatten().collect();
-        Found { devices, labels, unopened }
+        // Only commands can have left a node with no disk that its flags name.
+        let recorded = self.recorded.as_ref().filter(|it| it.list_changes > Some(0));
+        let (devices, unopened) = disks.open_all(recorded.map_or(&[], |it| &it.paths)).await;
+        let labels = join_all(devices.iter().map(read_label)).await;
+        let mut found = Found { devices: Vec::new(), labels: Vec::new(), unnamed: Vec::new(), unopened };
+        for (device, label) in devices.into_iter().zip(labels.into_iter().map(Result::unwrap_or_default)) {
+            if self.flags.name(&device.config().path) {
+                found.labels.extend(label);
+                found.devices.push(device);
+            } else if label.map(|it| it.node) == recorded.map(|it| it.identity) {
+                found.unnamed.extend(label);
+                found.devices.push(device);
+            }
+        }
+        found
     }
 
     /// Returns which disks to open, or None if the paths should be looked at again.
@@ -187,14 +209,23 @@ impl Search {
     async fn open(
         &self,
         disks: &Disks,
-        devices: Vec<Device>,
+        mut devices: Vec<Device>,
         node: DiskId,
         founding: Founding,
     ) -> Result<Rc<Store>, DiskError> {
         let leave = self.recorded.as_ref().and_then(|it| it.leave);
         let format_foreign = self.config.format_foreign || leave.is_some_and(|it| it.overwrite);
-        let opening = Opening { node, founding, format_foreign, unused: self.unused, has_old_journal: false };
-        let mut store = Store::open(&self.host, devices, opening).await?;
+        let opening = Opening {
+            node,
+            founding,
+            format_foreign,
+            unused: self.unused,
+            has_old_journal: false,
+            flags: self.flags.clone(),
+            withdrawn: None,
+        };
+        devices.retain(|device| founding == Founding::Never || self.flags.name(&device.config().path));
+        let mut store = Store::open(&self.host, devices, &opening).await?;
         // This comes before the controller hears of the node, or it would begin to rebuild what is on the missing disks.
         disks.look_for_missing(&store).await;
         while store.is_stopped() {
@@ -222,9 +253,11 @@ impl Search {
             unused: None,
             format_foreign: self.config.format_foreign,
             has_old_journal: stopped.has_old_journal(),
+            flags: self.flags.clone(),
+            withdrawn: Some(stopped.withdrawn()),
         };
         loop {
-            match Store::open(&self.host, devices.clone(), opening).await {
+            match Store::open(&self.host, devices.clone(), &opening).await {
                 Err(error) if error.is_transient() => tracing::error!(%error, "cannot open the store yet"),
                 outcome => return outcome.inspect(|next| next.inherit_metadata_versions(stopped)),
             }

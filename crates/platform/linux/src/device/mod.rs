@@ -70,6 +70,11 @@ struct RealDevices {
 }
 
 impl Devices for RealDevices {
+    fn exists(&self, path: &str) -> Completion<bool> {
+        let path = path.to_owned();
+        Box::pin(in_pool(move || open::device_at(path.as_ref()).try_exists()))
+    }
+
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
         let (path, rings, nth) =
             (path.to_owned(), self.rings.clone(), self.opened.replace(self.opened.get() + 1));

@@ -85,6 +85,12 @@ pub async fn rejoin_node(leader: Rc<Leader>, call: RejoinNode) -> Outcome<Vec<Ad
                 CommandDisk { node: call.name.clone(), command, even_with_last_copies },
             )
         };
+        if state.is_not_named() {
+            match order(DiskAction::Remove).await? {
+                Ok(()) => continue,
+                Err(refusal) => return Ok(Err(refusal)),
+            }
+        }
         // A node that has only just been accepted may not take the call yet. Its silence says nothing of the disk.
         let added = loop {
             match order(DiskAction::Add { tier, file_bytes: None, overwrite: call.overwrite }).await? {

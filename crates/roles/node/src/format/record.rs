@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::{Incarnation, PieceId};
 use weir_wire::disk::Mount;
 use weir_wire::node::Provenance;
@@ -111,8 +111,24 @@ pub struct Member {
     /// been rolled back. From version 9 on, flash has here the sequence after which the journal moved to it.
     #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
-    /// Only version 9 sets or reads this.
+    /// Version 9 keeps a file's mount here. Later it is empty, or says that [flags have named](Member::was_named) the path.
     pub mount: Added<9, Mount>,
     /// For flash, the incarnation that had read its journal and moved that away.
     pub left_by: Added<9, Incarnation>,
+}
+
+impl Member {
+    /// Whether the node has had its path from flags, and not from a command alone.
+    pub fn was_named(&self) -> bool {
+        self.mount == self.mark_of_flags()
+    }
+
+    /// Version 9 would take the mark for another mount.
+    pub fn set_named(&mut self, _: Gate<10>, is_named: bool) {
+        self.mount = if is_named { self.mark_of_flags() } else { Added::default() };
+    }
+
+    fn mark_of_flags(&self) -> Added<9, Mount> {
+        Added::always(Mount { place: weir_core::checksum(self.path.as_bytes()), file_system: 0 })
+    }
 }

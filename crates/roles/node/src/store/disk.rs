@@ -39,6 +39,10 @@ pub struct Disk {
     pub landmark: Cell<Option<Landmark>>,
     /// The identity in the label of an unusable device, if that is not the node's.
     pub stranger: Option<DiskId>,
+    /// It is missing because its path has been [withdrawn](super::flags), and is not looked for.
+    pub is_withdrawn: bool,
+    /// It is missing, and its path, which no flag names, leads to somebody else's disk.
+    pub is_displaced: Cell<bool>,
     pub is_draining: Cell<bool>,
     /// Its path led elsewhere or nowhere at the last look, so the next start would miss it.
     pub is_astray: Cell<bool>,
@@ -92,6 +96,8 @@ impl Disk {
             secret: Cell::new(None),
             landmark: Cell::new(None),
             stranger: None,
+            is_withdrawn: false,
+            is_displaced: Cell::new(false),
             is_draining: Cell::new(false),
             is_astray: Cell::new(false),
             is_suspended: Cell::new(false),

@@ -76,7 +76,12 @@ impl Store {
     /// Takes the device back if it is a member that is out of service, and otherwise leaves it alone. The store may have
     /// stopped for another such device, and one reopening then reads them all.
     pub async fn look_at(&self, device: Device) -> Result<(), DiskError> {
-        if let Some(label) = read_label(&device).await?.filter(|label| label.node == self.disk)
+        let (path, own) =
+            (&device.config().path, read_label(&device).await?.filter(|it| it.node == self.disk));
+        if own.is_none() && !self.flags.name(path) {
+            self.note_occupant(path, identify(&device).await.check_formattable(&device, false).is_err());
+        }
+        if let Some(label) = own
             && let Some(member) = self.disk_with(label.device).filter(|disk| disk.permit().is_err())
         {
             check_fit(&device, &label)?;

@@ -87,6 +87,9 @@ fn warning(owner: &Node, disk: &DiskReport, has_last_copies: bool) -> Option<War
     };
     let remedy = format!("Put a new disk at its path and give {add}, or give it up with {remove}");
     let trouble = match &disk.state {
+        state if state.is_not_named() => {
+            format!("Disk {path} of {node} is missing, and the node's flags do not name that path")
+        }
         DiskState::Failed(why) => format!("Disk {path} of {node} has failed: {why}"),
         _ => format!("Disk {path} of {node} is missing, and is used again once it is plugged in or mounted"),
     };
@@ -110,6 +113,10 @@ fn warning(owner: &Node, disk: &DiskReport, has_last_copies: bool) -> Option<War
             DiskHasLastCopies,
             "{trouble}. It may have the last copy of some data, so do not erase it. Bring it back, or the other nodes \
              and disks that are away."
+        ),
+        state if state.is_not_named() => warning!(
+            DiskMissing,
+            "{trouble}. {effect}. Give it up with {remove}, or have the node use what is there with {add}."
         ),
         DiskState::Failed(_) => warning!(DiskFailed, "{trouble}. {effect}. {remedy}."),
         DiskState::Missing => warning!(

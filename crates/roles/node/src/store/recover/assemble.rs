@@ -4,7 +4,7 @@
 //! So nothing here changes a list of members: only an operator's command does.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use futures::future::join_all;
@@ -18,6 +18,7 @@ use crate::format::{
     DeviceId, FlashGeometry, Frames, Label, Member, Membership, Salt, SavedMetadataVersions, SpindleGeometry,
     Table,
 };
+use crate::store::Flags;
 use crate::store::disk::{Condition, Disk};
 use crate::store::members::member_of;
 use crate::store::spare_page::restore_saved_page;
@@ -59,7 +60,7 @@ pub struct DiskSet {
 }
 
 /// Which disks a store is opened on.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Opening {
     /// The identity in their labels.
     pub node: DiskId,
@@ -70,6 +71,9 @@ pub struct Opening {
     pub unused: Option<DiskId>,
     /// The last store has seen that the journal lacks a durable frame, which the disks alone may not show.
     pub has_old_journal: bool,
+    pub flags: Flags,
+    /// The members whose paths are withdrawn, if the last store knows. A command may have named any other.
+    pub withdrawn: Option<BTreeSet<DeviceId>>,
 }
 
 /// Whether disks that have no list of members are formatted, and made into a new one.
@@ -82,8 +86,8 @@ pub enum Founding {
 }
 
 /// Identifies the devices, and reads the metadata of the node's own. It changes nothing if it refuses to start.
-pub async fn assemble(host: &Host, devices: Vec<Device>, opening: Opening) -> Result<DiskSet, DiskError> {
-    let Opening { node, founding, format_foreign, unused, .. } = opening;
+pub async fn assemble(host: &Host, devices: Vec<Device>, opening: &Opening) -> Result<DiskSet, DiskError> {
+    let Opening { node, founding, format_foreign, unused, .. } = *opening;
     let identities = join_all(devices.iter().map(identify)).await;
     check_flags(&devices, &identities, opening)?;
     let mut disk_set =
@@ -109,6 +113,15 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, opening: Opening) -> Re
             Err(error) => unusable.push((device.clone(), error)),
         }
     }
+
+    let withdrawn = (opening.withdrawn.clone())
+        .unwrap_or_else(|| opening.flags.withdrawn(&disk_set.membership.members, &disk_set.disks));
+    disk_set.disks.retain(|disk| !withdrawn.contains(&disk.id));
+    disk_set.metadata.retain(|id, _| !withdrawn.contains(id));
+    if !withdrawn.is_empty() && disk_set.disks.is_empty() {
+        return Err(DiskError::NoList);
+    }
+    join_all(disk_set.disks.iter().map(repair_interrupted_write)).await;
 
     if disk_set.membership.members.is_empty() {
         // The list of members may be on a disk that cannot be read, and a new list must not compete with it.
@@ -149,6 +162,7 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, opening: Opening) -> Re
         return Err(unusable.pop().map_or(DiskError::NoDisks, |(_, error)| error));
     }
     disk_set.update_members(host, unusable);
+    disk_set.disks.iter_mut().for_each(|disk| disk.is_withdrawn = withdrawn.contains(&disk.id));
     Ok(disk_set)
 }
 
@@ -158,7 +172,7 @@ fn same_disk(device: &Device, other: &Device) -> DiskError {
 
 /// One of the node's devices that no longer fits its label is probably a mistake in the configuration, and stops the
 /// start. With `format_foreign` it is only left out.
-fn check_flags(devices: &[Device], identities: &[Identity], opening: Opening) -> Result<(), DiskError> {
+fn check_flags(devices: &[Device], identities: &[Identity], opening: &Opening) -> Result<(), DiskError> {
     let needs_all = opening.founding == Founding::WithAll && identities.iter().all(|it| it.label().is_none());
     for (device, identity) in devices.iter().zip(identities) {
         match identity {
@@ -175,15 +189,18 @@ fn check_flags(devices: &[Device], identities: &[Identity], opening: Opening) ->
 
 async fn load(device: &Device, label: Label) -> Result<(Disk, Metadata), DiskError> {
     let metadata = read_metadata(device, label).await.map_err(|error| DiskError::io(device, &error))?;
-    if let Some(geometry) = SpindleGeometry::of(label.size_bytes).filter(|_| label.tier == Tier::Slow)
-        && let Err(error) = restore_saved_page(device, label.device, geometry).await
+    let disk = Disk::new(label.device, device.clone(), label.size_bytes, Condition::Working);
+    disk.secret.set(label.secret);
+    Ok((disk, metadata))
+}
+
+async fn repair_interrupted_write(disk: &Disk) {
+    if let Some((device, geometry)) = disk.device.as_ref().zip(disk.spindle_geometry())
+        && let Err(error) = restore_saved_page(device, disk.id, geometry).await
     {
         // The health check of a failed device will try the restore again.
         device.fail(&format!("its interrupted writes cannot be repaired: {error}"));
     }
-    let disk = Disk::new(label.device, device.clone(), label.size_bytes, Condition::Working);
-    disk.secret.set(label.secret);
-    Ok((disk, metadata))
 }
 
 pub async fn read_metadata(device: &Device, label: Label) -> io::Result<Metadata> {

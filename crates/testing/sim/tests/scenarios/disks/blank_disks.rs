@@ -171,6 +171,21 @@ fn nodes_find_the_disks_that_were_added_although_their_flags_name_none_of_them()
 }
 
 #[test]
+fn a_rejoin_gives_up_an_added_disk_and_does_not_erase_what_has_taken_its_path() {
+    let (cluster, _) = with_data(Cluster::new(1, shape(4, 1)), 2);
+    cluster.add_disk(0, "slow/added", 16 << 20).unwrap();
+    cluster.process(Node(0)).crash();
+    let other = cluster.disks[0].insert("slow/added", 16 << 20);
+    other.overwrite(1024, b"a file system");
+    let before = other.image();
+    cluster.ensure_running(Node(0));
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(cluster.rejoin(0, false).unwrap().len(), 0);
+    cluster.wait_until("the disk to be given up", || cluster.disks_of(0).len() == 2);
+    assert!(other.image() == before);
+}
+
+#[test]
 fn the_last_disk_that_the_flags_name_is_not_removed_before_an_upgrade_is_finished() {
     let (cluster, _) = with_data(Cluster::before_upgrade(1, shape(4, 1)), 2);
     assert_eq!(replace_disks_at_new_paths(&cluster, 0), [true, false]);

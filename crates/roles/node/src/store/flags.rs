@@ -1,0 +1,64 @@
+//! Decides which of the paths that a node remembers it may still use.
+//!
+//! A path is the node's while its flags name it, or if only a command has ever named it. One that has been taken out of
+//! the flags is **withdrawn**: its disk is about to be pulled, or belongs to the original of which this node is a copy.
+
+use std::collections::BTreeSet;
+
+use weir_core::compat::Gate;
+use weir_device::DeviceConfig;
+
+use super::Store;
+use super::disk::Disk;
+use crate::format::{DeviceId, Member};
+
+/// The paths that the node's flags name.
+#[derive(Clone)]
+pub struct Flags(BTreeSet<String>);
+
+impl Flags {
+    pub fn of(configs: &[DeviceConfig]) -> Self {
+        Self(configs.iter().map(|config| config.path.clone()).collect())
+    }
+
+    pub fn name(&self, path: &str) -> bool {
+        self.0.contains(path)
+    }
+
+    /// A node whose flags have kept none of its paths may be a copy, so what commands have added is withdrawn too.
+    pub(super) fn withdrawn(&self, members: &[Member], found: &[Disk]) -> BTreeSet<DeviceId> {
+        let is_found =
+            |member: &Member| found.iter().any(|disk| disk.id == member.device && self.name(&disk.path));
+        let has_moved = !members.iter().any(|member| self.name(&member.path))
+            && members.iter().any(|member| member.was_named() || is_found(member));
+        let unnamed = members.iter().filter(|member| !self.name(&member.path) && !is_found(member));
+        unnamed.filter(|member| has_moved || member.was_named()).map(|member| member.device).collect()
+    }
+}
+
+impl Store {
+    /// Records which members have their paths from flags.
+    pub(super) fn note_named_members(&self) {
+        let Ok(gate) = Gate::open(self.metadata_versions().cluster_version) else { return };
+        let is_named = |member: &Member| {
+            self.flags.name(&member.path) || self.disk_with(member.device).is_some_and(|it| it.is_withdrawn)
+        };
+        if self.membership.borrow().members.iter().all(|member| member.was_named() == is_named(member)) {
+            return;
+        }
+        self.change_members(|members| members.iter_mut().for_each(|it| it.set_named(gate, is_named(it))));
+        self.commits.ask();
+        self.disks().iter().for_each(|disk| disk.ask_for_checkpoint());
+    }
+
+    pub fn withdrawn(&self) -> BTreeSet<DeviceId> {
+        self.disks.borrow().iter().filter(|disk| disk.is_withdrawn).map(|disk| disk.id).collect()
+    }
+
+    /// Notes whether the path of a missing disk leads to one that is neither blank nor the node's.
+    pub(super) fn note_occupant(&self, path: &str, is_somebody_elses: bool) {
+        for disk in self.disks().iter().filter(|disk| disk.path == path) {
+            disk.is_displaced.set(is_somebody_elses);
+        }
+    }
+}
