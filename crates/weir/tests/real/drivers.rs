@@ -46,3 +46,11 @@ fn the_proxmox_plugin_passes_its_tests_as_it_is_packaged() {
             .arg(address("g0", "nbd")),
     );
 }
+
+#[test]
+fn the_proxmox_plugin_keeps_a_nodes_disks_apart() {
+    let root = tempfile::tempdir().unwrap();
+    let mut tests = Command::new("unshare");
+    tests.current_dir(format!("{DRIVERS}/proxmox"));
+    succeed(tests.args(["--map-root-user", "perl", "-T", "-Ilib", "t/host.t"]).arg(root.path()));
+}

@@ -4,12 +4,15 @@ package PVE::Storage::Custom::Weir::Host;
 
 use v5.36;
 
-use Fcntl qw(O_WRONLY);
+use Fcntl qw(LOCK_EX O_WRONLY);
 use Time::HiRes qw(sleep);
 
 use constant {
     # Proxmox asks for a volume's path before it is activated, and the kernel's names are not known by then.
     LINKS => '/dev/weir',
+    # The kernel gives a disk's name to the next one, so those links lead to udev's, which go with the disk.
+    BY_ID => '/dev/disk/by-id',
+    LOCKS => '/run/weir-proxmox',
     WAIT_SECONDS => 10,
     POLL_SECONDS => 0.05,
     PROBE_LOOKS => 10,
@@ -47,15 +50,29 @@ my sub write_line($path, $line) {
     return defined(syswrite($file, $line));
 }
 
+# The lock lasts as long as the handle that is returned.
+my sub locked($name, $mode) {
+    mkdir(LOCKS, 0700);
+    open(my $file, '>>', LOCKS . "/$name") or die "cannot open the lock '$name': $!\n";
+    until (flock($file, $mode)) {
+        die "cannot take the lock '$name': $!\n" if !$!{EINTR};
+    }
+    return $file;
+}
+
 my sub controllers($target) {
     return grep { read_line("$_/subsysnqn") eq $target->{nqn} }
         map { "/sys/class/nvme/$_" } entries('/sys/class/nvme', qr/nvme\d+/);
 }
 
+my sub disks_by_uuid() {
+    return map { (read_line("/sys/block/$_/uuid") => $_) } entries('/sys/block', qr/nvme\d+n\d+/);
+}
+
 # Returns the kernel's name for the target's disk, if it is connected.
 sub disk_of($target) {
-    my ($disk) = grep { read_line("/sys/block/$_/uuid") eq $target->{uuid} } entries('/sys/block', qr/nvme\d+n\d+/);
-    return $disk;
+    my %disks = disks_by_uuid();
+    return $disks{ $target->{uuid} };
 }
 
 my sub is_open($disk) {
@@ -77,11 +94,49 @@ sub is_in_use($target) {
     return 1;
 }
 
+my sub udev_link_of($target) {
+    my ($uuid) = $target->{uuid} =~ /^([[:xdigit:]-]+)\z/a or die "Weir has named an unusable disk\n";
+    return BY_ID . "/nvme-uuid.$uuid";
+}
+
+# Returns as much of the target as a volume's link tells.
+my sub linked_target($name) {
+    return (readlink(path_of($name)) // '') =~ m{/nvme-uuid\.([[:xdigit:]-]+)\z}a ? { uuid => $1 } : undef;
+}
+
+my sub set_link($link, $to) {
+    symlink($to, "$link~$$") && rename("$link~$$", $link) or die "cannot make $link: $!\n";
+}
+
+# udev can lag by minutes, as when it probes a disk that does not answer. So its links are also made and removed here.
+my sub link_disk($name, $target) {
+    my $lock = locked('links', LOCK_EX);
+    my $disk = disk_of($target);
+    return 0 if !$disk || !-e "/dev/$disk";
+    mkdir($_) for LINKS, '/dev/disk', BY_ID;
+    set_link(udev_link_of($target), "../../$disk");
+    set_link(path_of($name), udev_link_of($target));
+    return 1;
+}
+
+my sub unlink_gone_disks() {
+    my $lock = locked('links', LOCK_EX);
+    my %disks = disks_by_uuid();
+    for my $name (entries(LINKS, qr/\w[\w.-]*/)) {
+        if (my $target = linked_target($name)) {
+            my ($link, $disk) = (udev_link_of($target), $disks{ $target->{uuid} });
+            unlink($link) if !$disk || (readlink($link) // '') ne "../../$disk";
+        }
+        unlink(path_of($name)) if !-e path_of($name);
+    }
+}
+
 # Connects to every portal that has no controller yet. One is enough.
 sub connect_to($name, $target) {
     my ($nqn) = $target->{nqn} =~ /^([\w.:-]+)\z/a or die "Weir has named an unusable subsystem\n";
     local $ENV{PATH} = '/usr/sbin:/usr/bin';
     system('modprobe', 'nvme-tcp') if !-d '/sys/module/nvme_tcp';
+    unlink_gone_disks();
     for my $portal ($target->{portals}->@*) {
         my ($address, $port) = $portal =~ /^\[?(\w[\w.:-]*|::[\w:]*)\]?:(\d+)\z/a or die "'$portal' is not a portal\n";
         next if grep { read_line("$_/address") =~ /^traddr=\Q$address\E,trsvcid=$port\b/ } controllers($target);
@@ -91,15 +146,22 @@ sub connect_to($name, $target) {
             or warn "'$name' has no path through $portal\n";
     }
     die "cannot connect to '$name' at any of @{$target->{portals}}\n" if !controllers($target);
-    my $disk = wait_for("the disk of '$name'", sub { my $it = disk_of($target); $it && -b "/dev/$it" && $it });
-    mkdir(LINKS);
-    my $link = path_of($name);
-    symlink("/dev/$disk", "$link~$$") && rename("$link~$$", $link) or die "cannot make $link: $!\n";
+    wait_for("the disk of '$name'", sub { link_disk($name, $target) });
+    # This disk may have the name of one that has gone meanwhile.
+    unlink_gone_disks();
 }
 
-# The link goes even without a target, since the kernel gives a disk's name to the next one.
+# Returns the target of an attachment that has ended, if its disk is still here and unused. Linux 6.1 keeps such a disk.
+my sub leftover_of($name) {
+    my $target = linked_target($name) or return undef;
+    my $disk = disk_of($target) or return undef;
+    my $nqn = read_line("/sys/block/$disk/device/subsysnqn");
+    return $nqn && !is_in_use($target) ? { %$target, nqn => $nqn } : undef;
+}
+
 sub disconnect($name, $target) {
-    unlink(path_of($name));
+    $target //= leftover_of($name);
+    unlink(path_of($name), map { udev_link_of($_) } linked_target($name) // ());
     for my $controller ($target ? controllers($target) : ()) {
         write_line("$controller/delete_controller", '1') || !-d $controller or die "cannot disconnect '$name': $!\n";
     }

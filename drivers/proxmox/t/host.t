@@ -1,0 +1,64 @@
+#!/usr/bin/perl -T
+
+# A node's links and locks, with a stand-in for the kernel. It makes an empty directory its root:
+#
+#   unshare --map-root-user perl -T host.t DIRECTORY
+
+use v5.36;
+
+use File::Path qw(make_path remove_tree);
+use Test::More;
+
+sub put($path, $text) {
+    make_path($path =~ s{/[^/]+\z}{}r);
+    open(my $file, '>', $path) or die "$path: $!";
+    print $file $text;
+}
+
+sub contents($path) {
+    open(my $file, '<', $path) or return undef;
+    return scalar(<$file>);
+}
+
+# As in Linux, a new disk gets the lowest number that is free. It holds its own UUID, and no udev sees it come or go.
+BEGIN {
+    *CORE::GLOBAL::system = sub(@command) {
+        my ($uuid) = "@command" =~ /--nqn=nqn\.weir:(\S+)/ or return 0;
+        my ($nth) = grep { !-e "/sys/class/nvme/nvme$_" } 0 .. 99;
+        put("/sys/$_/subsysnqn", "nqn.weir:$uuid") for "class/nvme/nvme$nth", "block/nvme${nth}n1/device";
+        put("/sys/class/nvme/nvme$nth/address", 'traddr=127.0.0.1,trsvcid=4420');
+        put("/sys/class/nvme/nvme$nth/delete_controller", '');
+        put($_, $uuid) for "/sys/block/nvme${nth}n1/uuid", "/dev/nvme${nth}n1";
+        return 0;
+    };
+}
+
+use PVE::Storage::Custom::Weir::Host;
+
+BEGIN { *Host:: = *PVE::Storage::Custom::Weir::Host:: }
+
+chroot(($ARGV[0] =~ /(.*)/)[0]) && chdir('/') && mkdir('/run') or die "cannot change the root: $!";
+
+sub connect_to($name, $uuid) {
+    Host::connect_to($name, { nqn => "nqn.weir:$uuid", uuid => $uuid, portals => ['127.0.0.1:4420'] });
+}
+
+sub vanish($nth) { remove_tree("/sys/class/nvme/nvme$nth", "/sys/block/nvme${nth}n1", "/dev/nvme${nth}n1") }
+
+subtest "a path never leads to the disk that has taken its disk's name" => sub {
+    connect_to('mine', 'a1');
+    is(contents(Host::path_of('mine')), 'a1');
+    is(readlink(Host::path_of('mine')), '/dev/disk/by-id/nvme-uuid.a1', 'udev ends it too');
+    symlink('/dev/nvme0n1', Host::path_of('from-0.3.0'));
+    vanish(0);
+    connect_to('other', 'b2');
+    is_deeply([map { contents(Host::path_of($_)) } qw(mine from-0.3.0 other)], [undef, undef, 'b2']);
+};
+
+subtest 'a disk is disconnected although its attachment has ended' => sub {
+    connect_to('moved', 'c3');
+    Host::disconnect('moved', undef);
+    is_deeply([map { contents("/sys/class/nvme/nvme$_/delete_controller") } 0, 1], [undef, 1]);
+};
+
+done_testing();
