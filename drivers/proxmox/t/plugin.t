@@ -2,13 +2,14 @@
 
 # The plugin against a real local cluster. `real::drivers` starts one, and gives these arguments:
 #
-#   plugin.t API_ADDRESS CREDENTIALS NBD_ADDRESS
+#   plugin.t API_ADDRESS CREDENTIALS NBD_ADDRESS GATEWAY_PID
 #
 # Proxmox and the kernel's NVMe host are stood in for. A node writes here through its attachment's NBD export, which has
 # the same rights as its NVMe subsystem.
 
 use v5.36;
 
+use IPC::Open2;
 use Test::More;
 
 our $node = 'pve1';
@@ -25,6 +26,8 @@ package PVE::INotify {
 
 package PVE::Storage::Plugin {
     sub check_config($class, $storeid, $config, @) { return {%$config} }
+
+    sub volume_rollback_is_possible(@) { return 1 }
 
     sub find_free_diskname($class, $storeid, $scfg, $vmid, @) {
         my %taken = map { $_->{volid} =~ /-disk-(\d+)\z/ ? ($1 => 1) : () } $class->list_images($storeid, $scfg, $vmid)->@*;
@@ -43,16 +46,40 @@ package PVE::Storage::Custom::Weir::Host {
 use PVE::Storage::Custom::WeirPlugin;
 
 %ENV = (PATH => '/usr/bin');
-my ($api, $credentials, $nbd) = map { /(.*)/ } @ARGV;
+my ($api, $credentials, $nbd, $gateway_pid) = map { /(.*)/ } @ARGV;
 my $plugin = 'PVE::Storage::Custom::WeirPlugin';
 my $scfg = { 'weir-api' => "127.0.0.1:1, $api", 'weir-credentials' => $credentials, 'weir-tenant' => 'lab' };
 use constant MIB => 1 << 20;
 
-sub works($export, $action) {
+sub image_of($export) {
     my ($host, $port) = split(/:/, $nbd);
-    my @tls = ('--object', "tls-creds-x509,id=tls,endpoint=client,dir=$credentials", $action =~ /^read/ ? '-r' : ());
     my ($image) = "driver=nbd,host=$host,port=$port,export=$export,tls-creds=tls" =~ /(.*)/;
-    return system('sh', '-c', 'qemu-io "$@" >/dev/null 2>&1', 'sh', @tls, '-c', $action, '--image-opts', $image) == 0;
+    return ('--object', "tls-creds-x509,id=tls,endpoint=client,dir=$credentials", '--image-opts', $image);
+}
+
+sub works($export, $action) {
+    my @arguments = ($action =~ /^read/ ? '-r' : (), '-c', $action, image_of($export));
+    return system('sh', '-c', 'qemu-io "$@" >/dev/null 2>&1', 'sh', @arguments) == 0;
+}
+
+# Keeps a reader connected, and returns what ends it.
+sub hold($export) {
+    my $pid = open2(my $from, my $to, 'qemu-io', '-r', image_of($export));
+    sysread($from, my $prompt, 1) or die "cannot open $export";
+    return sub { close($to); waitpid($pid, 0); close($from) };
+}
+
+# Runs `$action`, and returns what delivers its requests again. Those that match `$unanswered` are delivered only then.
+sub late_copies_of($action, $unanswered = qr/(?!)/) {
+    my ($call, @sent) = \&PVE::Storage::Custom::Weir::Api::call;
+    no warnings 'redefine';
+    local *PVE::Storage::Custom::Weir::Api::call = sub(@request) {
+        push @sent, [@request[0 .. 3]];
+        die "given up\n" if "@request[1, 2]" =~ $unanswered;
+        return $call->(@request);
+    };
+    eval { $action->(); 1 } or $@ eq "given up\n" or die $@;
+    return sub { eval { $call->(@$_) } for @sent };
 }
 
 sub allocate($vmid) { return $plugin->alloc_image('weir', $scfg, $vmid, 'raw', undef, 64 * 1024) }
@@ -140,6 +167,64 @@ subtest 'a storage is always shared, and a mistake is named' => sub {
         ['weir-credentials', '/nowhere', qr/cannot read/];
     like(refusal(sub { $plugin->free_image('weir', $scfg, 'vm-1-x?force=true') }), qr/not the name/);
     like(refusal(sub { $plugin->alloc_image('weir', $scfg, 1, 'qcow2', undef, 4) }), qr/only raw/);
+};
+
+subtest 'a request that arrives late harms nothing that was made since' => sub {
+    my $disk = allocate(500);
+    for my $unanswered (qr/(?!)/, qr/^DELETE/) {
+        activate($disk, 'pve1');
+        my $late = late_copies_of(sub { deactivate($disk, 'pve1') }, $unanswered);
+        my $export = activate($disk, 'pve1');
+        $late->();
+        ok(works($export, 'write 0 4k'), 'a detach');
+    }
+
+    $plugin->volume_snapshot($scfg, 'weir', $disk, 'nightly');
+    my $late = late_copies_of(sub { $plugin->volume_snapshot_delete($scfg, 'weir', $disk, 'nightly') });
+    $plugin->volume_snapshot($scfg, 'weir', $disk, 'nightly');
+    $late->();
+    like(refusal(sub { $plugin->volume_snapshot($scfg, 'weir', $disk, 'nightly') }), qr/already/, "a snapshot's deletion");
+
+    my @late = (
+        late_copies_of(sub { $plugin->volume_snapshot_rollback($scfg, 'weir', $disk, 'nightly') }, qr/rollback/),
+        late_copies_of(sub { $plugin->create_base('weir', $scfg, $disk) }, qr/rename/),
+        late_copies_of(sub { $plugin->free_image('weir', $scfg, $disk) }, qr/with_snapshots/),
+    );
+    ok(works(activate($disk, 'pve1'), 'write -P 5 0 4k'));
+    deactivate($disk, 'pve1');
+    $_->() for @late;
+    ok(works("lab.$disk", 'read -P 5 0 4k'), 'a rollback, a rename and a deletion');
+};
+
+subtest 'a rollback that would be refused is refused before any disk is touched' => sub {
+    my $disk = allocate(600);
+    my $check = sub { refusal(sub { $plugin->volume_rollback_is_possible($scfg, 'weir', $disk, 'fresh', []) }) };
+    like($check->(), qr/no snapshot/);
+    $plugin->volume_snapshot($scfg, 'weir', $disk, 'fresh');
+    my $end = hold(activate($disk, 'pve2'));
+    like($check->(), qr/pve2.*volume_in_use/);
+    $end->();
+
+    $end = hold(my $export = activate($disk, 'pve1'));
+    local $in_use{pve1}{ $connected{pve1}{"lab.$disk"} } = 1;
+    is($check->(), 'no refusal', 'the VM itself is stopped later');
+    $end->();
+    ok(works($export, 'write 0 4k'));
+};
+
+subtest 'a refused deletion leaves a guest its disk' => sub {
+    my $disk = allocate(700);
+    my $free = sub { $plugin->free_image('weir', $scfg, $disk) };
+    my $end = hold(my $export = activate($disk, 'pve2'));
+    kill(STOP => $gateway_pid);
+    like(refusal($free), qr/volume_in_use|gateway_silent/);
+    kill(CONT => $gateway_pid);
+    $end->();
+    ok(works($export, 'write 0 4k'), 'while its gateway is silent');
+
+    local ($node, $in_use{pve2}{ $connected{pve2}{"lab.$disk"} }) = ('pve2', 1);
+    like(refusal($free), qr/in use/);
+    ok(works($export, 'write 0 4k'), 'while its own node is between connections');
 };
 
 done_testing();

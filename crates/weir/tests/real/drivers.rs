@@ -43,7 +43,8 @@ fn the_proxmox_plugin_passes_its_tests_as_it_is_packaged() {
         tests
             .arg(address("a0", "address"))
             .arg(cluster.path("cluster/tls/proxmox"))
-            .arg(address("g0", "nbd")),
+            .arg(address("g0", "nbd"))
+            .arg(cluster.process("g0")["pid"].to_string()),
     );
 }
 

@@ -12,6 +12,7 @@ use PVE::INotify;
 use PVE::Storage::Custom::Weir::Api;
 use PVE::Storage::Custom::Weir::Attachments;
 use PVE::Storage::Custom::Weir::Host;
+use PVE::Storage::Custom::Weir::Volume;
 
 use base qw(PVE::Storage::Plugin);
 
@@ -19,8 +20,7 @@ use constant {
     NEWEST_API => 17,
     # Every storage of a node waits while one is asked for its status.
     STATUS_SECONDS => 3,
-    # A node that has disconnected may be listed as a client for a moment longer.
-    LINGER_SECONDS => 5,
+    VOLUME => 'PVE::Storage::Custom::Weir::Volume',
 };
 
 my $NAME = qr/[A-Za-z0-9][A-Za-z0-9._-]*/;
@@ -102,15 +102,15 @@ my sub snapshot_of($snapname) {
 }
 
 my sub find($scfg, $volname) {
-    return client($scfg)->call(GET => 'volumes/' . name_of($scfg, $volname), undef, unless => 'no_such_volume');
+    return VOLUME->find(client($scfg), name_of($scfg, $volname));
 }
 
 my sub get($scfg, $volname) {
     return find($scfg, $volname) // die "there is no disk '$volname'\n";
 }
 
-my sub once_unused($scfg, $method, $path, $body = undef) {
-    return client($scfg)->call($method, $path, $body, wait_out => 'volume_in_use', seconds => LINGER_SECONDS);
+my sub has_snapshot($scfg, $volname, $snapname) {
+    return defined(VOLUME->find_snapshot(client($scfg), name_of($scfg, $volname), snapshot_of($snapname)));
 }
 
 # The API would take a volume that is like the new one for the work of an earlier try.
@@ -121,11 +121,9 @@ my sub create($scfg, $volname, %new) {
 }
 
 my sub rename_to($scfg, $volname, $new) {
-    my ($name, $new_name) = map { name_of($scfg, $_) } $volname, $new;
-    attachments($scfg)->release($name);
     my $volume = get($scfg, $volname);
-    die "disk '$volname' is in use\n" if $volume->{attachments}->@*;
-    client($scfg)->call(POST => "volumes/$name/rename", { name => $new_name, lasting_id => $volume->{lasting_id} });
+    my $to = { name => name_of($scfg, $new), lasting_id => $volume->{lasting_id} };
+    attachments($scfg)->change_detached($volume, POST => '/rename', $to);
     return $new;
 }
 
@@ -187,38 +185,40 @@ sub rename_volume($class, $scfg, $storeid, $volname, $vmid, $new = undef, @) {
 }
 
 sub free_image($class, $storeid, $scfg, $volname, @) {
-    my ($name, $volume) = (name_of($scfg, $volname), find($scfg, $volname) // return undef);
-    attachments($scfg)->release($name);
-    once_unused($scfg, DELETE => "volumes/$name?with_snapshots=true&id=" . plain($volume->{lasting_id}));
+    my $volume = find($scfg, $volname) // return undef;
+    attachments($scfg)->change_detached($volume, DELETE => '?with_snapshots=true');
     return undef;
 }
 
 sub volume_resize($class, $scfg, $storeid, $volname, $bytes, $running = undef, $snapname = undef, @) {
     die "a snapshot cannot be resized\n" if $snapname;
-    my $name = name_of($scfg, $volname);
-    client($scfg)->call(PUT => "volumes/$name/size", { size_bytes => 0 + $bytes });
-    attachments($scfg)->await_size($name, $bytes);
+    get($scfg, $volname)->grow($bytes);
+    attachments($scfg)->await_size(name_of($scfg, $volname), $bytes);
     return 1;
 }
 
 sub volume_snapshot($class, $scfg, $storeid, $volname, $snapname, @) {
-    my $path = 'volumes/' . name_of($scfg, $volname) . '/snapshots/' . snapshot_of($snapname);
-    die "'$volname' has a snapshot '$snapname' already\n"
-        if client($scfg)->call(GET => $path, undef, unless => 'no_such_snapshot');
-    client($scfg)->call(PUT => $path);
+    die "'$volname' has a snapshot '$snapname' already\n" if has_snapshot($scfg, $volname, $snapname);
+    get($scfg, $volname)->take_snapshot(snapshot_of($snapname));
     return undef;
 }
 
 sub volume_snapshot_delete($class, $scfg, $storeid, $volname, $snapname, @) {
-    once_unused($scfg, DELETE => 'volumes/' . name_of($scfg, $volname) . '/snapshots/' . snapshot_of($snapname));
+    VOLUME->delete_snapshot(client($scfg), name_of($scfg, $volname), snapshot_of($snapname));
     return undef;
 }
 
+# Proxmox asks this of all of a VM's disks before it rolls one back. It stops the VM only afterwards.
+sub volume_rollback_is_possible($class, $scfg, $storeid, $volname, $snapname, @) {
+    die "'$volname' has no snapshot '$snapname'\n" if !has_snapshot($scfg, $volname, $snapname);
+    attachments($scfg)->end_others(get($scfg, $volname));
+    return 1;
+}
+
 sub volume_snapshot_rollback($class, $scfg, $storeid, $volname, $snapname, @) {
-    my $name = name_of($scfg, $volname);
-    attachments($scfg)->release($name);
-    my $to = { snapshot => snapshot_of($snapname), volume_id => get($scfg, $volname)->{id} };
-    once_unused($scfg, POST => "volumes/$name/rollback", $to);
+    my $volume = get($scfg, $volname);
+    my $to = { snapshot => snapshot_of($snapname), volume_id => $volume->{id} };
+    attachments($scfg)->change_detached($volume, POST => '/rollback', $to);
     return undef;
 }
 

@@ -44,7 +44,7 @@ sub new($class, $servers, $credentials, $patience_seconds = PATIENCE_SECONDS) {
     return bless { http => $http, servers => \@servers, patience_seconds => $patience_seconds }, $class;
 }
 
-# `$path` lies below /v1/. It returns undef for the error `unless`, and waits `seconds` for the error `wait_out` to pass.
+# `$path` lies below /v1/. It returns undef for the errors `unless`, and waits `seconds` for the error `wait_out` to pass.
 sub call($self, $method, $path, $body = undef, %how) {
     my ($servers, $began) = ($self->{servers}, clock_gettime(CLOCK_MONOTONIC));
     my $first = $preferred{"@$servers"} // 0;
@@ -59,7 +59,7 @@ sub call($self, $method, $path, $body = undef, %how) {
             $preferred{"@$servers"} = $nth;
             my $answer = length($response->{content}) ? decode_json($response->{content}) : {};
             my $error = $answer->{error} or return $answer;
-            return undef if $error->{code} eq ($how{unless} // '');
+            return undef if grep { $_ eq $error->{code} } ($how{unless} // [])->@*;
             $why = "Weir: $error->{message} ($error->{code})";
             if ($error->{code} eq ($how{wait_out} // '')) {
                 $patience = $how{seconds};

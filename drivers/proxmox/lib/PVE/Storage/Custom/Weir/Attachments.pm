@@ -10,6 +10,7 @@ use v5.36;
 use Digest::SHA qw(sha256);
 
 use PVE::Storage::Custom::Weir::Host;
+use PVE::Storage::Custom::Weir::Volume;
 
 use constant PATHS => 2;
 
@@ -18,13 +19,12 @@ sub new($class, $api, $node, $gateways) {
     return bless { api => $api, node => $node, gateways => $gateways }, $class;
 }
 
-my sub all($self, $name) {
-    my $volume = $self->{api}->call(GET => "volumes/$name", undef, unless => 'no_such_volume');
-    return $volume ? $volume->{attachments}->@* : ();
+my sub find($self, $name) {
+    return PVE::Storage::Custom::Weir::Volume->find($self->{api}, $name);
 }
 
-my sub own_among($self, @attachments) {
-    my ($own) = grep { ($_->{key} // '') eq $self->{node} } @attachments;
+my sub own_of($self, $volume) {
+    my ($own) = grep { ($_->{key} // '') eq $self->{node} } $volume ? $volume->{attachments}->@* : ();
     return $own;
 }
 
@@ -37,27 +37,43 @@ my sub choose_gateways($self, $name) {
     return [splice(@usable, 0, PATHS)];
 }
 
-my sub end($self, $name, $attachment) {
-    PVE::Storage::Custom::Weir::Host::disconnect($name, $attachment && $attachment->{nvme});
-    $self->{api}->call(DELETE => "volumes/$name/attachments/$self->{node}") if $attachment;
-}
-
 my sub is_in_use($attachment) {
     return $attachment && $attachment->{nvme} && PVE::Storage::Custom::Weir::Host::is_in_use($attachment->{nvme});
 }
 
+# Even if the node has no attachment, this calls off a request for one that was given up.
+my sub end_own($self, $volume, $query = '') {
+    my $own = own_of($self, $volume);
+    PVE::Storage::Custom::Weir::Host::disconnect($volume->{name}, $own && $own->{nvme});
+    return $volume->change(DELETE => "/attachments/$self->{node}$query");
+}
+
+my sub attach($self, $volume) {
+    PVE::Storage::Custom::Weir::Host::disconnect($volume->{name}, undef);
+    my $mode = $volume->{attachments}->@* ? 'migrate' : 'exclusive';
+    my $new = { gateways => choose_gateways($self, $volume->{name}), hypervisor => $self->{node}, mode => $mode };
+    return $volume->change(PUT => "/attachments/$self->{node}", $new, 'already_attached');
+}
+
 sub activate($self, $name) {
-    my @all = all($self, $name);
-    my $own = own_among($self, @all);
-    # A write through a later attachment would end this one, as when a guest migrates back to a node that has crashed.
-    if (!$own || $own != $all[-1] && !is_in_use($own)) {
-        end($self, $name, $own);
-        my $mode = @all ? 'migrate' : 'exclusive';
-        my $new = { gateways => choose_gateways($self, $name), hypervisor => $self->{node}, mode => $mode };
-        $own = $self->{api}->call(PUT => "volumes/$name/attachments/$self->{node}", $new);
-    }
+    my $volume = find($self, $name) or die "Weir has no volume '$name'\n";
+    my $first_revision = $volume->{attachments_revision};
+    my $own = $volume->settle(sub {
+        my $own = own_of($self, $volume) or return attach($self, $volume);
+        if ($own != $volume->{attachments}[-1] && !is_in_use($own)) {
+            # A write through a later attachment would end this one, as when a guest migrates back to a node that crashed.
+            end_own($self, $volume);
+        } elsif ($volume->{attachments_revision} == $first_revision) {
+            # It may be here only because a request to end it has not arrived yet.
+            $volume->call_off_requests();
+        } else {
+            return $own;
+        }
+        return undef;
+    });
     if (!$own->{nvme} || $own->{nvme}{tls_key}) {
-        end($self, $name, $own);
+        $volume = find($self, $name);
+        $volume->settle(sub { end_own($self, $volume) }) if $volume;
         die "Weir's gateways @{$own->{gateways}} serve no NVMe/TCP without TLS: each needs --nvme and --nvme-from\n";
     }
     PVE::Storage::Custom::Weir::Host::connect_to($name, $own->{nvme});
@@ -65,21 +81,42 @@ sub activate($self, $name) {
 
 # A disk that a program has open stays, since Proxmox also deactivates what a backup or a clone has done with.
 sub deactivate($self, $name) {
-    my $own = own_among($self, all($self, $name));
-    end($self, $name, $own) if !is_in_use($own);
+    my $volume = find($self, $name) or return PVE::Storage::Custom::Weir::Host::disconnect($name, undef);
+    $volume->settle(sub { is_in_use(own_of($self, $volume)) || end_own($self, $volume) });
 }
 
-# Also ends the attachments that other nodes have left behind, if the volume has no client.
-sub release($self, $name) {
-    $self->deactivate($name);
-    my @keys = map { ($_->{key} // '') =~ /^([\w.-]+)\z/a } all($self, $name);
-    return if !@keys || $self->{api}->call(GET => "volumes/$name/clients")->{clients}->@*;
-    $self->{api}->call(DELETE => "volumes/$name/attachments/$_") for @keys;
+# Ends one attachment that another node has left behind, or returns true if there is none. Only Weir can tell whether an
+# attachment is in use, since a guest may be waiting for a gateway that is silent.
+my sub has_no_others($self, $volume) {
+    my @keys = grep { $_ ne $self->{node} } map { $_->{key} // '' } $volume->{attachments}->@* or return 1;
+    @keys = map { /^([\w.-]+)\z/a ? $1 : die "'$volume->{name}' is in use: it was attached with `weir volume attach`\n" } @keys;
+    $volume->change(DELETE => "/attachments/$keys[-1]?if_unused=true");
+    return 0;
+}
+
+# Fails if another node uses the volume.
+sub end_others($self, $volume) {
+    $volume->settle(sub { has_no_others($self, $volume) });
+}
+
+# Ends all attachments, and then makes a change that needs that. It fails if any node uses the volume.
+sub change_detached($self, $volume, @change) {
+    $volume->settle(sub {
+        my $own = own_of($self, $volume);
+        die "'$volume->{name}' is in use on this node\n" if is_in_use($own);
+        has_no_others($self, $volume) or return undef;
+        if ($own) {
+            end_own($self, $volume, '?if_unused=true');
+            return undef;
+        }
+        PVE::Storage::Custom::Weir::Host::disconnect($volume->{name}, undef);
+        return $volume->change(@change);
+    });
 }
 
 # Returns once this node's disk has the size, if the node has the volume.
 sub await_size($self, $name, $bytes) {
-    my $own = own_among($self, all($self, $name));
+    my $own = own_of($self, find($self, $name));
     PVE::Storage::Custom::Weir::Host::await_size($own->{nvme}, $bytes) if $own && $own->{nvme};
 }
 
