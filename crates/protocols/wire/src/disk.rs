@@ -30,6 +30,8 @@ pub enum DiskState {
 pub const READ_ONLY: &str = "it can be read but not written";
 /// This is the reason if a disk's path is no longer the node's, so that only a command which names it may use it.
 pub const NOT_NAMED: &str = "the node's flags do not name its path";
+/// In every release, a node's refusal to add a disk has these words if the disk has another node's label.
+pub const OF_ANOTHER_NODE: &str = "belongs to another node";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErrorCounts {

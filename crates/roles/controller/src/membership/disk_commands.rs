@@ -19,6 +19,10 @@ use crate::extents::Extents;
 const FACTS_AWAITED_FOR: Duration = Duration::from_secs(6);
 
 impl Node {
+    pub fn has_reported_disks_since(&self, then: Instant) -> bool {
+        self.disks.reported_at > Some(then)
+    }
+
     /// Returns the failed or missing disk that a command gives up. An addition gives up the one that had its path.
     pub fn disk_given_up_by(&self, DiskCommand { path, action }: &DiskCommand) -> Option<&DiskReport> {
         let gives_up = matches!(action, DiskAction::Add { .. } | DiskAction::Remove);
@@ -72,6 +76,7 @@ impl Membership {
                 }
                 if matches!(action, DiskAction::Add { overwrite: true, .. })
                     && even_with_last_copies.get().is_none()
+                    && self[id].disks.strangers.contains_key(path)
                 {
                     self.check_no_other_node_lacks(cx.now, id, path)?;
                 }

@@ -105,24 +105,20 @@ impl Membership {
         }
     }
 
-    /// Fails if the disk at a node's path belongs to another node, and that one is not known to do without it.
-    pub(super) fn check_no_other_node_lacks(
-        &self,
-        now: Instant,
-        id: NodeId,
-        path: &str,
-    ) -> Result<(), AdminError> {
-        let Some(&identity) = self[id].disks.strangers.get(path) else { return Ok(()) };
+    /// The disk at a node's path has another's label. This fails unless its owner is known to do without it. If the
+    /// node has not reported the label, as none does before version 10, any other node may be the owner.
+    pub fn check_no_other_node_lacks(&self, now: Instant, id: NodeId, path: &str) -> Result<(), AdminError> {
+        let (name, identity) = (self[id].name(), self[id].disks.strangers.get(path));
         let may_lack_it = |node: &&Node| {
-            node.record.disk == identity
+            identity.map_or(node.name() != name, |&identity| node.record.disk == identity)
                 && !(node.record.forgotten && node.pieces.is_empty())
                 && (node.lacks_a_disk() || !node.can_vouch(now))
         };
         let Some(owner) = self.all.iter().find(may_lack_it).map(Node::name) else { return Ok(()) };
-        let name = self[id].name();
+        let is = if identity.is_some() { "is" } else { "may be" };
         Err(refusal!(
             LastCopy,
-            "{path} of {name} is a disk of {owner}: put it back, or first have {owner} give it up, or add --lose-data"
+            "{path} of {name} {is} a disk of {owner}: put it back, or first have {owner} give it up, or add --lose-data"
         )
         .disk(name, path))
     }

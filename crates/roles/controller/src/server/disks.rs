@@ -6,10 +6,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_core::NodeId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::admin::{CommandDisk, Outcome};
 use weir_wire::control::NotActive;
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState};
+use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, OF_ANOTHER_NODE};
 use weir_wire::node::Ping;
 use weir_wire::rejoin::RejoinNode;
 use weir_wire::{AdminError, ErrorCode, refusal};
@@ -32,6 +33,20 @@ pub async fn command_disk(leader: Rc<Leader>, call: CommandDisk) -> Outcome<()> 
         Ok(node) => node,
         Err(refusal) => return Ok(Err(refusal)),
     };
+    if let DiskAction::Add { tier, file_bytes, overwrite: true } = call.command.action {
+        // An addition that may erase nothing shows what is at the path now.
+        let action = DiskAction::Add { tier, file_bytes, overwrite: false };
+        match pass_on(&leader, node, &call.node, &DiskCommand { action, ..call.command.clone() }).await {
+            Ok(Ok(())) => return Ok(Ok(())),
+            Ok(Err(why)) if why.contains(OF_ANOTHER_NODE) && call.even_with_last_copies.get().is_none() => {
+                if let Err(refusal) = check_owner_does_without(&leader, node, &call).await? {
+                    return Ok(Err(refusal));
+                }
+            }
+            Ok(Err(_)) => {}
+            Err(silence) => return Ok(Err(silence)),
+        }
+    }
     let mut why = match pass_on(&leader, node, &call.node, &call.command).await {
         Ok(Ok(())) => return Ok(Ok(())),
         Ok(Err(why)) => why,
@@ -49,6 +64,25 @@ pub async fn command_disk(leader: Rc<Leader>, call: CommandDisk) -> Outcome<()> 
         why = format!("{why}. {stuck}");
     }
     Ok(Err(refusal!(DiskRefused, "{why}").disk(&call.node, &call.command.path)))
+}
+
+/// Waits for the node to report the label that it has just found, and checks that disk's owner.
+async fn check_owner_does_without(leader: &Rc<Leader>, node: NodeId, call: &CommandDisk) -> Outcome<()> {
+    // The first heartbeat may have been under way already.
+    for _ in 0..2 {
+        let since = leader.decide(|state| state.now());
+        while !leader.look(|state| state.nodes()[node].has_reported_disks_since(since)) {
+            if leader.host.now() - since > HEARD_WITHIN {
+                let silent = refusal!(NoAnswer, "{} has not reported whose disk that is", call.node);
+                return Ok(Err(silent.disk(&call.node, &call.command.path)));
+            }
+            leader.unless_deposed(leader.host.sleep(POLL)).await?;
+        }
+    }
+    let path = &call.command.path;
+    leader
+        .confirmed(leader.decide(|state| state.nodes().check_no_other_node_lacks(state.now(), node, path)))
+        .await
 }
 
 pub async fn rejoin_node(leader: Rc<Leader>, call: RejoinNode) -> Outcome<Vec<AdminError>> {

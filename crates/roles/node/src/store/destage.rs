@@ -5,7 +5,7 @@
 //!
 //! A destage that goes on where an earlier one ended has to write the page between them again, and a power loss could
 //! tear it. That page holds the end of one earlier slot, so the journal must have a copy of that slot first.
-//! A journal that has been overfull since the start may have no room for it, and the spindle's spare page is used instead.
+//! If the journal takes no writes, or has been overfull since the start, the spindle's spare page is used instead.
 
 use std::io;
 use std::ops::Range;
@@ -197,7 +197,7 @@ impl Store {
         };
         if self.catalog.borrow().backlog.address(piece, index).is_none() {
             if !self.journal_is_writable() {
-                return Err(NodeError::DiskFailed);
+                return Ok((slot, true));
             } else if !self.catalog.borrow_mut().begin_rewrite(piece, index) {
                 return Err(NodeError::Closed);
             }

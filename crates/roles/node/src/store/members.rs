@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use weir_core::DiskId;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_device::{Device, Tier};
 use weir_wire::node::Class;
@@ -19,7 +20,14 @@ const REVISIONS_PER_CHANGE: u64 = 1 << 16;
 impl Store {
     /// Puts a device to use. One that was once the node's comes back with its pieces, and any other is formatted. If a
     /// disk that is out of service has its path, that one is removed.
-    pub async fn add_disk(self: &Rc<Self>, device: Device, format_foreign: bool) -> Result<(), DiskError> {
+    ///
+    /// Only the controller knows whether another node needs its disk, so such a one must have the `reported` identity.
+    pub async fn add_disk(
+        self: &Rc<Self>,
+        device: Device,
+        format_foreign: bool,
+        reported: Option<DiskId>,
+    ) -> Result<(), DiskError> {
         let path = device.config().path.clone();
         let check_path = || match self.disk_at(&path) {
             _ if self.check_recovered().is_err() => Err(DiskError::NotReady),
@@ -48,7 +56,9 @@ impl Store {
                 Rc::new(Disk::unread(label.device, device, label.size_bytes))
             }
             _ => {
-                identity.check_formattable(&device, format_foreign)?;
+                let is_known = |label: Label| label.node == self.disk || Some(label.node) == reported;
+                identity
+                    .check_formattable(&device, format_foreign && identity.label().is_none_or(is_known))?;
                 Rc::new(format(&self.host, self.disk, device).await?)
             }
         };
@@ -169,9 +179,11 @@ impl Store {
         self.save_membership().await
     }
 
-    /// The pieces of a spindle that takes no writes are being moved, and may be the last good ones until then.
+    /// What lies on a disk that takes no writes is being moved, and may be the last good copy until then.
     fn is_still_read(&self, disk: &Disk) -> bool {
-        disk.is_readable() && self.catalog.borrow().pieces_on(disk.id).next().is_some()
+        let catalog = self.catalog.borrow();
+        let has_slots = self.membership.borrow().journal == Some(disk.id) && catalog.backlog.slots() > 0;
+        disk.is_readable() && (has_slots || catalog.pieces_on(disk.id).next().is_some())
     }
 
     /// Whether a disk at the path is out of service, and must not be closed yet.

@@ -359,6 +359,42 @@ fn a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full_is_not_r
     }
 }
 
+/// Piece 0 has five slots on its spindle, which end within a page, and five only on flash that takes no more writes.
+fn with_slots_on_worn_flash(spindles: DiskFaults) -> Rig {
+    let rig = Rig::small(1);
+    rig.append(0, 20, 0..5).unwrap();
+    while rig.drives("slow").iter().all(|drive| drive.find(needle(0, 4).as_bytes()).is_empty()) {
+        rig.world.run_for(SECOND);
+    }
+    rig.world.run_for(SECOND);
+    rig.append(0, 20, 5..10).unwrap();
+    rig.set_faults("slow", spindles);
+    rig.set_faults(FLASH, DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() });
+    assert!(rig.append(0, 20, 10..11).is_err());
+    rig.world.run_for(120 * SECOND);
+    rig
+}
+
+#[test]
+fn flash_that_takes_no_writes_is_emptied_and_then_removed_with_no_loss() {
+    let mut rig = with_slots_on_worn_flash(DiskFaults::default());
+    command(&rig, FLASH, DiskAction::Remove).unwrap();
+    rig.process.lose_power();
+    rig.restart();
+    rig.read(0, 0..10).unwrap();
+}
+
+#[test]
+fn flash_that_can_still_be_read_is_not_removed_or_replaced_with_slots_that_only_it_has() {
+    let rig = with_slots_on_worn_flash(DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() });
+    for action in
+        [DiskAction::Remove, DiskAction::Add { tier: Tier::Flash, file_bytes: None, overwrite: true }]
+    {
+        assert!(command(&rig, FLASH, action).is_err_and(|why| why.contains("can still be read")));
+        rig.read(0, 0..10).unwrap();
+    }
+}
+
 #[test]
 fn a_spindle_with_a_part_that_takes_no_writes_stays_out_of_service_until_that_part_does() {
     let rig = with_nine_pieces(Rig::small(1));

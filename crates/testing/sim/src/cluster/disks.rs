@@ -104,6 +104,13 @@ impl Cluster {
         self.disks[nodes[0]].swap_with(&self.disks[nodes[1]], path);
     }
 
+    /// Pulls a drive out of one node, and plugs it into another.
+    pub fn move_disk(&self, (from, old_path): (usize, &str), (to, new_path): (usize, &str)) {
+        let drive = self.disks[from].get(old_path).expect("only a drive that exists is moved");
+        self.disks[to].insert(new_path, drive.size_bytes()).restore(&drive.image());
+        drive.unplug();
+    }
+
     /// Does what [`Cluster::add_disk`] does, at a time when the node may be down, or may not have missed the old drive
     /// yet.
     pub(crate) fn try_replace_disk(&self, node: usize, path: &str) {

@@ -11,6 +11,8 @@ use crate::state::ControllerState;
 const MAX_DISKS_NAMED: usize = 8;
 /// Every disk has a bad sector now and then, and the count is never reset. Fewer errors than this are only listed.
 const WORRYING_ERRORS: u64 = 10;
+/// A node reports this much as used by a journal that has no slots.
+const EMPTY_JOURNAL_BYTES: u64 = 4096;
 
 impl ControllerState {
     pub(super) fn disk_warnings(&self) -> Vec<Warning> {
@@ -93,6 +95,7 @@ fn warning(owner: &Node, disk: &DiskReport, has_last_copies: bool) -> Option<War
         DiskState::Failed(why) => format!("Disk {path} of {node} has failed: {why}"),
         _ => format!("Disk {path} of {node} is missing, and is used again once it is plugged in or mounted"),
     };
+    let empty_bytes = if disk.tier == Tier::Flash { EMPTY_JOURNAL_BYTES } else { 0 };
     Some(match &disk.state {
         DiskState::Failed(why) if !disk.is_member() => {
             warning!(
@@ -100,9 +103,7 @@ fn warning(owner: &Node, disk: &DiskReport, has_last_copies: bool) -> Option<War
                 "{node} does not use a disk that its flags name: {why}. Give {add}, or take it out of them."
             )
         }
-        DiskState::Failed(why)
-            if disk.tier == Tier::Slow && disk.used_bytes > 0 && why.starts_with(READ_ONLY) =>
-        {
+        DiskState::Failed(why) if disk.used_bytes > empty_bytes && why.starts_with(READ_ONLY) => {
             warning!(
                 DiskFailed,
                 "{trouble}. Its pieces are being moved. Once it is empty, replace it with {add}, or give {remove}. To give \

@@ -7,6 +7,7 @@ use weir_core::compat::{ClusterVersion, UnknownFormat};
 use weir_core::size::Size;
 use weir_device::{Device, Tier};
 use weir_host::Host;
+use weir_wire::disk::OF_ANOTHER_NODE;
 use weir_wire::node::Class;
 
 use super::load::read_with_retries;
@@ -35,7 +36,7 @@ pub enum DiskError {
     #[error("{path} holds something else: if nobody needs that, erase it or give --overwrite")]
     Foreign { path: String },
     #[error(
-        "{path} belongs to another node, or to disks that this one had before: unless nobody needs what it holds, \
+        "{path} {OF_ANOTHER_NODE}, or to disks that this one had before: unless nobody needs what it holds, \
          put it back where it was"
     )]
     OtherNode { path: String, node: DiskId },

@@ -216,3 +216,24 @@ fn disks_that_two_nodes_have_exchanged_are_not_overwritten_and_serve_again_once_
         cluster.read_back(&volume, 1);
     }
 }
+
+#[test]
+fn a_stopped_nodes_disk_that_is_plugged_into_a_running_node_is_overwritten_only_once_it_is_given_up() {
+    for new in [Cluster::new, Cluster::before_upgrade] {
+        let (cluster, volume) = with_data(new(1, shape(5, 2)), 2);
+        let (owner, (path, tier)) = (cluster.first_extent_nodes()[0], FIRST_DISKS[0]);
+        let taker = (owner + 1) % 5;
+        cluster.process(Node(owner)).lose_power();
+        cluster.world.run_for(10 * SECOND);
+        cluster.move_disk((owner, path), (taker, "slow/moved"));
+
+        let add = DiskAction::Add { tier, file_bytes: None, overwrite: true };
+        let add = || cluster.command_disk(taker, "slow/moved", add).map_err(|why| why.code);
+        assert_eq!([add(), add()], [Err(ErrorCode::LastCopy); 2]);
+
+        crate::give_up(&cluster, owner);
+        cluster.world.run_for(120 * SECOND);
+        assert_eq!(add(), Ok(()));
+        cluster.read_back(&volume, 1);
+    }
+}
