@@ -3,7 +3,7 @@
 use weir_core::compat::{Added, Gate};
 use weir_wire::admin::CommandDisk;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
-use weir_wire::status::Status;
+use weir_wire::status::{NodeReport, NodeState, Status};
 use weir_wire::{Subject, WarningCode, refusal};
 
 use crate::nodes::find_node;
@@ -89,11 +89,15 @@ impl<'a> NodeDisk<'a> {
 
     async fn order_with(&self, action: DiskAction, lose_data: bool) -> Result<()> {
         let command = DiskCommand { path: self.path.clone(), action };
-        // A controller of release 0.2.0 makes no such check, and could not read the flag.
-        let even_with_last_copies = match lose_data && self.cell.is_led_by_this_release().await? {
-            true => Added::new(Gate::early(), ()),
-            false => Added::default(),
-        };
+        let mut even_with_last_copies = Added::default();
+        if matches!(action, DiskAction::Add { .. } | DiskAction::Remove) {
+            // A controller of release 0.2.0 does not look for last copies, and could not read the flag.
+            match (self.cell.is_led_by_this_release().await?, lose_data) {
+                (true, true) => even_with_last_copies = Added::new(Gate::early(), ()),
+                (false, false) => check_is_harmless(&self.cell.status().await?, self.node, &command)?,
+                _ => {}
+            }
+        }
         self.cell.order(&CommandDisk { node: self.node.into(), command, even_with_last_copies }).await
     }
 
@@ -142,4 +146,29 @@ impl<'a> NodeDisk<'a> {
         let late = refusal!(NoAnswer, "{node} has not reported the change to {path}: see `weir disk list`");
         Err(late.disk(node, path))
     }
+}
+
+/// Status does not say where an extent's pieces are. So a disk is given up or erased only while all other nodes are whole.
+fn check_is_harmless(status: &Status, node: &str, DiskCommand { path, action }: &DiskCommand) -> Result<()> {
+    let disks = &find_node(status, node)?.disks;
+    let may_destroy = matches!(action, DiskAction::Add { overwrite: true, .. })
+        || disks.is_empty()
+        || disks.iter().any(|disk| disk.path == *path && disk.is_lacked());
+    let is_whole = |other: &NodeReport| {
+        other.state == NodeState::Up
+            && !other.disks.is_empty()
+            && !other.disks.iter().any(DiskReport::is_lacked)
+    };
+    let doubt = match status.nodes.iter().find(|other| other.name != node && !is_whole(other)) {
+        _ if !may_destroy => return Ok(()),
+        Some(other) => format!("{} is away or lacks a disk", other.name),
+        None if status.warns(WarningCode::TooFewPieces) => "some extents have too few good pieces".into(),
+        None => return Ok(()),
+    };
+    Err(refusal!(
+        LastCopy,
+        "{path} of {node} may have the last copy of data, since {doubt}, and a controller of release 0.2.0 cannot tell: \
+         bring back what is away, upgrade the controllers, or add --lose-data"
+    )
+    .disk(node, path))
 }
