@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import logging
 import socket
 import ssl
 import time
@@ -10,7 +11,11 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode, urlsplit
 
+from .revocations import revoked_serials
+
 Json = dict[str, Any]
+
+LOG = logging.getLogger(__name__)
 
 USUAL_PORT = 7443
 # Only a server of the API has a certificate for this name, whatever else runs on its machine.
@@ -48,6 +53,7 @@ class Api:
         self._credentials = credentials
         self._patience_seconds = patience_seconds
         self._preferred = 0
+        self._revoked: set[int] | None = None
 
     def call(
         self,
@@ -82,7 +88,8 @@ class Api:
                 failure = WeirError(refusal["message"], refusal["code"])
                 if failure.code in wait_out:
                     patience = wait_seconds
-                elif not refusal["retry"]:
+                # With `rejected`, it is that server which the cluster does not accept.
+                elif not refusal["retry"] and failure.code != "rejected":
                     raise failure
             server, tries = (server + 1) % len(self._servers), tries + 1
             if time.monotonic() - began >= patience and tries >= len(self._servers):
@@ -100,12 +107,28 @@ class Api:
             raise WeirError(f"cannot use the credentials in {directory}: {error}") from error
         return context
 
+    def _read_revocations(self) -> set[int]:
+        """As in Weir's own roles, a list that is older, damaged or gone takes back no revocation."""
+        file = self._credentials / "ca-crl.pem"
+        try:
+            self._revoked = revoked_serials(file.read_text()) | (self._revoked or set())
+        except FileNotFoundError:
+            pass
+        except (OSError, ValueError) as error:
+            if self._revoked is None:
+                raise WeirError(f"cannot use {file}: {error}") from error
+            LOG.warning("cannot use %s, so the revocations stay as they were: %s", file, error)
+        return self._revoked or set()
+
     def _send(self, host: str, port: int, method: str, target: str, body: Json | None) -> Json:
-        context = self._context()
+        context, revoked = self._context(), self._read_revocations()
         with (
             socket.create_connection((host, port), CONNECT_SECONDS) as plain,
             context.wrap_socket(plain, server_hostname=SERVER_NAME) as secured,
         ):
+            certificate: Json = secured.getpeercert() or {}
+            if int(certificate["serialNumber"], 16) in revoked:
+                raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, "the server's certificate has been revoked")
             secured.settimeout(ANSWER_SECONDS)
             secured.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection = http.client.HTTPConnection(host, port)
