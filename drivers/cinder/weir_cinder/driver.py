@@ -85,7 +85,8 @@ class WeirDriver(driver.VolumeDriver):
             "multiattach": True,
             "online_extend_support": True,
             "QoS_support": True,
-            "sparse_copy_volume": True,
+            # With this, Cinder would skip zeros even where it copies a snapshot onto a volume that has been used.
+            "sparse_copy_volume": False,
             "shared_targets": False,
         }
 
