@@ -41,6 +41,10 @@ def _host_of(connector: Json | None) -> str | None:
     return (connector or {}).get("host") or None
 
 
+def _is_same_back_end(one: str, other: str | None) -> bool:
+    return bool(other and volume_utils.extract_host(one) == volume_utils.extract_host(other))
+
+
 @interface.volumedriver
 class WeirDriver(driver.VolumeDriver):
     """Serves Weir's volumes over NVMe/TCP."""
@@ -121,7 +125,8 @@ class WeirDriver(driver.VolumeDriver):
 
     @_translated()
     def retype(self, context: Any, volume: Any, new_type: Any, diff: Any, host: Any) -> bool:
-        if volume_utils.extract_host(host["host"]) != volume_utils.extract_host(volume.host):
+        is_own_cluster = host.get("cluster_name") and _is_same_back_end(host["cluster_name"], volume.cluster_name)
+        if not is_own_cluster and not _is_same_back_end(host["host"], volume.host):
             return False
         multiattach = volume_utils.is_multiattach_spec(volume_types.get_volume_type_extra_specs(new_type["id"]))
         return self._backend.retype(volume.name, multiattach, self._settings_of(new_type["id"]))
