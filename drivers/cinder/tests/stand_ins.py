@@ -44,6 +44,12 @@ class VolumeDriver:
         self.configuration = configuration
 
 
+class Volume(SimpleNamespace):
+    """A volume as it was sent to the volume service. Its present records are in `RECORDS`, under its `id`."""
+
+
+RECORDS: dict[str, list[SimpleNamespace]] = {}
+
 # The extra specs and the QoS specs of each volume type. An image's identifier is the path of its file.
 TYPES: dict[str, tuple[dict[str, str], dict[str, Any] | None]] = {}
 
@@ -68,6 +74,10 @@ def install() -> None:
         "cinder": SimpleNamespace(
             exception=SimpleNamespace(**{error.__name__: error for error in errors}),
             interface=SimpleNamespace(volumedriver=lambda driver: driver),
+            objects=SimpleNamespace(
+                Volume=Volume,
+                VolumeAttachmentList=SimpleNamespace(get_all_by_volume_id=lambda _context, it: list(RECORDS[it])),
+            ),
         ),
         "cinder.common": SimpleNamespace(constants=SimpleNamespace(NVMEOF_TCP="NVMe-TCP")),
         "cinder.image": SimpleNamespace(

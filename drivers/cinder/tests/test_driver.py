@@ -1,107 +1,30 @@
-"""The driver against a real local cluster, whose folder is $WEIR_CLUSTER. `real::cinder` starts one, and runs these.
+"""Cinder's calls, one at a time."""
 
-A host writes here through its attachment's NBD export, which has the same rights as its NVMe subsystem.
-"""
-
-import json
 import os
+import shutil
 import socket
 import subprocess
 import tempfile
-import unittest
 import uuid
 from pathlib import Path
-from types import SimpleNamespace
-from typing import Any
 
-import stand_ins
 from stand_ins import InvalidConnectorException, VolumeBackendAPIException, VolumeIsBusy
-
-stand_ins.install()
-
-from weir_cinder.driver import WeirDriver  # noqa: E402
-
-GIB = 1 << 30
-CLUSTER = Path(os.environ["WEIR_CLUSTER"])
-CREDENTIALS = CLUSTER / "tls/cinder"
-PROCESSES = {process["name"]: process for process in json.loads((CLUSTER / "processes.json").read_text())}
-BACK_END = {"host": "node@weir#pool"}
-stand_ins.TYPES |= {
-    "plain": ({}, None),
-    "shared": ({"multiattach": "<is> True"}, None),
-    "cheap": ({"weir:copies": "2"}, {"consumer": "back-end", "specs": {"total_iops_sec": "500"}}),
-    "mistyped": ({"weir:copys": "2"}, None),
-    "wordy": ({"weir:copies": "two"}, None),
-}
+from support import (
+    BACK_END,
+    CLUSTER,
+    CREDENTIALS,
+    GIB,
+    PROCESSES,
+    DriverCase,
+    can,
+    new_volume,
+    qemu_io,
+    start_driver,
+    weir,
+)
 
 
-def weir(*words: str) -> Any:
-    done = subprocess.run([os.environ["WEIR"], "--json", *words], check=True, capture_output=True)
-    return json.loads(done.stdout)
-
-
-def qemu_io(export: str, *arguments: str) -> list[str]:
-    host, port = PROCESSES["g0"]["nbd"].split(":")
-    tls = f"tls-creds-x509,id=tls,endpoint=client,dir={CREDENTIALS}"
-    image = f"driver=nbd,host={host},port={port},export={export},tls-creds=tls"
-    return ["qemu-io", "--object", tls, *arguments, "--image-opts", image]
-
-
-def can(export: str, action: str) -> bool:
-    read_only = ["-r"] if action.startswith("read") else []
-    return subprocess.run(qemu_io(export, *read_only, "-c", action), capture_output=True).returncode == 0
-
-
-def start_driver(**options: object) -> WeirDriver:
-    usual = {
-        "weir_api": [PROCESSES["a0"]["address"]],
-        "weir_credentials": str(CREDENTIALS),
-        "weir_nbd_address": PROCESSES["g0"]["nbd"],
-        "volume_dd_blocksize": "1M",
-    }
-    driver = WeirDriver(configuration=stand_ins.Configuration(**usual | options))
-    driver.do_setup(None)
-    driver.check_for_setup_error()
-    return driver
-
-
-def new_volume(size: int = 1, kind: str = "plain", project: str = "acme") -> SimpleNamespace:
-    return SimpleNamespace(
-        name=f"volume-{uuid.uuid4()}",
-        size=size,
-        project_id=project,
-        volume_type_id=kind,
-        multiattach=kind == "shared",
-        volume_attachment=[],
-        host=BACK_END["host"],
-    )
-
-
-class DriverTest(unittest.TestCase):
-    def setUp(self) -> None:
-        self.driver = start_driver()
-
-    def create(self, kind: str = "plain") -> SimpleNamespace:
-        volume = new_volume(kind=kind)
-        self.driver.create_volume(volume)
-        return volume
-
-    def snapshot(self, volume: SimpleNamespace) -> SimpleNamespace:
-        snapshot = SimpleNamespace(name=f"snapshot-{uuid.uuid4()}", volume_name=volume.name)
-        self.driver.create_snapshot(snapshot)
-        return snapshot
-
-    def attach(self, volume: SimpleNamespace, host: str) -> str:
-        """Returns the export that has the token of the subsystem."""
-        volume.volume_attachment.append(SimpleNamespace(connector={"host": host}))
-        nqn: str = self.driver.initialize_connection(volume, {"host": host})["data"]["target_nqn"]
-        return f"{volume.name}/{nqn.rpartition(':')[2]}"
-
-    def detach(self, volume: SimpleNamespace, host: str) -> bool:
-        is_shared = self.driver.terminate_connection(volume, {"host": host})
-        volume.volume_attachment.remove(SimpleNamespace(connector={"host": host}))
-        return is_shared
-
+class DriverTest(DriverCase):
     def test_clones_have_the_data_of_their_source_and_outlive_it(self) -> None:
         volume = self.create()
         self.assertTrue(can(volume.name, "write -P 1 0 64k"))
@@ -235,3 +158,55 @@ class DriverTest(unittest.TestCase):
                 self.create(kind)
         with self.assertRaisesRegex(VolumeBackendAPIException, "none of the gateways"):
             start_driver(weir_gateways=["g7"]).initialize_connection(self.create(), {"host": "h1"})
+
+    def test_cinder_is_not_told_to_skip_zeros_since_a_rebuild_copies_onto_a_used_volume(self) -> None:
+        self.assertFalse(self.driver._stats.get("sparse_copy_volume"))
+
+    def test_any_service_of_the_cluster_retypes_in_place(self) -> None:
+        volume = self.create()
+        volume.cluster_name = "all@weir#pool"
+        for cluster, is_retyped in [("all@other#pool", False), ("all@weir#pool", True)]:
+            target = {"host": "second@weir#pool", "cluster_name": cluster}
+            self.assertEqual(self.driver.retype(None, volume, {"id": "cheap"}, None, target), is_retyped)
+
+    def test_a_retype_keeps_an_operator_s_burst(self) -> None:
+        volume = self.create()
+        weir("volume", "cap", volume.name, "--ops", "100", "--burst", "30s")
+        self.driver.retype(None, volume, {"id": "cheap"}, None, BACK_END)
+        caps = weir("volume", "show", volume.name)["caps"]
+        self.assertEqual((caps["ops_per_second"], caps["burst_seconds"]), (500, 30))
+        self.driver.retype(None, volume, {"id": "plain"}, None, BACK_END)
+        self.assertIsNone(weir("volume", "show", volume.name)["caps"]["ops_per_second"])
+
+    def test_the_copy_that_a_retype_makes_is_shared_as_its_type_says(self) -> None:
+        for kind, is_shared in [("shared", True), ("plain", False)]:
+            copy = new_volume(kind=kind)
+            copy.multiattach = not is_shared
+            self.assertEqual(self.driver.create_volume(copy), {"multiattach": is_shared})
+            self.assertEqual(weir("volume", "show", copy.name)["shared"], is_shared)
+
+    def test_a_second_guest_is_refused_a_volume_that_only_cinder_takes_for_shared(self) -> None:
+        volume = self.create()
+        volume.multiattach = True
+        export = self.attach(volume, "h1")
+        for host in ("h2", "h1"):
+            with self.assertRaisesRegex(VolumeBackendAPIException, "is not shared"):
+                self.attach(volume, host, "vm2")
+        self.assertTrue(can(export, "write 0 4k"))
+
+    def test_a_revoked_server_is_not_believed_even_by_the_list_of_a_new_authority(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            own, old, new = (Path(folder, name) for name in ("own", "old", "new"))
+            shutil.copytree(CREDENTIALS, own)
+            shutil.copytree(CLUSTER / "tls/ca", old)
+            weir("ca", "revoke", "gateway", "g0", "--ca", str(old), "--yes")
+            shutil.copy(old / "ca-crl.pem", own)
+            driver = start_driver(weir_credentials=str(own))
+            weir("ca", "init", "--out", str(new), "--succeeds", str(old))
+            weir("ca", "revoke", "api", "a0", "--ca", str(new), "--yes")
+            for text in [(new / "ca-crl.pem").read_text(), (old / "ca-crl.pem").read_text(), "damaged"]:
+                (own / "ca-crl.pem").write_text(text)
+                with self.assertRaisesRegex(VolumeBackendAPIException, "has been revoked"):
+                    driver.create_volume(new_volume())
+            with self.assertRaisesRegex(VolumeBackendAPIException, "no revocation list"):
+                start_driver(weir_credentials=str(own))

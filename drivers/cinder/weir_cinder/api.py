@@ -1,12 +1,15 @@
-"""A client of Weir's HTTP API. Every request there is safe to repeat, so this repeats them at each server in turn."""
+"""A client of Weir's HTTP API. It repeats a request at each server in turn, which the guards of `volume` make safe."""
 
+import hashlib
 import http.client
 import json
 import logging
+import re
 import socket
 import ssl
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode, urlsplit
@@ -32,6 +35,23 @@ class WeirError(Exception):
     def __init__(self, message: str, code: str = "failed") -> None:
         super().__init__(message)
         self.code = code
+
+
+@contextmanager
+def unless(*codes: str) -> Iterator[None]:
+    """Leaves the block quietly at a refusal with one of these codes."""
+    try:
+        yield
+    except WeirError as error:
+        if error.code not in codes:
+            raise
+
+
+def plain_name(text: str) -> str:
+    """Returns a name that Weir takes for a tenant, a hypervisor or a key. Different texts get different names."""
+    if re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}", text):
+        return text
+    return hashlib.sha256(text.encode(errors="surrogatepass")).hexdigest()
 
 
 def split_address(address: str, usual_port: int) -> tuple[str, int]:

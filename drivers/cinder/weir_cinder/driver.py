@@ -1,19 +1,23 @@
-"""The class that `volume_driver` names. It only translates between Cinder's objects and `backend`."""
+"""The class that `volume_driver` names. It only translates between Cinder's objects and the other modules."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-from cinder import exception, interface
+from cinder import exception, interface, objects
 from cinder.common import constants
 from cinder.image import image_utils
 from cinder.volume import configuration, driver, volume_types, volume_utils
 from oslo_config import cfg
 
 from .api import Api, Json, WeirError
+from .attachments import Attachments
 from .backend import Backend, NewVolume
 from .images import Images
+from .leftovers import Leftovers
+from .records import Record, another_may_need
 from .settings import Settings
 
 OPTIONS = [
@@ -45,6 +49,23 @@ def _is_same_back_end(one: str, other: str | None) -> bool:
     return bool(other and volume_utils.extract_host(one) == volume_utils.extract_host(other))
 
 
+def _is_multiattach(type_id: str) -> bool:
+    return bool(volume_utils.is_multiattach_spec(volume_types.get_volume_type_extra_specs(type_id)))
+
+
+def _records(rows: Iterable[Any]) -> list[Record]:
+    return [
+        Record(it.id, it.instance_uuid or it.id, _host_of(it.connector), it.attach_status == "reserved") for it in rows
+    ]
+
+
+def _present_records(volume: Any) -> list[Record]:
+    """One of Cinder's objects has the records of the time when it was sent to this service."""
+    if isinstance(volume, objects.Volume):
+        return _records(objects.VolumeAttachmentList.get_all_by_volume_id(volume.obj_context, volume.id))
+    return _records(volume.volume_attachment)
+
+
 @interface.volumedriver
 class WeirDriver(driver.VolumeDriver):
     """Serves Weir's volumes over NVMe/TCP."""
@@ -63,7 +84,10 @@ class WeirDriver(driver.VolumeDriver):
     @_translated()
     def do_setup(self, context: Any) -> None:
         options, credentials = self.configuration, Path(self.configuration.weir_credentials)
-        self._backend = Backend(Api(options.weir_api, credentials), options.weir_gateways)
+        api = Api(options.weir_api, credentials)
+        self._attachments = Attachments(api, options.weir_gateways)
+        self._leftovers = Leftovers(self._attachments)
+        self._backend = Backend(api, self._attachments)
         self._images = Images(options.weir_nbd_address, credentials)
 
     def check_for_setup_error(self) -> None:
@@ -93,6 +117,8 @@ class WeirDriver(driver.VolumeDriver):
             "sparse_copy_volume": False,
             "shared_targets": False,
         }
+        # This is the only call that Cinder makes regularly.
+        self._leftovers.end_some()
 
     def _settings_of(self, type_id: str) -> Settings:
         qos = volume_types.get_volume_type_qos_specs(type_id)["qos_specs"]
@@ -101,19 +127,20 @@ class WeirDriver(driver.VolumeDriver):
         return Settings.of_type(extra_specs, limits, self.configuration.weir_copies)
 
     @_translated()
-    def _create(self, volume: Any, source: str | None) -> None:
-        settings = self._settings_of(volume.volume_type_id)
-        new = NewVolume(volume.name, volume.size, volume.project_id, bool(volume.multiattach), settings)
-        self._backend.create(new, source)
+    def _create(self, volume: Any, source: str | None) -> Json | None:
+        """The copy that a retype makes has the new type and the old volume's flag, which the result corrects."""
+        settings, multiattach = self._settings_of(volume.volume_type_id), _is_multiattach(volume.volume_type_id)
+        self._backend.create(NewVolume(volume.name, volume.size, volume.project_id, multiattach, settings), source)
+        return None if multiattach == bool(volume.multiattach) else {"multiattach": multiattach}
 
-    def create_volume(self, volume: Any) -> None:
-        self._create(volume, None)
+    def create_volume(self, volume: Any) -> Json | None:
+        return self._create(volume, None)
 
-    def create_volume_from_snapshot(self, volume: Any, snapshot: Any) -> None:
-        self._create(volume, f"{snapshot.volume_name}@{snapshot.name}")
+    def create_volume_from_snapshot(self, volume: Any, snapshot: Any) -> Json | None:
+        return self._create(volume, f"{snapshot.volume_name}@{snapshot.name}")
 
-    def create_cloned_volume(self, volume: Any, src_vref: Any) -> None:
-        self._create(volume, src_vref["name"])
+    def create_cloned_volume(self, volume: Any, src_vref: Any) -> Json | None:
+        return self._create(volume, src_vref["name"])
 
     def delete_volume(self, volume: Any) -> None:
         with _translated(busy=exception.VolumeIsBusy(volume_name=volume.name)):
@@ -128,8 +155,7 @@ class WeirDriver(driver.VolumeDriver):
         is_own_cluster = host.get("cluster_name") and _is_same_back_end(host["cluster_name"], volume.cluster_name)
         if not is_own_cluster and not _is_same_back_end(host["host"], volume.host):
             return False
-        multiattach = volume_utils.is_multiattach_spec(volume_types.get_volume_type_extra_specs(new_type["id"]))
-        return self._backend.retype(volume.name, multiattach, self._settings_of(new_type["id"]))
+        return self._backend.retype(volume.name, _is_multiattach(new_type["id"]), self._settings_of(new_type["id"]))
 
     @_translated()
     def accept_transfer(self, context: Any, volume: Any, new_user: str, new_project: str) -> None:
@@ -158,6 +184,8 @@ class WeirDriver(driver.VolumeDriver):
         with image_utils.temporary_file() as raw:
             block = self.configuration.volume_dd_blocksize
             image_utils.fetch_to_raw(context, image_service, image_id, raw, block, size=volume.size, run_as_root=False)
+            if not any(it.host for it in _present_records(volume)):
+                self._backend.release(volume.name)
             self._images.write(Path(raw), volume.name)
 
     @_translated()
@@ -173,19 +201,25 @@ class WeirDriver(driver.VolumeDriver):
     @_translated()
     def initialize_connection(self, volume: Any, connector: Json, **_: Any) -> Json:
         self.validate_connector(connector)
-        return {"driver_volume_type": "nvmeof", "data": self._backend.attach(volume.name, connector["host"])}
+        host, records = connector["host"], partial(_present_records, volume)
+        self._leftovers.forget(volume.name, host)
+        try:
+            return {"driver_volume_type": "nvmeof", "data": self._attachments.attach(volume.name, host, records)}
+        except WeirError:
+            self._leftovers.suspect(volume.name, host, records)
+            raise
 
     @_translated()
     def terminate_connection(self, volume: Any, connector: Json | None, **_: Any) -> bool:
-        """Returns whether another guest on that host still uses the connection. No connector means all hosts."""
-        if connector:
-            self.validate_connector(connector)
-        host = _host_of(connector)
-        # The attachment that is ending is still among these.
-        is_shared = host is not None and sum(_host_of(it.connector) == host for it in volume.volume_attachment) > 1
-        if not is_shared:
-            self._backend.detach(volume.name, host)
-        return is_shared
+        """Returns whether another guest on that host may still use the connection. No connector means all hosts."""
+        if not connector:
+            return not self._attachments.detach(volume.name, None)
+        self.validate_connector(connector)
+        host, sent, records = connector["host"], _records(volume.volume_attachment), partial(_present_records, volume)
+        if self._attachments.detach(volume.name, host, lambda: another_may_need(host, sent, records())):
+            return False
+        self._leftovers.suspect(volume.name, host, records)
+        return True
 
     def create_export(self, context: Any, volume: Any, connector: Json) -> None:
         """An attachment is its own export, and Weir keeps it through any restart."""

@@ -1,0 +1,205 @@
+"""Calls that overlap, requests that arrive late, and gateways that are silent."""
+
+import os
+import signal
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+from unittest.mock import patch
+
+import stand_ins
+from stand_ins import VolumeBackendAPIException, VolumeIsBusy
+from support import BACK_END, PROCESSES, DriverCase, can, qemu_io, reserve, start_driver, weir
+from weir_cinder.api import Api, Json, WeirError
+
+Send = Callable[[], Json]
+
+
+@contextmanager
+def intercepted(handle: Callable[[str, str, Send], Json]) -> Iterator[None]:
+    """Passes the method and the target of each request to `handle`, which decides when it is sent."""
+    send = Api._send
+
+    def instead(api: Api, host: str, port: int, method: str, target: str, body: Any) -> Json:
+        return handle(method, target, partial(send, api, host, port, method, target, body))
+
+    with patch.object(Api, "_send", instead):
+        yield
+
+
+def copies_of_requests(call: Callable[[], object]) -> list[Send]:
+    """Makes the call, and returns what paused servers might still hold of it."""
+    held = []
+
+    def handle(_method: str, _target: str, send: Send) -> Json:
+        held.append(send)
+        return send()
+
+    with intercepted(handle):
+        call()
+    return held
+
+
+def deliver(requests: list[Send]) -> None:
+    for send in requests:
+        send()
+
+
+class RaceTest(DriverCase):
+    def given_up(self, part: str, call: Callable[[], object]) -> list[Send]:
+        """Fails the call at the request that has this part in its target, and returns that unsent."""
+        held = []
+
+        def handle(_method: str, target: str, send: Send) -> Json:
+            if part not in target:
+                return send()
+            held.append(send)
+            raise WeirError("no server has answered", "no_answer")
+
+        with intercepted(handle), self.assertRaisesRegex(VolumeBackendAPIException, "no_answer"):
+            call()
+        return held
+
+    def test_a_late_detach_leaves_the_next_attachment(self) -> None:
+        volume = self.create()
+        self.attach(volume, "h1")
+        late = copies_of_requests(lambda: self.detach(volume, "h1"))
+        export = self.attach(volume, "h1")
+        deliver(late)
+        self.assertTrue(can(export, "write 0 4k"))
+
+    def test_a_detach_that_was_given_up_leaves_an_attachment_that_has_been_given_again(self) -> None:
+        volume = self.create()
+        self.attach(volume, "h1")
+        late = self.given_up("/attachments/h1", lambda: self.detach(volume, "h1"))
+        export = self.attach(volume, "h1")
+        deliver(late)
+        self.assertTrue(can(export, "write 0 4k"))
+
+    def test_a_revert_and_a_deletion_that_were_given_up_leave_later_writes(self) -> None:
+        volume = self.create()
+        snapshot = self.snapshot(volume)
+        late = self.given_up("/rollback", lambda: self.driver.revert_to_snapshot(None, volume, snapshot))
+        late += self.given_up("with_snapshots", lambda: self.driver.delete_volume(volume))
+        self.assertTrue(can(self.attach(volume, "h1"), "write -P 1 0 4k"))
+        self.detach(volume, "h1")
+        deliver(late)
+        self.assertTrue(can(volume.name, "read -P 1 0 4k"))
+
+    def test_late_requests_leave_later_settings_and_snapshots(self) -> None:
+        volume = self.create()
+        snapshot = self.snapshot(volume)
+        late = copies_of_requests(lambda: self.driver.delete_snapshot(snapshot))
+        self.driver.create_snapshot(snapshot)
+        late += copies_of_requests(lambda: self.driver.accept_transfer(None, volume, "user", "second"))
+        self.driver.accept_transfer(None, volume, "user", "third")
+        late += self.given_up("/policy", lambda: self.driver.retype(None, volume, {"id": "cheap"}, None, BACK_END))
+        self.driver.retype(None, volume, {"id": "plain"}, None, BACK_END)
+        deliver(late)
+        shown = weir("volume", "show", volume.name)
+        self.assertEqual((shown["snapshots"], shown["tenant"], shown["copies"]), (1, "third", 3))
+
+    def test_a_guest_does_not_move_onto_an_attachment_that_its_own_write_ends(self) -> None:
+        for has_record in (False, True):
+            with self.subTest(has_record=has_record):
+                volume = self.create()
+                self.attach(volume, "h2")
+                if not has_record:
+                    volume.volume_attachment.clear()
+                source, target = self.attach(volume, "h3"), self.attach(volume, "h2")
+                self.assertTrue(can(source, "write 0 4k"))
+                self.detach(volume, "h3")
+                self.assertTrue(can(target, "write 0 4k"))
+
+    def test_a_guest_that_arrives_at_any_point_of_its_neighbour_s_detach_keeps_its_disk(self) -> None:
+        for method in ("GET", "DELETE"):
+            for is_saved in (False, True):
+                with self.subTest(before=method, is_saved=is_saved):
+                    self.arrive_during_detach(method, is_saved)
+
+    def arrive_during_detach(self, before: str, is_saved: bool) -> None:
+        volume, exports, awaited = self.create("shared"), [], {before}
+        self.attach(volume, "h1")
+        stand_ins.RECORDS[volume.name] = records = volume.volume_attachment
+        sent = stand_ins.Volume(id=volume.name, name=volume.name, obj_context=None, volume_attachment=list(records))
+
+        def handle(method: str, _target: str, send: Send) -> Json:
+            if method in awaited:
+                awaited.clear()
+                exports.append(self.attach(volume, "h1", "vm2"))
+                if not is_saved:
+                    records[-1].connector, records[-1].attach_status = None, "reserved"
+            return send()
+
+        other_service = start_driver()
+        with intercepted(handle):
+            other_service.terminate_connection(sent, {"host": "h1"})
+        self.assertTrue(can(exports[0], "write 0 4k"))
+
+    def test_a_guest_s_own_reservation_does_not_keep_its_old_host_attached(self) -> None:
+        volume = self.create("shared")
+        export = self.attach(volume, "h1")
+        reserve(volume, "vm1")
+        self.assertFalse(self.detach(volume, "h1") or can(export, "write 0 4k"))
+
+    def test_what_two_detaches_leave_to_each_other_is_ended_at_the_next_report_or_by_a_revert(self) -> None:
+        volume = self.create("shared")
+        revert = partial(start_driver().revert_to_snapshot, None, volume, self.snapshot(volume))
+        for end in (self.driver._update_volume_stats, revert):
+            export, _ = (self.attach(volume, "h1", guest) for guest in ("vm1", "vm2"))
+            for _nth in range(2):
+                self.driver.terminate_connection(volume, {"host": "h1"})
+            self.driver._update_volume_stats()
+            self.assertTrue(can(export, "write 0 4k"))
+            volume.volume_attachment.clear()
+            end()
+            self.assertFalse(can(export, "write 0 4k"))
+
+    def test_an_attach_that_was_given_up_is_called_off_at_the_next_report(self) -> None:
+        volume = self.create()
+        late = self.given_up("/attachments/h1", lambda: self.attach(volume, "h1"))
+        volume.volume_attachment.clear()
+        self.driver._update_volume_stats()
+        deliver(late)
+        self.assertIsNone(weir("volume", "show", volume.name)["attachment"])
+
+    def connect_guest(self, export: str) -> None:
+        guest = self.enterContext(subprocess.Popen(qemu_io(export), stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        assert guest.stdout and guest.stdout.read(1), "its prompt comes once it has connected"
+
+    def test_a_deletion_spares_a_guest_that_is_between_connections(self) -> None:
+        volume = self.create()
+        away = [export := self.attach(volume, "h1")]
+
+        def handle(_method: str, target: str, send: Send) -> Json:
+            answer = send()
+            if "/clients" in target and away:
+                self.connect_guest(away.pop())
+            return answer
+
+        with intercepted(handle), self.assertRaises(VolumeIsBusy):
+            self.driver.delete_volume(volume)
+        self.assertTrue(can(export, "write 0 4k"))
+
+    def test_a_deletion_spares_a_guest_that_comes_at_the_last_moment_to_a_gateway_that_falls_silent(self) -> None:
+        volume = self.create()
+        export = self.attach(volume, "h1")
+
+        def handle(method: str, target: str, send: Send) -> Json:
+            if method != "DELETE" or not target.partition("?")[0].endswith(("/attachments", "/h1")):
+                return send()
+            self.connect_guest(export)
+            os.kill(PROCESSES["g0"]["pid"], signal.SIGSTOP)
+            try:
+                send()
+            finally:
+                os.kill(PROCESSES["g0"]["pid"], signal.SIGCONT)
+            self.assertTrue(can(export, "read 0 4k"))
+            self.connect_guest(export)
+            return send()
+
+        with intercepted(handle), self.assertRaises(VolumeIsBusy):
+            self.driver.delete_volume(volume)
+        self.assertTrue(can(export, "write 0 4k"))

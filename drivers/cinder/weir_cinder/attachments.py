@@ -1,0 +1,157 @@
+"""Gives volumes to hosts, and takes them back.
+
+An attach and a detach may run at once, in different services. An attach always raises the volume's revision, and its
+record exists before that. A detach reads the revision first, and the records next. So either it sees the newcomer's
+record, or Weir refuses it and it looks again, or it is done before the attach takes its last look.
+"""
+
+import hashlib
+import logging
+import time
+from collections.abc import Callable, Sequence
+
+from .api import Api, Json, WeirError, plain_name, split_address, unless
+from .records import ReadRecords, Record
+from .volume import LINGER_SECONDS, Volume
+
+LOG = logging.getLogger(__name__)
+
+PATHS = 2
+NVME_PORT = 4420
+# A gateway that is restarted is back within this time.
+RESTART_SECONDS = 3
+# Linux tries a lost path again every 10 s.
+RECONNECT_SECONDS = 12
+POLL_SECONDS = 0.5
+MAX_CHOICES = 5
+
+
+class Attachments:
+    def __init__(self, api: Api, gateways: Sequence[str] = ()) -> None:
+        """Without `gateways`, any that is running is used."""
+        self._api = api
+        self._gateways = gateways
+
+    def attach(self, name: str, host: str, records: ReadRecords) -> Json:
+        """Returns what os-brick's `nvmeof` connector needs.
+
+        A volume that is not shared gets a second host only to move its guest there. So the first host goes on writing
+        until the second does, and then can write no more.
+        """
+        key, volume = plain_name(host), Volume(self._api, name)
+        first_revision = volume.seen["attachments_revision"]
+
+        def step() -> Json:
+            if _find(volume, key) and volume.seen["attachments_revision"] == first_revision:
+                volume.call_off_earlier_requests()
+            if volume.attachments and not volume.seen["shared"]:
+                _prepare_move(volume, host, records())
+            return _find(volume, key) or self._make(volume, host)
+
+        attachment = volume.decide(step)
+        target = attachment["nvme"]
+        if target is None or target["tls_key"] is not None:
+            self.detach(name, host)
+            gateways = ", ".join(attachment["gateways"])
+            raise WeirError(f"the gateways {gateways} serve no NVMe/TCP without TLS: each needs --nvme and --nvme-from")
+        portals = [split_address(portal, NVME_PORT) for portal in target["portals"]]
+        return {
+            "target_nqn": target["nqn"],
+            "vol_uuid": target["uuid"],
+            "portals": [(address, str(port), "tcp") for address, port in portals],
+            "discard": True,
+        }
+
+    def detach(
+        self, name: str, host: str | None, is_needed: Callable[[], bool] = lambda: False, if_unused: bool = False
+    ) -> bool:
+        """Ends that host's attachment, or without a host all, unless it is needed. Returns whether it has ended."""
+        with unless("no_such_volume"):
+            volume = Volume(self._api, name)
+
+            def step() -> bool:
+                if is_needed():
+                    return False
+                volume.detach(None if host is None else plain_name(host), if_unused)
+                return True
+
+            return volume.decide(step)
+        return True
+
+    def end_leftovers(self, volume: Volume) -> None:
+        """Ends all attachments of a volume that Cinder takes for detached, or none. An operator's have no key."""
+        if volume.attachments and all(it["key"] for it in volume.attachments):
+            self._await_returning_hosts(volume)
+            volume.detach(None, if_unused=True)
+            volume.look()
+
+    def _await_returning_hosts(self, volume: Volume) -> None:
+        """Weir cannot see a host that is between connections, so each gets the time and the gateways to come back."""
+        gateways = {gateway for it in volume.attachments for gateway in it["gateways"]}
+        began = quiet_since = time.monotonic()
+        while time.monotonic() - quiet_since < RECONNECT_SECONDS:
+            heard = volume.get("clients")
+            away = gateways - (set(self._running()) - set(heard["silent_gateways"]))
+            if heard["clients"] or away:
+                quiet_since = time.monotonic()
+            if quiet_since - began > LINGER_SECONDS:
+                why = "has a client" if heard["clients"] else f"a host may be waiting for {', '.join(sorted(away))}"
+                advice = "If no guest needs it, use `weir volume detach`"
+                raise WeirError(f"'{volume.name}' is still attached, and {why}. {advice}", "volume_in_use")
+            time.sleep(POLL_SECONDS)
+
+    def _make(self, volume: Volume, host: str) -> Json:
+        key = plain_name(host)
+        mode = "migrate" if volume.attachments and not volume.seen["shared"] else "exclusive"
+
+        def choose_and_attach() -> Json:
+            return volume.attach(key, {"gateways": self._choose(volume.name, host), "hypervisor": key, "mode": mode})
+
+        # A gateway may stop just after it has been chosen.
+        for _ in range(MAX_CHOICES - 1):
+            with unless("no_such_gateway"):
+                return choose_and_attach()
+            time.sleep(POLL_SECONDS)
+        return choose_and_attach()
+
+    def _choose(self, name: str, host: str) -> list[str]:
+        """Prefers a gateway on the host itself. Otherwise a volume always gets the same ones while they run, so the
+        hosts that share it use one owner."""
+        wanted, deadline = min(PATHS, len(self._gateways) or PATHS), time.monotonic() + RESTART_SECONDS
+        while True:
+            usable = [gateway for gateway in self._running() if not self._gateways or gateway in self._gateways]
+            if len(usable) >= wanted or time.monotonic() >= deadline:
+                break
+            time.sleep(POLL_SECONDS)
+        if not usable:
+            raise WeirError("none of the gateways for OpenStack is running", "no_such_gateway")
+        if len(usable) < wanted:
+            LOG.warning("%s gets only one path to %s, since no gateway but %s is running", host, name, usable[0])
+
+        def rank(gateway: str) -> tuple[bool, bytes]:
+            return gateway not in (host, host.partition(".")[0]), hashlib.sha256(f"{name} {gateway}".encode()).digest()
+
+        return sorted(usable, key=rank)[:PATHS]
+
+    def _running(self) -> list[str]:
+        return list(self._api.call("GET", "gateways")["running"])
+
+
+def _find(volume: Volume, key: str) -> Json | None:
+    return next((it for it in volume.attachments if it["key"] == key), None)
+
+
+def _prepare_move(volume: Volume, host: str, records: Sequence[Record]) -> None:
+    """Refuses a second guest, and ends an old attachment of the host that the guest's next write would end."""
+    if len({it.guest for it in records}) > 1:
+        raise WeirError(
+            f"'{volume.name}' is not shared, so a second guest would take it from the first. "
+            "Retype it to multi-attach with --migration-policy on-demand"
+        )
+    key, keys = plain_name(host), [it["key"] for it in volume.attachments]
+    later = keys[keys.index(key) + 1 :] if key in keys else []
+    known = {plain_name(it.host) for it in records if it.host}
+    is_moving_back = any(it.is_reserved for it in records) and not known.isdisjoint(later)
+    if later and (key not in known or is_moving_back):
+        volume.detach(key, if_unused=True)
+        volume.look()
