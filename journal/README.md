@@ -300,6 +300,13 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-late-write-after-completion](bug-late-write-after-completion.md): completing a migration let a write of its earlier try replace an acknowledged one
 - [bug-deletion-in-steps](bug-deletion-in-steps.md): a refused deletion destroyed snapshots, and a purge could stop halfway
 - [bug-limits-undo-each-other](bug-limits-undo-each-other.md): confirmed quotas and caps undid each other
+- [bug-cinder-late-requests](bug-cinder-late-requests.md): a late request of the Cinder driver took a running guest's disk
+- [bug-cinder-ends-a-waiting-guest](bug-cinder-ends-a-waiting-guest.md): Cinder deleted a volume under a guest whose gateway was silent
+- [bug-cinder-calls-at-once](bug-cinder-calls-at-once.md): calls at once for a multi-attach volume ended the wrong attachment, or none
+- [bug-cinder-doomed-attachment](bug-cinder-doomed-attachment.md): Cinder moved a guest onto an attachment that the guest's own write ended
+- [bug-cinder-rebuild-keeps-bytes](bug-cinder-rebuild-keeps-bytes.md): a rebuild from a snapshot kept bytes that were written later
+- [bug-cinder-retypes](bug-cinder-retypes.md): retypes in Cinder let a second guest take the disk, failed, or erased a burst
+- [bug-cinder-revoked-server](bug-cinder-revoked-server.md): the Cinder driver believed an API server whose key was revoked
 - [bug-attach-by-key](bug-attach-by-key.md): a forced attach fenced nobody, and an attach landed after its detach
 - [bug-abort-beside-a-lingering-source](bug-abort-beside-a-lingering-source.md): a repeated abort took the running guest's disk
 - [bug-unchecked-lists-and-names](bug-unchecked-lists-and-names.md): one list took gigabytes, a gateway's name forged log lines, and a tenant's admin could not attach

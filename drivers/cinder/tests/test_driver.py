@@ -202,7 +202,7 @@ class DriverTest(DriverCase):
             weir("ca", "revoke", "gateway", "g0", "--ca", str(old), "--yes")
             shutil.copy(old / "ca-crl.pem", own)
             driver = start_driver(weir_credentials=str(own))
-            weir("ca", "init", "--out", str(new), "--succeeds", str(old))
+            weir("ca", "create", str(new), "--succeeds", str(old))
             weir("ca", "revoke", "api", "a0", "--ca", str(new), "--yes")
             for text in [(new / "ca-crl.pem").read_text(), (old / "ca-crl.pem").read_text(), "damaged"]:
                 (own / "ca-crl.pem").write_text(text)

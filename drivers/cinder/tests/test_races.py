@@ -169,6 +169,15 @@ class RaceTest(DriverCase):
         guest = self.enterContext(subprocess.Popen(qemu_io(export), stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         assert guest.stdout and guest.stdout.read(1), "its prompt comes once it has connected"
 
+    def test_a_migration_s_source_that_asks_again_keeps_its_attachment(self) -> None:
+        volume = self.create()
+        source, _ = self.attach(volume, "h1"), self.attach(volume, "h2")
+        self.driver.initialize_connection(volume, {"host": "h1"})
+        self.connect_guest(source)
+        volume.volume_attachment.clear()
+        self.driver.initialize_connection(volume, {"host": "h1"})
+        self.assertTrue(can(source, "write 0 4k"))
+
     def test_a_deletion_spares_a_guest_that_is_between_connections(self) -> None:
         volume = self.create()
         away = [export := self.attach(volume, "h1")]

@@ -9,6 +9,7 @@ import hashlib
 import logging
 import time
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 
 from .api import Api, Json, WeirError, plain_name, split_address, unless
 from .records import ReadRecords, Record
@@ -151,7 +152,9 @@ def _prepare_move(volume: Volume, host: str, records: Sequence[Record]) -> None:
     key, keys = plain_name(host), [it["key"] for it in volume.attachments]
     later = keys[keys.index(key) + 1 :] if key in keys else []
     known = {plain_name(it.host) for it in records if it.host}
-    is_moving_back = any(it.is_reserved for it in records) and not known.isdisjoint(later)
-    if later and (key not in known or is_moving_back):
-        volume.detach(key, if_unused=True)
+    is_moving = any(it.is_reserved for it in records)
+    if later and (key not in known or (is_moving and not known.isdisjoint(later))):
+        # With Cinder's older calls, which save no host, Nova asks again for the connection that its guest is using.
+        with nullcontext() if is_moving else unless("volume_in_use"):
+            volume.detach(key, if_unused=True)
         volume.look()

@@ -97,7 +97,7 @@ def _apply(volume: Volume, settings: Settings) -> None:
         if (volume.seen["copies"], volume.seen["stripe"] or "none") != (settings.copies, stripe):
             volume.set("policy", {"copies": settings.copies, "stripe": stripe})
         if any(volume.seen["caps"][key] != cap for key, cap in caps.items()):
-            # No type sets a burst, so it is an operator's, and stays for as long as there is a cap.
-            volume.set("caps", volume.seen["caps"] | caps if any(caps.values()) else caps)
+            # No type sets a burst, so it is an operator's. The API would lift one that is left out.
+            volume.set("caps", volume.seen["caps"] | caps)
 
     volume.decide(step)
