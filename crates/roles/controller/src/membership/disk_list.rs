@@ -65,6 +65,10 @@ impl Node {
         self.has(Tier::Slow, Service::Active)
     }
 
+    pub(super) fn has_spindle_for_new_pieces(&self) -> bool {
+        self.listed(Tier::Slow, Service::Active).any(|disk| !self.disks.astray.contains(&disk.path))
+    }
+
     pub(super) fn drains_its_last_spindles(&self) -> bool {
         !self.has_active_spindle()
             && (self.has(Tier::Slow, Service::Draining) || self.has(Tier::Slow, Service::DrainOrdered))

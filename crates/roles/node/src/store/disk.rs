@@ -135,6 +135,16 @@ impl Disk {
         *self.condition.borrow() == Condition::Working
     }
 
+    /// Whether it gets no new data, and what it holds is moved.
+    pub fn is_being_left(&self) -> bool {
+        self.is_draining.get() || self.is_astray.get()
+    }
+
+    /// The room of one that is astray still counts, so that writes wait for its path and are not refused.
+    pub fn is_in_service(&self) -> bool {
+        matches!(*self.condition.borrow(), Condition::Working | Condition::Full(_)) && !self.is_draining.get()
+    }
+
     pub fn is_readable(&self) -> bool {
         matches!(*self.condition.borrow(), Condition::Working | Condition::Full(_) | Condition::ReadOnly(_))
     }

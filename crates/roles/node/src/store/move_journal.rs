@@ -70,7 +70,7 @@ impl Store {
 
     fn may_leave(&self, journal: &Disk) -> bool {
         if journal.is_working() {
-            journal.is_draining.get()
+            journal.is_being_left()
         } else {
             journal.is_loaded() && self.spare_flash().is_some()
         }
@@ -129,10 +129,7 @@ impl Store {
     fn spare_flash(&self) -> Option<Rc<Disk>> {
         let journal = self.membership.borrow().journal;
         let is_spare = |disk: &Rc<Disk>| {
-            disk.tier == Tier::Flash
-                && disk.is_working()
-                && !disk.is_draining.get()
-                && Some(disk.id) != journal
+            disk.tier == Tier::Flash && disk.is_working() && !disk.is_being_left() && Some(disk.id) != journal
         };
         self.disks().into_iter().filter(is_spare).max_by_key(|disk| disk.size_bytes)
     }

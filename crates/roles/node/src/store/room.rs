@@ -55,7 +55,7 @@ impl Room {
     }
 
     pub fn is_writable(&self) -> bool {
-        self.disk.permit().is_ok()
+        self.disk.permit().is_ok() && !self.disk.is_astray.get()
     }
 
     pub fn is_draining(&self) -> bool {

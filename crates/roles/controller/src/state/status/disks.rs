@@ -131,7 +131,8 @@ fn warning(owner: &Node, disk: &DiskReport, has_last_copies: bool) -> Option<War
         _ if owner.disks.astray.contains(path) => warning!(
             DiskPathChanged,
             "The path {path} of {node} no longer leads to the disk that is in service there, so the next start will \
-             miss that disk. Bring its mount or link back, or empty it with `weir disk drain {node} {path}`."
+             miss that disk. It gets no new data, and what it holds is being moved. Bring its mount or link back, or \
+             give `weir disk drain {node} {path}` and remove it."
         ),
         DiskState::Active if disk.errors.sum() >= WORRYING_ERRORS => warning!(
             DiskErrors,

@@ -236,14 +236,15 @@ fn files_that_nodes_once_rejoined_with_are_not_used_again_unasked() {
 fn disks_that_are_hidden_under_running_nodes_are_reported_and_waited_for_after_a_restart() {
     for part in ["slow", "flash", ""] {
         let (cluster, volume) = cluster_with_data(Cluster::new, 256);
-        let mut hidden = Vec::new();
+        let (guest, mut hidden) = (cluster.attach(&volume, 0), Vec::new());
+        guest.write(0..BLOCKS);
         for drives in &cluster.disks {
             let paths = drives.all().into_iter().map(|(path, _)| path).filter(|path| path.starts_with(part));
             hidden.extend(paths.map(|path| (drives, drives.cover(&path), path)));
         }
         cluster.world.run_for(10 * SECOND);
         assert_ne!(count_warnings(&cluster, WarningCode::DiskPathChanged), 0);
-        cluster.attach(&volume, 0).write(0..BLOCKS);
+        assert_eq!(cluster.world.try_block_on(30 * SECOND, guest.begin_write(0..16)), None);
         restart_with(&cluster, &ALL, "", Drive::revive);
         write_all(&cluster, &volume);
         hidden.into_iter().for_each(|(drives, drive, path)| drives.uncover(&path, drive));

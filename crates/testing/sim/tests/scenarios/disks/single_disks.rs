@@ -234,14 +234,43 @@ fn the_drain_of_a_disk_that_is_astray_is_checked_like_any_other() {
 }
 
 #[test]
-fn writes_go_on_while_the_paths_of_spindles_are_away() {
+fn deleted_disks_get_no_new_data_and_lose_what_they_hold_to_others() {
+    for part in ["slow", "flash", ""] {
+        let cluster = Cluster::new(1, Shape::roomy(7));
+        let volume = replicated(&cluster, 2, BLOCKS);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..256);
+        let [one, other] = cluster.first_extent_nodes()[..] else { unreachable!() };
+        for (path, _) in cluster.disks[one].all().iter().filter(|(path, _)| path.starts_with(part)) {
+            cluster.cover_disk(one, path);
+        }
+        cluster.world.run_for(30 * SECOND);
+        let on_it =
+            || cluster.extents().iter().filter(|it| it.nodes.contains(&Node(one).to_string())).count();
+        let before = on_it();
+        guest.write(256..BLOCKS);
+        assert!(on_it() <= if part == "flash" { before } else { 0 }, "{part}");
+
+        cluster.restart(Node(one));
+        cluster.process(Node(other)).crash();
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn writes_go_on_while_the_paths_of_spindles_are_away_or_wait_if_too_few_are_left() {
     for (nodes, spindles, blocks) in [(3, 2, 3 * BLOCKS), (2, 1, 256), (3, 1, 256), (5, 1, 256)] {
         let (cluster, volume) = cluster_with_spindles(5, spindles, blocks);
         let (guest, path) = (cluster.attach(&volume, 0), first_spindle(&cluster, 0));
         let hidden = Vec::from_iter((0..nodes).map(|node| cluster.disks[node].cover(&path)));
         cluster.world.run_for(120 * SECOND);
-        assert_eq!(cluster.world.try_block_on(SECOND, guest.begin_write(0..1)), Some(Outcome::Done));
+        let (mut write, goes_on) = (Box::pin(guest.begin_write(0..1)), spindles > 1 || nodes <= 2);
+        let wait = if goes_on { SECOND } else { 30 * SECOND };
+        assert_eq!(cluster.world.try_block_on(wait, &mut write), goes_on.then_some(Outcome::Done));
         (0..).zip(hidden).for_each(|(node, drive)| cluster.disks[node].uncover(&path, drive));
+        if !goes_on {
+            assert_eq!(cluster.world.try_block_on(30 * SECOND, write), Some(Outcome::Done));
+        }
         cluster.read_back(&volume, 1);
     }
 }
