@@ -3,7 +3,7 @@
 //! A child refers to no more of an extent than its parent does. So the data that only a snapshot holds is what it
 //! uses of its own extents, less what its heir uses of them. Owners report both figures, and no maps are compared.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_core::VolumeId;
 use weir_core::slot::BLOCK_BYTES;
@@ -41,9 +41,12 @@ impl Versions {
         volumes: &Volumes,
         names: &[String],
     ) -> Result<Vec<SnapshotReport>, AdminError> {
+        // A report walks the snapshot's clones, so a name that is repeated must not get a new one.
+        let mut made = BTreeMap::new();
         let report = |name: &String| {
             parse_snapshot_name(name)?;
-            volumes.find_snapshot(name).map(|id| self.report_on_snapshot(volumes, id))
+            let id = volumes.find_snapshot(name)?;
+            Ok(made.entry(id).or_insert_with(|| self.report_on_snapshot(volumes, id)).clone())
         };
         names.iter().map(report).collect()
     }
