@@ -12,7 +12,9 @@ use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_pla
 
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
-use crate::guarded::{DetachIfUnused, DetachOthers, IfUnchanged, RemoveVolumes, RollBackIfUnchanged};
+use crate::guarded::{
+    DetachIfUnused, DetachOthers, IfUnchanged, RemoveFromCell, RemoveVolumes, RollBackIfUnchanged,
+};
 use crate::loss::AcceptLoss;
 use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
 use crate::pages::{ListSnapshotPage, ListVolumePage};
@@ -78,6 +80,7 @@ crate::service! {
         451: ListDeleted by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<DeletedVolume>>,
         452: UndeleteVolume by Operator | Platform => Outcome<()>,
         1300: RemoveVolumes by Operator | Platform | TenantAdmin => Outcome<()>,
+        1430: RemoveFromCell by Operator | Platform | TenantAdmin => Outcome<()>,
         1301: IfUnchanged by Operator | Platform => Outcome<()>,
         1302: RollBackIfUnchanged by Operator | Platform | TenantAdmin => Outcome<()>,
         1303: DetachIfUnused by Operator | Platform | TenantAdmin => Outcome<Fence>,

@@ -11,7 +11,7 @@ use crate::admin::{
     ReserveSpace,
 };
 use crate::directory::DirectoryCall;
-use crate::guarded::VolumeChange;
+use crate::guarded::{RemoveFromCell, VolumeChange};
 use crate::names::{RenameVolume, UndeleteVolume};
 use crate::rpc::{Call, Replier, Responder};
 use crate::snapshots::{CloneSnapshot, RollBack};
@@ -109,7 +109,7 @@ impl AdminCall {
             Self::DeleteSnapshots(call, _) => Change::of(named(&call.snapshots), flag("force", call.force)),
             Self::RollBack(call, _) => rollback(call),
             Self::RollBackIfUnchanged(call, _) => rollback(&call.rollback).logged_as(RollBack::NAME),
-            Self::RemoveVolumes(call, _) => {
+            Self::RemoveVolumes(call, _) | Self::RemoveFromCell(RemoveFromCell { removal: call, .. }, _) => {
                 let flags = [
                     ("force", call.deletion.force),
                     ("with snapshots", call.with_snapshots),

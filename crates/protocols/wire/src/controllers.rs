@@ -18,6 +18,8 @@ use futures::stream::{self, FuturesUnordered};
 use weir_core::StoreId;
 use weir_host::{Host, Instant, Outage, TimedOut};
 
+use crate::AdminError;
+use crate::admin::Outcome;
 use crate::control::NotActive;
 use crate::rpc::{Call, Link, LinkError, Pending, Relays, Role};
 
@@ -39,6 +41,7 @@ pub struct Unreachable {
     address: String,
     why: String,
     is_mismatch: bool,
+    lacks_call: bool,
 }
 
 /// A client of all of a cell's controllers.
@@ -171,6 +174,19 @@ impl Controllers {
         }
     }
 
+    /// Works like [`Self::call`] for a change, just after the leader has answered another call. A refusal that follows an
+    /// earlier try says that something may have been changed.
+    pub async fn order<C: Call<Reply = Outcome<T>>, T>(&self, call: &C) -> Result<T, AdminError> {
+        let began = self.host.now();
+        match self.try_once(call, ATTEMPT).await {
+            Ok(outcome) if self.host.now() - began < ATTEMPT => outcome,
+            // This may be a successor's.
+            Ok(outcome) => outcome.map_err(AdminError::in_part),
+            Err(why) if why.lacks_call => Err(AdminError::of_older_leader(&why.address)),
+            Err(_) => self.call(call).await.map_err(AdminError::in_part),
+        }
+    }
+
     /// Asks as often as there are controllers, and gives each `limit` to answer, or twice that if it is slow.
     pub async fn try_each<C, T>(&self, call: &C, limit: Duration) -> Result<T, Unreachable>
     where
@@ -219,6 +235,7 @@ impl Controllers {
         };
         let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_) | LinkError::Misfit(_))));
         let is_rejected = matches!(outcome, Ok(Err(LinkError::Rejected(_))));
+        let lacks_call = matches!(&outcome, Ok(Err(why)) if why.shows_lack_of::<C>());
         let is_rerouted = matches!(outcome, Ok(Err(LinkError::Rerouted)));
         let why = match outcome {
             Ok(Ok((Ok(reply), _))) => {
@@ -245,7 +262,7 @@ impl Controllers {
         if self.preferred.get() == asked && !is_rerouted {
             self.preferred.set((asked + 1) % self.all().len());
         }
-        Err(Unreachable { address: link.address().into(), why, is_mismatch })
+        Err(Unreachable { address: link.address().into(), why, is_mismatch, lacks_call })
     }
 
     /// Sends `call` to the controller that was asked last. Whatever comes of it has no bearing on who is asked next.

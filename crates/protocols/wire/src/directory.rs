@@ -43,6 +43,7 @@ crate::service! {
         620: IdentifyCell by Controller => Outcome<CellIdentity>,
         680: CosignDirectory by Controller => Outcome<Option<MetadataVersion>>,
         678: ChangeTenant by Controller => Outcome<Marking>,
+        1431: ChangeAdmitted by Controller => Outcome<Marking>,
         731: GrowAdmitted by Controller => Outcome<Marking>,
     }
 }
@@ -281,6 +282,16 @@ pub struct ChangeTenant {
     pub checked: Checked,
 }
 
+/// Passes on a change of tenant or name together with its revisions, which only the cell can check as it acts. The permit
+/// works as in a [`ChangeTenant`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeAdmitted {
+    pub gate: Gate<10>,
+    pub permit: Permit,
+    pub call: IfUnchanged,
+    pub checked: Checked,
+}
+
 /// Passes on a growth. A cell that has a directory lets a tenant's volume grow in no other way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GrowAdmitted {
@@ -296,6 +307,12 @@ pub struct GrowAdmitted {
 pub struct Checked {
     pub tenant: Option<String>,
     pub size_bytes: u64,
+}
+
+impl From<&VolumeInfo> for Checked {
+    fn from(info: &VolumeInfo) -> Self {
+        Self { tenant: info.tenant.clone(), size_bytes: info.size_bytes }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -63,8 +63,6 @@ pub struct RollBackIfUnchanged {
 }
 
 /// Deletes volumes of one cell together with their snapshots or their data. It does all of that, or nothing.
-///
-/// The cell takes this even if it has a directory, which frees the names when it next lists the cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RemoveVolumes {
     pub gate: Gate<10>,
@@ -73,6 +71,14 @@ pub struct RemoveVolumes {
     pub purge: bool,
     /// Each of the volumes must have these.
     pub revisions: Revisions,
+}
+
+/// Works like [`RemoveVolumes`] in a cell that has a directory, for a caller that has found the volumes through that. The
+/// directory frees the names when it next lists the cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveFromCell {
+    pub gate: Gate<10>,
+    pub removal: RemoveVolumes,
 }
 
 impl From<DeleteVolumes> for RemoveVolumes {

@@ -41,6 +41,11 @@ impl Client {
         Ok(Capped { caps: info.caps, caps_in_force: info.caps_in_force(), name: info.name })
     }
 
+    /// Changes nothing but the settings' revision, which calls off the late requests that have it.
+    pub async fn reaffirm_settings(&self, volume: &Named) -> Result<()> {
+        self.cap_volume(volume, CapsChange::default()).await.map(drop)
+    }
+
     /// They hold for each of the tenant's volumes by itself, within a second or two.
     pub async fn set_default_caps(&self, tenant: &str, change: CapsChange) -> Result<DefaultCapsSet> {
         let quota = self.adjust_quota(tenant, QuotaChange::default(), change).await?;

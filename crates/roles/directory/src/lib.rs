@@ -190,7 +190,7 @@ impl Dispatcher {
                 })
             }
             DirectoryCall::SetTenant(call, to) => {
-                self.carry_out(change, to, async move |leader, _| Ok(leader.set_tenant(&call).await));
+                self.carry_out(change, to, async move |leader, _| Ok(leader.set_tenant(&call, None).await));
             }
             DirectoryCall::SetQuota(call, to) => {
                 self.carry_out(change, to, async move |leader, _| {

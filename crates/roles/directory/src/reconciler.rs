@@ -1,5 +1,7 @@
 //! Makes one cell match the directory's records. Each cell has its own reconciler, so one that is down delays no other.
 
+mod renaming;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,10 +14,11 @@ use weir_wire::Controllers;
 use weir_wire::admin::{GrowVolume, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::directory::{
-    ChangeTenant, ChangeVolumes, CheckDeletion, Checked, CosignDirectory, Declined, DirectoryVersion,
-    GetRoom, GetVolumeList, GrowAdmitted, IdentifyCell, MarkForDeletion, Marking, Room, VolumeList,
-    WATCH_EVERY, WatchCell,
+    ChangeAdmitted, ChangeTenant, ChangeVolumes, CheckDeletion, Checked, CosignDirectory, Declined,
+    DirectoryVersion, GetRoom, GetVolumeList, GrowAdmitted, IdentifyCell, MarkForDeletion, Marking, Permit,
+    Room, VolumeList, WATCH_EVERY, WatchCell,
 };
+use weir_wire::guarded::IfUnchanged;
 use weir_wire::rpc::Call;
 use weir_wire::tenants::{Allocation, ListAllocations, SetTenant};
 use weir_wire::{AdminError, refusal};
@@ -188,21 +191,25 @@ impl Reconciler {
     ) -> Result<(), AdminError> {
         let mut growth = GrowAdmitted { gate: Gate::ALWAYS, permit: None, call: call.clone(), checked };
         if growth.checked.tenant.is_none() {
-            return self.call(&leader.host, &growth, timeout).await.map_err(AdminError::in_part)?.map(drop);
+            let grow = async { self.controllers.order(&growth).await.map(drop) };
+            return self.finish_within(leader, timeout, grow).await;
         }
-        let mut try_once = async || {
+        let grow = async || {
             let _permit_in_use = self.permit_in_use.lock().await;
             growth.permit = Some(self.list(leader).await.ok()?.permit);
             leader.read(|_| ()).await.ok()?;
-            self.controllers.try_each(&growth, CALL_TIMEOUT).await.ok()
+            self.order_briefly(leader, &growth).await
         };
-        let grow = async {
-            while try_once().await.transpose()? != Some(Marking::Done) {
-                leader.host.sleep(RETRY_PAUSE).await;
-            }
-            Ok(())
-        };
-        self.finish_within(leader, timeout, grow).await
+        self.finish_within(leader, timeout, until_done(leader, grow)).await
+    }
+
+    /// Gives up soon, since the caller holds the permit, for which the cell's other changes wait.
+    async fn order_briefly<C: Call<Reply = Outcome<T>>, T>(
+        &self,
+        leader: &Leader,
+        call: &C,
+    ) -> Option<Result<T, AdminError>> {
+        leader.host.timeout(2 * CALL_TIMEOUT, self.controllers.order(call)).await.ok()
     }
 
     /// Waits for a change that gives a tenant more. If it fails, a try may still be on its way to the cell.
@@ -247,40 +254,36 @@ impl Reconciler {
         &self,
         leader: &Leader,
         call: &SetTenant,
+        guarded: Option<&IfUnchanged>,
         checked: Checked,
         timeout: Duration,
     ) -> Result<(), AdminError> {
-        let change = async {
-            loop {
-                let outcome = match self.permit_new_tenant(leader, call, &checked).await {
-                    Ok(change) => self.controllers.call(&change).await,
-                    Err(_) => Ok(Marking::TryAgain),
-                };
-                if outcome? == Marking::Done {
-                    return Ok(());
+        let change = async || {
+            let (permit, checked) = (self.permit_new_tenant(leader, call).await.ok()?, checked.clone());
+            Some(match guarded.cloned() {
+                Some(call) => {
+                    self.controllers.order(&ChangeAdmitted { gate: call.gate, permit, call, checked }).await
                 }
-                leader.host.sleep(RETRY_PAUSE).await;
-            }
+                None => {
+                    let change = ChangeTenant { gate: Gate::ALWAYS, permit, call: call.clone(), checked };
+                    self.controllers.order(&change).await
+                }
+            })
         };
-        let outcome = self.finish_within(leader, timeout, change).await;
+        let outcome = self.finish_within(leader, timeout, until_done(leader, change)).await;
         // The next list shows that the former tenant has lost the volume.
         self.wake();
         outcome
     }
 
-    async fn permit_new_tenant(
-        &self,
-        leader: &Leader,
-        call: &SetTenant,
-        checked: &Checked,
-    ) -> Result<ChangeTenant, AdminError> {
+    async fn permit_new_tenant(&self, leader: &Leader, call: &SetTenant) -> Result<Permit, AdminError> {
         let _permit_in_use = self.permit_in_use.lock().await;
         let permit = self.list(leader).await?.permit;
         let note = |index: &mut VolumeIndex| {
             call.tenant.iter().for_each(|tenant| index.note_new_tenant(self.cell, &call.name, tenant))
         };
         leader.change(note).await?;
-        Ok(ChangeTenant { gate: Gate::ALWAYS, permit, call: call.clone(), checked: checked.clone() })
+        Ok(permit)
     }
 
     pub async fn serve(&self, leader: &Leader) {
@@ -484,4 +487,17 @@ impl Reconciler {
     async fn ask<C: Call<Reply = Outcome<T>>, T>(&self, call: &C, limit: Duration) -> Result<T, AdminError> {
         self.controllers.try_each(call, limit).await?
     }
+}
+
+/// Repeats a try while it is void, or has no outcome.
+async fn until_done(
+    leader: &Leader,
+    mut try_once: impl AsyncFnMut() -> Option<Result<Marking, AdminError>>,
+) -> Result<(), AdminError> {
+    let mut outcome = try_once().await.transpose()?;
+    while outcome != Some(Marking::Done) {
+        leader.host.sleep(RETRY_PAUSE).await;
+        outcome = try_once().await.transpose().map_err(AdminError::in_part)?;
+    }
+    Ok(())
 }

@@ -36,7 +36,7 @@ use weir_wire::admin::CreateVolumes;
 use weir_wire::control::VolumeInfo;
 use weir_wire::directory::{QuotaCopy, Unsettled};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
-use weir_wire::seen::{Bearer, Seen, check_seen};
+use weir_wire::seen::{Bearer, Seen, check_seen, no_longer_the_same};
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::tenants::{Allocation, Quotas};
 use weir_wire::{AdminError, refusal};
@@ -71,7 +71,8 @@ enum Stage {
         shared: bool,
         tenant: Option<String>,
     },
-    /// During this stage, the old name cannot be deleted or renamed.
+    /// During this stage, the old name cannot be deleted or renamed. If that is empty, the new one is only held: no cell
+    /// lists such a volume, so no leader asks for the rename.
     Renaming {
         from: String,
     },
@@ -116,6 +117,8 @@ pub struct VolumeIndex {
     undecided: BTreeMap<String, usize>,
     /// The names whose last deletion this term has given up, because the cell may have another volume by that name.
     called_off: BTreeSet<String>,
+    /// The old name for each new one that this term holds. A later term lists the cell before it deletes anything there.
+    held_for: BTreeMap<String, String>,
     listings: BTreeMap<CellId, Listing>,
     quotas: Quotas,
     /// A term learns this from the cells.
@@ -308,9 +311,30 @@ impl VolumeIndex {
     }
 
     /// Records a rename. The new name must be free. The old one becomes free once the cell no longer lists it.
-    pub fn rename(
+    pub fn rename(&mut self, call: &RenameVolume) -> Result<(), AdminError> {
+        self.record_rename(call, Stage::Renaming { from: call.from.clone() })
+    }
+
+    /// Holds the new name until the `cell`'s next volume list, for a rename that the caller asks for itself.
+    pub fn hold_for_rename(&mut self, cell: CellId, call: &RenameVolume) -> Result<(), AdminError> {
+        if self.cell_of(&call.from) != Some(cell) {
+            return Err(no_longer_the_same(&call.from));
+        }
+        self.record_rename(call, Stage::Renaming { from: String::new() })?;
+        self.held_for.insert(call.to.clone(), call.from.clone());
+        Ok(())
+    }
+
+    /// Returns the name of the volume that is being renamed `to`.
+    fn old_name<'a>(&'a self, to: &str, entry: &'a Entry) -> Option<&'a String> {
+        let Stage::Renaming { from } = &entry.stage else { return None };
+        Some(self.held_for.get(to).unwrap_or(from))
+    }
+
+    fn record_rename(
         &mut self,
         RenameVolume { request, from, to, seen }: &RenameVolume,
+        first_stage: Stage,
     ) -> Result<(), AdminError> {
         self.check_seen(seen, std::slice::from_ref(from))?;
         self.check_not_being_renamed(std::slice::from_ref(from))?;
@@ -321,21 +345,14 @@ impl VolumeIndex {
         if *stage != Stage::There || self.undecided.contains_key(from) {
             return Err(refusal!(Busy, "volume '{from}' is being created or deleted").volume(from));
         }
-        self.set(
-            to,
-            Some(Entry {
-                cell: *cell,
-                request: Some(*request),
-                stage: Stage::Renaming { from: from.clone() },
-            }),
-        );
+        self.set(to, Some(Entry { cell: *cell, request: Some(*request), stage: first_stage }));
         Ok(())
     }
 
     /// Fails if one of the names is the old or the new name of a volume that is being renamed.
     fn check_not_being_renamed(&self, names: &[String]) -> Result<(), AdminError> {
-        self.entries.iter().try_for_each(|(to, entry)| match &entry.stage {
-            Stage::Renaming { from } if names.contains(from) || names.contains(to) => {
+        self.entries.iter().try_for_each(|(to, entry)| match self.old_name(to, entry) {
+            Some(from) if names.contains(from) || names.contains(to) => {
                 Err(refusal!(Busy, "volume '{from}' is still being renamed in cell {}", entry.cell)
                     .volume(from)
                     .cell(entry.cell))
@@ -405,6 +422,7 @@ impl VolumeIndex {
 
     /// A name that is given up does not become free if another cell has it too.
     fn set(&mut self, name: &str, entry: Option<Entry>) {
+        self.held_for.remove(name);
         let entry = entry.or_else(|| {
             self.rivals.iter_mut().find_map(|(&cell, names)| {
                 names.remove(name).map(|request| Entry { cell, request, stage: Stage::There })

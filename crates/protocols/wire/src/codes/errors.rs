@@ -51,6 +51,14 @@ impl ErrorClass {
 }
 
 impl AdminError {
+    /// Says that the leader at that address lacks a call.
+    pub fn of_older_leader(address: &str) -> Self {
+        crate::refusal!(
+            NeedsUpgrade,
+            "the leader at {address} has an older release, which cannot do this safely: upgrade the controllers and the directory first"
+        )
+    }
+
     /// Notes that something may have been changed all the same, by an earlier step or attempt.
     pub fn in_part(self) -> Self {
         let class = if self.class.is_worth_retrying() { ErrorClass::Uncertain } else { ErrorClass::Other };

@@ -3,6 +3,7 @@
 mod cells;
 
 mod software;
+mod tries;
 
 pub use software::Unanswered;
 
@@ -22,6 +23,7 @@ use weir_wire::spares::{Duty, GetReadiness, Readiness};
 use weir_wire::status::Status;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
+use self::tries::Tries;
 use crate::Result;
 
 /// This outlasts a failover, even one that needs an election in etcd first.
@@ -59,6 +61,8 @@ pub struct Client {
     host: Host,
     peer: Peer,
     controllers: Vec<Link>,
+    /// The one of them that has answered last.
+    leader: Cell<Option<usize>>,
     local: Option<Rc<LocalCluster>>,
     /// This is empty unless the peer is a directory.
     cells: OnceCell<Vec<Client>>,
@@ -88,6 +92,7 @@ impl Client {
             host: host.clone(),
             peer,
             controllers,
+            leader: Cell::new(None),
             local,
             cells: OnceCell::new(),
             keeps_to_stores: OnceCell::new(),
@@ -177,25 +182,30 @@ impl Client {
 
     /// Makes a call that changes something, unless the controller refuses it.
     pub async fn order<C: Call<Reply = Outcome<T>>, T>(&self, call: &C) -> Result<T> {
-        self.change(call).await?
+        let (outcome, was_tried_before) = self.call(call, true).await?;
+        outcome.map_err(|why| if was_tried_before { why.in_part() } else { why })
     }
 
     /// Makes a call that changes nothing.
     pub async fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T> {
-        self.call(call, false).await
+        Ok(self.call(call, false).await?.0)
     }
 
     /// Makes a call that changes something, and has any kind of reply.
     pub(crate) async fn change<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T> {
-        self.call(call, true).await
+        Ok(self.call(call, true).await?.0)
     }
 
-    async fn call<C: Call<Reply = Answer<T>>, T>(&self, call: &C, is_change: bool) -> Result<T> {
+    /// Returns the reply, and whether another try than the one that got it may have been carried out.
+    async fn call<C: Call<Reply = Answer<T>>, T>(&self, call: &C, is_change: bool) -> Result<(T, bool)> {
         self.check_may::<C>()?;
-        let sent = Cell::new(0);
-        let outcome = self.pester(call, is_change, &sent).await;
+        let tries = Tries::new(self.controllers.len(), self.leader.get());
+        let outcome = self.pester(call, is_change, &tries).await.map(|(reply, leader)| {
+            self.leader.set(Some(leader));
+            (reply, tries.may_another_have_acted(leader))
+        });
         outcome.map_err(|mut why| {
-            if is_change && sent.get() > 0 {
+            if is_change && tries.may_any_have_arrived() {
                 why = match why.code {
                     ErrorCode::NoController => refusal!(NoAnswer, "{why}"),
                     _ => why.in_part(),
@@ -205,34 +215,34 @@ impl Client {
         })
     }
 
-    /// Asks all controllers at once, again and again, so that a frozen one costs no time. It counts the tries that may
-    /// have been `sent`.
+    /// Asks all controllers at once, again and again, so that a frozen one costs no time. Returns the reply, and who has
+    /// given it.
     async fn pester<C: Call<Reply = Answer<T>>, T>(
         &self,
         call: &C,
         is_change: bool,
-        sent: &Cell<u32>,
-    ) -> Result<T> {
+        tries: &Tries,
+    ) -> Result<(T, usize)> {
         let errors = RefCell::new(vec!["no answer".to_owned(); self.controllers.len()]);
         let absent = vec![Cell::new(false); self.controllers.len()];
         let refusing = vec![Cell::new(false); self.controllers.len()];
         let started = self.host.now();
         let pester = async |index: usize| loop {
-            sent.set(sent.get() + 1);
+            tries.note_begun(index);
             // A server that lacks the call closes the connection, which must not fail the calls beside it.
             let own_link = C::IS_RECENT.then(|| self.controllers[index].another());
             let outcome = own_link.as_ref().unwrap_or(&self.controllers[index]).call(call).await;
-            if outcome.as_ref().is_err_and(was_not_taken) {
-                sent.set(sent.get() - 1);
+            if let Err(why) = &outcome {
+                tries.note_failure(index, why);
             }
             absent[index].set(matches!(outcome, Err(LinkError::Unreachable(_))));
             refusing[index]
                 .set(outcome.as_ref().is_err_and(|why| is_refusal(why) && !why.shows_lack_of::<C>()));
             errors.borrow_mut()[index] = match outcome {
-                Ok(Ok(reply)) => return Some(Ok(reply)),
+                Ok(Ok(reply)) => return Some(Ok((reply, index))),
                 Err(misfit @ LinkError::Misfit(_)) => return Some(Err(refusal!(Rejected, "{misfit}"))),
                 Err(why) if why.shows_lack_of::<C>() => match is_active(&self.controllers[index]).await {
-                    true => return Some(Err(too_old(&self.controllers[index]))),
+                    true => return Some(Err(AdminError::of_older_leader(self.controllers[index].address()))),
                     false => STANDING_BY.into(),
                 },
                 Ok(Err(_)) => STANDING_BY.into(),
@@ -301,19 +311,6 @@ async fn is_active(link: &Link) -> bool {
     matches!(link.call(&DescribeVolume { name: String::new() }).await, Ok(Ok(_)))
 }
 
-fn too_old(leader: &Link) -> AdminError {
-    refusal!(
-        NeedsUpgrade,
-        "the leader at {} has an older release, which cannot do this safely: upgrade the controllers and the directory first",
-        leader.address()
-    )
-}
-
 fn is_refusal(why: &LinkError) -> bool {
     matches!(why, LinkError::Rejected(_) | LinkError::Untrusted(_) | LinkError::Incompatible(_))
-}
-
-fn was_not_taken(why: &LinkError) -> bool {
-    use LinkError::{Misfit, NoHandshake, Rejected, Unreachable, Untrusted};
-    matches!(why, Unreachable(_) | NoHandshake | Rejected(_) | Untrusted(_) | Misfit(_))
 }

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use futures::TryFutureExt;
 use serde::Serialize;
 use weir_core::VolumeId;
 use weir_wire::admin::{DeleteVolumes, ListVolumes};
-use weir_wire::guarded::{RemoveVolumes, Revisions};
+use weir_wire::guarded::{RemoveFromCell, RemoveVolumes, Revisions};
 use weir_wire::names::{ListDeleted, PurgeVolumes};
 use weir_wire::seen::no_longer_the_same;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use crate::request::names_of;
-use crate::sighting::Sighting;
+use crate::sighting::{Identifier, Sighting};
 use crate::{Client, Named, Result};
 
 #[derive(Clone, Debug)]
@@ -39,7 +40,7 @@ pub struct Deletion<'a> {
     names: Vec<String>,
     sighting: Sighting<'a>,
     cells: Vec<(&'a Client, Vec<String>)>,
-    to_purge: Vec<VolumeId>,
+    to_purge: Vec<Identifier>,
     with_snapshots: bool,
 }
 
@@ -58,9 +59,11 @@ impl Client {
         purge: bool,
     ) -> Result<()> {
         let delete = async |volume: &Named, with_snapshots| {
-            let deletion =
-                self.prepare_deletion(Delete { volumes: vec![volume.clone()], force, purge }).await?;
-            Deletion { with_snapshots, ..deletion }.carry_out().await.map(drop)
+            let deletion = self.prepare_deletion(Delete { volumes: vec![volume.clone()], force, purge });
+            match deletion.and_then(|it| Deletion { with_snapshots, ..it }.carry_out()).await {
+                Err(why) if why.code == ErrorCode::NoSuchVolume && volume.id.is_none() => Ok(()),
+                outcome => outcome.map(drop),
+            }
         };
         let is_missed =
             |why: &AdminError| matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged);
@@ -73,10 +76,10 @@ impl Client {
             Err(why) => return Err(why),
         };
         match delete(&volume, with_snapshots).await {
-            Err(why) if why.code == ErrorCode::NoSuchVolume && volume.id.is_none() => Ok(()),
             // Another try may have deleted it meanwhile.
             Err(why) if is_missed(&why) => match self.describe(&volume).await {
                 Err(why) if is_missed(&why) => delete(&volume, with_snapshots).await,
+                Ok((_, now)) if volume.revisions.check(&now.info, &now.attachments).is_err() => Err(why),
                 _ => Err(refusal!(Busy, "another is deleting or changing '{}'", volume.name)
                     .volume(&volume.name)
                     .in_part()),
@@ -104,8 +107,8 @@ impl Client {
             let cell = self.cell_numbered(id.cell).await?;
             cells.push((cell, vec![volume.name.clone()]));
             if request.purge {
-                let kept = cell.ask(&ListDeleted).await?.into_iter();
-                to_purge.extend(kept.filter(|kept| kept.lasting_id() == id).map(|kept| kept.info.id));
+                let kept = cell.ask(&ListDeleted).await?.into_iter().filter(|kept| kept.lasting_id() == id);
+                to_purge.extend(kept.map(|kept| Identifier { now: kept.info.id, lasting: id }));
             }
         }
         let (sighting, names) = (Sighting::in_cluster(self, &remaining).await, names_of(&remaining));
@@ -116,7 +119,7 @@ impl Client {
         if request.purge {
             let ids =
                 sighting.ids().map_err(|why| why.context("--purge needs the volumes' cells to answer"))?;
-            to_purge.extend(ids.iter().map(|id| id.now));
+            to_purge.extend(ids);
         }
         cells.extend(self.by_cell(&names).await?);
         Ok(Deletion { client: self, request, names, sighting, cells, to_purge, with_snapshots: false })
@@ -128,9 +131,13 @@ impl Client {
         for kept in self.ask_all(&ListDeleted).await?.into_iter().flatten() {
             let (name, id) = (&kept.info.name, kept.lasting_id());
             if names.contains(name) && self.volume_if_any(&name.into()).await?.is_none() {
-                let advice = format!("Run `weir volume purge {name}`, or give the API its id, {id}");
-                return Err(refusal!(Ambiguous, "'{name}' was deleted before, and is still kept. {advice}")
-                    .volume(name));
+                return Err(refusal!(
+                    Ambiguous,
+                    "there is no volume '{name}' now, so if this repeats a purge of one volume, that is done. A volume \
+                     that had the name, with the id {id}, was deleted and is still kept. Only if you mean that one, \
+                     run `weir volume purge {name}` or give the API its id"
+                )
+                .volume(name));
             }
         }
         Ok(())
@@ -172,9 +179,31 @@ impl Deletion<'_> {
         if !self.names.is_empty() {
             self.delete_remaining().await?;
         }
-        self.client.purge_by_id(self.to_purge.clone()).await.map_err(AdminError::in_part)?;
+        match self.request.volumes.iter().all(|it| it.revisions == Revisions::default()) {
+            true => self
+                .client
+                .purge_by_id(self.to_purge.iter().map(|id| id.now).collect())
+                .await
+                .map_err(AdminError::in_part)?,
+            false => self.check_none_is_left_to_purge().await?,
+        }
         let kept_for = if self.request.purge { None } else { self.kept_for().await };
         Ok(Deleted { deleted: names_of(&self.request.volumes), kept_for_seconds: kept_for.unwrap_or(0) })
+    }
+
+    /// A deletion that has revisions purges in the step that deletes. So a volume that is kept has been deleted by another
+    /// request, and that has raised them.
+    async fn check_none_is_left_to_purge(&self) -> Result<()> {
+        let Some(volume) = self.to_purge.first() else { return Ok(()) };
+        let kept = self.client.cell_numbered(volume.now.cell).await?.ask(&ListDeleted).await?;
+        kept.iter().find(|it| it.lasting_id() == volume.lasting).map_or(Ok(()), |kept| {
+            let name = &kept.info.name;
+            Err(refusal!(
+                VolumeChanged,
+                "another request has deleted '{name}', and it is kept. To purge it, give its id and no revision"
+            )
+            .volume(name))
+        })
     }
 
     async fn delete_remaining(&mut self) -> Result<()> {
@@ -187,11 +216,16 @@ impl Deletion<'_> {
             None => self.client.order(&call).await,
             Some((cell, seen)) => {
                 let plain = DeleteVolumes { seen, ..call.clone() }.into();
-                let outcome = cell.order(&RemoveVolumes { with_snapshots, purge, revisions, ..plain }).await;
+                let removal = RemoveVolumes { with_snapshots, purge, revisions, ..plain };
+                let has_directory = !std::ptr::eq(cell, self.client);
+                let outcome = match has_directory {
+                    true => cell.order(&RemoveFromCell { gate: removal.gate, removal }).await,
+                    false => cell.order(&removal).await,
+                };
                 if outcome.is_ok() {
                     let purged = BTreeSet::from_iter(self.sighting.ids()?.into_iter().map(|id| id.now));
-                    self.to_purge.retain(|id| !purged.contains(id));
-                    if !std::ptr::eq(cell, self.client) {
+                    self.to_purge.retain(|id| !purged.contains(&id.now));
+                    if has_directory {
                         // This has the directory free the names now. Otherwise it does when it next hears from the cell.
                         let _ = self.client.order(&DeleteVolumes { force: false, ..call }).await;
                     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use weir_core::size::Size;
 use weir_wire::admin::{AnnounceVolume, CreateVolumes, check_names, check_size, check_tenant};
+use weir_wire::codes::Code;
 use weir_wire::snapshots::CloneSnapshot;
-use weir_wire::{AdminError, ErrorCode, Subject, refusal};
+use weir_wire::{AdminError, ErrorClass, ErrorCode, Subject, refusal};
 
 use super::{Create, MakeClones, Volume};
 use crate::phrase::some_of;
@@ -122,7 +123,10 @@ impl Client {
         {
             return Err(why.in_part());
         }
-        let is_settled = !made.as_ref().is_err_and(|why| why.class.may_have_changed());
+        // A plain refusal is not repeated, even if it has followed an earlier try.
+        let is_settled = !made
+            .as_ref()
+            .is_err_and(|why| why.class == ErrorClass::Uncertain || why.code.class().may_have_changed());
         let tidied = if is_settled { self.delete_passing_snapshots(&wanted).await } else { Ok(()) };
         let is_new = match made {
             // Another try that has ended meanwhile has deleted this one's snapshot.

@@ -57,24 +57,29 @@ impl Client {
         plan: impl Fn(&mut VolumeInfo) -> Result<VolumeChange>,
     ) -> Result<(&Client, VolumeInfo)> {
         let (cell, mut report) = self.describe(volume).await?;
-        for _ in 0..MAX_TRIES {
-            let mut info = report.info.clone();
-            let change = plan(&mut info)?;
-            // A repeat finds its own work done, which has raised the revision.
-            let settings = match volume.revisions.settings {
-                Some(seen) if info != report.info => Some(seen),
-                seen => (keeps_some || seen.is_some()).then_some(info.revision),
-            };
-            let revisions = Revisions { settings, ..volume.revisions };
-            revisions.check(&report.info, &report.attachments)?;
-            match self.order_change(cell, info.id, revisions, change).await {
-                Err(why) if why.code == ErrorCode::VolumeChanged && settings.is_some() => {
-                    report = cell.describe_again(&info).await?
+        let mut may_have_changed = false;
+        let tries = async {
+            for _ in 0..MAX_TRIES {
+                let mut info = report.info.clone();
+                let change = plan(&mut info)?;
+                // A repeat finds its own work done, which has raised the revision.
+                let settings = match volume.revisions.settings {
+                    Some(seen) if info != report.info => Some(seen),
+                    seen => (keeps_some || seen.is_some()).then_some(info.revision),
+                };
+                let revisions = Revisions { settings, ..volume.revisions };
+                revisions.check(&report.info, &report.attachments)?;
+                match self.order_change(cell, info.id, revisions, change).await {
+                    Err(why) if why.code == ErrorCode::VolumeChanged && settings.is_some() => {
+                        may_have_changed |= why.class.may_have_changed();
+                        report = cell.describe_again(&info).await?
+                    }
+                    outcome => return outcome.map(|()| (cell, info)),
                 }
-                outcome => return outcome.map(|()| (cell, info)),
             }
-        }
-        Err(refusal!(Busy, "others keep changing '{}'", volume.name).volume(&volume.name))
+            Err(refusal!(Busy, "others keep changing '{}'", volume.name).volume(&volume.name))
+        };
+        tries.await.map_err(|why| if may_have_changed { why.in_part() } else { why })
     }
 
     async fn order_change(

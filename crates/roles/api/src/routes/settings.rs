@@ -176,6 +176,9 @@ pub async fn rename_volume(
         }
         let seen = Unchanged { id: Some(new.lasting_id), ..seen };
         let [old, new] = [old, new.name.0].map(|name| seen.volume(name));
+        if old.name == new.name {
+            client.reaffirm_settings(&old).await?;
+        }
         let renamed = client.rename_volume(&client.new_request(), &old, &new.name).await;
         match (client.volume(&new).await, renamed) {
             (Ok(volume), _) => Ok(volume),

@@ -11,17 +11,22 @@ use weir_core::VolumeId;
 use weir_wire::admin::Outcome;
 use weir_wire::control::NotActive;
 use weir_wire::directory::{ChangeVolumes, Checked, Declined, Marking, Permit};
+use weir_wire::guarded::Revisions;
 use weir_wire::names::UndeleteVolume;
-use weir_wire::refusal;
 use weir_wire::tenants::SetTenant;
+use weir_wire::{AdminError, refusal};
 
 use super::leader::Leader;
 use crate::state::ControllerState;
 
 const HOLD_FOR_EVICTION: Duration = Duration::from_millis(500);
 
-pub async fn set_tenant(leader: Rc<Leader>, call: SetTenant) -> Outcome<()> {
-    let outcome = change_tenant(leader.clone(), call, None).await?;
+pub async fn set_tenant(
+    leader: Rc<Leader>,
+    call: SetTenant,
+    guard: Option<(VolumeId, Revisions)>,
+) -> Outcome<()> {
+    let outcome = change_tenant(leader.clone(), call, None, guard).await?;
     Ok(outcome.and_then(|marking| match marking {
         Marking::Done => Ok(()),
         Marking::TryAgain => leader.look(ControllerState::check_stands_alone),
@@ -32,11 +37,16 @@ pub async fn change_tenant(
     leader: Rc<Leader>,
     call: SetTenant,
     admitted: Option<(Permit, Checked)>,
+    guard: Option<(VolumeId, Revisions)>,
 ) -> Outcome<Marking> {
     let (permit, checked) = admitted.unzip();
     let set = |state: &mut ControllerState| {
         if !state.permits_change_of_tenant(&call, permit) {
             return Ok(ControlFlow::Break(Marking::TryAgain));
+        }
+        // An earlier try may have passed the guard, and begun the change.
+        if let Some((volume, revisions)) = guard.filter(|_| !state.has_or_awaits_tenant(&call)) {
+            state.check_unchanged(volume, revisions)?;
         }
         checked.iter().try_for_each(|checked| state.check_admitted_tenant(&call, checked))?;
         state.set_tenant(&call)?;
@@ -47,7 +57,7 @@ pub async fn change_tenant(
     let mut outcome = leader.decide(set);
     if let Ok(ControlFlow::Continue(id)) = outcome {
         hold_while(&leader, |state| state.volumes().next_tenant_of(id).is_some()).await;
-        outcome = leader.decide(set);
+        outcome = leader.decide(set).map_err(AdminError::in_part);
     }
     match outcome {
         Ok(ControlFlow::Continue(id)) => put_off(&leader, id).await,

@@ -6,6 +6,7 @@
 use weir_core::VolumeId;
 use weir_wire::admin::{AdminCall, Outcome};
 use weir_wire::control::{NotActive, VolumeInfo};
+use weir_wire::guarded::RemoveVolumes;
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::scope::Scope;
 use weir_wire::snapshots::{RollBack, volume_name_of};
@@ -58,11 +59,11 @@ pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
             check(commands, to, |it| it.check_rollback(&call.rollback))
                 .map(|to| AdminCall::RollBackIfUnchanged(call, to))
         }
-        AdminCall::RemoveVolumes(call, to) => check(commands, to, |it| match call.purge {
-            true => Err(refusal!(Forbidden, "these credentials may not purge a volume")),
-            false => it.check_names(&call.deletion.names),
-        })
-        .map(|to| AdminCall::RemoveVolumes(call, to)),
+        AdminCall::RemoveVolumes(call, to) => {
+            check(commands, to, |it| it.check_removal(&call)).map(|to| AdminCall::RemoveVolumes(call, to))
+        }
+        AdminCall::RemoveFromCell(call, to) => check(commands, to, |it| it.check_removal(&call.removal))
+            .map(|to| AdminCall::RemoveFromCell(call, to)),
         AdminCall::DetachIfUnused(detach, to) => check(commands, to, |it| it.check_id(detach.call.volume))
             .map(|to| AdminCall::DetachIfUnused(detach, to)),
         AdminCall::DetachOthers(call, to) => {
@@ -108,6 +109,13 @@ impl Sight<'_> {
         self.visible(id)
             .map(drop)
             .ok_or_else(|| refusal!(VolumeChanged, "the volume or snapshot has been deleted"))
+    }
+
+    fn check_removal(&self, call: &RemoveVolumes) -> Result<(), AdminError> {
+        match call.purge {
+            true => Err(refusal!(Forbidden, "these credentials may not purge a volume")),
+            false => self.check_names(&call.deletion.names),
+        }
     }
 
     fn check_rollback(&self, call: &RollBack) -> Result<(), AdminError> {

@@ -10,6 +10,8 @@ use weir_wire::directory::{
     CellIdentity, ChangeVolumes, Checked, CosignDirectory, Declined, GetRoom, GetVolumeList, GrowAdmitted,
     Marking, Permit, QuotaCopy, Room, VolumeList, WatchCell,
 };
+use weir_wire::names::RenameVolume;
+use weir_wire::seen::Bearer;
 use weir_wire::tenants::SetTenant;
 use weir_wire::{AdminError, refusal};
 
@@ -180,11 +182,26 @@ impl ControllerState {
     /// Whether the directory can know of a change of tenant, without which it would deny the volume to its new tenant.
     /// A call that only repeats a change needs no permit.
     pub fn permits_change_of_tenant(&self, call: &SetTenant, permit: Option<Permit>) -> bool {
-        let is_repeat =
-            self.volumes.named(&call.name).map(|volume| &volume.record.info).is_some_and(|info| {
-                call.tenant == *self.volumes.next_tenant_of(info.id).map_or(&info.tenant, |next| &next.tenant)
-            });
-        !self.cx.config.has_directory || is_repeat || permit == Some(self.cell.permit())
+        !self.cx.config.has_directory || self.has_or_awaits_tenant(call) || permit == Some(self.cell.permit())
+    }
+
+    pub fn has_or_awaits_tenant(&self, call: &SetTenant) -> bool {
+        self.volumes.named(&call.name).map(|volume| &volume.record.info).is_some_and(|info| {
+            call.tenant == *self.volumes.next_tenant_of(info.id).map_or(&info.tenant, |next| &next.tenant)
+        })
+    }
+
+    pub fn rename_admitted(
+        &mut self,
+        permit: Permit,
+        volume: VolumeId,
+        call: RenameVolume,
+    ) -> Result<Marking, AdminError> {
+        if permit != self.cell.permit() {
+            return Ok(Marking::TryAgain);
+        }
+        let seen = Added::always(vec![Bearer::Volume(volume)]);
+        self.rename_volume(&RenameVolume { seen, ..call }).map(|()| Marking::Done)
     }
 
     /// Fails if the volume has grown or changed hands since the directory checked the new tenant's quota.

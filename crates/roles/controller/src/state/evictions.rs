@@ -23,7 +23,7 @@ impl ControllerState {
         let record = &self.volumes[id].record;
         let info = &record.info;
         if info.tenant == call.tenant {
-            return Ok(());
+            return self.reaffirm_settings(&call.name);
         }
         let is_a_right = |it: &Attachment| it.is_right_by_itself(self.cx.config.checks_jobs);
         if info.tenant.is_some() && record.writers.attachments.all().any(is_a_right) {

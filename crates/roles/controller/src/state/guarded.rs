@@ -22,6 +22,11 @@ impl ControllerState {
         revisions.check(&record.info, &record.writers.attachments)
     }
 
+    /// A command that finds its setting there already may have overtaken a change. The new revision calls that off.
+    pub(super) fn reaffirm_settings(&mut self, name: &str) -> Result<(), AdminError> {
+        self.volumes.alter_volume(&mut self.cx, &self.cell, &mut self.sessions, name, |_| Ok(()))
+    }
+
     /// Returns the volumes that the call would delete, and then their snapshots.
     pub fn find_to_remove(&self, call: &RemoveVolumes) -> Result<Vec<VolumeId>, AdminError> {
         let names = &call.deletion.names;

@@ -40,7 +40,7 @@ impl Versions {
         let (id, tree) = (info.id, &mut self.tree);
         tree.branch(snapshot, id, |span| extents.within(span).next().is_some());
         let (keeping, parent) = (tree.keeping(id), &volumes[snapshot].record);
-        let info = VolumeInfo { revision: 0, is_snapshot: false, keeping, is_flattening: false, ..info };
+        let info = VolumeInfo { is_snapshot: false, keeping, is_flattening: false, ..info };
         let mut record = parent.copied_as(info, request);
         record.writers.attachments.revision = attachments_revision;
         let (holding, next_extent) =

@@ -5,6 +5,7 @@ use std::slice;
 use weir_wire::admin::Outcome;
 use weir_wire::control::VolumeInfo;
 use weir_wire::directory::WATCH_EVERY;
+use weir_wire::guarded::IfUnchanged;
 use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_wire::seen::Bearer;
 use weir_wire::tenants::Allocation;
@@ -40,6 +41,31 @@ impl Leader {
             volume_index.rename(call)
         })
         .await
+    }
+
+    /// `guarded` is the same call with its revisions.
+    pub(super) async fn rename_if_unchanged(
+        &self,
+        call: &RenameVolume,
+        guarded: &IfUnchanged,
+    ) -> Result<Outcome<()>, AdminError> {
+        call.check().and(self.learn_all_names().await)?;
+        let (to, mut refusal) = (slice::from_ref(&call.to), None);
+        if !self.look(|index| index.has_recorded(call.request, to))? {
+            let (cell, volume) = self.describe(&call.from).await?;
+            let hold = |index: &mut VolumeIndex| match index.has_recorded(call.request, to)? {
+                true => Err(refusal!(ChangePending, "'{}' is being renamed", call.from).volume(&call.from)),
+                false => {
+                    self.check_knows_all_names(index).and_then(|()| index.hold_for_rename(cell.cell, call))
+                }
+            };
+            refusal = cell.try_to_rename(self, guarded, (&volume.info).into(), hold).await?;
+        }
+        let not_done = refusal.unwrap_or_else(|| {
+            refusal!(NoAnswer, "the cell of '{}' has not confirmed the rename: repeat it", call.from)
+                .volume(&call.from)
+        });
+        Ok(self.give_names(call.request, to, "renamed", not_done.clone(), |_| Err(not_done)).await)
     }
 
     pub async fn undelete(&self, call: &UndeleteVolume) -> Outcome<()> {

@@ -9,7 +9,6 @@ use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome, VolumeReport};
 use weir_wire::control::{Answer, NotActive, VolumeInfo};
 use weir_wire::directory::Checked;
 use weir_wire::guarded::{IfUnchanged, VolumeChange};
-use weir_wire::seen::no_longer_the_same;
 use weir_wire::tenants::{Allocation, Quotas, SetQuota, SetTenant, TenantQuota};
 use weir_wire::{AdminError, refusal};
 
@@ -94,35 +93,27 @@ impl Leader {
         Ok(self.pass_on_if_admitted(&call.name, wanted, pass_on).await)
     }
 
-    pub async fn set_tenant(&self, call: &SetTenant) -> Outcome<()> {
+    /// `guarded` is the same call with its revisions, if it has any.
+    pub async fn set_tenant(&self, call: &SetTenant, guarded: Option<&IfUnchanged>) -> Outcome<()> {
         let wanted = |info: VolumeInfo| {
             (call.tenant.clone(), Allocation::of(usize::from(info.tenant != call.tenant), info.size_bytes))
         };
         self.confirmed(()).await?;
-        let pass_on =
-            async |cell: &Reconciler, checked| cell.change_tenant(self, call, checked, CHANGE_TIMEOUT).await;
+        let pass_on = async |cell: &Reconciler, checked| {
+            cell.change_tenant(self, call, guarded, checked, CHANGE_TIMEOUT).await
+        };
         Ok(self.pass_on_if_admitted(&call.name, wanted, pass_on).await)
     }
 
     pub async fn change_if_unchanged(&self, call: &IfUnchanged) -> Result<Outcome<()>, AdminError> {
-        let check = async |name: &str| match self.describe(name).await?.1 {
-            now if now.info.id == call.volume => call.revisions.check(&now.info, &now.attachments),
-            _ => Err(no_longer_the_same(name)),
-        };
         match &call.change {
-            VolumeChange::Tenant(change) => {
-                check(&change.name).await?;
-                Ok(self.set_tenant(change).await)
-            }
-            VolumeChange::Name(change) => {
-                check(&change.from).await?;
-                Ok(self.rename(change).await)
-            }
+            VolumeChange::Tenant(change) => Ok(self.set_tenant(change, Some(call)).await),
+            VolumeChange::Name(change) => self.rename_if_unchanged(change, call).await,
             _ => Err(refusal!(InvalidRequest, "that change is for the volume's cell")),
         }
     }
 
-    async fn describe(&self, name: &str) -> Result<(&Reconciler, VolumeReport), AdminError> {
+    pub(super) async fn describe(&self, name: &str) -> Result<(&Reconciler, VolumeReport), AdminError> {
         let missing = || refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name);
         self.learn_names_until(|index| index.cell_of(name).is_some()).await?;
         let reconciler = self.reconciler(self.volume_index.borrow().cell_of(name).ok_or_else(missing)?);
@@ -139,7 +130,7 @@ impl Leader {
         pass_on: impl AsyncFnOnce(&Reconciler, Checked) -> Result<(), AdminError>,
     ) -> Result<(), AdminError> {
         let (reconciler, VolumeReport { info, .. }) = self.describe(name).await?;
-        let checked = Checked { tenant: info.tenant.clone(), size_bytes: info.size_bytes };
+        let checked = Checked::from(&info);
         let (tenant, more) = wanted(info);
         let _admission = self.admit(tenant.as_deref(), more).await?;
         pass_on(reconciler, checked).await

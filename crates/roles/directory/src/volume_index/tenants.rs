@@ -5,7 +5,7 @@
 
 use weir_core::CellId;
 
-use super::{Listing, Stage, VolumeIndex};
+use super::{Listing, VolumeIndex};
 
 impl VolumeIndex {
     pub fn note_new_tenant(&mut self, cell: CellId, name: &str, tenant: &str) {
@@ -23,9 +23,9 @@ impl VolumeIndex {
                 .and_then(|listed| listed.tenants.as_ref())
                 .is_none_or(|known| known.iter().any(|it| it == tenant))
         };
-        let is_recorded = match (&entry.stage, entry.stage.addition()) {
+        let is_recorded = match (self.old_name(name, entry), entry.stage.addition()) {
             (_, Some((_, recorded))) => recorded == Some(tenant),
-            (Stage::Renaming { from }, _) => was_listed(from) || was_given(from),
+            (Some(from), _) => was_listed(from) || was_given(from),
             _ => was_listed(name),
         };
         is_recorded || was_given(name) || self.rivals.values().any(|names| names.contains_key(name))

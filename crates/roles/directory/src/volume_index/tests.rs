@@ -77,6 +77,21 @@ fn a_name_is_free_only_once_its_cell_is_found_without_it() {
 }
 
 #[test]
+fn a_name_that_is_only_held_is_given_or_freed_by_the_next_list() {
+    for (listed, gone) in [("a", "b"), ("b", "a")] {
+        let mut volume_index = VolumeIndex::default();
+        volume_index.reconcile(CELL, &volume_list(&["a"]));
+        let rename = RenameVolume { request: 2, from: "a".into(), to: "b".into(), seen: Seen::default() };
+        volume_index.hold_for_rename(CELL, &rename).unwrap();
+        assert!(volume_index.delete(&["a".into()]).is_err());
+        let mut volume_index = after_a_crash(volume_index);
+        assert!(volume_index.has_recorded(3, &["b".into()]).is_err());
+        assert!(volume_index.reconcile(CELL, &volume_list(&[listed])).is_none());
+        assert_eq!((volume_index.cell_of(listed), volume_index.cell_of(gone)), (Some(CELL), None));
+    }
+}
+
+#[test]
 fn a_clone_is_made_after_a_crash_unless_its_snapshot_has_been_deleted() {
     let (mut volume_index, snapshot) = (VolumeIndex::default(), VolumeId { cell: CELL, serial: 3 });
     let stage =

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod faults;
+mod late_requests;
 mod one_step;
 mod roles;
 mod volumes;

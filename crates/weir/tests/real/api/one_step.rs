@@ -29,6 +29,8 @@ fn a_refused_deletion_changes_nothing_and_a_confirmed_purge_keeps_nothing() {
         user.create("disk", "");
         user.expect(204, "DELETE volumes/disk");
         user.is_refused(400, "ambiguous", "DELETE volumes/disk?purge=true");
+        let advice = refuse(&mut user.command("volume delete disk --purge --yes"));
+        assert!(advice.contains("if this repeats a purge of one volume, that is done"), "{advice}");
     }
 }
 
@@ -111,4 +113,15 @@ fn changes_of_limits_that_come_at_once_or_late_undo_no_others() {
             );
         }
     }
+}
+
+#[test]
+fn a_command_that_knows_only_one_of_the_cells_purges_nothing() {
+    let cluster = start(2, "");
+    cluster.run("volume create disk --size 1MiB --cell 0");
+    let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();
+    let user = User::new(&cluster, "platform", "cloud");
+    let refusal = refuse(user.command("volume delete disk --purge --yes").env("WEIR_CLUSTER", controller));
+    assert!(refusal.contains("ask the cluster's directory"), "{refusal}");
+    succeed(&mut user.command("volume show disk"));
 }

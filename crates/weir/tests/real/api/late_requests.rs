@@ -1,0 +1,141 @@
+//! A request that has been called off does no harm, wherever it has waited.
+
+use serde_json::Value;
+
+use super::{User, start};
+use crate::support::{Cluster, eventually, refuse};
+
+fn guards(volume: &Value) -> String {
+    format!(
+        "id={}&revision={}&settings_revision={}",
+        volume["lasting_id"].as_str().unwrap(),
+        volume["attachments_revision"],
+        volume["settings_revision"]
+    )
+}
+
+fn wait_until_logged(cluster: &Cluster, process: &str, call: &str) {
+    let log = cluster.path(&format!("cluster/logs/{process}.log"));
+    eventually("the change has arrived", || std::fs::read_to_string(&log).unwrap().contains(call));
+}
+
+#[test]
+fn a_rollback_revives_no_late_request() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    let late = format!("DELETE volumes/disk?with_snapshots=true&{}", guards(&user.create("disk", "")));
+    user.expect(201, "PUT volumes/disk/snapshots/monday");
+    let before = user.expect(200, r#"PUT volumes/disk/tenant {"tenant": "acme"}"#);
+    let rollback = format!(r#"{{"snapshot": "monday", "volume_id": {}}}"#, before["id"]);
+    user.expect(200, &format!("POST volumes/disk/rollback {rollback}"));
+    user.is_refused(409, "volume_changed", &late);
+    assert!(user.get("volumes/disk")["settings_revision"].as_u64() > before["settings_revision"].as_u64());
+}
+
+#[test]
+fn a_late_purge_spares_a_volume_that_has_been_deleted_and_kept() {
+    let cluster = start(1, "keep_deleted = \"24h\"");
+    let user = User::new(&cluster, "platform", "cloud");
+    let seen = guards(&user.create("disk", ""));
+    user.expect(204, &format!("DELETE volumes/disk?{seen}"));
+    user.is_refused(409, "volume_changed", &format!("DELETE volumes/disk?purge=true&{seen}"));
+    cluster.run("volume undelete disk");
+
+    let purge = format!("DELETE volumes/disk?purge=true&{}", guards(&user.get("volumes/disk")));
+    user.expect(204, &purge);
+    user.expect(204, &purge);
+    refuse(&mut cluster.command("volume undelete disk"));
+}
+
+#[test]
+fn a_setting_that_is_put_back_calls_off_its_change() {
+    for cells in [1, 2] {
+        let cluster = start(cells, "");
+        let user = User::new(&cluster, "platform", "cloud");
+        user.create("disk", r#", "tenant": "acme", "copies": 3, "stripe": "none""#);
+        for (setting, old, new) in [
+            ("tenant", r#"{"tenant": "acme"}"#, r#"{"tenant": "other"}"#),
+            ("policy", r#"{"copies": 3, "stripe": "none"}"#, r#"{"copies": 2, "stripe": "none"}"#),
+        ] {
+            let put = format!("PUT volumes/disk/{setting}?{}", guards(&user.get("volumes/disk")));
+            user.expect(200, &format!("{put} {old}"));
+            user.is_refused(409, "volume_changed", &format!("{put} {new}"));
+        }
+        let seen = user.get("volumes/disk");
+        user.expect(200, &renaming(&seen, "disk"));
+        user.is_refused(409, "volume_changed", &renaming(&seen, "other"));
+        user.expect(200, &renaming(&user.get("volumes/disk"), "other"));
+        user.create("disk", "");
+    }
+}
+
+fn renaming(seen: &Value, to: &str) -> String {
+    let id = &seen["lasting_id"];
+    format!(r#"POST volumes/disk/rename?{} {{"name": "{to}", "lasting_id": {id}}}"#, guards(seen))
+}
+
+#[test]
+fn a_detach_calls_off_a_change_of_tenant_that_waits_in_the_directory() {
+    let cluster = start(2, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    let seen = guards(&user.create("disk", r#", "tenant": "acme", "cell": 0"#));
+    cluster.run("tenant quota other --volumes 10");
+    let late = format!(r#"PUT volumes/disk/tenant?{seen} {{"tenant": "other"}}"#);
+    cluster.freeze("c1");
+    std::thread::scope(|scope| {
+        scope.spawn(|| user.is_refused(409, "attachments_changed", &late));
+        wait_until_logged(&cluster, "d0", "SetTenant");
+        user.expect(204, "DELETE volumes/disk/attachments/none");
+        cluster.thaw("c1");
+    });
+    assert_eq!(user.get("volumes/disk")["tenant"], "acme");
+}
+
+#[test]
+fn a_detach_calls_off_a_rename_that_waits_in_the_directory() {
+    let cluster = start(3, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    let late = renaming(&user.create("disk", r#", "cell": 0"#), "other");
+    let cosigners = ["c1", "c2"];
+    cosigners.iter().for_each(|name| cluster.freeze(name));
+    std::thread::scope(|scope| {
+        scope.spawn(|| user.is_refused(409, "attachments_changed", &late));
+        wait_until_logged(&cluster, "d0", "RenameVolume");
+        user.expect(204, "DELETE volumes/disk/attachments/none");
+        cosigners.iter().for_each(|name| cluster.thaw(name));
+    });
+    user.get("volumes/disk");
+    user.create("other", r#", "cell": 1"#);
+}
+
+#[test]
+fn a_detach_waits_for_a_change_of_tenant_that_has_begun() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    let seen = guards(&user.create("disk", r#", "tenant": "acme""#));
+    cluster.freeze("g1");
+    std::thread::scope(|scope| {
+        scope.spawn(|| user.expect(200, &format!(r#"PUT volumes/disk/tenant?{seen} {{"tenant": "other"}}"#)));
+        wait_until_logged(&cluster, "c0", "SetTenant");
+        user.expect(204, "DELETE volumes/disk/attachments/none");
+        assert_eq!(user.get("volumes/disk")["tenant"], "other");
+    });
+    cluster.thaw("g1");
+}
+
+#[test]
+fn a_refusal_after_an_earlier_try_admits_that_something_may_have_changed() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("disk", "");
+    cluster.freeze("g1");
+    std::thread::scope(|scope| {
+        let change = scope.spawn(|| user.send(r#"PUT volumes/disk/tenant {"tenant": "other"}"#));
+        wait_until_logged(&cluster, "c0", "SetTenant");
+        cluster.run("volume rename disk renamed");
+        let (status, answer) = change.join().unwrap();
+        assert!(status == 200 || answer["error"]["may_have_changed"] == true, "{answer}");
+    });
+    cluster.thaw("g1");
+    eventually("the change is made", || user.get("volumes/renamed")["tenant"] == "other");
+}
