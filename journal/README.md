@@ -308,6 +308,11 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-cinder-rebuild-keeps-bytes](bug-cinder-rebuild-keeps-bytes.md): a rebuild from a snapshot kept bytes that were written later
 - [bug-cinder-retypes](bug-cinder-retypes.md): retypes in Cinder let a second guest take the disk, failed, or erased a burst
 - [bug-cinder-revoked-server](bug-cinder-revoked-server.md): the Cinder driver believed an API server whose key was revoked
+- [bug-revisions-that-stood-still](bug-revisions-that-stood-still.md): a rollback, or a setting that was put back, let a late request through
+- [bug-late-purge](bug-late-purge.md): a purge that had been called off destroyed a kept volume
+- [bug-guards-checked-too-early](bug-guards-checked-too-early.md): the directory checked a guard long before the cell acted
+- [bug-refused-and-carried-out](bug-refused-and-carried-out.md): a change of tenant was refused, and carried out
+- [bug-repeated-snapshot-name](bug-repeated-snapshot-name.md): a reader's repeated name still stalled the controller
 - [bug-attach-by-key](bug-attach-by-key.md): a forced attach fenced nobody, and an attach landed after its detach
 - [bug-abort-beside-a-lingering-source](bug-abort-beside-a-lingering-source.md): a repeated abort took the running guest's disk
 - [bug-unchecked-lists-and-names](bug-unchecked-lists-and-names.md): one list took gigabytes, a gateway's name forged log lines, and a tenant's admin could not attach

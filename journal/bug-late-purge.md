@@ -1,0 +1,13 @@
+# A purge that had been called off destroyed a kept volume
+
+An independent test of the API at ab93cc0d found this.
+A guarded purge waited in a paused API server. The volume was used, and then deleted so as to be kept for a day. The old request purged it.
+
+**Cause.** Once the volume had lost its name, the client took the request for a repeat, and finished it with `PurgeVolumes`, which has no revisions. It did the same after any refusal if the volume had been deleted meanwhile.
+
+**Fix.** A guarded deletion purges only in the step that deletes. If the volume is kept, another request has deleted it, so this one is refused. A `PurgeVolumes` with revisions would do no more, since a deletion raises both and nothing shows them afterwards.
+
+**Two smaller finds.** `--purge` worked through one cell's controllers, where a plain deletion is refused. `RemoveVolumes` is now refused there too, and a client that has come by way of the directory sends `RemoveFromCell`.
+The repeat of a purge without `?id=` was advised to purge an earlier volume of that name. It is still refused, since nothing tells it from a first purge of the kept volume: 204 would confirm a purge that frees nothing, and purging would destroy the wrong data. The message now says that a repeat's work is done.
+
+**Tests.** They are `real::api::late_requests::a_late_purge_spares_a_volume_that_has_been_deleted_and_kept`, and the two of purges in `real::api::one_step`.
