@@ -16,6 +16,7 @@ The check of a failed disk took the open device for the disk's identity. It wrot
 - **An old journal stops the store.** The next one reads the disks as a start does, and vouches for no earlier incarnation. It is told so, since all disks may have gone back together.
 - **A disk's failure is recorded on the others,** with how far it had come. So an old disk that returns as a new device, or after a restart, is noticed too.
 - **Each label is read every 5 s,** since a disk can be erased with no error. A disk that has its landmark and no label is only read, until its pieces have moved.
+- **A bad page of the label is written again.** The check of a failed disk no longer depends on page 0, so one bad sector there keeps no disk out.
 
 The tests are in `returning_disks.rs` of the node.
 

@@ -15,7 +15,7 @@ use super::Store;
 use super::disk::Disk;
 use super::recover::{read_label, read_table, read_what_is_left};
 use crate::catalog::records_in;
-use crate::format::{Frames, SpindleGeometry};
+use crate::format::{Frames, Label, SpindleGeometry};
 
 /// A disk can also be exchanged or erased between two requests, with no error.
 const LABEL_READ_EVERY: Duration = Duration::from_secs(5);
@@ -54,14 +54,29 @@ impl Store {
             .await
     }
 
-    /// Fails the device once it lacks the disk's label.
-    pub(super) async fn watch_label(&self, disk: &Disk, device: &Device) {
+    /// Fails the device once it lacks the disk's label. The `pages` take turns. One that has gone bad is written again,
+    /// and loses its turn, since a bad sector may take seconds to fail.
+    pub(super) async fn watch_label(&self, disk: &Disk, device: &Device, pages: &mut Vec<u64>) {
         loop {
             self.host.sleep(LABEL_READ_EVERY).await;
+            pages.rotate_left(1);
+            let page = device.read(Class::Client, pages[0], PAGE_BYTES).await;
+            if page.is_ok_and(|page| Label::decode(&page).is_ok_and(|label| label.device == disk.id)) {
+                continue;
+            }
             match self.has_label(disk, device).await {
                 Ok(true) => {}
                 Ok(false) => return device.fail(NO_LABEL),
                 Err(error) => return device.fail(&error.to_string()),
+            }
+            // A power cut could tear this page, so the other must be sound.
+            let is_sound = async |at| {
+                device.read(Class::Client, at, PAGE_BYTES).await.is_ok_and(|it| Label::decode(&it).is_ok())
+            };
+            if pages.len() > 1 && is_sound(pages[1]).await && disk.permit().is_ok() {
+                let page = disk.label(self.disk).encode().slice(..PAGE_BYTES);
+                let _fails_the_device =
+                    device.write_durably(Class::Client, pages.remove(0), vec![page]).await;
             }
         }
     }

@@ -114,3 +114,14 @@ fn a_bad_first_sector_keeps_no_disk_from_passing_its_check() {
         assert_eq!(state_of(&rig, path), DiskState::Active);
     }
 }
+
+#[test]
+fn a_label_outlives_bad_sectors_in_one_page_after_the_other() {
+    let mut rig = Rig::small(1);
+    for page in [0, 4096] {
+        (page..page + 4096).step_by(512).for_each(|at| rig.flash().rot(at, weir_world::Rot::BadSector));
+        rig.world.run_for(12 * SECOND);
+    }
+    rig.restart();
+    assert_eq!(state_of(&rig, FLASH), DiskState::Active);
+}
