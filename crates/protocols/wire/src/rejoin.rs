@@ -48,3 +48,13 @@ pub struct RejoinNode {
     /// Without this, the call is refused while some data cannot be read without the disks that the node lacks.
     pub even_with_last_copies: bool,
 }
+
+/// A node says why it cannot use the leave that it has for the disks that it has `found`. Release 0.3.0 hangs up on this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CannotRejoin {
+    pub gate: Gate<10>,
+    pub name: String,
+    pub found: DiskId,
+    pub leave: Leave,
+    pub why: String,
+}

@@ -16,7 +16,7 @@ use weir_device::{Device, Tier};
 use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::control::{HEARTBEAT_INTERVAL, Hello};
-use weir_wire::rejoin::{RecordedDisks, WhichDisks};
+use weir_wire::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
 use weir_wire::rpc::Link;
 
 use crate::disks::Disks;
@@ -126,9 +126,22 @@ impl Search {
                     self.tried.clear();
                     self.host.sleep(OPEN_PAUSE).await;
                 }
+                Err(error) if founding == Founding::WithAny => self.give_leave_back(node, &error).await,
                 Err(error) => return Err(error.into()),
             }
         }
+    }
+
+    async fn give_leave_back(&self, found: DiskId, error: &DiskError) {
+        tracing::error!(%error, "cannot rejoin");
+        if let Some(leave) = self.recorded.as_ref().and_then(|it| it.leave) {
+            let (name, why) = (self.config.name.clone(), error.to_string());
+            let call = CannotRejoin { gate: Gate::early(), name, found, leave, why };
+            // It has connections of its own, since an earlier release hangs up. If it is lost, the leave is tried again.
+            let _ =
+                Controllers::new(&self.host, &self.config.controllers).try_each(&call, ANSWERED_WITHIN).await;
+        }
+        self.host.sleep(OPEN_PAUSE).await;
     }
 
     async fn look(&self, disks: &Disks) -> Found {

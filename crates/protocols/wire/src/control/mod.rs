@@ -23,7 +23,7 @@ pub use crate::extent_key::{ExtentKey, SigningMethod};
 use crate::loss::ReportLoss;
 use crate::lost_slots::Surveyed;
 use crate::refit::Refitted;
-use crate::rejoin::{RecordedDisks, WhichDisks};
+use crate::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
 use crate::spares::{GetReadiness, Readiness, ReportSpares};
 use crate::versions::{CommitCut, CutCommitted, FinishFlatten, Meet, Met, Review, Squeeze, Squeezed};
 use crate::writers::AttachmentId;
@@ -37,6 +37,7 @@ crate::service! {
         1040: GetReadiness by Node | Gateway | Controller | Operator | Platform | TenantAdmin | Backup | Reader | Api => Readiness,
         1041: ReportSpares by Node | Gateway | Controller as name => Answer<()>,
         740: WhichDisks by Node as name => Answer<Option<RecordedDisks>>,
+        1340: CannotRejoin by Node as name => Answer<()>,
         310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,
         311: Renew by Gateway => Answer<Result<Renewal, Refusal>>,
         312: Lookup by Gateway => Answer<Option<LookedUp>>,

@@ -10,7 +10,7 @@ use weir_core::{DiskId, NodeId};
 use weir_host::Instant;
 use weir_wire::control::{Heartbeat, Refusal};
 use weir_wire::disk::DiskReport;
-use weir_wire::rejoin::{Leave, RecordedDisks, RejoinNode, WhichDisks};
+use weir_wire::rejoin::{CannotRejoin, Leave, RecordedDisks, RejoinNode, WhichDisks};
 use weir_wire::{AdminError, refusal};
 
 use super::last_copies::GivenUp;
@@ -19,13 +19,16 @@ use crate::extents::Extents;
 
 /// A process that has not called for this long is taken to have ended, and any leave to rejoin with it.
 const APPLICATION_LASTS: Duration = Duration::from_secs(10);
+const MAX_REASON_CHARS: usize = 1024;
 
 /// A process that has a node's name, and not its disks.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Applicant {
     disks: DiskId,
     called_at: Instant,
     leave: Option<Leave>,
+    /// When it last gave its leave back, and why.
+    failure: Option<(Instant, String)>,
 }
 
 /// How far a command to rejoin has come.
@@ -39,8 +42,8 @@ pub enum Rejoining {
 }
 
 impl Node {
-    fn applicant(&self, now: Instant) -> Option<Applicant> {
-        self.applicant.filter(|it| now - it.called_at < APPLICATION_LASTS)
+    fn applicant(&self, now: Instant) -> Option<&Applicant> {
+        self.applicant.as_ref().filter(|it| now - it.called_at < APPLICATION_LASTS)
     }
 
     pub fn runs_without_its_disks(&self, now: Instant) -> bool {
@@ -49,8 +52,9 @@ impl Node {
 
     /// Returns its leave to rejoin with these disks.
     fn apply_with(&mut self, now: Instant, disks: DiskId) -> Option<Leave> {
-        let leave = self.applicant(now).filter(|it| it.disks == disks).and_then(|it| it.leave);
-        self.applicant = Some(Applicant { disks, called_at: now, leave });
+        let known = self.applicant(now).filter(|it| it.disks == disks);
+        let (leave, failure) = known.map(|it| (it.leave, it.failure.clone())).unwrap_or_default();
+        self.applicant = Some(Applicant { disks, called_at: now, leave, failure });
         leave
     }
 }
@@ -69,6 +73,16 @@ impl Membership {
         let paths =
             list.iter().flat_map(|list| &list.disks).map(|disk| (disk.path.clone(), disk.tier)).collect();
         Some(RecordedDisks { identity, paths, list_changes: list.map(|list| list.changes), leave })
+    }
+
+    pub fn note_failed_rejoin(&mut self, now: Instant, call: CannotRejoin) {
+        if let Ok(id) = self.named(&call.name)
+            && let Some(applicant) = &mut self.node_mut(id).applicant
+            && (applicant.disks, applicant.leave) == (call.found, Some(call.leave))
+        {
+            applicant.leave = None;
+            applicant.failure = Some((now, call.why.chars().take(MAX_REASON_CHARS).collect()));
+        }
     }
 
     /// Fails unless the heartbeat comes from the disks on record, or an operator has given those up.
@@ -115,7 +129,10 @@ impl Membership {
             }
         };
         let node = &self[id];
-        if let Some(applicant) = node.applicant.filter(|it| it.called_at > given) {
+        if let Some(applicant) = node.applicant.clone().filter(|it| it.called_at > given) {
+            if let Some((_, why)) = applicant.failure.as_ref().filter(|(at, _)| *at > given) {
+                return Err(refusal!(DiskRefused, "{name} has no disk to rejoin with: {why}").node(name));
+            }
             check(GivenUp::AllDisks)?;
             self.node_mut(id).applicant =
                 Some(Applicant { leave: Some(Leave { overwrite: call.overwrite }), ..applicant });

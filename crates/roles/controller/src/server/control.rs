@@ -52,6 +52,10 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             dispatcher.callers.borrow_mut().note_hello(&call.name, dispatcher.host.now());
             to.reply(());
         }
+        ControlCall::CannotRejoin(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.note_failed_rejoin(call));
+            ready(Ok(()))
+        }),
         ControlCall::WhichDisks(call, to) => dispatcher.answer(to, |leader| {
             let name = call.name.clone();
             let tell =

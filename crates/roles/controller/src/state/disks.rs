@@ -4,7 +4,7 @@ use weir_core::NodeId;
 use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::admin::CommandDisk;
-use weir_wire::rejoin::{RecordedDisks, RejoinNode, WhichDisks};
+use weir_wire::rejoin::{CannotRejoin, RecordedDisks, RejoinNode, WhichDisks};
 
 use super::ControllerState;
 use crate::membership::Rejoining;
@@ -17,6 +17,10 @@ impl ControllerState {
 
     pub fn which_disks(&mut self, call: &WhichDisks) -> Option<RecordedDisks> {
         self.nodes.which_disks(self.cx.now, call)
+    }
+
+    pub fn note_failed_rejoin(&mut self, call: CannotRejoin) {
+        self.nodes.note_failed_rejoin(self.cx.now, call)
     }
 
     pub fn rejoin_node(&mut self, call: &RejoinNode, given: Instant) -> Result<Rejoining, AdminError> {

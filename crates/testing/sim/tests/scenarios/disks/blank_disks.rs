@@ -2,9 +2,11 @@
 
 use std::rc::Rc;
 
+use weir_core::compat::Gate;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::disk::{DiskAction, DiskState, Tier};
+use weir_wire::rejoin::RejoinNode;
 use weir_wire::{ErrorCode, WarningCode};
 use weir_world::Drive;
 
@@ -236,4 +238,22 @@ fn a_stopped_nodes_disk_that_is_plugged_into_a_running_node_is_overwritten_only_
         assert_eq!(add(), Ok(()));
         cluster.read_back(&volume, 1);
     }
+}
+
+#[test]
+fn a_rejoin_on_unusable_disks_is_refused_with_the_reason_and_the_node_goes_on_waiting() {
+    let (cluster, volume) = with_data(Cluster::new(1, shape(4, 1)), 2);
+    cluster.process(Node(0)).crash();
+    let plug_in = |size_bytes| FIRST_DISKS.map(|(path, _)| cluster.disks[0].insert(path, size_bytes));
+    plug_in(8192);
+    cluster.ensure_running(Node(0));
+    cluster.world.run_for(20 * SECOND);
+    let (gate, name) = (Gate::early(), Node(0).to_string());
+    let plain = RejoinNode { gate, name, overwrite: false, even_with_last_copies: false };
+    for _ in 0..2 {
+        assert!(cluster.ask_cell(0, &plain).unwrap_err().message.contains("is smaller than"));
+    }
+    plug_in(16 << 20);
+    cluster.rejoin(0, false).unwrap();
+    cluster.read_back(&volume, 1);
 }
