@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use weir_host::device::{Devices, Durability, PAGE_BYTES, covering};
+use weir_host::device::{BlockDevice, Devices, Durability, PAGE_BYTES, covering};
 use weir_host::{Host, Task};
 use weir_wire::node::Class;
 
@@ -285,8 +285,16 @@ impl Device {
 
     /// See [`BlockDevice::has_blank_true_end`].
     pub async fn has_blank_true_end(&self, bytes: usize) -> io::Result<bool> {
-        let target = self.0.dispatcher.target().ok_or_else(|| io::Error::other("it has been closed"))?;
-        target.has_blank_true_end(bytes).await
+        self.target()?.has_blank_true_end(bytes).await
+    }
+
+    /// See [`BlockDevice::take_full_size`].
+    pub async fn take_full_size(&self) -> io::Result<()> {
+        self.target()?.take_full_size().await
+    }
+
+    fn target(&self) -> io::Result<Rc<dyn BlockDevice>> {
+        self.0.dispatcher.target().ok_or_else(|| io::Error::other("it has been closed"))
     }
 
     pub fn is_closed(&self) -> bool {

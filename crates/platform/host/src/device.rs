@@ -117,6 +117,11 @@ pub trait BlockDevice {
         Box::pin(std::future::ready(Ok(true)))
     }
 
+    /// Durably lengthens a file that was opened with a larger size than it has.
+    fn take_full_size(&self) -> Completion<()> {
+        Box::pin(std::future::ready(Ok(())))
+    }
+
     /// Reads any range, into whatever buffer suits the device best.
     ///
     /// What was never written, or was discarded, may read as anything.

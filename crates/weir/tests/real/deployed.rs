@@ -238,6 +238,21 @@ fn a_block_device_whose_link_is_changed_is_reported_and_can_be_drained_and_repla
 }
 
 #[test]
+fn a_file_that_is_added_with_a_larger_size_is_found_after_a_restart() {
+    let mut site = Site::build();
+    let (s1, file) = (site.address("s1"), site.cluster.path("added"));
+    fs::File::create(&file).unwrap().set_len(16 * MIB).unwrap();
+    site.cluster.run(&format!("disk add {s1} {} --size 64MiB", file.display()));
+    let before = node(&site.cluster.json("status"), &s1)["incarnation"].clone();
+    site.kill("s1", "node");
+    site.start("s1", "node");
+    site.cluster.await_status("the node is back with the file", |status| {
+        let is_active = |disk: &Value| disk["path"].as_str() == file.to_str() && disk["state"] == "active";
+        node(status, &s1)["incarnation"] != before && items(&node(status, &s1)["disks"]).iter().any(is_active)
+    });
+}
+
+#[test]
 fn a_cluster_on_block_devices_has_a_disk_fail_and_replaced_under_load() {
     let mut site = Site::build();
     let (cluster, s1) = (&site.cluster, site.address("s1"));

@@ -167,6 +167,11 @@ impl BlockDevice for RealDevice {
         Box::pin(in_pool(move || device.has_blank_true_end(bytes)))
     }
 
+    fn take_full_size(&self) -> Completion<()> {
+        let device = self.device.clone();
+        Box::pin(in_pool(move || device.take_full_size()))
+    }
+
     fn read(&self, offset: u64, bytes: usize) -> Transfer {
         if self.device.backing == Backing::Memory {
             return self.start_read(offset, bytes, BytesMut::with_capacity(bytes), Wanted::All);

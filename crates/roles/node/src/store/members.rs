@@ -94,7 +94,12 @@ impl Store {
         if let Some(label) = own
             && let Some(member) = self.disk_with(label.device).filter(|disk| disk.permit().is_err())
         {
-            check_fit(&device, &label)?;
+            if let Err(misfit) = check_fit(&device, &label) {
+                if !member.is_loaded() {
+                    member.condition.replace(Condition::Unusable(misfit.to_string()));
+                }
+                return Err(misfit);
+            }
             self.reattach_disk(device, &member);
         }
         Ok(())
