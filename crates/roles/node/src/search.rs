@@ -46,12 +46,15 @@ pub struct Search {
 }
 
 /// What the paths lead to.
+#[derive(Default)]
 struct Found {
     devices: Vec<Device>,
     /// The labels at the paths that the flags name.
     labels: Vec<Label>,
     /// Those at the other paths on record that have the recorded identity. Any other device there is closed again.
     unnamed: Vec<Label>,
+    /// The identity and the [opening](Device::opening) of each device whose label has another tier than its path.
+    in_other_tier: Vec<(DiskId, u64)>,
     unopened: Vec<(String, io::Error)>,
 }
 
@@ -63,6 +66,16 @@ impl Found {
             .filter(|label| label.node == node)
             .map(|label| label.device)
             .collect()
+    }
+
+    /// Those that were at a path of the other tier come last, so that a copy does not take the place of its original.
+    async fn into_devices(self, disks: &Disks, node: DiskId) -> Vec<Device> {
+        let is_misplaced = |device: &Device| self.in_other_tier.contains(&(node, device.opening()));
+        let (misplaced, mut devices): (Vec<_>, Vec<_>) = self.devices.into_iter().partition(is_misplaced);
+        for device in misplaced {
+            devices.extend(disks.in_its_tier(device, node).await.ok());
+        }
+        devices
     }
 
     fn only_identity(&self) -> Option<DiskId> {
@@ -118,7 +131,8 @@ impl Search {
             self.tried = found.devices_of(node);
             // A node that is let rejoin may have nothing to begin on until a late disk has come.
             let awaits_a_disk = founding == Founding::WithAny && !found.unopened.is_empty();
-            match self.open(disks, found.devices, node, founding).await {
+            let devices = found.into_devices(disks, node).await;
+            match self.open(disks, devices, node, founding).await {
                 Ok(store) => return Ok(store),
                 Err(DiskError::NoList) => {}
                 Err(error) if error.is_transient() || awaits_a_disk => {
@@ -149,8 +163,10 @@ impl Search {
         let recorded = self.recorded.as_ref().filter(|it| it.list_changes > Some(0));
         let (devices, unopened) = disks.open_all(recorded.map_or(&[], |it| &it.paths)).await;
         let labels = join_all(devices.iter().map(read_label)).await;
-        let mut found = Found { devices: Vec::new(), labels: Vec::new(), unnamed: Vec::new(), unopened };
+        let mut found = Found { unopened, ..Found::default() };
         for (device, label) in devices.into_iter().zip(labels.into_iter().map(Result::unwrap_or_default)) {
+            let misplaced = label.filter(|label| label.tier != device.config().tier);
+            found.in_other_tier.extend(misplaced.map(|label| (label.node, device.opening())));
             if self.flags.name(&device.config().path) {
                 found.labels.extend(label);
                 found.devices.push(device);

@@ -105,7 +105,12 @@ fn a_disk_that_has_shrunk_is_refused_and_one_that_has_grown_is_used_as_before() 
     let (usable_bytes, spindle) = (rig.next_heartbeat().profile.usable_bytes, rig.drives("slow").remove(0));
     rig.process.crash();
     rig.drives.insert("slow/spindle-0", spindle.size_bytes() / 2).restore(&spindle.image());
-    assert!(matches!(refusal(&rig), DiskError::Shrunk { .. }));
+    rig.restart();
+    assert!(
+        matches!(state_of(&rig, "slow/spindle-0"), DiskState::Failed(why) if why.contains("has fewer now"))
+    );
+    assert!(rig.drives("slow")[0].image() == spindle.image());
+    rig.process.crash();
 
     rig.drives.insert("slow/spindle-0", spindle.size_bytes() * 2).restore(&spindle.image());
     rig.restart();
@@ -132,7 +137,9 @@ fn a_local_node_starts_even_if_its_flash_has_been_copied_over_a_spindle() {
     let mut rig = Rig::small(1);
     rig.process.crash();
     rig.drives("slow")[0].restore(&rig.flash().image());
-    assert!(matches!(refusal(&rig), DiskError::OtherTier { .. }));
+    let copy = rig.flash().image();
+    rig.restart();
+    assert!(state_of(&rig, "slow/spindle-0").is_lost() && rig.drives("slow")[0].image() == copy);
     rig.config.format_foreign = true;
     rig.restart();
     let incarnation = rig.incarnation();
@@ -188,5 +195,24 @@ fn a_swapped_spindle_has_nothing_erased_even_with_leave_to_overwrite() {
         rig.process.crash();
     }
     rig.restart();
+    rig.read(1, 0..10).unwrap();
+}
+
+#[test]
+fn disks_that_have_moved_up_to_a_dead_ones_name_serve_and_commands_reach_each_of_them() {
+    let mut rig = Rig::small(1);
+    rig.process.crash();
+    let paths = ["slow/spindle-0", "slow/spindle-1", "slow/spindle-2", "flash/journal"];
+    paths.windows(2).for_each(|pair| rig.drives.link(pair[1], pair[0]));
+    rig.drives.cover(paths[3]);
+    rig.flash().unplug();
+    rig.restart();
+    rig.append(1, 10, 0..10).unwrap();
+    command(&rig, paths[0], DiskAction::Drain).unwrap();
+    assert_eq!(state_of(&rig, "slow/spindle-0.former"), DiskState::Missing);
+    command(&rig, "slow/spindle-0.former", DiskAction::Remove).unwrap();
+    rig.restart();
+    let states = Vec::from_iter(rig.next_heartbeat().disks.each.into_iter().map(|disk| disk.state));
+    assert_eq!(states, [DiskState::Draining, DiskState::Active, DiskState::Active]);
     rig.read(1, 0..10).unwrap();
 }

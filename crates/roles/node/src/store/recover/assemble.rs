@@ -162,6 +162,7 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, opening: &Opening) -> R
         return Err(unusable.pop().map_or(DiskError::NoDisks, |(_, error)| error));
     }
     disk_set.update_members(host, unusable);
+    disk_set.rename_ousted_members();
     disk_set.disks.iter_mut().for_each(|disk| disk.is_withdrawn = withdrawn.contains(&disk.id));
     Ok(disk_set)
 }
@@ -170,15 +171,11 @@ fn same_disk(device: &Device, other: &Device) -> DiskError {
     DiskError::SameDisk { path: device.config().path.clone(), other: other.config().path.clone() }
 }
 
-/// One of the node's devices that no longer fits its label is probably a mistake in the configuration, and stops the
-/// start. With `format_foreign` it is only left out.
+/// A disk that a new node cannot use stops the start.
 fn check_flags(devices: &[Device], identities: &[Identity], opening: &Opening) -> Result<(), DiskError> {
     let needs_all = opening.founding == Founding::WithAll && identities.iter().all(|it| it.label().is_none());
     for (device, identity) in devices.iter().zip(identities) {
         match identity {
-            Identity::Labelled(label) if label.node == opening.node && !opening.format_foreign => {
-                check_fit(device, label)?
-            }
             _ if !needs_all => {}
             Identity::Foreign(error @ DiskError::OtherFormat { .. }) => return Err(error.clone()),
             _ => identity.check_formattable(device, opening.format_foreign)?,
@@ -295,6 +292,19 @@ impl DiskSet {
             return Err((device, error));
         }
         Ok(())
+    }
+
+    /// Commands know a disk by its path. So an absent member whose path has gone to another gets a name of its own.
+    fn rename_ousted_members(&mut self) {
+        for member in &mut self.membership.members {
+            let is_ousted = self.disks.iter().any(|disk| disk.path == member.path && disk.is_loaded());
+            let is_absent = |disk: &Disk| disk.id == member.device && !disk.is_loaded();
+            let Some(place) = self.disks.iter().position(is_absent).filter(|_| is_ousted) else { continue };
+            while self.disks.iter().any(|disk| disk.path == member.path) {
+                member.path.push_str(".former");
+            }
+            self.disks[place].path.clone_from(&member.path);
+        }
     }
 
     /// Notes where the members were found. An absent member counts as missing.
