@@ -157,7 +157,11 @@ impl Device {
             if let Some(write) =
                 DirectRequest::try_issue(dispatcher, Op::DurableWrite, who.class, bytes as usize, start)
             {
-                return write.outcome().await.map(drop);
+                let outcome = write.outcome().await.map(drop);
+                if outcome.is_err() && self.failure().is_some() {
+                    dispatcher.health.failed_write.borrow_mut().get_or_insert(offset..offset + bytes);
+                }
+                return outcome;
             }
         }
         if bytes <= SLICE_BYTES {
@@ -227,7 +231,7 @@ impl Device {
         self.0.dispatcher.health.failure()
     }
 
-    /// Returns where the write went that has made a spindle fail, if one has.
+    /// Returns where the write went that has made the device fail, if one has.
     pub fn failed_write(&self) -> Option<Range<u64>> {
         self.0.dispatcher.health.failed_write.borrow().clone()
     }

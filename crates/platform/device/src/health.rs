@@ -15,7 +15,7 @@ pub struct Health {
     /// How often the device has been tried again after a failure.
     pub retries: Cell<u64>,
     failure: RefCell<Option<String>>,
-    /// The bytes of the queued write that has made the device fail, if one has.
+    /// The bytes of the write that has made the device fail, if one has.
     pub failed_write: RefCell<Option<Range<u64>>>,
     /// The offsets of sectors that were bad when they were last read. They need not be searched for again.
     pub bad_sectors: RefCell<BTreeSet<u64>>,

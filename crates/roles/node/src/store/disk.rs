@@ -15,8 +15,6 @@ use crate::format::{DeviceId, FlashGeometry, Label, Landmark, SpindleGeometry};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Condition {
     Working,
-    /// The file system that the disk's file lies on is full.
-    Full(String),
     ReadOnly(String),
     Failed(String),
     /// What was at its path when the store was opened could not be read, or was no member. So the catalog does not
@@ -142,11 +140,11 @@ impl Disk {
 
     /// The room of one that is astray still counts, so that writes wait for its path and are not refused.
     pub fn is_in_service(&self) -> bool {
-        matches!(*self.condition.borrow(), Condition::Working | Condition::Full(_)) && !self.is_draining.get()
+        self.is_working() && !self.is_draining.get()
     }
 
     pub fn is_readable(&self) -> bool {
-        matches!(*self.condition.borrow(), Condition::Working | Condition::Full(_) | Condition::ReadOnly(_))
+        matches!(*self.condition.borrow(), Condition::Working | Condition::ReadOnly(_))
     }
 
     /// Whether recovery has read the disk.

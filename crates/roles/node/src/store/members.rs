@@ -172,9 +172,8 @@ impl Store {
     pub async fn remove_disk(&self, path: &str) -> Result<(), DiskError> {
         let disk = self.disk_at(path)?;
         self.check_ready()?;
-        // One that is being checked after an error, or whose file system is full, still has all its pieces.
-        let is_in_service = matches!(*disk.condition.borrow(), Condition::Working | Condition::Full(_));
-        if is_in_service && (!disk.is_draining.get() || self.used_bytes(&disk) > 0) {
+        // One that is being checked after an error still has all its pieces.
+        if disk.is_working() && (!disk.is_draining.get() || self.used_bytes(&disk) > 0) {
             return Err(DiskError::InService { path: path.into() });
         }
         if self.is_still_read(&disk) {

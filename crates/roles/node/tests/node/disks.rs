@@ -339,6 +339,11 @@ fn a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full_is_not_r
     let read_only = DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() };
     for (path, faults) in [(FLASH, full), (SPINDLE, full), (SPINDLE, read_only)] {
         let rig = with_nine_pieces(Rig::small(1));
+        if path == FLASH {
+            // Otherwise its slots would leave it, and then it may be removed.
+            rig.set_faults(SPINDLE, read_only);
+            (30..33).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        }
         rig.set_faults(path, faults);
         let is_refused = |piece| match path {
             FLASH => rig.append(piece, 20, 0..10).is_err(),

@@ -12,6 +12,7 @@ use weir_core::{Heat, StoreId, TermNonce};
 use weir_wire::disk::DiskAction;
 use weir_wire::recorder::*;
 use weir_wire::rpc::Pending;
+use weir_world::DiskFaults;
 
 use crate::disks::{FLASH, OTHER_FLASH, command, with_two_flash_devices};
 use crate::rig::*;
@@ -251,4 +252,17 @@ fn a_controller_that_has_not_accepted_the_node_gets_no_promise() {
     foreign.promise.store = StoreId(2);
     assert_eq!(rig.call(&Canvass { gate: gate(), mandate: Some(foreign) }), Err(RecorderError::OtherStore));
     assert_eq!(kept(&rig), Kept::default());
+}
+
+#[test]
+fn full_flash_with_the_copy_stays_failed() {
+    let rig = with_two_flash_devices();
+    record(&rig, 1, 0..10 * KIB, 1).unwrap();
+    rig.set_faults(FLASH, DiskFaults { capacity_bytes: Some(0), ..DiskFaults::default() });
+    let _may_fail = record(&rig, 1, 10 * KIB..90 * KIB, 2);
+    rig.world.run_for(20 * SECOND);
+    let flash = || rig.next_heartbeat().disks.each.into_iter().find(|disk| disk.path == FLASH).unwrap();
+    let before = flash().errors.write;
+    rig.world.run_for(5 * SECOND);
+    assert!(flash().state.is_lost() && flash().errors.write - before < 20, "{:?}", flash());
 }

@@ -4,7 +4,7 @@ use weir_core::PieceId;
 use weir_device::Tier;
 use weir_wire::disk::{DiskAction, DiskState};
 use weir_wire::node::NodeError;
-use weir_world::DriveImage;
+use weir_world::{DiskFaults, DriveImage, Rot};
 
 use crate::disks::{FLASH, SPINDLE, command, state_of, whole_pieces};
 use crate::rig::*;
@@ -119,9 +119,22 @@ fn a_bad_first_sector_keeps_no_disk_from_passing_its_check() {
 fn a_label_outlives_bad_sectors_in_one_page_after_the_other() {
     let mut rig = Rig::small(1);
     for page in [0, 4096] {
-        (page..page + 4096).step_by(512).for_each(|at| rig.flash().rot(at, weir_world::Rot::BadSector));
+        (page..page + 4096).step_by(512).for_each(|at| rig.flash().rot(at, Rot::BadSector));
         rig.world.run_for(12 * SECOND);
     }
     rig.restart();
     assert_eq!(state_of(&rig, FLASH), DiskState::Active);
+}
+
+#[test]
+fn flash_on_a_full_file_system_fails_alone_until_there_is_room() {
+    let rig = Rig::small(1);
+    rig.set_faults(FLASH, DiskFaults { capacity_bytes: Some(0), ..DiskFaults::default() });
+    rig.append(1, 20, 0..10).unwrap_err();
+    rig.world.run_for(5 * SECOND);
+    assert_eq!((rig.next_heartbeat().trouble, state_of(&rig, FLASH).is_lost()), (None, true));
+    rig.put(2, 10).unwrap();
+    rig.set_faults(FLASH, DiskFaults::default());
+    rig.world.run_for(2 * SECOND);
+    rig.append(3, 20, 0..10).unwrap();
 }
