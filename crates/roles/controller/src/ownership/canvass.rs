@@ -8,7 +8,7 @@ use weir_host::Instant;
 use weir_wire::control::{Notification, PollId, VolumeInfo};
 use weir_wire::writers::Whom;
 
-use super::Sessions;
+use super::{Sessions, Volumes};
 use crate::context::Context;
 
 /// A gateway's answer may be lost.
@@ -44,6 +44,13 @@ impl Canvass {
 
     pub fn confirm(&mut self, cx: &mut Context, session: SessionId, poll: PollId) {
         cx.wake_if(poll == self.poll && self.unconfirmed.remove(&session).is_some());
+    }
+
+    /// Pursues it for somebody who is waiting, by also ending the silent sessions as soon as that is safe.
+    pub fn press(&mut self, cx: &mut Context, sessions: &mut Sessions, volumes: &mut Volumes) {
+        self.unconfirmed().for_each(|session| sessions.hurry(cx, session));
+        sessions.end_if_lapsed(cx, volumes, &self.unconfirmed().collect());
+        self.pursue(cx, sessions);
     }
 
     pub fn pursue(&mut self, cx: &mut Context, sessions: &mut Sessions) {

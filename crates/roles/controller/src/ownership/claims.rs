@@ -31,7 +31,9 @@ impl Volumes {
             self.check_keeps_tenant(&call.name).ok()?;
         }
         let record = self.named(&call.name).map(|volume| &volume.record);
-        let record = record.filter(|record| call.finds(&record.info) && !record.is_marked_for_deletion)?;
+        let is_going =
+            |record: &VolumeRecord| record.is_marked_for_deletion || self.is_being_vacated(record.info.id);
+        let record = record.filter(|record| call.finds(&record.info) && !is_going(record))?;
         let (info, attachments) = (record.info.clone(), record.writers.attachments.clone());
         let has_owner = self.owner_of(sessions, info.id).is_some();
         let standing = match has_owner && (info.shared || record.writers.may_have_writer()) {

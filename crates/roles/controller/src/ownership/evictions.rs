@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::records::NextTenant;
 
 /// This outlasts the lease of a gateway that has died.
-const OVERDUE_AFTER: Duration = Duration::from_secs(10);
+pub(super) const OVERDUE_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Eviction {
     /// If there is none, the volume is a deleted one, and loses all its clients.
@@ -101,7 +101,11 @@ impl Volumes {
 
     pub(super) fn confirm_eviction(&mut self, cx: &mut Context, session: SessionId, poll: PollId) {
         let of_evictions = self.evictions.values_mut().map(|eviction| &mut eviction.canvass);
-        of_evictions.chain(self.former_hosts.values_mut()).for_each(|it| it.confirm(cx, session, poll));
+        let of_deletions = self.vacatings.iter_mut().map(|vacating| &mut vacating.canvass);
+        of_evictions
+            .chain(of_deletions)
+            .chain(self.former_hosts.values_mut())
+            .for_each(|it| it.confirm(cx, session, poll));
     }
 
     /// Returns the volumes that can be given to their next tenants now.

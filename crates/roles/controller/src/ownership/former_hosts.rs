@@ -72,9 +72,7 @@ impl Volumes {
         let Some(mut canvass) = self.former_hosts.remove(&id).filter(|_| self.get(id).is_some()) else {
             return;
         };
-        canvass.unconfirmed().for_each(|session| sessions.hurry(cx, session));
-        sessions.end_if_lapsed(cx, self, &canvass.unconfirmed().collect());
-        canvass.pursue(cx, sessions);
+        canvass.press(cx, sessions, self);
         if canvass.is_complete() {
             self.volume_mut(id).record.former_hosts = Added::default();
             self.save_volume(cx, id);

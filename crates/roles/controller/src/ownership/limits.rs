@@ -106,9 +106,13 @@ impl Volumes {
         Ok(())
     }
 
+    pub(super) fn sessions_serving(&self, sessions: &Sessions, id: VolumeId) -> BTreeSet<SessionId> {
+        sessions.users_of(id).chain(self.owner_of(sessions, id)).collect()
+    }
+
     /// Tells the volume's owner and all other gateways that have clients of it what it is like now, and returns them.
     pub fn announce(&self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) -> BTreeSet<SessionId> {
-        let serving = BTreeSet::from_iter(sessions.users_of(id).chain(self.owner_of(sessions, id)));
+        let serving = self.sessions_serving(sessions, id);
         for &session in &serving {
             sessions.tell(cx, session, Notification::Altered(self[id].record.info.clone()));
         }

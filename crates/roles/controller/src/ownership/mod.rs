@@ -24,6 +24,7 @@ mod tenants;
 mod traffic;
 mod trash;
 mod uses;
+mod vacating;
 mod volumes;
 mod writers;
 

@@ -194,6 +194,7 @@ impl Volumes {
         purged_at: Duration,
     ) {
         self.forget_eviction(id);
+        self.forget_vacating(id);
         let (owner, next_fencing_token) = (self.owner_of(sessions, id), self.issue_fencing_token(cx));
         let record = &mut self.volume_mut(id).record;
         record.purged_at = Some(purged_at);

@@ -77,8 +77,36 @@ pub async fn undelete_volume(leader: Rc<Leader>, call: UndeleteVolume) -> Outcom
     }
 }
 
-/// An undeletion that is not ready is left out, so that it does not hold up the directory's other changes.
+/// Takes the step that deletes these volumes and snapshots by force, once they have no clients.
+pub async fn once_vacated(
+    leader: &Rc<Leader>,
+    mut ids: Vec<VolumeId>,
+    delete: impl FnOnce(&mut ControllerState) -> Result<(), AdminError>,
+) -> Outcome<()> {
+    let mut vacate = || {
+        leader.decide(|state| {
+            ids.retain(|&id| state.volumes().get(id).is_some_and(|volume| volume.record.is_listed));
+            Ok((!state.vacate(&ids)?).then(|| ids.clone()))
+        })
+    };
+    let mut awaited = vacate();
+    if let Ok(Some(ids)) = awaited {
+        hold_while(leader, |state| !state.are_vacated(&ids)).await;
+        awaited = vacate();
+    }
+    match awaited {
+        Ok(Some(_)) => Err(NotActive),
+        Ok(None) => leader.confirmed(leader.decide(delete)).await,
+        Err(refusal) => leader.confirmed(Err(refusal)).await,
+    }
+}
+
+/// A deletion or an undeletion that is not ready is left out, so that it does not hold up the directory's other changes.
 pub async fn change_volumes(leader: Rc<Leader>, call: ChangeVolumes) -> Outcome<Declined> {
+    if leader.look(|state| state.check_permit(call.permit)).is_ok() {
+        let in_use = Vec::from_iter(leader.decide(|state| state.vacate_for_directory(&call.delete)));
+        hold_while(&leader, |state| !state.are_vacated(&in_use)).await;
+    }
     prepare_to_undelete(&leader, &call.undelete).await;
     leader.confirmed(leader.decide(|state| state.change_volumes(call))).await
 }

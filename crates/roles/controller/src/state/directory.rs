@@ -2,6 +2,8 @@
 //!
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
+use std::collections::BTreeSet;
+
 use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, MetadataVersion, Policy, VolumeId};
 use weir_wire::admin::GrowVolume;
@@ -116,12 +118,28 @@ impl ControllerState {
         })
     }
 
-    pub fn change_volumes(&mut self, call: ChangeVolumes) -> Result<Declined, AdminError> {
-        let ChangeVolumes { permit, create, clone, rename, undelete, delete, unmark, unsettled, quotas } =
-            call;
+    pub fn check_permit(&self, permit: Permit) -> Result<(), AdminError> {
         if !self.cx.config.has_directory || permit != self.cell.permit() {
             return Err(refusal!(Busy, "there has been another volume list"));
         }
+        Ok(())
+    }
+
+    /// Vacates those of the volumes that are to be deleted by force, and returns the ones that may still have clients.
+    pub fn vacate_for_directory(&mut self, names: &[String]) -> BTreeSet<VolumeId> {
+        let mut forced = self.volumes.existing(names);
+        forced.retain(|&id| {
+            !self.volumes[id].record.is_marked_for_deletion
+                && self.volumes.check_have_no_snapshots(&[id]).is_ok()
+        });
+        self.volumes.vacate(&mut self.cx, &mut self.sessions, &forced);
+        forced.into_iter().filter(|&id| !self.volumes.is_vacated(id)).collect()
+    }
+
+    pub fn change_volumes(&mut self, call: ChangeVolumes) -> Result<Declined, AdminError> {
+        let ChangeVolumes { permit, create, clone, rename, undelete, delete, unmark, unsettled, quotas } =
+            call;
+        self.check_permit(permit)?;
         self.cell.void_permit(&mut self.cx)?;
         if let Some(unsettled) = unsettled.get() {
             self.cell.set_unsettled(&mut self.cx, unsettled.clone());
@@ -134,8 +152,11 @@ impl ControllerState {
             .find_volumes(&unmark)?
             .into_iter()
             .for_each(|id| self.volumes.set_marked(&mut self.cx, id, false));
-        let (delete, spared): (Vec<_>, _) =
+        let in_use = self.vacate_for_directory(&delete);
+        let (mut delete, spared): (Vec<_>, _) =
             delete.into_iter().partition(|name| self.volumes.snapshots_of(name).next().is_none());
+        // The directory will find these names still there, and ask again.
+        delete.retain(|name| !self.volumes.find(name).is_ok_and(|id| in_use.contains(&id)));
         self.delete_volumes(&delete)?;
         // The cell may have lost a failure domain since it offered room. That must not hold up the rest.
         let mut created = Ok(());

@@ -1,4 +1,4 @@
-//! The changes that wait until a volume's old clients are gone: a new tenant, an undeletion, and an attachment's end.
+//! The changes that wait until a volume's old clients are gone: a new tenant, a forced deletion, an undeletion, and an attachment's end.
 
 use weir_core::VolumeId;
 use weir_core::compat::Added;
@@ -72,6 +72,21 @@ impl ControllerState {
         if let Some(gate) = self.recorders_gate() {
             self.volumes.note_former_hosts(&mut self.cx, &mut self.sessions, gate, id, before);
         }
+    }
+
+    /// Has the clients of these volumes and snapshots disconnected, and returns whether they may be deleted in this step.
+    pub fn vacate(&mut self, ids: &[VolumeId]) -> Result<bool, AdminError> {
+        if ids.is_empty() {
+            return Ok(true);
+        }
+        self.cell.check_store(self.cx.now)?;
+        self.volumes.vacate(&mut self.cx, &mut self.sessions, ids);
+        ids.iter().try_for_each(|&id| self.volumes.check_vacating(self.cx.now, &self.sessions, id))?;
+        Ok(self.are_vacated(ids))
+    }
+
+    pub fn are_vacated(&self, ids: &[VolumeId]) -> bool {
+        ids.iter().all(|&id| self.volumes.is_vacated(id))
     }
 
     pub fn evict_for_undeletion(&mut self, id: VolumeId) {

@@ -34,6 +34,10 @@ impl ControllerState {
         let mut ids = self.volumes.find_volumes(names)?;
         ids.sort_unstable();
         ids.dedup();
+        // A forced deletion that is refused must not have disconnected anybody.
+        if call.deletion.force && !call.with_snapshots {
+            self.volumes.check_have_no_snapshots(&ids)?;
+        }
         for id in ids.clone() {
             self.check_unchanged(id, call.revisions)?;
             if call.with_snapshots {

@@ -31,6 +31,8 @@ use crate::volume_index::VolumeIndex;
 
 /// How long a call waits for cells. This is longer than a failover in a cell takes.
 const CELL_TIMEOUT: Duration = Duration::from_secs(6);
+/// This outlasts the lease of a silent gateway, for which a cell waits before it deletes by force.
+const FORCED_WITHIN: Duration = Duration::from_secs(9);
 /// A cell that takes longer than this to report its free space is skipped, provided that another cell has reported.
 const ROOM_TIMEOUT: Duration = Duration::from_millis(700);
 const BETWEEN_ROOM_QUERIES: Duration = Duration::from_millis(100);
@@ -252,7 +254,7 @@ impl Leader {
             self.check_knows_all_names(volume_index).and_then(|()| record(volume_index))
         };
         let outcome = match self.change(record).await? {
-            Ok(()) => self.wait_for_cells(names, verb).await?,
+            Ok(()) => self.wait_for_cells(names, verb, CELL_TIMEOUT).await?,
             refused => refused,
         };
         let given = self.read(|volume_index| volume_index.check_given(request, names, &too_late)).await?;
@@ -272,7 +274,10 @@ impl Leader {
             false => self.record_deletion_if_unused(names, seen).await?,
         };
         let outcome = match recorded {
-            Ok(()) => self.wait_for_cells(names, "deleted").await?,
+            Ok(()) => {
+                self.wait_for_cells(names, "deleted", if *force { FORCED_WITHIN } else { CELL_TIMEOUT })
+                    .await?
+            }
             refused => refused,
         };
         let spared = self.read(|volume_index| volume_index.first_not_deleted(&targets)).await?;
@@ -405,14 +410,14 @@ impl Leader {
     }
 
     /// Waits for the cells to do what has been recorded.
-    async fn wait_for_cells(&self, names: &[String], verb: &str) -> Outcome<()> {
+    async fn wait_for_cells(&self, names: &[String], verb: &str, limit: Duration) -> Outcome<()> {
         let lagging_cells = || {
             let cells = self.volume_index.borrow().lagging_cells(names);
             self.reconcilers.iter().filter(move |reconciler| cells.contains(&reconciler.cell))
         };
         lagging_cells().for_each(Reconciler::wake);
         let done = self.changed.until(|| lagging_cells().next().is_none());
-        let _ = self.host.timeout(CELL_TIMEOUT, select(pin!(done), pin!(self.leadership.deposed()))).await;
+        let _ = self.host.timeout(limit, select(pin!(done), pin!(self.leadership.deposed()))).await;
         let reason = |reconciler: &Reconciler| {
             refusal!(
                 ChangePending,
