@@ -134,7 +134,7 @@ impl Client {
             made => made?,
         };
         let mut it = self.just_made(&wanted.name, is_new).await?;
-        if !wanted.is_met_by(&it) {
+        if !wanted.is_met_by(&it) || (!is_new && self.has_another_source(&wanted, &it).await?) {
             return Err(another_has(&wanted.name));
         }
         tidied.map_err(AdminError::in_part)?;
@@ -143,6 +143,21 @@ impl Client {
             it = grown.map_err(|why| why.context("the clone has the size of its source").in_part())?;
         }
         Ok(Ensured { it, is_new })
+    }
+
+    /// Whether the source's name has passed to something that the clone cannot have come from. A clone is made in its source's
+    /// cell, and gets a higher number. A source that has only been deleted does not make a repeat fail.
+    async fn has_another_source(&self, wanted: &WantedClone, clone: &Volume) -> Result<bool> {
+        let named = Named::from(&wanted.source);
+        let source = match wanted.source.contains('@') {
+            true => self.snapshot(&named, 0).await.map(|snapshot| snapshot.id),
+            false => self.volume(&named).await.map(|volume| volume.lasting_id),
+        };
+        match source {
+            Ok(source) => Ok(source.cell != clone.cell || source.serial > clone.lasting_id.serial),
+            Err(why) if matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::NoSuchSnapshot) => Ok(false),
+            Err(why) => Err(why),
+        }
     }
 
     async fn make_clone(&self, wanted: &WantedClone, unix_seconds: u64) -> Result<()> {

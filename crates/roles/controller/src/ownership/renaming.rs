@@ -23,11 +23,15 @@ impl Volumes {
         // Hidden snapshots and clones' origins are renamed too, since they say which volume a version came from.
         let prefix = format!("{from}@");
         let renamed = |name: &str| name.strip_prefix(&prefix).map(|own| format!("{to}@{own}"));
+        // The clones of a volume that once had the new name must not seem to come from this one.
+        let taken = format!("{to}@");
+        let displaced = |origin: &str| origin.starts_with(&taken).then(|| format!("former {origin}"));
         let mut names = vec![(id, to.clone())];
         let mut origins = Vec::new();
         for (&id, volume) in &self.all {
             names.extend(renamed(&volume.record.info.name).map(|name| (id, name)));
-            origins.extend(volume.record.origin.as_deref().and_then(renamed).map(|origin| (id, origin)));
+            let origin = volume.record.origin.as_deref().and_then(|it| renamed(it).or_else(|| displaced(it)));
+            origins.extend(origin.map(|origin| (id, origin)));
         }
         for (id, origin) in origins {
             self.volume_mut(id).record.origin = Some(origin);

@@ -153,3 +153,31 @@ fn bad_input_gets_a_code_and_a_client_without_a_certificate_gets_nothing() {
         assert!(!answer.status.success() && answer.stdout.is_empty(), "{answer:?}");
     }
 }
+
+#[test]
+fn a_clone_is_not_taken_for_one_of_another_source_that_has_got_the_same_name() {
+    for cells in [1, 2] {
+        let cluster = start(cells, "");
+        let user = User::new(&cluster, "platform", "cloud");
+        let create = |name: &str| {
+            user.expect(201, &format!(r#"PUT volumes/{name} {{"size_bytes": {MIB}}}"#));
+            user.expect(201, &format!("PUT volumes/{name}/snapshots/gold"));
+        };
+        let clones = [r#"PUT volumes/a {"source": "disk@gold"}"#, r#"PUT volumes/b {"source": "disk"}"#];
+        let answers_are = |statuses: [_; 2]| {
+            statuses.into_iter().zip(clones).for_each(|(status, line)| drop(user.expect(status, line)))
+        };
+        ["older", "disk"].into_iter().for_each(create);
+        answers_are([201, 201]);
+        user.expect(204, "DELETE volumes/disk/snapshots/gold");
+        answers_are([200, 200]);
+        user.expect(201, "PUT volumes/disk/snapshots/gold");
+        answers_are([409, 200]);
+        user.expect(204, "DELETE volumes/disk?with_snapshots=true");
+        create("disk");
+        answers_are([409, 409]);
+        user.expect(204, "DELETE volumes/disk?with_snapshots=true");
+        cluster.run("volume rename older disk");
+        answers_are([409, 409]);
+    }
+}
