@@ -24,6 +24,11 @@ impl Volumes {
         cell.check_store(cx.now)?;
         if let AttachmentChange::Attach(new, _) = &call.change {
             new.check()?;
+            // An NVMe host names only the token, so it would reach whichever of the volumes was found first.
+            let mut others = self.listed_heads().map(|it| &it.record).filter(|it| it.info.id != call.volume);
+            if others.any(|other| other.writers.attachments.has(new.id)) {
+                return Err(refusal!(AttachmentConflict, "another volume has an attachment with that token"));
+            }
             // It would outlast the change of tenant.
             if let Some(volume) =
                 self.get(call.volume).filter(|_| new.is_right_by_itself(cx.config.checks_jobs))

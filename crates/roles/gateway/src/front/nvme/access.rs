@@ -11,7 +11,6 @@ use bytes::BytesMut;
 use weir_core::NvmeKey;
 use weir_host::net::Stream;
 use weir_nvme::KeyIdentity;
-use weir_nvme::target::Connect;
 use weir_tls::psk::{FIRST_BYTE, Offer};
 use weir_wire::writers::AttachmentId;
 
@@ -22,15 +21,16 @@ const FIRST_READ_BYTES: usize = 1024;
 
 pub enum Proof {
     TrustedNetwork,
-    KeyOf(AttachmentId),
+    /// The key is kept, since the token may stand for another volume's attachment by the time that the host connects.
+    KeyOf(AttachmentId, NvmeKey),
 }
 
 impl Proof {
-    /// Whether that is enough to `connect` to an attachment which has this `key`.
-    pub fn allows(&self, connect: &Connect, key: Option<&NvmeKey>) -> bool {
+    /// Whether that is enough to connect to the `subsystem` of an attachment which has this `key`.
+    pub fn allows(&self, subsystem: &str, key: Option<&NvmeKey>) -> bool {
         match self {
             Self::TrustedNetwork => key.is_none(),
-            Self::KeyOf(attachment) => attachment.nqn() == connect.subsystem,
+            Self::KeyOf(attachment, shown) => attachment.nqn() == subsystem && key == Some(shown),
         }
     }
 }
@@ -59,8 +59,10 @@ impl Nvme {
             .find_map(|identity| Some((AttachmentId::from_nqn(&identity.subsystem)?, identity)))
             .ok_or_else(|| denied("the NVMe host has offered no attachment's key"))?;
         self.doorway.wait_for_turn(&self.front.host).await;
-        let keys = self.key_of(attachment).await.map(|key| identity.keys(&key)).unwrap_or_default();
-        Ok((offer.answer(&keys).await?, BytesMut::new(), Proof::KeyOf(attachment)))
+        let key = self.key_of(attachment).await;
+        let stream = offer.answer(&key.map(|key| identity.keys(&key)).unwrap_or_default()).await?;
+        let key = key.ok_or_else(|| denied("the attachment has no key"))?;
+        Ok((stream, BytesMut::new(), Proof::KeyOf(attachment, key)))
     }
 
     /// Only a controller's first queue has to ask the cell.
@@ -71,5 +73,17 @@ impl Nvme {
         }
         let volume = self.front.locator.name_of_attached(attachment, Some(&self.strangers)).await?;
         look_up(&self.front, &volume, attachment).await.ok()?.attachment?.nvme_key.get().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_does_not_count_for_another_attachment_with_the_same_token() {
+        let (token, [own, other]) = (AttachmentId(1), [1, 2].map(|byte| NvmeKey([byte; 32])));
+        let allows = |key| Proof::KeyOf(token, own).allows(&token.nqn(), key);
+        assert_eq!([Some(&own), Some(&other), None].map(allows), [true, false, false]);
     }
 }

@@ -134,7 +134,7 @@ impl Nvme {
         // One that was made while NVMe was off is for NBD, where its client may need credentials too.
         let made = export.attachment.as_ref().filter(|made| made.portals.get().is_some());
         let rank = made.and_then(|made| made.rank_of(&front.locator.config.name)).ok_or(for_good)?;
-        if !proof.allows(connect, made.and_then(|made| made.nvme_key.get())) {
+        if !proof.allows(&connect.subsystem, made.and_then(|made| made.nvme_key.get())) {
             return Err(Status::INVALID_HOST);
         }
         opening::open_for_writes(front, &mut export).await;
@@ -149,7 +149,7 @@ impl Nvme {
         let key = (AttachmentId::from_nqn(&connect.subsystem)?, connect.controller);
         let controller = self.controllers.borrow().get(&key).cloned();
         controller.filter(|it| {
-            proof.allows(connect, it.key.as_ref()) && it.take_place(&connect.host, dialect.queue)
+            proof.allows(&connect.subsystem, it.key.as_ref()) && it.take_place(&connect.host, dialect.queue)
         })
     }
 
