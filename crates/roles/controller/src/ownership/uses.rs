@@ -3,7 +3,7 @@
 //! A gateway that has lost its lease is **missing**. It serves nobody, but its guests may be waiting for it, and to
 //! their owners their volumes are in use. It may also be dead for good, and no length of silence tells which. So a use
 //! is recorded before its client is served, outlives its session, and ends only on somebody's word: the gateway's own,
-//! that of one which joins under its name, or an operator's.
+//! that of one which joins under its name, or an operator's. To end the attachment that led guests there is such a word.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,11 +27,13 @@ pub struct Uses {
     /// When the last renewal arrived that the store has confirmed. A slow store holds up a lookup's answer too, and
     /// until that comes the gateway cannot name the volume.
     confirmed_up_to: Option<Instant>,
+    /// The volumes whose attachments at this gateway have ended since it last named them.
+    detached: BTreeSet<VolumeId>,
 }
 
 impl Uses {
     fn at(gateway: String) -> Self {
-        Self { gateway, volumes: BTreeMap::new(), confirmed_up_to: None }
+        Self { gateway, volumes: BTreeMap::new(), confirmed_up_to: None, detached: BTreeSet::new() }
     }
 }
 
@@ -47,8 +49,9 @@ impl Sessions {
     pub fn note_use(&mut self, cx: &mut Context, id: SessionId, volume: VolumeId) {
         let Some(gateway) = self.all.get(&id).map(|session| &session.record.name) else { return };
         let new = || Uses::at(gateway.clone());
-        let is_new = self.uses.entry(id).or_insert_with(new).volumes.insert(volume, cx.now).is_none();
-        if is_new {
+        let uses = self.uses.entry(id).or_insert_with(new);
+        uses.detached.remove(&volume);
+        if uses.volumes.insert(volume, cx.now).is_none() {
             cx.put(Key::Use(id, volume), &UseRecord { gate: Gate::ALWAYS, gateway: gateway.clone() });
         }
     }
@@ -77,6 +80,7 @@ impl Sessions {
     pub(super) fn end_uses_of_volume(&mut self, cx: &mut Context, volume: VolumeId) {
         self.uses.retain(|&id, uses| {
             if uses.volumes.remove(&volume).is_some() {
+                uses.detached.remove(&volume);
                 cx.delete(Key::Use(id, volume));
             }
             !uses.volumes.is_empty()
@@ -91,9 +95,31 @@ impl Sessions {
         }
     }
 
+    /// The volume has no attachment at these gateways any more.
+    pub fn note_detached(&mut self, cx: &mut Context, volume: VolumeId, gateways: &[&String]) {
+        let is_meant =
+            |uses: &&mut Uses| gateways.contains(&&uses.gateway) && uses.volumes.contains_key(&volume);
+        self.uses.values_mut().filter(is_meant).for_each(|uses| _ = uses.detached.insert(volume));
+        self.give_up_detached_clients(cx);
+    }
+
+    /// No guest waits for a missing gateway at which its attachment has ended. If it returns, it names its uses again.
+    pub fn give_up_detached_clients(&mut self, cx: &mut Context) {
+        let missing =
+            self.uses.iter().filter(|(id, uses)| !uses.detached.is_empty() && self.is_missing(cx.now, id));
+        for (id, detached) in Vec::from_iter(missing.map(|(&id, uses)| (id, uses.detached.clone()))) {
+            self.end_uses_of(cx, id, |volume, _| detached.contains(&volume));
+        }
+    }
+
+    fn is_missing(&self, now: Instant, id: &SessionId) -> bool {
+        self.all.get(id).is_none_or(|session| session.lease.has_run_out(now))
+    }
+
     fn end_uses_of(&mut self, cx: &mut Context, id: SessionId, ends: impl Fn(VolumeId, Instant) -> bool) {
         let Some(uses) = self.uses.get_mut(&id) else { return };
         for (volume, _) in uses.volumes.extract_if(.., |&volume, heard_of| ends(volume, *heard_of)) {
+            uses.detached.remove(&volume);
             cx.delete(Key::Use(id, volume));
         }
         if uses.volumes.is_empty() {
@@ -112,8 +138,7 @@ impl Sessions {
 
     /// Returns the missing gateways that were serving the volume.
     pub fn missing_gateways_of(&self, now: Instant, volume: VolumeId) -> impl Iterator<Item = &String> {
-        let is_missing = move |id| self.all.get(id).is_none_or(|session| session.lease.has_run_out(now));
         let users = self.uses.iter().filter(move |(_, uses)| uses.volumes.contains_key(&volume));
-        users.filter(move |(id, _)| is_missing(id)).map(|(_, uses)| &uses.gateway)
+        users.filter(move |(id, _)| self.is_missing(now, id)).map(|(_, uses)| &uses.gateway)
     }
 }

@@ -69,6 +69,14 @@ impl ControllerState {
     }
 
     pub(super) fn note_former_hosts(&mut self, id: VolumeId, before: &Attachments) {
+        let record = &self.volumes[id].record;
+        // The plain URI of a shared volume has writers of its own, who may be waiting for the same gateway.
+        if !record.info.shared {
+            let is_left =
+                |gateway: &&String| record.writers.attachments.all().all(|it| it.rank_of(gateway).is_none());
+            let left = Vec::from_iter(before.all().flat_map(Attachment::gateways).filter(is_left));
+            self.sessions.note_detached(&mut self.cx, id, &left);
+        }
         if let Some(gate) = self.recorders_gate() {
             self.volumes.note_former_hosts(&mut self.cx, &mut self.sessions, gate, id, before);
         }

@@ -265,6 +265,7 @@ impl ControllerState {
         self.volumes.enforce_fences(&mut self.cx, &mut self.sessions);
         self.volumes.pursue_vacatings(&mut self.cx, &mut self.sessions);
         self.volumes.pursue_former_hosts(&mut self.cx, &mut self.sessions);
+        self.sessions.give_up_detached_clients(&mut self.cx);
         self.volumes.offer_ownerless_volumes(&mut self.cx, &mut self.sessions, &self.space, &self.repairs);
         self.volumes.remind_owners_of_garbage(&mut self.cx, &mut self.sessions, &self.space);
         self.watch_versions();
