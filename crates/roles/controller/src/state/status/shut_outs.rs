@@ -37,7 +37,7 @@ fn warning(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<Warning> {
     let turns: u64 = reports.iter().map(|(_, report)| u64::from(report.superseded)).sum();
     if turns >= 2 {
         return Some(warning!(WritersTakeTurns, "Clients take turns writing to volume {volume}, which corrupts a file system: {turns} were shut out in \
-             {} min, the last {} s ago ({}). Stop all but one, and use `weir volume attach` to prevent it.",
+             {} min, the last {} s ago ({}). Stop all but one, and use `weir volume attach` for each start of a VM to prevent it.",
             ShutOuts::REMEMBERED_FOR.as_secs() / 60,
             age.as_secs(),
             reports.iter().map(who).collect::<Vec<_>>().join(", "),

@@ -36,6 +36,7 @@ pub struct Association {
     events: RefCell<Option<mpsc::UnboundedSender<Event>>>,
     /// Whether the attachment names another gateway after this one.
     has_standby: bool,
+    host_name: String,
     writes_under_way: Cell<usize>,
     /// Each command is kept with the replies of its queue.
     held: RefCell<Vec<(Rc<Replies>, u16)>>,
@@ -43,18 +44,19 @@ pub struct Association {
 }
 
 /// This must join before the controller's I/O queues.
-pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool) -> Join {
+pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool, host_name: String) -> Join {
     Box::new(move |session| {
+        session.volume.reopen_in_place(&host_name);
         let (writes_under_way, held, may_reopen) = Default::default();
         let association = Rc::new(Association {
             session: session.clone(),
             events: Some(events).into(),
             has_standby,
+            host_name,
             writes_under_way,
             held,
             may_reopen,
         });
-        session.volume.reopen_in_place();
         session.add(association.clone());
         session.host().spawn(async move {
             let peer = &association.session.peer;
@@ -185,6 +187,8 @@ impl Queue for Association {
     }
 
     fn detach(&self) -> LocalBoxFuture<'_, Option<Join>> {
-        Box::pin(ready(self.events.take().map(|events| join(events, self.has_standby))))
+        Box::pin(ready(
+            self.events.take().map(|events| join(events, self.has_standby, self.host_name.clone())),
+        ))
     }
 }

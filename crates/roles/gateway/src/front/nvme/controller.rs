@@ -64,7 +64,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
         return;
     };
-    admitted.add_queue(front, association::join(events, has_standby));
+    admitted.add_queue(front, association::join(events, has_standby, connect.host.clone()));
 
     let id = nvme.free_id(attachment, rank);
     let subsystem =
