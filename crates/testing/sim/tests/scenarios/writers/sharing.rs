@@ -577,3 +577,20 @@ fn a_write_whose_link_has_broken_under_it_is_repeated_only_if_that_undoes_nothin
         other.verify(0..8);
     }
 }
+
+#[test]
+fn a_client_whose_own_writes_overlap_keeps_its_connection_when_the_link_breaks_under_them() {
+    for seed in 0..16 {
+        let (cluster, volume) = shared_volume(seed);
+        let (guest, neighbour) = (cluster.attach(&volume, 1), cluster.share(&volume, 0));
+        guest.write(0..8);
+        let mut writes =
+            join_all([0..4, 2..6, 3..8].map(|blocks| guest.begin_write(blocks))).boxed_local().shared();
+        cluster.world.try_block_on(seed as u32 * MILLISECOND / 20, &mut writes);
+        cluster.world.partition_one_way(&Gateway(0).to_string(), &Gateway(1).to_string());
+        assert_eq!(cluster.wait("the writes", writes), [Outcome::Done; 3], "seed {seed}");
+        cluster.heal();
+        cluster.world.run_for(5 * SECOND);
+        neighbour.verify(0..8);
+    }
+}
