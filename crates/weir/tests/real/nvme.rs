@@ -91,3 +91,15 @@ fn a_gateway_that_trusts_no_network_serves_only_tls_and_each_of_its_attachments_
     let report = succeed(cluster.command("bench --rate 100 --warm-up 0s --duration 1s --read-back").arg(uri));
     assert!(report.contains("Every read was checked, and was right."), "{report}");
 }
+
+#[test]
+fn a_growth_returns_only_once_a_silent_gateway_with_a_client_has_lost_its_lease() {
+    let cluster = Cluster::start(&spec("gateways = 2", &[128; 4]));
+    cluster.run("volume create disk --size 4MiB");
+    let _vm = crate::migrations::Vm::start(&cluster, "disk", "g1", "");
+    cluster.freeze("g1");
+    cluster.run("volume grow disk --size 8MiB");
+    cluster.run("volume create other --size 4MiB");
+    // This is refused while any gateway that has a lease is silent.
+    cluster.run("volume delete other --yes");
+}

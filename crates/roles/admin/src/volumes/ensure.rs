@@ -7,6 +7,7 @@ use std::time::Duration;
 use weir_core::size::Size;
 use weir_wire::admin::{AnnounceVolume, CreateVolumes, check_names, check_size, check_tenant};
 use weir_wire::codes::Code;
+use weir_wire::control::VolumeInfo;
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::{AdminError, ErrorClass, ErrorCode, Subject, refusal};
 
@@ -222,13 +223,18 @@ impl Client {
         self.check_may::<AnnounceVolume>()?;
         let volume = self.volume(volume).await?;
         self.grow_volume(&volume.named(), size_bytes).await?;
-        self.announce(&volume).await.map_err(AdminError::in_part)?;
         self.volume(&volume.named()).await.map_err(AdminError::in_part)
     }
 
-    async fn announce(&self, volume: &Volume) -> Result<()> {
-        let call = AnnounceVolume { gate: self.gate().await?, volume: volume.id };
-        let (cell, deadline) = (self.cell_numbered(volume.cell).await?, self.host().now() + ANNOUNCED_WITHIN);
+    pub(super) async fn announce_growth(&self, volume: &VolumeInfo) -> Result<()> {
+        let cell = self.cell_numbered(volume.id.cell).await?;
+        let call = match cell.gate().await {
+            Ok(gate) => AnnounceVolume { gate, volume: volume.id },
+            // There are only NBD clients then, which learn the size when they connect.
+            Err(why) if why.code == ErrorCode::NeedsUpgrade => return Ok(()),
+            Err(why) => return Err(why),
+        };
+        let deadline = self.host().now() + ANNOUNCED_WITHIN;
         loop {
             match cell.ask(&call).await?? {
                 silent if silent.is_empty() => return Ok(()),
