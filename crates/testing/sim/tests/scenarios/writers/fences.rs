@@ -1,17 +1,18 @@
 //! A client whose right has ended neither reads nor writes, and a gateway without a lease vouches for nothing.
 
-use futures::FutureExt;
-use futures::future::join_all;
 use weir_nvme::Status;
 use weir_nvme::host::{Controller as Path, HostError};
 use weir_sim::Machine::{Controller, Gateway};
-use weir_sim::{Cluster, Uri};
-use weir_wire::admin::{AttachMode, CapVolume, EvictClients, ListClients};
-use weir_wire::usage::Caps;
+use weir_sim::{Cluster, Shape, Uri};
+use weir_wire::ErrorCode;
+use weir_wire::admin::{
+    AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, EvictClients, ListClients,
+};
+use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots};
 use weir_wire::writers::Whom;
 
 use super::nvme::{attach, attached, grow, patient, unchecked};
-use crate::SECOND;
+use crate::{SECOND, copies, plain_client};
 
 const BLOCK: u32 = 4096;
 
@@ -22,31 +23,6 @@ fn connect(cluster: &Cluster, gateway: usize, uris: &[Uri]) -> Path {
 /// A write that is sent back is tried again.
 fn can_write(cluster: &Cluster, path: &Path) -> bool {
     (0..3).any(|_| cluster.wait("a write", path.write(0, vec![1; BLOCK as usize].into())).is_ok())
-}
-
-/// It looks only after a wait, since a read would fence the log.
-#[test]
-fn writes_that_wait_for_a_cap_do_not_land_once_their_attachment_has_ended() {
-    const RATE: u32 = 2;
-    let (cluster, volume, uris) = attached(0, false);
-    let caps = Caps { ops_per_second: 2.try_into().ok(), ..Caps::default() };
-    cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
-    let (old, host) = (connect(&cluster, 0, &uris), cluster.world.host());
-    assert!(can_write(&cluster, &old));
-    let began = host.now();
-    let writes = (0..64).map(|block| old.write(u64::from(block * BLOCK), vec![7; BLOCK as usize].into()));
-    let mut writes = join_all(writes).boxed_local();
-    assert!(cluster.wait("a second", host.timeout(SECOND, &mut writes)).is_err());
-    (0..3).for_each(|gateway| cluster.partition(Gateway(gateway), Controller(0)));
-    let uris = attach(&cluster, &volume, &[2], AttachMode::Force);
-    let allowed = ((host.now() - began + 2 * SECOND) * RATE).as_secs() as usize;
-    cluster.world.run_for(40 * SECOND);
-    cluster.heal();
-    cluster.world.run_for(5 * SECOND);
-
-    let data = cluster.wait("a read", connect(&cluster, 2, &uris).read(0, 64 * BLOCK)).unwrap();
-    let landed = data.chunks(BLOCK as usize).filter(|block| block[0] == 7).count();
-    assert!((1..=allowed).contains(&landed) && allowed < 40, "{landed} have landed, and {allowed} may have");
 }
 
 #[test]
@@ -60,7 +36,7 @@ fn once_a_migration_s_target_has_written_its_source_reads_nothing_even_if_the_co
         cluster.wait("a read", second.read(0, BLOCK)).unwrap();
         cluster.partition(Gateway(1), Controller(0));
         assert!(can_write(&cluster, &target));
-        crate::cut_off(&cluster, Controller(0));
+        cluster.process(Controller(0)).pause();
         cluster.world.run_for(15 * SECOND);
 
         let read = cluster.wait("a read", cluster.world.host().timeout(20 * SECOND, second.read(0, BLOCK)));
@@ -92,4 +68,101 @@ fn a_gateway_without_a_lease_does_not_say_where_the_volume_ends() {
     let read = cluster.wait("a read", standby.read(u64::from(100 * BLOCK), BLOCK));
     assert_eq!(read, Err(HostError::Failed(Status::PATH_ERROR)));
     assert!(cluster.wait("a scan", cluster.world.host().timeout(5 * SECOND, standby.rescan())).is_err());
+}
+
+fn deletion(force: bool) -> DeleteVolumes {
+    DeleteVolumes { names: vec!["disk".into()], force, seen: Default::default() }
+}
+
+/// The reader's gateway is cut off from the controllers before the deletion, and they stop after it.
+fn check_is_not_read_after(cluster: &Cluster, name: &str, delete: impl FnOnce()) {
+    let reader = plain_client(cluster, 0, name);
+    cluster.wait("a read", reader.read(0, BLOCK)).unwrap();
+    cluster.world.run_for(20 * SECOND);
+    let controllers =
+        Vec::from_iter(cluster.shape.machines().into_iter().filter(|it| matches!(it, Controller(_))));
+    controllers.iter().for_each(|&controller| cluster.partition(Gateway(0), controller));
+    delete();
+    controllers.iter().for_each(|&controller| cluster.process(controller).pause());
+    cluster.world.run_for(15 * SECOND);
+    let read = cluster.wait("a read", cluster.world.host().timeout(20 * SECOND, reader.read(0, BLOCK)));
+    assert!(!matches!(read, Ok(Ok(_))));
+}
+
+#[test]
+fn a_snapshot_that_has_been_deleted_by_force_is_read_no_more() {
+    let (cluster, volume, _) = attached(0, false);
+    cluster.snapshot(&volume, "then");
+    let found = cluster.ask(&FindSnapshots { names: vec!["disk@then".into()] }).unwrap();
+    let call = DeleteSnapshots { snapshots: vec![found[0].info.id], force: true };
+    check_is_not_read_after(&cluster, "disk@then", || cluster.ask(&call).unwrap());
+}
+
+#[test]
+fn a_volume_that_the_directory_has_deleted_by_force_is_read_no_more() {
+    let cluster = Cluster::new(0, Shape { cells: 2, ..Shape::roomy(8) });
+    cluster.create_volume("disk", 64, copies(3), false);
+    check_is_not_read_after(&cluster, "disk", || {
+        let outcome = cluster.ask_front(&deletion(true)).map_err(|why| why.code);
+        // A repeat of the call finds its work done.
+        assert!(matches!(outcome, Ok(()) | Err(ErrorCode::NoSuchVolume)), "{outcome:?}");
+    });
+}
+
+#[test]
+fn a_forced_deletion_that_is_given_up_leaves_the_volume_to_its_clients() {
+    let (cluster, _, uris) = attached(0, false);
+    let paths = [0, 1].map(|gateway| connect(&cluster, gateway, &uris));
+    assert!(can_write(&cluster, &paths[0]));
+    cluster.partition(Gateway(1), Controller(0));
+    let controllers = weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
+    let call = deletion(true);
+    assert!(cluster.wait("a while", cluster.world.host().timeout(SECOND, controllers.call(&call))).is_err());
+    assert!(!can_write(&cluster, &paths[0]));
+    cluster.heal();
+    cluster.world.run_for(10 * SECOND);
+    assert!([0, 1].into_iter().all(|gateway| can_write(&cluster, &connect(&cluster, gateway, &uris))));
+}
+
+#[test]
+fn a_gateway_that_is_gone_holds_up_no_deletion_once_its_attachment_has_ended() {
+    for (gone_for, has_other_client) in [(0, false), (30, false), (0, true), (30, true)] {
+        let (cluster, volume, uris) = attached(0, false);
+        let (path, _reader) =
+            (connect(&cluster, 0, &uris), has_other_client.then(|| plain_client(&cluster, 2, "disk")));
+        assert!(can_write(&cluster, &path));
+        [0, 2].into_iter().for_each(|gateway| cluster.process(Gateway(gateway)).pause());
+        cluster.world.run_for(gone_for * SECOND);
+        cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap();
+        cluster.restart(Controller(0));
+        cluster.world.run_for(20 * SECOND);
+        let refusal = cluster.ask(&deletion(false)).err().map(|why| why.code);
+        assert_eq!(refusal, has_other_client.then_some(ErrorCode::VolumeInUse), "after {gone_for} s");
+    }
+}
+
+#[test]
+fn no_two_volumes_get_attachments_with_one_token() {
+    let (cluster, volume, _) = attached(0, false);
+    let other = cluster.report_on(&cluster.create_volume("other", 64, copies(3), false)).info.id;
+    let change = AttachmentChange::Attach(
+        cluster.report_on(&volume).attachments.holder.unwrap(),
+        AttachMode::Exclusive,
+    );
+    let outcome = cluster.ask(&ChangeAttachments { volume: other, revision: 0, change });
+    assert_eq!(outcome.map_err(|why| why.code), Err(ErrorCode::AttachmentConflict));
+}
+
+#[test]
+fn status_warns_of_nvme_hosts_that_take_turns_and_not_of_one_that_follows_another() {
+    for shared in [false, true] {
+        let (cluster, _, uris) = attached(0, shared);
+        let warns = || {
+            cluster.world.run_for(3 * SECOND);
+            cluster.status().warnings.iter().any(|warning| warning.to_string().contains("take turns"))
+        };
+        let [first, second] = [(); 2].map(|()| connect(&cluster, 0, &uris));
+        assert!(can_write(&cluster, &first) && can_write(&cluster, &second) && !warns());
+        assert!(can_write(&cluster, &first) && warns());
+    }
 }

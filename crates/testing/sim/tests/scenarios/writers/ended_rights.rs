@@ -1,0 +1,221 @@
+//! Every way to end a right, against every kind of client, with its gateways cut off from the controller and without.
+//!
+//! A new tenant and a revocation need credentials, so the real tests of `security` have those.
+
+use std::rc::Rc;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use weir_core::compat::Gate;
+use weir_sim::Machine::{Controller, Gateway};
+use weir_sim::{Cluster, Shape, Uri, Volume};
+use weir_wire::admin::{
+    AttachMode, AttachmentChange, CapVolume, ChangeAttachments, DeleteVolumes, EvictClients, Fence,
+    ListClients,
+};
+use weir_wire::guarded::RemoveVolumes;
+use weir_wire::usage::Caps;
+use weir_wire::writers::Whom;
+
+use super::nvme::{attach, patient, unchecked};
+use crate::{SECOND, copies, plain_client};
+
+const BLOCK: u32 = 4096;
+const BLOCKS: u32 = 64;
+const WRITES_PER_SECOND: u32 = 2;
+const QUEUED: u8 = 7;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ending {
+    Detach,
+    ForcedAttach,
+    FirstWriteOfTarget,
+    Completion,
+    Eviction,
+    Deletion,
+    Purge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    PlainUri,
+    AttachedOverNbd,
+    AttachedOverNvme,
+}
+
+const ATTACHED: [Kind; 2] = [Kind::AttachedOverNbd, Kind::AttachedOverNvme];
+const ALL: [Kind; 3] = [Kind::PlainUri, Kind::AttachedOverNbd, Kind::AttachedOverNvme];
+
+enum Client {
+    Nbd(weir_nbd::Client),
+    Nvme(weir_nvme::host::Controller),
+}
+
+impl Client {
+    fn over_nvme(cluster: &Cluster, uri: &Uri) -> Self {
+        Self::Nvme(unchecked(cluster, uri.gateway, &uri.nqn(), patient()).unwrap())
+    }
+
+    fn at_g0(cluster: &Cluster, volume: &Rc<Volume>, kind: Kind) -> Self {
+        let (orchestrator, mode) = (cluster.orchestrator_of(volume), AttachMode::Exclusive);
+        match kind {
+            Kind::PlainUri => Self::Nbd(plain_client(cluster, 0, "disk")),
+            Kind::AttachedOverNbd => {
+                let uri = cluster.wait("an attachment", orchestrator.attach(0, mode)).unwrap();
+                Self::Nbd(plain_client(cluster, 0, &uri.export))
+            }
+            Kind::AttachedOverNvme => Self::over_nvme(cluster, &attach(cluster, volume, &[0, 1], mode)[0]),
+        }
+    }
+
+    async fn reads(&self) -> bool {
+        match self {
+            Self::Nbd(client) => client.read(0, BLOCK).await.is_ok(),
+            Self::Nvme(path) => path.read(0, BLOCK).await.is_ok(),
+        }
+    }
+
+    /// An NVMe host tries a write again that has been sent back.
+    async fn writes(&self, block: u32, byte: u8) -> bool {
+        let (offset, data) = (u64::from(block * BLOCK), || vec![byte; BLOCK as usize].into());
+        match self {
+            Self::Nbd(client) => client.write(offset, data()).await.is_ok(),
+            Self::Nvme(path) => {
+                path.write(offset, data()).await.is_ok() || path.write(offset, data()).await.is_ok()
+            }
+        }
+    }
+}
+
+impl Ending {
+    fn is_migration(self) -> bool {
+        matches!(self, Self::FirstWriteOfTarget | Self::Completion)
+    }
+
+    /// Returns what ends the right. That returns once the end has been confirmed.
+    fn prepare(self, cluster: &Cluster, volume: &Rc<Volume>) -> impl FnOnce() {
+        let target =
+            self.is_migration().then(|| attach(cluster, volume, &[2], AttachMode::Migrate).remove(0));
+        let report = cluster.report_on(volume);
+        let volumes = vec![report.info.id];
+        let listed = cluster.ask(&ListClients { volumes: volumes.clone() }).clients;
+        let deletion = DeleteVolumes { names: vec!["disk".into()], force: true, seen: Default::default() };
+        move || match self {
+            Self::Detach => cluster.wait("a detach", cluster.orchestrator_of(volume).detach()).unwrap(),
+            Self::ForcedAttach => drop(attach(cluster, volume, &[2], AttachMode::Force)),
+            Self::FirstWriteOfTarget => {
+                assert!(cluster.wait("a write", Client::over_nvme(cluster, &target.unwrap()).writes(0, 2)))
+            }
+            Self::Completion => {
+                let change =
+                    AttachmentChange::CompleteMigration(Gate::early(), report.attachments.successors[0].id);
+                let call = ChangeAttachments {
+                    volume: report.info.id,
+                    revision: report.attachments.revision,
+                    change,
+                };
+                cluster.wait_until("the fence", || cluster.ask(&call).unwrap() == Fence::Complete);
+            }
+            Self::Eviction => {
+                let whom = Whom::Connections(listed.iter().filter_map(|(_, it)| it.fencing_token).collect());
+                let call = EvictClients { volumes, whom };
+                cluster.wait_until("the eviction", || {
+                    let left = cluster.ask(&call);
+                    left.clients.is_empty() && left.silent_gateways.is_empty()
+                });
+            }
+            Self::Deletion => cluster.ask(&deletion).unwrap(),
+            Self::Purge => cluster.ask(&RemoveVolumes { purge: true, ..deletion.into() }).unwrap(),
+        }
+    }
+
+    fn check_against(self, kinds: &[Kind], sharing: &[bool]) {
+        for (&kind, &shared) in kinds.iter().flat_map(|kind| sharing.iter().map(move |shared| (kind, shared)))
+        {
+            for is_cut_off in [false, true] {
+                println!("{kind:?}, shared: {shared}, cut off: {is_cut_off}");
+                self.check(kind, shared, is_cut_off);
+            }
+        }
+    }
+
+    /// The client has more writes waiting for a cap than could be done in time, and the controller stops right after the end.
+    fn check(self, kind: Kind, shared: bool, is_cut_off: bool) {
+        let cluster = Cluster::new(0, Shape { gateways: 3, ..Shape::roomy(4) });
+        let (volume, host) = (cluster.create_volume("disk", BLOCKS, copies(3), shared), cluster.world.host());
+        let caps = Caps { ops_per_second: std::num::NonZero::new(WRITES_PER_SECOND as _), ..Caps::default() };
+        cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+        let old = Client::at_g0(&cluster, &volume, kind);
+        assert!(cluster.wait("a write", old.writes(0, 1)));
+        let end = self.prepare(&cluster, &volume);
+        cluster.world.run_for(20 * SECOND);
+        assert!(cluster.wait("a read", old.reads()));
+
+        let began = host.now();
+        let mut queued = join_all((1..BLOCKS).map(|block| old.writes(block, QUEUED))).boxed_local();
+        assert!(cluster.world.try_block_on(SECOND, &mut queued).is_none());
+        // Any gateway that reaches the controller would adopt the volume, and so fence its log.
+        let gateways = if self.is_migration() { 0..2 } else { 0..3 };
+        gateways.filter(|_| is_cut_off).for_each(|it| cluster.partition(Gateway(it), Controller(0)));
+        end();
+        let allowed = ((host.now() - began + 2 * SECOND) * WRITES_PER_SECOND).as_secs() as usize;
+        cluster.process(Controller(0)).pause();
+        cluster.world.run_for(40 * SECOND);
+
+        let succeeds =
+            |request| cluster.wait("a request", host.timeout(20 * SECOND, request)).unwrap_or(false);
+        // Without credentials, anybody may read over NBD.
+        let may_read =
+            kind != Kind::AttachedOverNvme && !matches!(self, Self::Eviction | Self::Deletion | Self::Purge);
+        assert!(may_read || !succeeds(old.reads().boxed_local()), "it has read");
+        assert!(!succeeds(old.writes(0, 3).boxed_local()), "it has written");
+        cluster.process(Controller(0)).resume();
+        cluster.heal();
+        cluster.world.run_for(20 * SECOND);
+        if !matches!(self, Self::Deletion | Self::Purge) {
+            let data =
+                cluster.wait("a read", plain_client(&cluster, 2, "disk").read(0, BLOCKS * BLOCK)).unwrap();
+            let landed = data.chunks(BLOCK as usize).filter(|block| block[0] == QUEUED).count();
+            assert!(
+                (1..=allowed).contains(&landed) && allowed < 40,
+                "{landed} have landed, and {allowed} may have"
+            );
+            assert_ne!(data[0], 3);
+        }
+    }
+}
+
+#[test]
+fn a_detach_holds() {
+    Ending::Detach.check_against(&ATTACHED, &[false, true]);
+}
+
+#[test]
+fn a_forced_attach_holds() {
+    Ending::ForcedAttach.check_against(&ALL, &[false]);
+}
+
+#[test]
+fn the_first_write_of_a_migration_s_target_holds() {
+    Ending::FirstWriteOfTarget.check_against(&ALL, &[false]);
+}
+
+#[test]
+fn the_completion_of_a_migration_holds() {
+    Ending::Completion.check_against(&ALL, &[false]);
+}
+
+#[test]
+fn an_eviction_holds() {
+    Ending::Eviction.check_against(&ALL, &[false, true]);
+}
+
+#[test]
+fn a_forced_deletion_holds() {
+    Ending::Deletion.check_against(&ALL, &[false, true]);
+}
+
+#[test]
+fn a_forced_deletion_with_a_purge_holds() {
+    Ending::Purge.check_against(&ALL, &[false, true]);
+}
