@@ -303,6 +303,13 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-old-tenants-guest](bug-old-tenants-guest.md): the old tenant's guest kept a volume after `set-tenant`
 - [bug-former-host-reads-on](bug-former-host-reads-on.md): a migration's source read what its target wrote
 - [bug-late-write-after-completion](bug-late-write-after-completion.md): completing a migration let a write of its earlier try replace an acknowledged one
+- [bug-deleted-volume-served-on](bug-deleted-volume-served-on.md): a volume that had been deleted by force went on taking writes
+- [bug-clone-of-a-namesake](bug-clone-of-a-namesake.md): a repeated `PUT` confirmed the clone of an earlier snapshot of the same name
+- [bug-one-token-on-two-volumes](bug-one-token-on-two-volumes.md): one attachment's key could count for another's with the same token
+- [bug-dead-gateway-holds-a-detached-volume](bug-dead-gateway-holds-a-detached-volume.md): a dead gateway kept a detached volume from being rolled back or deleted
+- [bug-nvme-hosts-take-turns](bug-nvme-hosts-take-turns.md): two NVMe hosts wrote through one attachment, and nothing warned
+- [bug-overlapping-writes-and-a-dead-link](bug-overlapping-writes-and-a-dead-link.md): one dead link disconnected a shared volume's writer whose own writes overlapped
+- [bug-growth-did-not-wait](bug-growth-did-not-wait.md): the command line's growth did not wait for the gateways
 - [bug-deletion-in-steps](bug-deletion-in-steps.md): a refused deletion destroyed snapshots, and a purge could stop halfway
 - [bug-limits-undo-each-other](bug-limits-undo-each-other.md): confirmed quotas and caps undid each other
 - [bug-cinder-late-requests](bug-cinder-late-requests.md): a late request of the Cinder driver took a running guest's disk

@@ -11,4 +11,4 @@ The records are held and not failed, so a lease that comes back costs the guest 
 
 **Cost.** The log's writer reads the clock once more whenever something is queued. That was not measured.
 
-**Test.** `writers::fences::writes_that_wait_for_a_cap_do_not_land_once_their_attachment_has_ended`, in the simulator.
+**Test.** `writers::ended_rights`, in the simulator.

@@ -1,11 +1,9 @@
 # Open bugs that independent tests found at 4c34823a
 
-[The known issues](../docs/reference/known-issues.md) list every kind that is open. These seven are the newest. Each repeated on real processes, and passed without its trigger. None has a fix or a test of the project yet.
+[The known issues](../docs/reference/known-issues.md) list every kind that is open. These are the newest. Each repeated on real processes, and passed without its trigger. None has a fix or a test of the project yet.
 
 | Found by a test of | The scene | The cause |
 |---|---|---|
-| Clients' records | One dead link between gateways disconnects a shared volume's writer that keeps to its own range, if its own writes in flight overlap | By reading, `are_untouched_but_by` in `volume/last_writers.rs` |
-| The API | A snapshot is cloned, deleted and taken again. A `PUT` of the same clone gets 200, though the clone has the former snapshot's bytes | `is_met_by` in `ensure.rs` compares the origin by name |
 | Caps | Lowering a cap from 50 op/s to 40 let 2,484 reads through in 2 s | A change refills the burst, in the gateway's `ownership/limits.rs` |
 | The data path | In a full cell, a striped template with a clone of `--stripe none` is deleted. A volume with all its size reserved then gets ENOSPC | The clone inherits the stripes, and their conversion ignores reservations |
 | The operator's tools | With two cells, a guest's only gateway is stopped in order, and status gives no `gateway_missing` | The warning needs a recorded use, which a stop seems to clear |

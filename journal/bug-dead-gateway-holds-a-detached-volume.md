@@ -1,0 +1,14 @@
+# A dead gateway kept a detached volume in use
+
+An independent test of the Cinder driver found this at 4c34823a. A guest's first gateway died for good, the guest went on over its second path, and was later detached. A revert and a deletion were then refused, and the API cannot evict.
+
+**Cause.** A missing gateway's use of a volume lasts until somebody gives it up, since guests may be waiting for that gateway. That held even when their attachment had ended.
+
+**Fix.** When a volume's last attachment at a gateway ends, the use there is given up as soon as that gateway is missing, unless it has named the volume again meanwhile.
+Recording the attachment with the use would be exact, but needs a new format, in the store and in renewals.
+
+**Cost.** A client that only reads the plain URI, and waits for the same dead gateway, is given up too.
+
+**What is left.** A shared volume keeps the use, because its plain URI may have writers, and still needs `weir volume evict --all`.
+
+**Test.** `writers::fences::a_gateway_that_is_gone_holds_up_no_deletion_once_its_attachment_has_ended`, in the simulator.
