@@ -75,7 +75,9 @@ impl ControllerState {
     /// Keeps a controller of 0.2.0, which knows no doubt, from serving for as long as a volume has one.
     pub(super) fn guard_doubts(&mut self) {
         if self.recorders_gate().is_none() && self.cell.has_been_restored() && self.is_validated() {
-            let has_doubts = self.volumes.doubted().any(|record| record.is_listed);
+            let could_be_served =
+                |it: &VolumeRecord| it.is_listed || self.volumes.is_kept_as_deleted(it.info.id);
+            let has_doubts = self.volumes.doubted().any(could_be_served);
             self.cell.stop_older_leaders(&mut self.cx, has_doubts);
         }
     }

@@ -1,5 +1,7 @@
 //! What a controller of the last release finds in the store before the upgrade is finished, and what it leaves there.
 
+use std::time::Duration;
+
 use weir_core::compat::{self, Added, ClusterVersion};
 use weir_core::{SessionId, VolumeId};
 
@@ -45,6 +47,19 @@ fn it_is_stopped_until_the_last_loss_has_been_accepted() {
         rig.accept_loss(id);
         rig.flush();
     }
+    assert!(!stops_last_release(&rig));
+}
+
+#[test]
+fn it_is_stopped_for_as_long_as_it_could_undelete_a_doubted_volume() {
+    let (mut rig, volumes) = restored();
+    doubts_of_next_term(&mut rig, volumes);
+    rig.cell.cx.config.keep_deleted = Duration::from_secs(60);
+    rig.cell.delete_volumes(&["a".into()]).unwrap();
+    rig.accept_loss(volumes[1]);
+    rig.run(1.0);
+    assert!(stops_last_release(&rig));
+    rig.run(70.0);
     assert!(!stops_last_release(&rig));
 }
 
