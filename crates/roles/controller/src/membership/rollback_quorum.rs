@@ -132,12 +132,15 @@ impl Membership {
 
     /// Notes the metadata version that a heartbeat brings back. The store has been found to hold all that the node
     /// knows of.
-    pub fn note_ack(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId, beat: &Heartbeat) {
+    pub fn note_ack(
+        &mut self,
+        cx: &mut Context,
+        cell: &CellInfo,
+        id: NodeId,
+        beat: &Heartbeat,
+        may_hide_copy: bool,
+    ) {
         // A store from before the cell had recorders must find their copies before it believes its witnesses.
-        let (reports, name) = (&self.recording.reports, &beat.profile.name);
-        // A copy that has been given up stays on its node, and may be one that nobody can verify.
-        let is_given_up = self.recording.supersedes_copies() && reports.has_answered(name);
-        let may_hide_copy = reports.may_hide_copy(name) && !is_given_up;
         if self.validated_with.is_none() && may_hide_copy {
             return;
         }

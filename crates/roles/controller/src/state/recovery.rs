@@ -109,7 +109,11 @@ impl ControllerState {
             (None, None) => {
                 let unheard = self.unheard_recorders();
                 let is_in_vain = |name: &&String| {
-                    !self.nodes.has_recorders() && !self.predates_copies() && self.left_out().contains(name)
+                    !self.nodes.has_recorders()
+                        && !self.predates_copies()
+                        && self.left_out().contains(name)
+                        && self.have_all_nodes_called()
+                        && !self.recording().reports.callers().any(|caller| caller == *name)
                 };
                 match unheard.iter().find(is_in_vain) {
                     Some(name) => Recovery::Impossible(format!(
@@ -151,6 +155,15 @@ impl ControllerState {
     fn callers_that_may_hide_copies(&self) -> impl Iterator<Item = &String> {
         let reports = &self.recording().reports;
         reports.callers().filter(|name| reports.may_hide_copy(name) && !self.left_out().contains(name))
+    }
+
+    /// A copy that has been given up stays on its node, and may be one that nobody can verify. The node is not even asked for
+    /// it while an operator leaves it out.
+    pub(super) fn may_hide_copy_that_counts(&self, name: &String) -> bool {
+        let reports = &self.recording().reports;
+        let is_given_up = self.recording().supersedes_copies()
+            && (reports.has_answered(name) || self.left_out().contains(name));
+        reports.may_hide_copy(name) && !is_given_up
     }
 
     /// Returns who could have a copy that has not been seen, if any of these `nodes` may be a recorder.

@@ -184,3 +184,23 @@ fn a_store_that_is_lost_when_the_nodes_have_only_their_first_copies_is_recovered
         other => assert!(other.to_string().contains("--without n"), "{other}"),
     }
 }
+
+/// All nodes run, and the command names them in every term until it is done.
+fn back_before_the_upgrade_without_the_copies() -> Cluster {
+    let cluster = with_old_block(Cluster::before_upgrade(1, patient(5)));
+    let earlier = back_up(&cluster);
+    cluster.create_volume("second", 8, copies(3), false);
+    let later = back_up(&cluster);
+    lose_store_for(&cluster, earlier, &[]);
+    accept_loss(&cluster);
+    cluster.finish_upgrade();
+    cluster.world.run_for(10 * SECOND);
+    lose_store_for(&cluster, later, &[]);
+    go_on_without(&cluster, &[0, 1, 2, 3, 4]);
+    cluster
+}
+
+#[test]
+fn giving_up_the_copies_of_running_nodes_comes_to_an_end() {
+    assert!(has_volume(&back_before_the_upgrade_without_the_copies(), "second"));
+}
