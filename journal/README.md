@@ -337,3 +337,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-proxmox-leftover-attachments](bug-proxmox-leftover-attachments.md): the Proxmox plugin ended a waiting guest's attachment, and stopped a rollback halfway
 - [bug-doubted-volume-in-the-trash](bug-doubted-volume-in-the-trash.md): a leader of 0.2.0 undeleted a doubted volume, and served older bytes
 - [bug-without-running-nodes](bug-without-running-nodes.md): `recover --without` failed although it had worked, and said to forget a healthy node
+- [bug-given-up-copies-look-whole](bug-given-up-copies-look-whole.md): copies that had been given up overwrote a later backup

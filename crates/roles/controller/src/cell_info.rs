@@ -7,6 +7,7 @@
 mod backup_faith;
 mod directory;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
@@ -41,6 +42,8 @@ pub struct CellInfo {
     /// This is kept while a cell without recorders has an unfinished restore, and until its store is validated.
     backup: Option<BackupFaith>,
     highest_revision_shown: u64,
+    /// What callers had seen before this term, by their names.
+    versions_shown: BTreeMap<String, MetadataVersion>,
     /// Whether the stored record has the objection of [`DOUBTS`], which `record` never has.
     stops_older_leaders: bool,
     has_given_up_pieces: bool,
@@ -98,6 +101,7 @@ impl CellInfo {
             record,
             history,
             highest_revision_shown: 0,
+            versions_shown: BTreeMap::new(),
             has_given_up_pieces: false,
             recovery: None,
             foreign_caller: None,
@@ -160,6 +164,12 @@ impl CellInfo {
 
     pub fn highest_revision_shown(&self) -> u64 {
         self.highest_revision_shown
+    }
+
+    /// Returns the callers that had seen a later state of that store than this one, before this term.
+    pub fn callers_beyond(&self, version: MetadataVersion) -> impl Iterator<Item = &String> {
+        let is_later = move |seen: &MetadataVersion| seen.store == version.store && !version.follows(*seen);
+        self.versions_shown.iter().filter(move |(_, seen)| is_later(seen)).map(|(name, _)| name)
     }
 
     pub fn has_been_restored(&self) -> bool {
@@ -228,11 +238,18 @@ impl CellInfo {
         }
         let believed = seen.map(|seen| seen.revision).filter(|&it| it <= MAX_BELIEVED_REVISION);
         self.highest_revision_shown = self.highest_revision_shown.max(believed.unwrap_or_default());
-        let Some(seen) = seen.filter(|&seen| !(self.history)(seen)) else { return Ok(()) };
-        let mut caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
+        let (Some(seen), mut caller) = (seen, String::from_iter(caller.chars().take(MAX_NAME_CHARS))) else {
+            return Ok(());
+        };
         if caller == DOUBTS {
             // To dismiss this caller must not be to accept every loss.
             caller.insert_str(0, "caller-");
+        }
+        if self.versions_shown.len() < MAX_NAMES && seen.term_nonce != cx.metadata_version.term_nonce {
+            self.versions_shown.entry(caller.clone()).or_insert(seen);
+        }
+        if (self.history)(seen) {
+            return Ok(());
         }
         if seen.store != cx.metadata_version.store {
             let store = name_of(seen.store);

@@ -15,6 +15,8 @@ pub struct CopySummary {
     pub roster: Option<Roster<String>>,
     /// The nodes that have not been forgotten.
     pub nodes: Vec<String>,
+    /// The callers whose objections do not count.
+    pub dismissed: Vec<String>,
     pub has_unfinished_restore: bool,
     pub supersedes_copies: bool,
 }
@@ -29,6 +31,11 @@ impl CopySummary {
             supersedes_copies: records.roster.as_ref().is_some_and(|record| record.supersedes_copies),
             roster: records.roster.and_then(|record| record.roster),
             nodes: nodes.map(|node| node.profile.name).collect(),
+            dismissed: records
+                .cell
+                .as_ref()
+                .and_then(|cell| cell.dismissed.get().cloned())
+                .unwrap_or_default(),
             has_unfinished_restore: records.cell.is_some_and(|cell| cell.has_unfinished_restore()),
         })
     }
@@ -61,6 +68,14 @@ pub fn claim_unsaved_pieces(copy: &mut weir_metastore::Records) -> Result<(), Re
     let first = records.issued.values().fold(cell.piece_floor, |highest, &end| highest.max(end));
     let (key, value) =
         put(Key::Issued(first), &PieceId(first.0.saturating_add(UNSAVED_PIECES).min(MAX_NUMBER)));
+    copy.extend(value.map(|value| (key.into(), value)));
+    Ok(())
+}
+
+/// Records in a copy who has seen a later state. Its recorders could otherwise validate it before those have called again.
+pub fn record_objections(copy: &mut weir_metastore::Records, names: Vec<String>) -> Result<(), RecordError> {
+    let Some(cell) = read_kinds(copy, [Key::Cell])?.cell.filter(|_| !names.is_empty()) else { return Ok(()) };
+    let (key, value) = put(Key::Cell, &cell.with_objections(names));
     copy.extend(value.map(|value| (key.into(), value)));
     Ok(())
 }

@@ -33,8 +33,13 @@ impl CellRecord {
     }
 
     pub fn with_objection_of_doubts(&self) -> Self {
+        self.with_objections(vec![DOUBTS.into()])
+    }
+
+    pub fn with_objections(&self, mut names: Vec<String>) -> Self {
         let mut record = self.clone();
-        record.set_objectors(self.objectors().cloned().chain([DOUBTS.into()]).collect());
+        names.retain(|name| !self.objectors().any(|it| it == name));
+        record.set_objectors(self.objectors().cloned().chain(names).collect());
         record
     }
 

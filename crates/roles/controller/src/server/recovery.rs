@@ -117,6 +117,8 @@ async fn replace(
     let mut backup: Backup = match (replacement, fetched) {
         (Replacement::Copy, Some(mut it)) => {
             records::claim_unsaved_pieces(&mut it.copy.state.records)?;
+            let objectors = leader.look(|state| state.objectors_to(it.label.version, &it.summary));
+            records::record_objections(&mut it.copy.state.records, objectors)?;
             return Ok(leadership.recover_from(it.copy, progress).await?);
         }
         (Replacement::CopyAsBackup, Some(it)) => it.copy.state,

@@ -285,10 +285,21 @@ impl ControllerState {
         let restore = restoration.filter(|_| copy.has_unfinished_restore);
         let restore =
             restore.map(|restoration| OpenRestore { restoration, was_chosen: copy.supersedes_copies });
+        let is_outdated = !self.objectors_to(version, copy).is_empty();
         self.follow_verdict(
-            Some(CopyFacts { version, restore, names_recorders: copy.roster.is_some() }),
+            Some(CopyFacts { version, restore, names_recorders: copy.roster.is_some(), is_outdated }),
             heard,
         )
+    }
+
+    /// Returns the nodes that would object to a store with this copy's state. A store that lacks a gateway's session cannot name that.
+    pub fn objectors_to(&self, version: MetadataVersion, copy: &CopySummary) -> Vec<String> {
+        let is_node = |name: &String| self.recording().reports.address_of(name).is_some();
+        self.cell
+            .callers_beyond(version)
+            .filter(|name| is_node(name) && !copy.dismissed.contains(name))
+            .cloned()
+            .collect()
     }
 
     /// Decides on the store itself, when no better copy has been found.

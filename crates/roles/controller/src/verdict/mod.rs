@@ -40,6 +40,8 @@ pub struct CopyFacts {
     pub restore: Option<OpenRestore>,
     /// A cell's first copies do not, and changes were then confirmed without them.
     pub names_recorders: bool,
+    /// Somebody has seen a later state. Copies that were given up stay as they are until the cell has recorders again.
+    pub is_outdated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,7 +91,7 @@ pub fn decide(store: StoreFacts, copy: Option<CopyFacts>, heard: Heard) -> Verdi
     // A backup from which the copy has come, or that was taken on its way, has nothing that could be tried.
     let is_another_try =
         |it: &OpenRestore| backup.revision < it.restoration.first.revision && backup != it.restoration.backup;
-    let is_whole = heard == Heard::Enough && copy.names_recorders;
+    let is_whole = heard == Heard::Enough && copy.names_recorders && !copy.is_outdated;
     match copy.restore.filter(is_another_try) {
         Some(OpenRestore { was_chosen: true, .. }) => take_backup,
         Some(it) if backup.revision > it.restoration.backup.revision => Verdict::AskOperator,

@@ -51,7 +51,12 @@ impl Cell {
             restore: store.and_then(|it| it.restore),
             doubts_everything: store.is_some_and(|it| it.is_doubted),
         };
-        let of_copy = CopyFacts { version: copy.version, restore: copy.restore, names_recorders: true };
+        let of_copy = CopyFacts {
+            version: copy.version,
+            restore: copy.restore,
+            names_recorders: true,
+            is_outdated: false,
+        };
         let as_backup = |state: State| state.restored(self.step, self.step * TICK + 1, true);
         let outcome = match decide(facts, Some(of_copy), heard) {
             Verdict::Wait | Verdict::AskOperator => return None,

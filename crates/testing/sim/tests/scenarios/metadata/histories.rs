@@ -1,9 +1,11 @@
 //! Stores are lost in cells that have a past of moves, restores and upgrades.
 
-use weir_core::compat::VERSION;
+use weir_controller::Summary;
+use weir_core::compat::{Gate, VERSION};
 use weir_metastore::Backup;
 use weir_sim::Cluster;
 use weir_sim::Machine::{Controller, Node};
+use weir_wire::admin::FinishRestore;
 use weir_wire::recorder::Recovery;
 use weir_wire::upgrade::SwitchOn;
 use weir_wire::{Warning, WarningCode};
@@ -203,4 +205,37 @@ fn back_before_the_upgrade_without_the_copies() -> Cluster {
 #[test]
 fn giving_up_the_copies_of_running_nodes_comes_to_an_end() {
     assert!(has_volume(&back_before_the_upgrade_without_the_copies(), "second"));
+}
+
+fn gone_on_beyond_the_copies() -> Cluster {
+    let cluster = back_before_the_upgrade_without_the_copies();
+    accept_loss(&cluster);
+    let (cell, term) = (Default::default(), cluster.status().term);
+    cluster.tell(FinishRestore { gate: Gate::ALWAYS, cell, term, no_more_nodes: false });
+    cluster.create_volume("new", 8, copies(3), false);
+    write_and_seal(&cluster, NEW);
+    cluster
+}
+
+#[test]
+fn copies_that_were_given_up_do_not_overwrite_a_later_backup() {
+    let cluster = gone_on_beyond_the_copies();
+    lose_store_for(&cluster, back_up(&cluster), &[]);
+    assert_eq!(recover(&cluster, &[]), Recovery::Whole);
+    assert!(has_volume(&cluster, "new"));
+    accept_loss(&cluster);
+    assert_eq!(read(&cluster, 0), Some(NEW));
+}
+
+#[test]
+fn copies_that_were_given_up_never_pass_for_whole_in_an_empty_store() {
+    let cluster = gone_on_beyond_the_copies();
+    erase_in_a_blackout(&cluster, &[]);
+    cluster.world.run_for(SECOND / 2);
+    assert_ne!(recover(&cluster, &[]), Recovery::Whole);
+    let states = (0..10_000).map(|_| {
+        cluster.world.run_for(MILLISECOND);
+        Summary::of(&back_up(&cluster).records).unwrap()
+    });
+    assert!({ states }.find(|it| it.volumes > 0).unwrap().is_rolled_back);
 }
