@@ -61,6 +61,10 @@ Two of the last 22 runs of the first hunt failed.
   wait until it is saved, and end if the launcher does first. Saving after each would still have left one.
 - At a load of four times the cores, Chromium once idled for 18 minutes in a test of the dashboard, with no connection to the server open. The cause inside it was not found.
   The test now fails after five minutes instead of hanging. A second start was tried, and an independent review found that it could hide a fault of the server.
+  At ten times the cores it hung in 3 of 10 starts. The likely cause is the screenshot, which nothing checked, and which waits for a frame after virtual time has stopped. It is no longer taken.
+- `a_node_cannot_answer_in_the_place_of_another` found a port by binding it, and then bound it again. An independent test showed that a process which another test forks meanwhile holds the first listener until its `exec`.
+  Four tests did this. They now take an address that nothing has bound.
+- In the guest of the NVMe test, fio died of SIGPIPE just as a gateway was killed. The kernel had logged `failed to send request -32`, so it had sent a command from fio's own context. The guest now ignores that signal.
 
 ## The simulator's tests that depend on the moment
 

@@ -8,7 +8,9 @@ use std::{fs, io, thread};
 use weir_host::Host;
 use weir_nbd::Client;
 
-use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, pattern, refuse, spec, succeed, weir};
+use crate::support::{
+    Cluster, TEST_TIMEOUT, eventually, items, pattern, refuse, spec, succeed, unused_address, weir,
+};
 
 struct KilledOnDrop(Child);
 
@@ -36,8 +38,7 @@ fn a_gateway_of_another_cluster_at_a_dead_owners_address_is_not_taken_for_the_ow
         let client = Client::connect(host, &at(&ours, "g1", "nbd"), &export).await.unwrap();
         assert!(client.read(0, 4096).await.unwrap() == our_data);
         let vacated = at(&ours, "g0", "address");
-        let own_host = vacated.rsplit_once(':').unwrap().0;
-        let nbd = TcpListener::bind(format!("{own_host}:0")).unwrap().local_addr().unwrap().to_string();
+        let nbd = unused_address();
         ours.kill(&["g0"]);
         let controllers = at(&theirs, "c0", "address");
         let line = format!("gateway --name g9 --listen {vacated} --nbd {nbd} --controllers {controllers}");

@@ -1,4 +1,4 @@
-//! The dashboard in headless Chromium. Screenshots are left in `target/tmp`, to be looked at.
+//! The dashboard in headless Chromium.
 
 use std::process::Command;
 
@@ -9,15 +9,21 @@ use weir_wire::{Warning, WarningCode};
 use crate::rig::{HOSTILE, active, serve, status};
 
 /// Returns the page, once its scripts have run.
-fn browse(name: &str, health_report: HealthReport) -> String {
+fn browse(health_report: HealthReport) -> String {
     let (address, profile) = (serve(move || health_report.clone()), tempfile::tempdir().unwrap());
     // On an overloaded machine Chromium has been seen to idle for ever, which must fail this test and not hang all of them.
     let output = Command::new("timeout")
         .args(["--kill-after=10", "300", "chromium"])
         .args(["--headless", "--no-sandbox", "--disable-gpu", "--no-proxy-server", "--window-size=1400,860"])
+        .args([
+            "--no-first-run",
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--disable-sync",
+        ])
+        // No screenshot is taken, since that waits for a frame after virtual time has stopped.
         .args(["--virtual-time-budget=1000", "--dump-dom"])
         .arg(format!("--user-data-dir={}", profile.path().display()))
-        .arg(format!("--screenshot={}/dashboard-{name}.png", env!("CARGO_TARGET_TMPDIR")))
         .arg(format!("http://{address}/"))
         .output()
         .unwrap();
@@ -38,7 +44,7 @@ fn bars(page: &str) -> usize {
 
 #[test]
 fn eight_nodes_are_each_named_beside_the_load_and_the_rebuild() {
-    let page = browse("8", active(&status(8)));
+    let page = browse(active(&status(8)));
     assert_says(
         &page,
         &["Degraded", ">n0<", ">n7<", ">lost<", ">25%<", "within 49 min", ">280,000<", ">98.4%<"],
@@ -50,7 +56,7 @@ fn eight_nodes_are_each_named_beside_the_load_and_the_rebuild() {
 fn a_thousand_nodes_are_grouped_by_size_and_those_in_trouble_are_named() {
     let mut status = status(1000);
     status.nodes[777].state = NodeState::Suspect;
-    let page = browse("1000", active(&status));
+    let page = browse(active(&status));
     assert_says(&page, &["998 of 1,000 nodes up", ">n5 lost<", ">n777 suspect<", ">48 TiB<"]);
     assert_eq!(bars(&page), 999);
     assert!(page.matches("<text").count() < 40, "{page}");
@@ -61,7 +67,7 @@ fn names_and_warnings_are_text_and_never_markup() {
     let mut status = status(8);
     (status.nodes[5].name, status.active_controller) = (HOSTILE.into(), HOSTILE.into());
     status.warnings.push(Warning::new(WarningCode::Unknown, HOSTILE.repeat(5)));
-    let page = browse("hostile", active(&status));
+    let page = browse(active(&status));
     assert_says(&page, &["Degraded", "&lt;img src=x onerror=alert(1)&gt;"]);
     assert!(!page.contains("<img"), "{page}");
 }
@@ -69,11 +75,11 @@ fn names_and_warnings_are_text_and_never_markup() {
 #[test]
 fn a_cell_that_no_node_has_joined_is_drawn_empty() {
     let empty = Status { free_bytes: [("2".into(), 0), ("3".into(), 0)].into(), ..Status::default() };
-    assert_says(&browse("empty", active(&empty)), &["0 of 0 nodes up", "No requests lately"]);
+    assert_says(&browse(active(&empty)), &["0 of 0 nodes up", "No requests lately"]);
 }
 
 #[test]
 fn without_an_active_controller_the_page_says_so() {
-    let page = browse("alone", HealthReport { not_ready_reason: None, figures: RoleMetrics::Standby(None) });
+    let page = browse(HealthReport { not_ready_reason: None, figures: RoleMetrics::Standby(None) });
     assert_says(&page, &["Out of touch", "no controller is known to be active"]);
 }

@@ -24,6 +24,9 @@ await_paths() {
   await "[ \"\$(cat /sys/block/nvme0*n1/size | xargs)\" = '$1 $1 $1' ]"
 }
 
+# Linux may send a command from the process that submits it, which then gets this signal if the gateway has just died.
+trap '' PIPE
+
 # Writes 24 MiB over some seconds, checks each block soon after, and at the end all again. The pattern names the offset and the
 # round, so a lost write shows. It prints the longest that a request took.
 load() {

@@ -8,6 +8,7 @@ mod load;
 use std::env;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, spec};
@@ -70,4 +71,12 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Returns an address on a loopback host of this process's own. Finding a port by binding it would not do, since a process that another
+/// test forks meanwhile holds the listener until its `exec`.
+pub fn unused_address() -> String {
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(19000);
+    let [_, second, third, fourth] = std::process::id().to_be_bytes();
+    format!("127.{}.{third}.{fourth}:{}", second + 1, NEXT_PORT.fetch_add(1, Ordering::Relaxed))
 }
