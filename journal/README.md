@@ -338,3 +338,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-doubted-volume-in-the-trash](bug-doubted-volume-in-the-trash.md): a leader of 0.2.0 undeleted a doubted volume, and served older bytes
 - [bug-without-running-nodes](bug-without-running-nodes.md): `recover --without` failed although it had worked, and said to forget a healthy node
 - [bug-given-up-copies-look-whole](bug-given-up-copies-look-whole.md): copies that had been given up overwrote a later backup
+- [bug-identifier-given-twice](bug-identifier-given-twice.md): after a recovery, a client reached another tenant's volume or snapshot
+- [bug-refusal-confirms-unsaved-change](bug-refusal-confirms-unsaved-change.md): refusals, lists and `node forget` confirmed changes that a recovery undid
+- [bug-drain-believes-an-old-store](bug-drain-believes-an-old-store.md): a drain said to erase a node that had data
+- [bug-credit-in-one-rack](bug-credit-in-one-rack.md): a credit outlived a raise of the failure domain

@@ -87,6 +87,7 @@ crate::service! {
         1304: DetachOthers by Operator | Platform | TenantAdmin => Outcome<Fence>,
         1305: AdjustQuota by Operator | Platform => Outcome<TenantQuota>,
         1306: GetClusterVersion by Operator | Platform | TenantAdmin => Answer<ClusterVersion>,
+        1350: GetSavedStatus by Operator => Answer<SavedStatus>,
         453: PurgeVolumes by Operator | Platform => Outcome<()>,
         455: SetTenant by Controller | Operator | Platform => Outcome<()>,
         456: SetQuota by Operator | Platform => Outcome<()>,
@@ -106,6 +107,19 @@ pub type Outcome<T> = Answer<Result<T, AdminError>>;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
+
+/// Unlike [`GetStatus`], this is answered only by a validated store, and once all that it shows has been saved.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetSavedStatus {
+    pub gate: Gate<10>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedStatus {
+    pub status: Status,
+    /// Gateways may have put pieces on these nodes that status does not count yet.
+    pub nodes_on_credit: Vec<String>,
+}
 
 /// This is for a caller that may not see status.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -2,11 +2,13 @@
 
 use serde::Serialize;
 use weir_core::compat::Gate;
+use weir_wire::admin::{DrainNode, GetSavedStatus, SavedStatus};
 use weir_wire::rejoin::RejoinNode;
 use weir_wire::status::{NodeReport, NodeState, Status};
 use weir_wire::upgrade::ProcessRole;
 use weir_wire::{AdminError, ErrorCode, Subject, WarningCode, refusal};
 
+use crate::client::STATUS_POLL_INTERVAL;
 use crate::disks::Permissions;
 use crate::{Client, Progress, Result};
 
@@ -45,15 +47,27 @@ impl Client {
         Ok(processes.iter().any(|it| it.role == ProcessRole::Controller && it.software.version >= 10))
     }
 
-    /// Waits until a draining node is empty, and returns its last report.
+    async fn saved_status(&self) -> Result<SavedStatus> {
+        self.ask(&GetSavedStatus { gate: Gate::early() }).await
+    }
+
+    /// Drains a node, and waits until it is empty. A leader that could not say so is not told to begin.
+    pub async fn drain_node(&self, name: &str, tell: &dyn Fn(Progress)) -> Result<NodeReport> {
+        self.saved_status().await?;
+        self.order(&DrainNode { name: name.into() }).await?;
+        self.until_node_is_empty(name, tell).await
+    }
+
+    /// Waits until a draining node is empty, and returns its last report. The node may be erased on that word.
     pub async fn until_node_is_empty(&self, name: &str, tell: &dyn Fn(Progress)) -> Result<NodeReport> {
         let (mut progress, mut left_bytes) = (Progress::default(), 0);
         loop {
-            let status = self.next_status().await?;
+            self.host().sleep(STATUS_POLL_INTERVAL).await;
+            let SavedStatus { status, nodes_on_credit } = self.saved_status().await?;
             let node = find_node(&status, name)?;
             if !node.draining {
                 return Err(refusal!(Overtaken, "{name} is no longer being drained").node(name));
-            } else if node.used_bytes == 0 {
+            } else if node.used_bytes == 0 && !nodes_on_credit.contains(&node.name) {
                 return Ok(node.clone());
             } else if node.state == NodeState::Lost {
                 let lost = refusal!(NodeLost, "{name} was lost while draining: its pieces are being rebuilt");

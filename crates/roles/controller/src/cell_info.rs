@@ -47,6 +47,8 @@ pub struct CellInfo {
     /// Whether the stored record has the objection of [`DOUBTS`], which `record` never has.
     stops_older_leaders: bool,
     has_given_up_pieces: bool,
+    /// The identifiers of volumes and snapshots that the present step has taken.
+    new_ids: Vec<VolumeId>,
     /// How far the recovery has come, if a node has a copy with something that this store lacks.
     recovery: Option<Recovery>,
     /// Another store that this controller has known to have volumes, and the controller's name, while this one has had none.
@@ -103,6 +105,7 @@ impl CellInfo {
             highest_revision_shown: 0,
             versions_shown: BTreeMap::new(),
             has_given_up_pieces: false,
+            new_ids: Vec::new(),
             recovery: None,
             foreign_caller: None,
             foreign_store: String::new(),
@@ -398,7 +401,14 @@ impl CellInfo {
         self.record.next_volume =
             end.ok_or(refusal!(LimitReached, "the cell has run out of volume numbers"))?;
         self.save(cx);
-        Ok((first..self.record.next_volume).map(move |serial| VolumeId { cell, serial }))
+        let ids = (first..self.record.next_volume).map(move |serial| VolumeId { cell, serial });
+        self.new_ids.extend(ids.clone());
+        Ok(ids)
+    }
+
+    /// Returns the identifiers that have been taken since this was last called.
+    pub fn take_new_ids(&mut self) -> Vec<VolumeId> {
+        std::mem::take(&mut self.new_ids)
     }
 
     /// Refuses a release that does not fit the cell's version. So once a version has been switched on, every process in

@@ -9,7 +9,6 @@ use weir_admin::disks::{NodeDisk, Permissions};
 use weir_admin::nodes::find_node;
 use weir_core::compat::Added;
 use weir_core::size::Size;
-use weir_wire::ErrorCode;
 use weir_wire::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
 use weir_wire::disk::{DiskAction, DiskReport};
 
@@ -95,9 +94,10 @@ impl Command {
                 })
             }
             Self::Drain { name, wait } => {
-                client.order(&DrainNode { name: name.clone() }).await?;
                 if wait {
-                    client.until_node_is_empty(&name, &progress_bar(format!("Draining {name}"))).await?;
+                    client.drain_node(&name, &progress_bar(format!("Draining {name}"))).await?;
+                } else {
+                    client.order(&DrainNode { name: name.clone() }).await?;
                 }
                 output.show(&json!({ "name": name, "drained": wait }), || match wait {
                     true => format!("{name} holds nothing now. Stop it, and then start it on an empty disk or run `weir node forget {name}`."),
@@ -116,8 +116,8 @@ impl Command {
             }
             Self::Rejoin { name, overwrite, lose_data } => {
                 let rejoined = client.rejoin_node(&name, Permissions { overwrite, lose_data }).await?;
-                if let Some(unsaved) = &rejoined.unconfirmed {
-                    eprintln!("weir: {unsaved}");
+                if let Some(unsaved) = rejoined.unconfirmed {
+                    return Err(unsaved.into());
                 }
                 output.show(&rejoined, || {
                     let notes = rejoined.left_out.iter().map(|why| format!("\nA disk is left out: {why}."));
@@ -134,10 +134,7 @@ impl Command {
                 let held = Size(find_node(&status, &name)?.used_bytes);
                 consent.obtain(&format!("give up {name} for good, with the {held} on it"))?;
                 let even_with_last_copies = Added::always(lose_data);
-                match client.ask(&ForgetNode { name: name.clone(), even_with_last_copies }).await? {
-                    Err(unsaved) if unsaved.code == ErrorCode::Unconfirmed => eprintln!("weir: {unsaved}"),
-                    outcome => outcome.map_err(anyhow::Error::msg)?,
-                }
+                client.order(&ForgetNode { name: name.clone(), even_with_last_copies }).await?;
                 output.show(&json!({ "name": name, "forgotten": true }), || format!("Forgot {name}."))
             }
         }

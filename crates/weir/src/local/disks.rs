@@ -10,7 +10,6 @@ use weir_admin::Client;
 use weir_admin::disks::{NodeDisk, Permissions};
 use weir_core::size::{MIB, Size};
 use weir_host::Host;
-use weir_wire::admin::DrainNode;
 use weir_wire::disk::DiskAction;
 
 use super::job::{self, Job, Summary};
@@ -182,9 +181,8 @@ async fn replace_disk(client: &Client, root: &Path, name: &str, which: &str, out
 async fn replace(client: &Client, manifest: &Manifest, member: Member, new: NodeGroup) -> Result<Summary> {
     let (host, root, name) = (client.host(), manifest.root(), &member.to_string());
     let cell = client.cell_of_node(name).await?;
-    cell.order(&DrainNode { name: name.clone() }).await?;
     let tell = |progress| job::report(ProgressUpdate::in_bytes(format!("Draining {name}"), progress));
-    cell.until_node_is_empty(name, &tell).await?;
+    cell.drain_node(name, &tell).await?;
 
     let mut processes = ProcessTable::lock(root)?;
     // The lock may have taken a while, and somebody may have taken the node back into service.

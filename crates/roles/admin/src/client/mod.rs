@@ -34,7 +34,7 @@ const EXPLAINED_WITHIN: Duration = Duration::from_secs(1);
 const STANDING_BY: &str = "standing by";
 const PAUSE: Duration = Duration::from_millis(50);
 /// How often a command that waits for a long job looks at status.
-const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What the launcher of a local cluster knows of it, even while its processes are down.
 pub struct LocalCluster {

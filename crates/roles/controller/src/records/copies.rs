@@ -8,6 +8,8 @@ use crate::recording::RosterRecord;
 
 /// This covers the runs of eight terms or more.
 const UNSAVED_PIECES: u64 = 1 << 43;
+/// A leader takes commands for only a moment after it has lost its recorders. This leaves room for 4,000 recoveries.
+const UNSAVED_VOLUMES: u32 = 1 << 20;
 
 /// The few records of a copy by which it is judged.
 pub struct CopySummary {
@@ -56,11 +58,22 @@ fn read_kinds(
     Ok(records)
 }
 
-/// Has a copy that holds all that was ever saved count the next piece identifiers as its own.
+/// Has a copy that holds all that was ever saved skip the identifiers that the lost store may have used.
+pub fn skip_unsaved_ids(copy: &mut weir_metastore::Records) -> Result<(), RecordError> {
+    // A count of zero means that the cell has not begun.
+    if let Some(mut cell) = read_kinds(copy, [Key::Cell])?.cell.filter(|cell| cell.next_volume > 0) {
+        cell.next_volume = cell.next_volume.saturating_add(UNSAVED_VOLUMES);
+        let (key, value) = put(Key::Cell, &cell);
+        copy.extend(value.map(|value| (key.into(), value)));
+    }
+    claim_unsaved_pieces(copy)
+}
+
+/// Has the copy count the next piece identifiers as its own.
 ///
 /// Jobs do not wait for a save, so the lost store may have had pieces built under identifiers that the copy lacks. Nothing
 /// that was saved names those, so they are garbage. After a restore or a dismissal, such pieces may be another store's.
-pub fn claim_unsaved_pieces(copy: &mut weir_metastore::Records) -> Result<(), RecordError> {
+fn claim_unsaved_pieces(copy: &mut weir_metastore::Records) -> Result<(), RecordError> {
     let records = read_kinds(copy, [Key::Cell, Key::Issued(PieceId(0))])?;
     let is_sole_store =
         |cell: &CellRecord| !cell.has_unfinished_restore() && cell.dismissed.get().is_none_or(Vec::is_empty);

@@ -1,15 +1,17 @@
-//! The one way in which a call that changes something is answered, whether an operator or the directory makes it.
+//! The one way in which a call of an operator or the directory is answered.
 //!
-//! It is carried out only by a term whose store has been validated. It is confirmed only once a quorum of nodes has
+//! A change is carried out only by a term whose store has been validated. It is confirmed only once a quorum of nodes has
 //! saved it, so no rollback of the store can undo it unnoticed. Otherwise the caller gets no answer. As after a
 //! failover, it then knows neither that the call has taken effect nor that it has not, and asks again.
+//!
+//! Refusals and lists wait for the recorders too, since a caller takes "it exists" or "it is gone" for a confirmation.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::ready;
+use futures::{FutureExt, TryFutureExt};
 use weir_core::VolumeId;
 use weir_wire::admin::{AdminCall, Outcome};
 use weir_wire::change_log::{Asked, Change};
@@ -23,7 +25,7 @@ use super::leader::Leader;
 use crate::state::ControllerState;
 
 /// Every caller has given up by then, or has asked again.
-const HOLD_FOR_WITNESSES: Duration = Duration::from_secs(20);
+const HOLD_UNSAVED: Duration = Duration::from_secs(20);
 /// A forced call is answered within this time, and so before its caller asks again.
 const HOLD_FORCED: Duration = Duration::from_secs(1);
 const HOLD_STATUS_IF_ASTRAY: Duration = Duration::from_millis(500);
@@ -134,7 +136,7 @@ impl<'a> Commands<'a> {
             async move {
                 let outcome = outcome.await?;
                 logged.zip(refusal_in(&outcome)).into_iter().for_each(|(it, why)| it.note_refusal(why));
-                if refusal_in(&outcome).is_none() && !is_saved_within(&leader, HOLD_FOR_WITNESSES).await? {
+                if refusal_in(&outcome).is_none() && !is_saved_within(&leader, HOLD_UNSAVED).await? {
                     return Err(NotActive);
                 }
                 Ok(outcome)
@@ -151,7 +153,7 @@ impl<'a> Commands<'a> {
         F: Future<Output = Outcome<T>> + 'static,
     {
         let asked = self.to_log(&to);
-        self.answer_query(to, |leader| {
+        self.answer_ahead(to, |leader| {
             if let Err(stale) = leader.decide(|state| state.check_store()) {
                 return leader.confirmed(Err(stale)).boxed_local();
             }
@@ -169,8 +171,22 @@ impl<'a> Commands<'a> {
         });
     }
 
-    /// Answers a call that changes nothing in the store, or one that the methods above have dealt with.
-    pub fn answer_query<C, T, F>(&self, to: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
+    /// Answers a call that changes nothing in the store, or one that the methods above have dealt with. The answer leaves
+    /// once all that it can rest on has been saved.
+    pub fn answer_query<C, T: 'static, F>(&self, to: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
+    where
+        C: Call<Reply = Answer<T>>,
+        F: Future<Output = Answer<T>> + 'static,
+    {
+        self.answer_ahead(to, |leader| {
+            take(leader.clone()).and_then(async move |answer| {
+                leader.host.timeout(HOLD_UNSAVED, leader.saved(answer)).await.or(Err(NotActive))?
+            })
+        });
+    }
+
+    /// Answers without waiting for the recorders. `docs/design/recorders.md` lists the calls that may, each with its reason.
+    pub fn answer_ahead<C, T, F>(&self, to: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
     where
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,

@@ -116,7 +116,7 @@ async fn replace(
     let passed = copied.map_or((shown, Term(0)), |(revision, term)| (revision.max(shown), term));
     let mut backup: Backup = match (replacement, fetched) {
         (Replacement::Copy, Some(mut it)) => {
-            records::claim_unsaved_pieces(&mut it.copy.state.records)?;
+            records::skip_unsaved_ids(&mut it.copy.state.records)?;
             let objectors = leader.look(|state| state.objectors_to(it.label.version, &it.summary));
             records::record_objections(&mut it.copy.state.records, objectors)?;
             return Ok(leadership.recover_from(it.copy, progress).await?);

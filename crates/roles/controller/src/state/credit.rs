@@ -1,6 +1,6 @@
 //! Decides when a session is given [credit](weir_wire::credit) and when that ends, and turns its notes into extents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_core::log_end::Answer;
@@ -312,6 +312,11 @@ impl ControllerState {
         self.sessions.keys().filter_map(need_of).collect()
     }
 
+    pub fn nodes_on_credit(&self) -> Vec<String> {
+        let nodes = BTreeSet::from_iter(self.credits.groups().flat_map(|group| &group.nodes));
+        nodes.into_iter().map(|&node| self.nodes[node].record.profile.name.clone()).collect()
+    }
+
     fn end_outdated_credits(&mut self, holders: &Roster<NodeId>, needs: &BTreeMap<SessionId, Need>) {
         let why = |(&id, open): (&SessionId, &OpenCredit)| {
             let CreditRecord { credit, share_bytes, is_ending, .. } = &open.record;
@@ -320,6 +325,10 @@ impl ControllerState {
                 |(&node, &given): (&NodeId, &Incarnation)| self.nodes[node].record.incarnation != given;
             let is_unusable =
                 |group: &Group| group.nodes.iter().any(|&node| !self.nodes[node].takes_pieces());
+            let shares_a_domain = |group: &Group| {
+                BTreeSet::from_iter(group.nodes.iter().map(|&node| &self.nodes[node].domain)).len()
+                    < group.nodes.len()
+            };
             let is_met = |need: &Need| {
                 (share_bytes / 4 * 3..=share_bytes / 2 * 3).contains(&need.share_bytes)
                     && credit.groups.iter().all(|group| group.nodes.len() >= need.copies.into())
@@ -331,6 +340,7 @@ impl ControllerState {
                 _ if credit.holders != *holders => (id, "the recorders have changed"),
                 _ if credit.incarnations.iter().any(has_restarted) => (id, "a node has restarted"),
                 _ if credit.groups.iter().any(is_unusable) => (id, "a node takes no pieces"),
+                _ if credit.groups.iter().any(shares_a_domain) => (id, "the failure domains have changed"),
                 _ if !needs.get(&id).is_some_and(is_met) => (id, "its volumes need another"),
                 _ => return None,
             })

@@ -287,6 +287,7 @@ impl ControllerState {
 
     /// Returns the effects of the steps since the last call.
     pub fn take_effects(&mut self) -> Effects {
+        self.hide_new_ids();
         self.space.save_piece_ids(&mut self.cx);
         self.cx.take_effects()
     }

@@ -105,6 +105,15 @@ impl ControllerState {
         self.unsaved_volumes.extend(volumes.into_iter().map(|volume| (volume, ticket)));
     }
 
+    /// A store that lacked an identifier would give it to another volume, and a client would then reach that. A later term
+    /// does not know which are new, but its lookups carry [its version](Self::version_of_unsaved_term) until all are saved.
+    pub(super) fn hide_new_ids(&mut self) {
+        let ids = self.cell.take_new_ids();
+        if !ids.is_empty() {
+            self.hide_until_saved(ids);
+        }
+    }
+
     /// The volume's record says so too, since a later term would otherwise show the new size.
     pub(super) fn hide_growth_until_saved(&mut self, volume: VolumeId) {
         if let Some(gate) = self.recorders_gate() {

@@ -82,6 +82,7 @@ impl Cluster {
             heat_half_life: shape.heat_half_life,
             encode_after: shape.encode_after,
             checks_jobs: self.checks_jobs.get(),
+            failure_domain: self.failure_domain.get(),
             first_version: shape.first_version,
             fencing_tokens_per_term: shape.fencing_tokens_per_term,
             extents_per_grant_page: shape.extents_per_grant_page,

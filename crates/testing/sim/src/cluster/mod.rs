@@ -18,6 +18,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 pub use machine::Machine;
 pub use shape::Shape;
+use weir_controller::FailureDomain;
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
 use weir_world::{DiskFaults, Drive, Drives, DrivesImage, Process, World};
@@ -40,6 +41,7 @@ pub struct Cluster {
     /// How many times each gateway has been started.
     gateway_runs: RefCell<BTreeMap<usize, u64>>,
     checks_jobs: Cell<bool>,
+    failure_domain: Cell<Option<FailureDomain>>,
     guises: RefCell<guises::Guises>,
     /// The nodes whose disks have been replaced and that have yet to rejoin, each with whether all that it had is gone.
     replaced: Rc<RefCell<BTreeMap<usize, bool>>>,
@@ -68,6 +70,7 @@ impl Cluster {
             stop_buttons: RefCell::default(),
             gateway_runs: RefCell::default(),
             checks_jobs: shape.checks_jobs.into(),
+            failure_domain: shape.failure_domain.into(),
             guises: RefCell::default(),
             replaced: Rc::default(),
             memories: Rc::default(),
@@ -104,6 +107,12 @@ impl Cluster {
     pub fn restart(&self, machine: Machine) {
         self.process(machine).crash();
         self.ensure_running(machine);
+    }
+
+    /// Restarts the first cell's controllers with that flag.
+    pub fn raise_failure_domain(&self, level: FailureDomain) {
+        self.failure_domain.set(Some(level));
+        self.shape.controllers_of(0).for_each(|controller| self.restart(controller));
     }
 
     /// Stops a gateway as `SIGTERM` does, and waits for it to hand its volumes back and exit.

@@ -54,7 +54,11 @@ impl Cluster {
 
     /// Asks as [`Cluster::ask`] does, but gives up soon, for when there may be no leader.
     pub fn try_ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Option<T> {
-        self.world.try_block_on(TRY_TIMEOUT, self.cells[0].call(call))
+        self.ask_within(TRY_TIMEOUT, call)
+    }
+
+    pub fn ask_within<C: Call<Reply = Answer<T>>, T>(&self, limit: Duration, call: &C) -> Option<T> {
+        self.world.try_block_on(limit, self.cells[0].call(call))
     }
 
     /// Sends a call as [`Cluster::ask`] does, without waiting for the answer.

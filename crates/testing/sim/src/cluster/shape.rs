@@ -22,6 +22,8 @@ pub struct Shape {
     pub capacities: Vec<u64>,
     /// With more than one, the machine is the failure domain.
     pub nodes_per_machine: usize,
+    /// The controllers' flag, until [`Cluster::raise_failure_domain`](crate::Cluster::raise_failure_domain).
+    pub failure_domain: Option<weir_controller::FailureDomain>,
     pub flash_bytes: u64,
     /// Whether each node has a second flash device, to which its journal can move.
     pub has_spare_flash: bool,
@@ -67,6 +69,7 @@ impl Shape {
         Self {
             capacities: sizes.iter().map(|size| size * MIB).collect(),
             nodes_per_machine: 1,
+            failure_domain: None,
             flash_bytes: 4 * MIB,
             has_spare_flash: false,
             spindles: 1,
@@ -127,6 +130,7 @@ impl Shape {
         Self {
             capacities: (0..nodes).map(|_| capacity()).collect(),
             nodes_per_machine,
+            failure_domain: None,
             flash_bytes: rng.one_of([1, 2, 4]) * MIB,
             has_spare_flash: rng.random_bool(0.3),
             spindles: rng.one_of([1, 1, 2]),

@@ -16,5 +16,6 @@ mod restores;
 mod rollbacks;
 mod slow_store;
 mod unsaved_answers;
+mod unsaved_commands;
 mod upgrades;
 mod wrong_store;

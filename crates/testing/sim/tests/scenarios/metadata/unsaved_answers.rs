@@ -287,8 +287,8 @@ fn with_a_lost_deletion() -> (Cluster, Rc<Volume>) {
     (0..4).for_each(|node| cut_off(&cluster, Node(node)));
     let delete = DeleteVolumes { names: vec!["disk".into()], force: true, seen: Default::default() };
     assert_ne!(cluster.try_ask(&delete), Some(Ok(())));
-    cluster.ask(&ListClients { volumes: vec![id] });
-    cluster.world.run_for(SECOND);
+    cluster.tell(ListClients { volumes: vec![id] });
+    cluster.world.run_for(3 * SECOND);
     lose_the_store(&cluster, &[]);
     drop(guests);
     (cluster, volume)

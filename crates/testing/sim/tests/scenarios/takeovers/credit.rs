@@ -1,7 +1,9 @@
 //! Gateways open extents on credit while no controller answers. Every read is checked, and times are virtual.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use weir_controller::FailureDomain;
 use weir_core::Policy;
 use weir_core::compat::Gate;
 use weir_metastore::store::Image;
@@ -303,6 +305,28 @@ fn the_credit_of_each_gateway_outlasts_any_node_in_a_cell_of_unequal_nodes() {
         for guest in &guests {
             let outcome = cluster.world.try_block_on(30 * SECOND, guest.begin_write(0..512));
             assert_eq!(outcome, Some(Outcome::Done), "without n{lost}");
+        }
+    }
+}
+
+#[test]
+fn extents_on_credit_obey_a_failure_domain_that_was_raised_after_it_was_given() {
+    for seed in 0..6 {
+        let failure_domain = Some(FailureDomain::Node);
+        let cluster = Cluster::new(seed, Shape { nodes_per_machine: 3, failure_domain, ..shape(21) });
+        let guest = writer(&cluster, &replicated(&cluster, 3, BLOCKS));
+        cluster.raise_failure_domain(FailureDomain::Rack);
+        cluster.world.run_for(60 * SECOND);
+        kill_controllers(&cluster);
+        (0..4).for_each(|_| assert!(rewrites(&cluster, &guest)));
+        // No piece can be moved before the extents are listed.
+        (0..21).for_each(|one| (0..one).for_each(|other| cluster.partition(Node(one), Node(other))));
+        bring_back_controllers(&cluster);
+        cluster.world.run_for(SECOND);
+        for extent in cluster.extents() {
+            let rack_of = |name: &String| cluster.shape.domain_of(name[1..].parse().unwrap());
+            let racks = BTreeSet::from_iter(extent.nodes.iter().map(rack_of));
+            assert_eq!(racks.len(), extent.nodes.len(), "seed {seed}: {extent:?}");
         }
     }
 }
