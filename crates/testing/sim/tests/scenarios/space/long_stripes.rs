@@ -39,7 +39,8 @@ fn crowded() -> (Cluster, Rc<Volume>, Rc<Volume>) {
             let first = host.random() as u32 % (BLOCKS / 16) * 16;
             guest.write(first..first + 16);
         }
-        long_stripes(&cluster) > 1
+        // A cell that is full, and not just crowded, is right to refuse a snapshot.
+        long_stripes(&cluster) > 1 && cluster.status().free_bytes["3"] > 0
     });
     drop(guest);
     (cluster, volume, filler)
