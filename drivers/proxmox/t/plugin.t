@@ -2,7 +2,7 @@
 
 # The plugin against a real local cluster. `real::drivers` starts one, and gives these arguments:
 #
-#   plugin.t API_ADDRESS CREDENTIALS NBD_ADDRESS GATEWAY_PID
+#   plugin.t API_ADDRESS CREDENTIALS NBD_ADDRESS GATEWAY_PID CREDENTIALS_THAT_REVOKE_THE_API
 #
 # Proxmox and the kernel's NVMe host are stood in for. A node writes here through its attachment's NBD export, which has
 # the same rights as its NVMe subsystem.
@@ -46,7 +46,7 @@ package PVE::Storage::Custom::Weir::Host {
 use PVE::Storage::Custom::WeirPlugin;
 
 %ENV = (PATH => '/usr/bin');
-my ($api, $credentials, $nbd, $gateway_pid) = map { /(.*)/ } @ARGV;
+my ($api, $credentials, $nbd, $gateway_pid, $revoking) = map { /(.*)/ } @ARGV;
 my $plugin = 'PVE::Storage::Custom::WeirPlugin';
 my $scfg = { 'weir-api' => "127.0.0.1:1, $api", 'weir-credentials' => $credentials, 'weir-tenant' => 'lab' };
 use constant MIB => 1 << 20;
@@ -167,6 +167,10 @@ subtest 'a storage is always shared, and a mistake is named' => sub {
         ['weir-credentials', '/nowhere', qr/cannot read/];
     like(refusal(sub { $plugin->free_image('weir', $scfg, 'vm-1-x?force=true') }), qr/not the name/);
     like(refusal(sub { $plugin->alloc_image('weir', $scfg, 1, 'qcow2', undef, 4) }), qr/only raw/);
+};
+
+subtest 'a server whose key has been revoked is not believed' => sub {
+    like(refusal(sub { $plugin->status('weir', { %$scfg, 'weir-api' => $api, 'weir-credentials' => $revoking }) }), qr/verify failed/);
 };
 
 subtest 'a request that arrives late harms nothing that was made since' => sub {

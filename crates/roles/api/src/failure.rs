@@ -35,7 +35,13 @@ struct Error {
 }
 
 impl From<AdminError> for Failure {
-    fn from(error: AdminError) -> Self {
+    fn from(mut error: AdminError) -> Self {
+        // It is this server that the cluster has rejected, and not the caller. So another server may succeed.
+        error.class = match error.code {
+            ErrorCode::Rejected if error.class.may_have_changed() => ErrorClass::Uncertain,
+            ErrorCode::Rejected => ErrorClass::Unavailable,
+            _ => error.class,
+        };
         Self { error }
     }
 }
@@ -43,10 +49,7 @@ impl From<AdminError> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let status = match (self.error.code, self.error.code.class()) {
-            // It is this server that the cluster has rejected, and not the caller.
-            (code, _) if code == ErrorCode::Rejected || self.error.class.is_worth_retrying() => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            _ if self.error.class.is_worth_retrying() => StatusCode::SERVICE_UNAVAILABLE,
             (ErrorCode::Forbidden, _) => StatusCode::FORBIDDEN,
             (_, ErrorClass::Invalid) => StatusCode::BAD_REQUEST,
             (_, ErrorClass::NotFound) => StatusCode::NOT_FOUND,

@@ -33,6 +33,11 @@ fn the_proxmox_plugin_passes_its_tests_as_it_is_packaged() {
     let package = succeed(Command::new(format!("{DRIVERS}/proxmox/build-deb")).arg(cluster.path("deb")));
     succeed(Command::new("lintian").args(["--fail-on", "error,warning", package.trim()]));
     succeed(Command::new("dpkg").args(["-x", package.trim()]).arg(cluster.path("root")));
+    let with_authority = |line: &str| {
+        succeed(cluster.command(line).current_dir(cluster.path("cluster/tls")).args(["--ca", "ca"]))
+    };
+    with_authority("ca revoke api a0 --yes");
+    with_authority("ca issue platform revoking --out revoking");
     let address = |process: &str, kind: &str| cluster.process(process)[kind].as_str().unwrap().to_owned();
     let mut tests = Command::new("perl");
     tests
@@ -44,7 +49,8 @@ fn the_proxmox_plugin_passes_its_tests_as_it_is_packaged() {
             .arg(address("a0", "address"))
             .arg(cluster.path("cluster/tls/proxmox"))
             .arg(address("g0", "nbd"))
-            .arg(cluster.process("g0")["pid"].to_string()),
+            .arg(cluster.process("g0")["pid"].to_string())
+            .arg(cluster.path("cluster/tls/revoking")),
     );
 }
 

@@ -145,3 +145,19 @@ fn a_server_listens_where_the_machine_s_settings_say_and_feeds_its_watchdog() {
     let length = systemd.recv(&mut message).unwrap();
     assert_eq!(message[..length].trim_ascii(), b"WATCHDOG=1");
 }
+
+#[test]
+fn a_server_that_the_cluster_rejects_sends_its_callers_on() {
+    let cluster = start(1, "");
+    let cloud = User::new(&cluster, "platform", "cloud");
+    crate::support::succeed(
+        cluster.command("ca revoke api a0 --yes --ca").arg(cluster.path("cluster/tls/ca")),
+    );
+    std::fs::copy(cluster.path("cluster/tls/ca/ca-crl.pem"), cluster.path("cluster/tls/c0/ca-crl.pem"))
+        .unwrap();
+    eventually("the server says that it is rejected", || {
+        let (status, answer) = cloud.send("GET volumes");
+        assert!(status == 200 || (status == 503 && answer["error"]["retry"] == true), "{answer}");
+        answer["error"]["code"] == "rejected"
+    });
+}

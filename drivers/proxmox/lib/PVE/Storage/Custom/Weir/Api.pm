@@ -8,6 +8,8 @@ use HTTP::Tiny;
 use JSON::PP qw(decode_json encode_json);
 use Time::HiRes qw(clock_gettime sleep CLOCK_MONOTONIC);
 
+use PVE::Storage::Custom::Weir::Revocations;
+
 use constant {
     USUAL_PORT => 7443,
     # Only a server of the API has a certificate for this name, whatever else runs on its machine.
@@ -17,6 +19,7 @@ use constant {
     PAUSE_SECONDS => 0.2,
     # HTTP::Tiny has this status for a request that got no answer.
     NO_ANSWER => 599,
+    UNAVAILABLE => 503,
 };
 
 # The server that has answered last, for each list of servers.
@@ -35,9 +38,11 @@ sub new($class, $servers, $credentials, $patience_seconds = PATIENCE_SECONDS) {
         $file = "$credentials/$file";
         die "cannot read $file, which `weir ca issue platform` makes\n" if !-r $file;
     }
+    my $revoked = PVE::Storage::Custom::Weir::Revocations->load("$credentials/ca-crl.pem");
+    my $is_trusted = sub($is_valid, $, $, $, $certificate, @) { $is_valid && !$revoked->include($certificate) ? 1 : 0 };
     my $http = HTTP::Tiny->new(
         verify_SSL => 1,
-        SSL_options => { %files, SSL_verifycn_name => SERVER_NAME },
+        SSL_options => { %files, SSL_verifycn_name => SERVER_NAME, SSL_verify_callback => $is_trusted },
         timeout => $patience_seconds,
         map { $_ => undef } qw(proxy http_proxy https_proxy),
     );
@@ -56,7 +61,7 @@ sub call($self, $method, $path, $body = undef, %how) {
         if ($response->{status} == NO_ANSWER) {
             $why .= $response->{content} =~ s/\s+\z//r;
         } else {
-            $preferred{"@$servers"} = $nth;
+            $preferred{"@$servers"} = $nth if $response->{status} != UNAVAILABLE;
             my $answer = length($response->{content}) ? decode_json($response->{content}) : {};
             my $error = $answer->{error} or return $answer;
             return undef if grep { $_ eq $error->{code} } ($how{unless} // [])->@*;
