@@ -9,7 +9,9 @@
 
 use v5.36;
 
+use IO::Socket::INET;
 use IPC::Open2;
+use POSIX ();
 use Test::More;
 
 our $node = 'pve1';
@@ -171,6 +173,27 @@ subtest 'a storage is always shared, and a mistake is named' => sub {
 
 subtest 'a server whose key has been revoked is not believed' => sub {
     like(refusal(sub { $plugin->status('weir', { %$scfg, 'weir-api' => $api, 'weir-credentials' => $revoking }) }), qr/verify failed/);
+};
+
+# Asks for the status in a task of its own, whose first server sends it a signal and hangs up. Returns its exit status.
+sub task_that_gets($signal) {
+    my $server = IO::Socket::INET->new(LocalAddr => '127.0.0.1', Listen => 1);
+    my $task = fork();
+    if (!$task) {
+        local @SIG{qw(PIPE ALRM TERM)} = ('DEFAULT', (sub(@) { die "interrupted\n" }) x 2);
+        my $outcome = refusal(sub { $plugin->status('weir', { %$scfg, 'weir-api' => "127.0.0.1:${\$server->sockport},$api" }) });
+        POSIX::_exit({ 'no refusal' => 0, "interrupted\n" => 1 }->{$outcome} // 2);
+    }
+    my $connection = $server->accept();
+    sysread($connection, my $hello, 1);
+    kill($signal, $task);
+    close($connection);
+    waitpid($task, 0);
+    return $?;
+}
+
+subtest "a broken connection does not kill a task, and Proxmox's own signals end it" => sub {
+    is_deeply([map { task_that_gets($_) } qw(PIPE ALRM TERM)], [0, 1 << 8, 1 << 8]);
 };
 
 subtest 'a request that arrives late harms nothing that was made since' => sub {

@@ -42,6 +42,8 @@ sub new($class, $servers, $credentials, $patience_seconds = PATIENCE_SECONDS) {
     my $is_trusted = sub($is_valid, $, $, $, $certificate, @) { $is_valid && !$revoked->include($certificate) ? 1 : 0 };
     my $http = HTTP::Tiny->new(
         verify_SSL => 1,
+        # Closing a connection can raise SIGPIPE too, so that must happen within `exchange`.
+        keep_alive => 0,
         SSL_options => { %files, SSL_verifycn_name => SERVER_NAME, SSL_verify_callback => $is_trusted },
         timeout => $patience_seconds,
         map { $_ => undef } qw(proxy http_proxy https_proxy),
@@ -49,15 +51,29 @@ sub new($class, $servers, $credentials, $patience_seconds = PATIENCE_SECONDS) {
     return bless { http => $http, servers => \@servers, patience_seconds => $patience_seconds }, $class;
 }
 
+# HTTP::Tiny takes any exception for a lack of an answer, even one by which Proxmox cancels a task or ends its time.
+my sub exchange($self, @request) {
+    # OpenSSL also writes while it reads, and a task of Proxmox would die of that signal.
+    local $SIG{PIPE} = 'IGNORE';
+    my ($interruption, %handlers);
+    for my $signal (grep { ref($SIG{$_}) eq 'CODE' } qw(ALRM HUP INT QUIT TERM)) {
+        my $handler = $SIG{$signal};
+        $handlers{$signal} = sub(@arguments) { eval { $handler->(@arguments); 1 } or die($interruption = $@) };
+    }
+    local @SIG{ keys %handlers } = values %handlers;
+    my $response = $self->{http}->request(@request);
+    die $interruption if defined($interruption);
+    return $response;
+}
+
 # `$path` lies below /v1/. It returns undef for the errors `unless`, and waits `seconds` for the error `wait_out` to pass.
 sub call($self, $method, $path, $body = undef, %how) {
-    my ($servers, $began) = ($self->{servers}, clock_gettime(CLOCK_MONOTONIC));
-    my $first = $preferred{"@$servers"} // 0;
+    my ($servers, $began, $waiting_since) = ($self->{servers}, clock_gettime(CLOCK_MONOTONIC));
+    my $nth = $preferred{"@$servers"} // 0;
     my %request = $body ? (content => encode_json($body), headers => { 'Content-Type' => 'application/json' }) : ();
-    for (my $tries = 1;; $tries++) {
-        my $nth = ($first + $tries - 1) % @$servers;
-        my $response = $self->{http}->request($method, "https://$servers->[$nth]/v1/$path", \%request);
-        my ($why, $patience) = ("Weir's API at $servers->[$nth] gave no answer: ", $self->{patience_seconds});
+    for (my $failures = 0;;) {
+        my $response = exchange($self, $method, "https://$servers->[$nth]/v1/$path", \%request);
+        my $why = "Weir's API at $servers->[$nth] gave no answer: ";
         if ($response->{status} == NO_ANSWER) {
             $why .= $response->{content} =~ s/\s+\z//r;
         } else {
@@ -67,13 +83,16 @@ sub call($self, $method, $path, $body = undef, %how) {
             return undef if grep { $_ eq $error->{code} } ($how{unless} // [])->@*;
             $why = "Weir: $error->{message} ($error->{code})";
             if ($error->{code} eq ($how{wait_out} // '')) {
-                $patience = $how{seconds};
-            } elsif (!$error->{retry}) {
-                die "$why\n";
+                $waiting_since //= clock_gettime(CLOCK_MONOTONIC);
+                die "$why\n" if clock_gettime(CLOCK_MONOTONIC) - $waiting_since >= $how{seconds};
+                sleep(PAUSE_SECONDS);
+                next;
             }
+            die "$why\n" if !$error->{retry};
         }
-        next if $tries < @$servers;
-        die "$why\n" if clock_gettime(CLOCK_MONOTONIC) - $began >= $patience;
+        $nth = ($nth + 1) % @$servers;
+        next if ++$failures < @$servers;
+        die "$why\n" if clock_gettime(CLOCK_MONOTONIC) - $began >= $self->{patience_seconds};
         sleep(PAUSE_SECONDS);
     }
 }
