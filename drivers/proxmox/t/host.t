@@ -61,4 +61,26 @@ subtest 'a disk is disconnected although its attachment has ended' => sub {
     is_deeply([map { contents("/sys/class/nvme/nvme$_/delete_controller") } 0, 1], [undef, 1]);
 };
 
+subtest "a task's turn and its claim keep others off until it ends" => sub {
+    pipe(my $is_ready, my $ready);
+    my $task = fork();
+    if (!$task) {
+        my $turn = Host::take_turn('base');
+        Host::claim('base');
+        close($ready);
+        sleep;
+    }
+    close($ready);
+    readline($is_ready);
+    Host::claim('base');
+    Host::drop_claim('base');
+    ok(Host::is_claimed('base'));
+    local $SIG{ALRM} = sub(@) { die "still waiting\n" };
+    alarm(1);
+    is(eval { Host::take_turn('base') } // $@, "still waiting\n");
+    kill(KILL => $task);
+    waitpid($task, 0);
+    ok(Host::take_turn('base') && !Host::is_claimed('base'));
+};
+
 done_testing();

@@ -12,11 +12,15 @@ use v5.36;
 use IO::Socket::INET;
 use IPC::Open2;
 use POSIX ();
+use Scalar::Util ();
 use Test::More;
 
 our $node = 'pve1';
 # By node: the subsystem that each volume is connected to, and the subsystems that a guest has open.
 my (%connected, %in_use);
+# Whether another task has a claim on every disk.
+our $is_claimed;
+my $turn;
 
 BEGIN {
     $INC{$_} = __FILE__ for qw(PVE/INotify.pm PVE/Storage/Plugin.pm PVE/Storage/Custom/Weir/Host.pm);
@@ -39,8 +43,13 @@ package PVE::Storage::Plugin {
 
 package PVE::Storage::Custom::Weir::Host {
     sub path_of($name) { return "/dev/weir/$name" }
-    sub connect_to($name, $target) { $connected{$node}{$name} = $target->{nqn} }
-    sub disconnect($name, $target) { delete $connected{$node}{$name} }
+    sub take_turn($name) { my $held = \$name; Scalar::Util::weaken($turn = $held); return $held }
+    sub in_turn($name) { return $turn && $$turn eq $name ? $name : die "it is not the turn of '$name'" }
+    sub connect_to($name, $target) { $connected{$node}{ in_turn($name) } = $target->{nqn} }
+    sub disconnect($name, $target) { delete $connected{$node}{ in_turn($name) } }
+    sub claim($name) { in_turn($name) }
+    sub drop_claim($name) { in_turn($name) }
+    sub is_claimed($name) { return $is_claimed }
     sub is_in_use($target) { return $in_use{$node}{ $target->{nqn} } }
     sub await_size(@) { }
 }
@@ -160,6 +169,16 @@ subtest 'a guest that has not written since it failed over migrates back to the 
     my ($before, $elsewhere, $back) = map { activate($disk, $_) } qw(pve1 pve2 pve1);
     ok(works($elsewhere, 'write 0 4k'), 'it writes during the migration');
     ok(works($back, 'write 0 4k') && !works($before, 'write 0 4k'));
+};
+
+subtest "one clone's end leaves a template's disk to another" => sub {
+    my $base = $plugin->create_base('weir', $scfg, allocate(450));
+    my $export = activate($base, 'pve1');
+    for my $has_other (1, 0) {
+        local $is_claimed = $has_other;
+        deactivate($base, 'pve1');
+        is(0 + works($export, 'write 0 4k'), $has_other);
+    }
 };
 
 subtest 'a storage is always shared, and a mistake is named' => sub {

@@ -242,7 +242,8 @@ sub path($class, $scfg, $volname, $storeid = undef, $snapname = undef, @) {
 
 # A snapshot is activated before it is cloned, which needs no disk.
 sub activate_volume($class, $storeid, $scfg, $volname, $snapname = undef, @) {
-    attachments($scfg)->activate(name_of($scfg, $volname)) if !$snapname;
+    my $is_template = ($class->parse_volname($volname))[5];
+    attachments($scfg)->activate(name_of($scfg, $volname), $is_template) if !$snapname;
     return 1;
 }
 

@@ -55,7 +55,9 @@ my sub attach($self, $volume) {
     return $volume->change(PUT => "/attachments/$self->{node}", $new, 'already_attached');
 }
 
-sub activate($self, $name) {
+# A disk `$is_shared` if several tasks may work with it at once.
+sub activate($self, $name, $is_shared) {
+    my $turn = PVE::Storage::Custom::Weir::Host::take_turn($name);
     my $volume = find($self, $name) or die "Weir has no volume '$name'\n";
     my $first_revision = $volume->{attachments_revision};
     my $own = $volume->settle(sub {
@@ -77,10 +79,14 @@ sub activate($self, $name) {
         die "Weir's gateways @{$own->{gateways}} serve no NVMe/TCP without TLS: each needs --nvme and --nvme-from\n";
     }
     PVE::Storage::Custom::Weir::Host::connect_to($name, $own->{nvme});
+    PVE::Storage::Custom::Weir::Host::claim($name) if $is_shared;
 }
 
 # A disk that a program has open stays, since Proxmox also deactivates what a backup or a clone has done with.
 sub deactivate($self, $name) {
+    my $turn = PVE::Storage::Custom::Weir::Host::take_turn($name);
+    PVE::Storage::Custom::Weir::Host::drop_claim($name);
+    return if PVE::Storage::Custom::Weir::Host::is_claimed($name);
     my $volume = find($self, $name) or return PVE::Storage::Custom::Weir::Host::disconnect($name, undef);
     $volume->settle(sub { is_in_use(own_of($self, $volume)) || end_own($self, $volume) });
 }
@@ -101,6 +107,7 @@ sub end_others($self, $volume) {
 
 # Ends all attachments, and then makes a change that needs that. It fails if any node uses the volume.
 sub change_detached($self, $volume, @change) {
+    my $turn = PVE::Storage::Custom::Weir::Host::take_turn($volume->{name});
     $volume->settle(sub {
         my $own = own_of($self, $volume);
         die "'$volume->{name}' is in use on this node\n" if is_in_use($own);

@@ -4,7 +4,7 @@ package PVE::Storage::Custom::Weir::Host;
 
 use v5.36;
 
-use Fcntl qw(LOCK_EX O_WRONLY);
+use Fcntl qw(:flock O_WRONLY);
 use Time::HiRes qw(sleep);
 
 use constant {
@@ -50,14 +50,36 @@ my sub write_line($path, $line) {
     return defined(syswrite($file, $line));
 }
 
-# The lock lasts as long as the handle that is returned.
+# The lock lasts as long as the handle that is returned. With LOCK_NB there is none if another process is in the way.
 my sub locked($name, $mode) {
     mkdir(LOCKS, 0700);
-    open(my $file, '>>', LOCKS . "/$name") or die "cannot open the lock '$name': $!\n";
+    open(my $file, '+>>', LOCKS . "/$name") or die "cannot open the lock '$name': $!\n";
     until (flock($file, $mode)) {
+        return undef if $!{EWOULDBLOCK};
         die "cannot take the lock '$name': $!\n" if !$!{EINTR};
     }
     return $file;
+}
+
+# Keeps this node's other tasks from connecting or disconnecting the volume, until what it returns is dropped.
+sub take_turn($name) {
+    return locked("turn-$name", LOCK_EX);
+}
+
+# A task may open a disk long after it has activated it. So it has a claim from then until it deactivates it, or ends.
+my %claims;
+
+sub claim($name) {
+    $claims{$name} //= locked("claims-$name", LOCK_SH);
+}
+
+sub drop_claim($name) {
+    # A daemon shares its claims with the tasks that it forks, so to close the handle would not be enough.
+    flock(delete($claims{$name}) // return, LOCK_UN);
+}
+
+sub is_claimed($name) {
+    return !locked("claims-$name", LOCK_EX | LOCK_NB);
 }
 
 my sub controllers($target) {
