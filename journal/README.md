@@ -345,3 +345,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-revoked-api-server](bug-revoked-api-server.md): the Proxmox plugin believed a revoked API server, which told callers not to try another
 - [bug-proxmox-signals](bug-proxmox-signals.md): a stop of an API server killed Proxmox's tasks, and the plugin swallowed their alarms
 - [bug-proxmox-parallel-clones](bug-proxmox-parallel-clones.md): parallel clones of one Proxmox template failed
+- [bug-revoked-operator-keeps-etcd](bug-revoked-operator-keeps-etcd.md): a revoked operator still wrote to etcd over an open connection

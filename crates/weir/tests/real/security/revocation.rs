@@ -1,8 +1,9 @@
 //! A key that has leaked can be shut out, with no restart.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -192,6 +193,29 @@ fn an_older_list_lets_no_revoked_key_back_into_etcd() {
     cluster.run("restart e0");
     assert!(etcd_lets_in(&cluster, Some(&cluster.issue("operator", "ada"))));
     assert!(!etcd_lets_in(&cluster, Some(&eve)), "the revoked key gets in after a restart");
+}
+
+#[test]
+fn a_revoked_operator_loses_the_connection_that_it_has_to_etcd() {
+    let cluster = secured("metadata = \"etcd\"");
+    let mut client = Command::new("openssl");
+    client.args("s_client -quiet -cert client-cert.pem -key client-key.pem -connect".split(' '));
+    client.arg(cluster.at("e0", "address")).current_dir(cluster.issue("operator", "eve"));
+    let client = client.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut client = scopeguard::guard(client, |mut it| _ = it.kill().and_then(|()| it.wait()));
+    let mut lines = BufReader::new(client.stdout.take().unwrap()).lines();
+    let mut is_answered = || {
+        client.stdin.as_ref().unwrap().write_all(b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n").is_ok()
+            && lines.any(|line| line.unwrap().contains("200 OK"))
+    };
+    assert!(is_answered() && is_answered());
+
+    succeed(&mut revoke(&cluster, "operator eve --yes"));
+    let members = ["e0", "e1", "e2"];
+    members.iter().for_each(|member| hand_list_to(&cluster, member));
+    eventually("the connection has ended", || !is_answered());
+    cluster.run("volume create afterwards --size 1MiB");
+    assert!(members.iter().all(|member| cluster.is_alive(member)));
 }
 
 #[test]

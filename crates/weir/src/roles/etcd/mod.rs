@@ -3,6 +3,10 @@
 //! etcd reads its revocation list at each handshake, from 3.6 on only as DER, and believes whatever the file says. So
 //! it gets a copy of its own, which a small process beside it keeps up to date, and which never goes back. If that
 //! keeper dies the member is stopped, so that it never goes on with an old list, and systemd starts both again.
+//!
+//! etcd never checks an open connection again, so the keeper ends them all when the list names a further certificate.
+
+mod connections;
 
 use std::convert::Infallible;
 use std::ffi::OsString;
@@ -41,7 +45,7 @@ impl Etcd {
         crate::log::start(output)?;
         let list = credentials.map(|from| List { kept_in: kept_in.unwrap_or_else(|| from.clone()), from });
         match (self.beside, list) {
-            (Some(member), Some(list)) => list.keep_while_beside(member),
+            (Some(member), Some(list)) => list.keep_while_beside(member)?,
             (_, list) => match self.become_member(list)? {},
         }
         Ok(())
@@ -54,7 +58,7 @@ impl Etcd {
         let (writer, _reader);
         if let Some(list) = list {
             // A list that is turned down is logged by the keeper.
-            list.update().or_else(|error| if list.copy().exists() { Ok(()) } else { Err(error) })?;
+            list.update().or_else(|error| if list.copy().exists() { Ok(false) } else { Err(error) })?;
             (_reader, writer) = lifeline().context("cannot tie etcd to the keeper of its revocation list")?;
             list.start_keeper(writer.try_clone()?)?;
             list.secure(&mut etcd);
@@ -94,45 +98,56 @@ impl List {
             .stdin(Stdio::null())
             .stdout(lifeline);
         keeper.arg("--credentials").arg(&self.from).arg("--keep-revocations-in").arg(&self.kept_in);
-        keeper.spawn().context("cannot start the keeper of etcd's revocation list")?;
+        let keeper = keeper.spawn().context("cannot start the keeper of etcd's revocation list")?;
+        connections::open_to(&keeper);
         Ok(())
     }
 
-    fn keep_while_beside(&self, member: u32) {
+    fn keep_while_beside(&self, member: u32) -> Result<()> {
         let mut last_error = None;
         while parent_id() == member {
-            let error = self.update().err().map(|error| format!("{error:#}"));
+            let revokes_more = self.update();
+            if matches!(revokes_more, Ok(true)) {
+                let ended = connections::end_all(member)
+                    .context("stopping etcd, since a revoked key's connections cannot be ended otherwise")?;
+                tracing::info!(ended, "ended etcd's connections, so that each is checked again");
+            }
+            let error = revokes_more.err().map(|error| format!("{error:#}"));
             if let Some(error) = error.as_ref().filter(|_| error != last_error) {
                 tracing::warn!(error, "keeping the old revocation list");
             }
             last_error = error;
             thread::sleep(POLL_INTERVAL);
         }
+        Ok(())
     }
 
-    fn update(&self) -> Result<()> {
+    /// Returns whether the copy names a certificate that it did not before.
+    fn update(&self) -> Result<bool> {
         let text = credentials::read(&self.from, REVOCATIONS)?;
         // etcd takes only one list.
         let offered = pem::parse(&text).with_context(|| format!("{REVOCATIONS} is damaged"))?;
         let kept = read_if_there(&self.copy())?;
         if kept.as_deref() == Some(offered.contents()) {
-            return Ok(());
+            return Ok(false);
         }
         let authorities = credentials::read(&self.from, AUTHORITY_CERTIFICATE)?;
         let parse =
             |der: &[u8]| Revocations::parse(&pem::encode(&pem::Pem::new(offered.tag(), der)), &authorities);
         let new = parse(offered.contents())?;
         ensure!(new.is_from(&authorities), "{REVOCATIONS} is from no authority in {AUTHORITY_CERTIFICATE}");
+        let mut revokes_more = true;
         if let Some(kept) = kept {
             let old = parse(&kept).with_context(|| format!("cannot use {}", self.copy().display()))?;
             ensure!(
                 !old.is_from(&authorities) || new.cover(&old),
                 "{REVOCATIONS} lacks a revoked certificate"
             );
+            revokes_more = !old.cover(&new);
         }
         files::replace(&self.copy(), offered.contents())?;
         tracing::info!("took a new revocation list");
-        Ok(())
+        Ok(revokes_more)
     }
 }
 
