@@ -346,3 +346,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-proxmox-signals](bug-proxmox-signals.md): a stop of an API server killed Proxmox's tasks, and the plugin swallowed their alarms
 - [bug-proxmox-parallel-clones](bug-proxmox-parallel-clones.md): parallel clones of one Proxmox template failed
 - [bug-revoked-operator-keeps-etcd](bug-revoked-operator-keeps-etcd.md): a revoked operator still wrote to etcd over an open connection
+- [bug-gateways-after-a-failover](bug-gateways-after-a-failover.md): just after a failover the API listed no gateway, or only one

@@ -181,6 +181,15 @@ subtest "one clone's end leaves a template's disk to another" => sub {
     }
 };
 
+subtest 'a gateway that comes or goes during an activation costs no path' => sub {
+    my ($disk, $call, @lists) = (allocate(460), \&PVE::Storage::Custom::Weir::Api::call, [], [qw(g1 stopped)], ['g1']);
+    no warnings 'redefine';
+    local *PVE::Storage::Custom::Weir::Api::call = sub(@request) {
+        return $request[2] eq 'gateways' && @lists ? { running => shift(@lists) } : $call->(@request);
+    };
+    ok(works(activate($disk, 'pve1'), 'write 0 4k'));
+};
+
 subtest 'a storage is always shared, and a mistake is named' => sub {
     is($plugin->check_config('weir', $_->[0], $_->[1])->{shared}, 1) for [{}, 1], [{ shared => 0 }, 0];
     like(refusal(sub { $plugin->on_add_hook('weir', { %$scfg, $_->@[0, 1] }) }), $_->[2])

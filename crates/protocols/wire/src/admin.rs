@@ -61,6 +61,7 @@ crate::service! {
         417: ChangeAttachments by Operator | Platform | TenantAdmin => Outcome<Fence>,
         418: FindGateway by Operator | Platform | TenantAdmin => Answer<Option<String>>,
         1000: FindPortal by Operator | Platform | TenantAdmin => Answer<Option<Portal>>,
+        1390: ListGateways by Operator | Platform | Backup | Reader => Answer<Vec<String>>,
         420: ThrottleNode by Operator => Outcome<()>,
         421: DrainNode by Operator => Outcome<()>,
         422: ForgetNode by Operator => Outcome<()>,
@@ -287,6 +288,12 @@ pub struct EvictClients {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindGateway {
     pub name: String,
+}
+
+/// Asks for the names of the gateways that are running. Unlike status, a new leader answers only once it can know.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListGateways {
+    pub gate: Gate<10>,
 }
 
 /// Asks where a gateway serves NVMe/TCP. There is `None` unless it has a session in the cell.

@@ -1,11 +1,12 @@
 //! Finds the ways by which a host reaches an attachment: its gateways, and where they serve NVMe/TCP.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::Serialize;
 use weir_core::NvmeKey;
-use weir_core::compat::Added;
-use weir_wire::admin::{FindPortal, Portal};
+use weir_core::compat::{Added, Gate};
+use weir_wire::admin::{FindPortal, ListGateways, Portal};
 use weir_wire::writers::Attachment;
 use weir_wire::{ErrorCode, refusal};
 
@@ -43,6 +44,13 @@ impl NvmeTarget {
 }
 
 impl Client {
+    /// Returns the names of the gateways that are running in the cells that answer.
+    pub async fn running_gateways(&self) -> Result<Vec<String>> {
+        let call = ListGateways { gate: Gate::early() };
+        let (cells, _) = self.ask_those_up(&call).await?;
+        Ok(BTreeSet::from_iter(cells.concat()).into_iter().collect())
+    }
+
     /// Gives a new attachment in `cell` its `standbys` and its portals. It gets a key if it `wants_tls`, or if a gateway needs that.
     pub(super) async fn add_paths(
         &self,

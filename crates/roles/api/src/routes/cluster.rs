@@ -1,13 +1,9 @@
 //! What a scheduler needs to know of the cluster: its room, and its gateways.
 
-use std::collections::BTreeSet;
-
 use axum::Json;
 use serde::Serialize;
 use utoipa::ToSchema;
-use weir_admin::Client;
 use weir_admin::capacity::CellCapacity;
-use weir_wire::admin::GetStatus;
 
 use super::Reply;
 use crate::caller::Caller;
@@ -95,8 +91,5 @@ pub struct Gateways {
 /// List the gateways that are running
 #[utoipa::path(get, path = "/v1/gateways", responses((status = 200, description = "The gateways.", body = Gateways)))]
 pub async fn list_gateways(caller: Caller, _: Asking<Nothing>) -> Reply<Gateways> {
-    let (cells, _) = caller.run(async |client: &Client| client.ask_those_up(&GetStatus).await).await?;
-    Ok(Json(Gateways {
-        running: BTreeSet::from_iter(cells.into_iter().flat_map(|it| it.gateways)).into_iter().collect(),
-    }))
+    Ok(Json(Gateways { running: caller.run(async |client| client.running_gateways().await).await? }))
 }

@@ -161,3 +161,20 @@ fn a_server_that_the_cluster_rejects_sends_its_callers_on() {
         answer["error"]["code"] == "rejected"
     });
 }
+
+#[test]
+fn a_new_leader_lists_the_gateway_that_has_yet_to_find_it() {
+    let cluster = start(1, "");
+    let cloud = User::new(&cluster, "platform", "cloud");
+    eventually("both run", || items(&cloud.get("gateways")["running"]).len() == 2);
+    cloud.create("saved-with-the-sessions", "");
+    cluster.kill(&["c0"]);
+    cluster.freeze("g1");
+    std::thread::scope(|scope| {
+        let listed = scope.spawn(|| cloud.get("gateways"));
+        scope.spawn(|| cluster.run("up --detach c0"));
+        cluster.await_status("the other gateway is heard", |it| !items(&it["gateways"]).is_empty());
+        cluster.thaw("g1");
+        assert_eq!(items(&listed.join().unwrap()["running"]), ["g0", "g1"]);
+    });
+}

@@ -8,11 +8,19 @@ package PVE::Storage::Custom::Weir::Attachments;
 use v5.36;
 
 use Digest::SHA qw(sha256);
+use List::Util qw(min);
+use Time::HiRes qw(clock_gettime sleep CLOCK_MONOTONIC);
 
 use PVE::Storage::Custom::Weir::Host;
 use PVE::Storage::Custom::Weir::Volume;
 
-use constant PATHS => 2;
+use constant {
+    PATHS => 2,
+    MAX_CHOICES => 4,
+    # An attachment keeps its paths for good, so it is worth waiting for a gateway that is starting again.
+    GATEWAYS_WITHIN_SECONDS => 3,
+    PAUSE_SECONDS => 0.2,
+};
 
 # `$gateways` lists those that may be used. If it is empty, any that is running may.
 sub new($class, $api, $node, $gateways) {
@@ -28,12 +36,22 @@ my sub own_of($self, $volume) {
     return $own;
 }
 
+my sub usable_gateways($self) {
+    my (%allowed, $deadline);
+    $allowed{$_} = 1 for $self->{gateways}->@*;
+    while (1) {
+        my @usable = grep { !%allowed || $allowed{$_} } $self->{api}->call(GET => 'gateways')->{running}->@*;
+        $deadline //= clock_gettime(CLOCK_MONOTONIC) + GATEWAYS_WITHIN_SECONDS;
+        return @usable if @usable >= min(PATHS, keys(%allowed) || PATHS) || clock_gettime(CLOCK_MONOTONIC) >= $deadline;
+        sleep(PAUSE_SECONDS);
+    }
+}
+
 # Prefers a gateway on the node itself.
 my sub choose_gateways($self, $name) {
-    my %allowed = map { $_ => 1 } $self->{gateways}->@*;
-    my %rank = map { $_ => ($_ eq $self->{node} ? '' : sha256("$name $_")) }
-        grep { !%allowed || $allowed{$_} } $self->{api}->call(GET => 'gateways')->{running}->@*;
+    my %rank = map { $_ => ($_ eq $self->{node} ? '' : sha256("$name $_")) } usable_gateways($self);
     my @usable = sort { $rank{$a} cmp $rank{$b} } keys %rank or die "none of Weir's gateways for Proxmox is running\n";
+    warn "'$name' gets only one path, through the gateway @usable\n" if @usable == 1;
     return [splice(@usable, 0, PATHS)];
 }
 
@@ -48,20 +66,22 @@ my sub end_own($self, $volume, $query = '') {
     return $volume->change(DELETE => "/attachments/$self->{node}$query");
 }
 
-my sub attach($self, $volume) {
+my sub attach($self, $volume, $tries) {
     PVE::Storage::Custom::Weir::Host::disconnect($volume->{name}, undef);
     my $mode = $volume->{attachments}->@* ? 'migrate' : 'exclusive';
     my $new = { gateways => choose_gateways($self, $volume->{name}), hypervisor => $self->{node}, mode => $mode };
-    return $volume->change(PUT => "/attachments/$self->{node}", $new, 'already_attached');
+    # A gateway may have stopped since it was listed.
+    my @worth_another_look = ('already_attached', $tries < MAX_CHOICES ? 'no_such_gateway' : ());
+    return $volume->change(PUT => "/attachments/$self->{node}", $new, @worth_another_look);
 }
 
 # A disk `$is_shared` if several tasks may work with it at once.
 sub activate($self, $name, $is_shared) {
     my $turn = PVE::Storage::Custom::Weir::Host::take_turn($name);
     my $volume = find($self, $name) or die "Weir has no volume '$name'\n";
-    my $first_revision = $volume->{attachments_revision};
+    my ($first_revision, $tries) = ($volume->{attachments_revision}, 0);
     my $own = $volume->settle(sub {
-        my $own = own_of($self, $volume) or return attach($self, $volume);
+        my $own = own_of($self, $volume) or return attach($self, $volume, ++$tries);
         if ($own != $volume->{attachments}[-1] && !is_in_use($own)) {
             # A write through a later attachment would end this one, as when a guest migrates back to a node that crashed.
             end_own($self, $volume);
