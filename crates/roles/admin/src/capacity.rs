@@ -1,10 +1,15 @@
 //! How much the cells can take, and how much has been promised.
 
-use futures::future::{join, join_all};
+use std::time::Duration;
+
+use futures::future::join;
 use weir_core::{CellId, Policy};
 use weir_wire::admin::{GetProvisioned, GetStatus, Provisioned};
 
 use crate::{Client, Result};
+
+/// A platform takes its storage for lost if it gets no figures within a few seconds.
+const GRACE: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct CellCapacity {
@@ -37,6 +42,6 @@ impl Client {
             let free = Policy::COPIES.into_iter().flat_map(Policy::with_usual_stripe).map(free).collect();
             Ok(CellCapacity { provisioned: provisioned?, free })
         };
-        Ok((0..=u16::MAX).map(CellId).zip(join_all(self.cells().await?.into_iter().map(ask)).await).collect())
+        Ok((0..=u16::MAX).map(CellId).zip(self.ask_each_briefly(GRACE, ask).await?).collect())
     }
 }

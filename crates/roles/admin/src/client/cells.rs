@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::CellId;
 use weir_core::compat::Gate;
@@ -58,17 +59,28 @@ impl Client {
         &self,
         call: &C,
     ) -> Result<(Vec<T>, Option<AdminError>)> {
-        let (mut answers, mut silence) = (Vec::new(), None);
-        for answer in self.ask_each(call).await? {
-            match answer {
-                Ok(answer) => answers.push(answer),
-                Err(error) => silence = silence.or(Some(error)),
-            }
+        those_up(self.ask_each(call).await?)
+    }
+
+    /// Asks all cells at once. A cell counts as silent if it has not answered within `grace` of the first that has.
+    pub(crate) async fn ask_each_briefly<T>(
+        &self,
+        grace: Duration,
+        ask: impl AsyncFn(&Client) -> Result<T>,
+    ) -> Result<Vec<Result<T>>> {
+        let (cells, ask) = (self.cells().await?, &ask);
+        let silent = |cell| Err(refusal!(NoController, "cell {cell} gives no answer").cell(cell));
+        let mut outcomes = Vec::from_iter((0..=u16::MAX).map(CellId).map(silent).take(cells.len()));
+        let mut pending: FuturesUnordered<_> =
+            cells.into_iter().enumerate().map(|(nth, cell)| async move { (nth, ask(cell).await) }).collect();
+        while !outcomes.iter().any(Result::is_ok)
+            && let Some((nth, outcome)) = pending.next().await
+        {
+            outcomes[nth] = outcome;
         }
-        match silence {
-            Some(error) if answers.is_empty() => Err(error),
-            _ => Ok((answers, silence)),
-        }
+        let others = pending.take_until(self.host.sleep(grace)).collect::<Vec<_>>().await;
+        others.into_iter().for_each(|(nth, outcome)| outcomes[nth] = outcome);
+        Ok(outcomes)
     }
 
     /// Returns the status of the whole cluster. It fails unless every cell answers.
@@ -158,5 +170,19 @@ impl Client {
             (cell, here.map(|(name, _)| name.clone()).collect::<Vec<_>>())
         };
         Ok(self.cells().await?.into_iter().map(group).filter(|(_, names)| !names.is_empty()).collect())
+    }
+}
+
+pub(crate) fn those_up<T>(outcomes: Vec<Result<T>>) -> Result<(Vec<T>, Option<AdminError>)> {
+    let (mut answers, mut silence) = (Vec::new(), None);
+    for answer in outcomes {
+        match answer {
+            Ok(answer) => answers.push(answer),
+            Err(error) => silence = silence.or(Some(error)),
+        }
+    }
+    match silence {
+        Some(error) if answers.is_empty() => Err(error),
+        _ => Ok((answers, silence)),
     }
 }

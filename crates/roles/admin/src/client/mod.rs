@@ -5,6 +5,7 @@ mod cells;
 mod software;
 mod tries;
 
+pub(crate) use cells::those_up;
 pub use software::Unanswered;
 
 use std::cell::{Cell, RefCell};

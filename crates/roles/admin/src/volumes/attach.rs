@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{
-    AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, Outcome, VolumeReport,
-};
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, Fence, Outcome, VolumeReport};
 use weir_wire::guarded::DetachIfUnused;
 use weir_wire::rpc::Call;
 use weir_wire::writers::{Attachment, AttachmentId, MadeFor};
@@ -151,25 +149,6 @@ impl Client {
         // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
         end(cell, &volume, how, if_unused).await?;
         Ok(Detached { name: volume.info.name, detached_from })
-    }
-
-    /// A gateway joins a cell only once it needs that cell, so the other cells are asked too.
-    pub(super) async fn address_of(&self, cell: &Client, gateway: &str) -> Result<String> {
-        let find = FindGateway { name: gateway.into() };
-        let mut address = self.nbd_address_of(gateway);
-        if address.is_none() {
-            address = cell.ask(&find).await?;
-        }
-        if address.is_none() {
-            address = self.ask_each(&find).await?.into_iter().flatten().flatten().next();
-        }
-        address.ok_or_else(|| {
-            refusal!(
-                NoSuchGateway,
-                "no gateway '{gateway}' is running. If it is yet to start, give its --address"
-            )
-            .gateway(gateway)
-        })
     }
 }
 

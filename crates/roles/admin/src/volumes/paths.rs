@@ -3,17 +3,24 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::Serialize;
 use weir_core::NvmeKey;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{FindPortal, ListGateways, Portal};
+use weir_wire::admin::{FindGateway, FindPortal, ListGateways, Portal};
+use weir_wire::control::Answer;
+use weir_wire::rpc::Call;
 use weir_wire::writers::Attachment;
 use weir_wire::{ErrorCode, refusal};
 
+use crate::client::those_up;
 use crate::{Client, Result};
 
 /// A gateway that is running renews its lease several times in this long.
 const REPORTED_WITHIN: Duration = Duration::from_secs(2);
+/// A list waits this long for a cell that is slower than another. If it stays silent, its gateways join other cells.
+const FAILOVER_WITHIN: Duration = Duration::from_secs(3);
 const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 
 /// What an NVMe/TCP host needs in order to connect to an attachment.
@@ -47,7 +54,8 @@ impl Client {
     /// Returns the names of the gateways that are running in the cells that answer.
     pub async fn running_gateways(&self) -> Result<Vec<String>> {
         let call = ListGateways { gate: Gate::early() };
-        let (cells, _) = self.ask_those_up(&call).await?;
+        let (cells, _) =
+            those_up(self.ask_each_briefly(FAILOVER_WITHIN, async |cell| cell.ask(&call).await).await?)?;
         Ok(BTreeSet::from_iter(cells.concat()).into_iter().collect())
     }
 
@@ -100,15 +108,44 @@ impl Client {
         Ok(())
     }
 
-    /// A gateway joins a cell only once it needs that cell, so the other cells are asked too.
+    /// Returns what the first cell that knows a gateway says of it. A gateway joins a cell only once it needs that cell,
+    /// so the others are asked too, and it is unknown only if all of them say so.
+    async fn ask_of_gateway<C: Call<Reply = Answer<Option<T>>>, T>(
+        &self,
+        cell: &Client,
+        find: &C,
+    ) -> Result<Option<T>> {
+        let mut outcome = Ok(cell.ask(find).await?);
+        let others = self.cells().await?.into_iter().filter(|&other| !std::ptr::eq(other, cell));
+        let mut pending: FuturesUnordered<_> = others.map(|other| other.ask(find)).collect();
+        while !matches!(outcome, Ok(Some(_)))
+            && let Some(answer) = pending.next().await
+        {
+            if !matches!(answer, Ok(None)) {
+                outcome = answer;
+            }
+        }
+        outcome.map_err(|why| why.context("no cell that answers knows the gateway"))
+    }
+
+    pub(super) async fn address_of(&self, cell: &Client, gateway: &str) -> Result<String> {
+        let address = match self.nbd_address_of(gateway) {
+            None => self.ask_of_gateway(cell, &FindGateway { name: gateway.into() }).await?,
+            known => known,
+        };
+        address.ok_or_else(|| {
+            refusal!(
+                NoSuchGateway,
+                "no gateway '{gateway}' is running. If it is yet to start, give its --address"
+            )
+            .gateway(gateway)
+        })
+    }
+
     async fn portal_of(&self, cell: &Client, find: &FindPortal) -> Result<Portal> {
         let deadline = self.host().now() + REPORTED_WITHIN;
         loop {
-            let portal = match cell.ask(find).await? {
-                None => self.ask_those_up(find).await?.0.into_iter().flatten().next(),
-                known => known,
-            };
-            match portal {
+            match self.ask_of_gateway(cell, find).await? {
                 Some(Portal::Unreported) if self.host().now() < deadline => {}
                 known => return Ok(known.unwrap_or(Portal::Off)),
             }

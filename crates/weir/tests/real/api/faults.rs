@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use serde_json::Value;
 
 use super::{MIB, User, start};
-use crate::support::{TEST_TIMEOUT, eventually, items};
+use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, spec};
 
 impl User<'_> {
     /// It does not matter which try has done the work.
@@ -177,4 +177,22 @@ fn a_new_leader_lists_the_gateway_that_has_yet_to_find_it() {
         cluster.thaw("g1");
         assert_eq!(items(&listed.join().unwrap()["running"]), ["g0", "g1"]);
     });
+}
+
+#[test]
+fn a_silent_cell_keeps_no_gateway_from_serving_the_others() {
+    let settings = "tls = true\napi_servers = 1\nnvme = true\ngateways = 8\ncells = 2";
+    let cluster = Cluster::start(&spec(settings, &[1024; 8]));
+    let cloud = User::new(&cluster, "platform", "cloud");
+    let all_run = || items(&cloud.get("gateways")["running"]).len() == 8;
+    eventually("all gateways run", all_run);
+    cloud.create("disk", r#", "cell": 1, "shared": true"#);
+    cluster.freeze("c0");
+    let _thaw = scopeguard::guard((), |()| cluster.thaw("c0"));
+    for nth in 0..8 {
+        let made =
+            cloud.insist(&format!(r#"PUT volumes/disk/attachments/h{nth} {{"gateways": ["g{nth}"]}}"#));
+        assert!(made["nvme"].is_object(), "{made}");
+    }
+    eventually("all gateways are listed", all_run);
 }
