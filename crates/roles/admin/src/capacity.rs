@@ -24,6 +24,8 @@ pub struct Free {
     pub policy: Policy,
     pub bytes: u64,
     pub once_striped_bytes: u64,
+    /// The raw bytes that are taken, divided by the copies, so that it is in the same terms as what is free.
+    pub used_bytes: u64,
 }
 
 impl Client {
@@ -37,7 +39,8 @@ impl Client {
                 let key = policy.copies().to_string();
                 let [bytes, once_striped_bytes] = [&status.free_bytes, &status.free_once_striped_bytes]
                     .map(|by_copies| by_copies.get(&key).copied().unwrap_or(0));
-                Free { policy, bytes, once_striped_bytes }
+                let raw_bytes = status.space.get(&key).map_or(0, |it| it.stored_bytes + it.garbage_bytes);
+                Free { policy, bytes, once_striped_bytes, used_bytes: raw_bytes / u64::from(policy.copies()) }
             };
             let free = Policy::COPIES.into_iter().flat_map(Policy::with_usual_stripe).map(free).collect();
             Ok(CellCapacity { provisioned: provisioned?, free })

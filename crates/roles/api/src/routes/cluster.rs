@@ -4,6 +4,7 @@ use axum::Json;
 use serde::Serialize;
 use utoipa::ToSchema;
 use weir_admin::capacity::CellCapacity;
+use weir_core::Policy;
 
 use super::Reply;
 use crate::caller::Caller;
@@ -15,6 +16,8 @@ pub struct Room {
     copies: u8,
     /// How much new data will be accepted from now on, whatever its stripe. Room to rebuild a node is kept besides.
     free_bytes: u64,
+    /// The room that is taken, also by snapshots, deleted volumes and garbage. With `free_bytes` it makes the usable total.
+    used_bytes: u64,
     /// The usual stripe for so many copies.
     #[schema(required)]
     stripe: Option<String>,
@@ -40,9 +43,16 @@ impl Space {
         for (nth, free) in free.iter().enumerate() {
             if nth == self.policies.len() {
                 let (copies, stripe) = (free.policy.copies(), free.policy.stripe().map(|it| it.to_string()));
-                self.policies.push(Room { copies, stripe, free_bytes: 0, free_once_striped_bytes: 0 });
+                self.policies.push(Room {
+                    copies,
+                    stripe,
+                    free_bytes: 0,
+                    used_bytes: 0,
+                    free_once_striped_bytes: 0,
+                });
             }
             self.policies[nth].free_bytes += free.bytes;
+            self.policies[nth].used_bytes += free.used_bytes;
             self.policies[nth].free_once_striped_bytes += free.once_striped_bytes;
         }
         self
@@ -63,6 +73,19 @@ pub struct Capacity {
     total: Space,
     /// A volume lives in one cell.
     cells: Vec<CellSpace>,
+    /// For each policy, the room of the cell that has volumes and the least free. That much is accepted whichever volume or
+    /// clone is written. While no cell has a volume, it is that of the cell with the most.
+    tightest: Vec<Room>,
+}
+
+fn tightest<'a>(cells: impl Iterator<Item = &'a CellCapacity> + Clone) -> Vec<Room> {
+    let room = |nth: usize| {
+        let free_bytes = |cell: &&CellCapacity| cell.free[nth].bytes;
+        let in_use = cells.clone().filter(|cell| cell.provisioned.volumes > 0).min_by_key(free_bytes);
+        let cell = in_use.or_else(|| cells.clone().max_by_key(free_bytes))?;
+        Space::default().plus(cell).policies.into_iter().nth(nth)
+    };
+    (0..Policy::COPIES.len()).filter_map(room).collect()
 }
 
 /// Show the usable space for each policy, and what has been provisioned
@@ -79,7 +102,11 @@ pub async fn get_capacity(caller: Caller, _: Asking<Nothing>) -> Reply<Capacity>
         cell: cell.0,
         space: answer.as_ref().ok().map(|it| Space::default().plus(it)),
     });
-    Ok(Json(Capacity { total: answers().fold(Space::default(), Space::plus), cells: each.collect() }))
+    Ok(Json(Capacity {
+        total: answers().fold(Space::default(), Space::plus),
+        cells: each.collect(),
+        tightest: tightest(answers()),
+    }))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -181,3 +181,18 @@ fn a_clone_is_not_taken_for_one_of_another_source_that_has_got_the_same_name() {
         answers_are([409, 409]);
     }
 }
+
+#[test]
+fn capacity_counts_what_a_snapshot_keeps_and_shows_the_cell_that_fills_first() {
+    let cluster = start(2, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("idle", r#", "cell": 0"#);
+    user.create("full", r#", "cell": 1"#);
+    assert!(user.can("full", "write -P 7 0 64M"));
+    user.expect(201, "PUT volumes/full/snapshots/nightly");
+    crate::support::eventually("the data counts as used", || {
+        let capacity = user.get("capacity");
+        let policies = &capacity["cells"][1]["space"]["policies"];
+        policies[1]["used_bytes"].as_u64() >= Some(64 * MIB) && capacity["tightest"] == *policies
+    });
+}

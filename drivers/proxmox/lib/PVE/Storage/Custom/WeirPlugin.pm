@@ -134,10 +134,12 @@ sub on_add_hook($class, $storeid, $scfg, @) {
     return undef;
 }
 
+# A disk and its clones stay in one cell, so the storage is as full as its fullest cell.
 sub status($class, $storeid, $scfg, @) {
-    my $total = client($scfg, STATUS_SECONDS)->call(GET => 'capacity')->{total};
-    my ($policy) = grep { $_->{copies} == ($scfg->{'weir-copies'} // 3) } $total->{policies}->@*;
-    return ($policy->{free_bytes} + $total->{stored_bytes}, $policy->{free_bytes}, $total->{stored_bytes}, 1);
+    my $policies = client($scfg, STATUS_SECONDS)->call(GET => 'capacity')->{tightest}
+        // die "Weir's API is older than this plugin: upgrade its servers\n";
+    my ($room) = grep { $_->{copies} == ($scfg->{'weir-copies'} // 3) } @$policies;
+    return ($room->{free_bytes} + $room->{used_bytes}, $room->@{qw(free_bytes used_bytes)}, 1);
 }
 
 sub list_images($class, $storeid, $scfg, $vmid = undef, $vollist = undef, @) {
