@@ -4,12 +4,12 @@
 
 **The cause.** The plugin took an empty list of clients for proof that nobody used a volume, though the list also named silent gateways. It even ended its own node's attachment just after it had found the disk open. And it lacked `volume_rollback_is_possible`, which Proxmox asks of all disks first.
 
-**The fix.** A deletion, a rename and a rollback go through `change_detached`. That refuses a disk which is open on this node, and ends each attachment with `if_unused`, so the controller decides in the step that ends it.
+**The fix.** A deletion, a rename and a rollback go through `change_detached`. That refuses a disk which is open on this node, and ends each attachment with `if_unused`, so the controller decides in the step that ends it. The controller cannot know of a host whose gateway has stopped in order or has just started again. So the plugin first sees all of the attachment's gateways run for four seconds, in which a live host connects.
 
-The check before a rollback looks for the snapshot, and ends the other nodes' attachments in the same way. To end an unused leftover harms nothing, and it needs no second rule for what is in use. The node's own attachment is left alone, since Proxmox stops the VM only after the check.
+The check before a rollback looks for the snapshot and for clients that have no attachment, and ends the other nodes' attachments in the same way. To end an unused leftover harms nothing, and it needs no second rule for what is in use. The node's own attachment is left alone, since Proxmox stops the VM only after the check.
 
 **What remains.** Proxmox rolls disks back one by one, so a fault or a new client after the check can still stop it between two.
 
 **The tests.** "a refused deletion leaves a guest its disk" and "a rollback that would be refused is refused before any disk is touched" in `drivers/proxmox/t/plugin.t`.
 
-**What it cost.** A leftover whose gateway has died with a client stays until `weir volume evict` or `weir volume detach`.
+**What it cost.** Ending a leftover takes four seconds. One whose gateway is away stays until that is back, or until `weir volume detach`.

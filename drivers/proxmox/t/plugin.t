@@ -260,6 +260,10 @@ subtest 'a rollback that would be refused is refused before any disk is touched'
     like($check->(), qr/pve2.*volume_in_use/);
     $end->();
 
+    $end = hold("lab.$disk");
+    like($check->(), qr/in use by/, 'a reader needs no attachment');
+    $end->();
+
     $end = hold(my $export = activate($disk, 'pve1'));
     local $in_use{pve1}{ $connected{pve1}{"lab.$disk"} } = 1;
     is($check->(), 'no refusal', 'the VM itself is stopped later');
@@ -272,10 +276,18 @@ subtest 'a refused deletion leaves a guest its disk' => sub {
     my $free = sub { $plugin->free_image('weir', $scfg, $disk) };
     my $end = hold(my $export = activate($disk, 'pve2'));
     kill(STOP => $gateway_pid);
-    like(refusal($free), qr/volume_in_use|gateway_silent/);
+    like(refusal($free), qr/in.use/);
     kill(CONT => $gateway_pid);
     $end->();
     ok(works($export, 'write 0 4k'), 'while its gateway is silent');
+
+    {
+        my $call = \&PVE::Storage::Custom::Weir::Api::call;
+        no warnings 'redefine';
+        local *PVE::Storage::Custom::Weir::Api::call = sub(@it) { $it[2] eq 'gateways' ? { running => [] } : $call->(@it) };
+        like(refusal($free), qr/in use/);
+        ok(works($export, 'write 0 4k'), 'while its gateways have stopped in order');
+    }
 
     local ($node, $in_use{pve2}{ $connected{pve2}{"lab.$disk"} }) = ('pve2', 1);
     like(refusal($free), qr/in use/);

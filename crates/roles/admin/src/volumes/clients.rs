@@ -23,6 +23,9 @@ pub struct Connection {
     pub gateway: String,
     pub tenant: Option<String>,
     pub is_writer: bool,
+    /// Whether it is known to have come through an attachment.
+    #[serde(skip)]
+    pub is_attached: bool,
     pub connected_seconds: Option<u64>,
 }
 
@@ -41,6 +44,7 @@ impl From<ClientList> for Clients {
             gateway,
             tenant: client.tenant,
             is_writer: client.is_writer,
+            is_attached: matches!(client.attachment.get(), Some(Some(_))),
             connected_seconds: client.open_for.map(|time| time.as_secs()),
         }));
         clients.sort_by_key(|client| (client.id, client.connected_seconds.is_none()));

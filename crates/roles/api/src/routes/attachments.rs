@@ -205,6 +205,8 @@ pub struct Connection {
     client: String,
     gateway: String,
     is_writer: bool,
+    /// Whether it has come through an attachment.
+    is_attached: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -223,8 +225,12 @@ pub async fn list_clients(
     Asking(Guard { id }): Asking<Guard>,
 ) -> Reply<Clients> {
     let list = caller.run(async move |client| client.list_clients(&named(name, id)).await).await?;
-    let shown =
-        |volumes::Connection { client, gateway, is_writer, .. }| Connection { client, gateway, is_writer };
+    let shown = |volumes::Connection { client, gateway, is_writer, is_attached, .. }| Connection {
+        client,
+        gateway,
+        is_writer,
+        is_attached,
+    };
     Ok(Json(Clients {
         clients: list.clients.into_iter().map(shown).collect(),
         silent_gateways: list.silent_gateways,

@@ -214,6 +214,8 @@ sub volume_snapshot_delete($class, $scfg, $storeid, $volname, $snapname, @) {
 sub volume_rollback_is_possible($class, $scfg, $storeid, $volname, $snapname, @) {
     die "'$volname' has no snapshot '$snapname'\n" if !has_snapshot($scfg, $volname, $snapname);
     attachments($scfg)->end_others(get($scfg, $volname));
+    my $clients = client($scfg)->call(GET => 'volumes/' . name_of($scfg, $volname) . '/clients')->{clients};
+    die "'$volname' is in use by $_->{client}\n" for grep { !$_->{is_attached} } @$clients;
     return 1;
 }
 

@@ -19,6 +19,8 @@ use constant {
     MAX_CHOICES => 4,
     # An attachment keeps its paths for good, so it is worth waiting for a gateway that is starting again.
     GATEWAYS_WITHIN_SECONDS => 3,
+    # A host tries a gateway again every second, and one that has died is listed for a moment longer.
+    RECONNECTED_WITHIN_SECONDS => 4,
     PAUSE_SECONDS => 0.2,
 };
 
@@ -111,12 +113,24 @@ sub deactivate($self, $name) {
     $volume->settle(sub { is_in_use(own_of($self, $volume)) || end_own($self, $volume) });
 }
 
+# A gateway that has stopped in order, or has just started, knows nothing of the hosts that are waiting for it.
+my sub let_host_reconnect($self, $volume, $attachment) {
+    for (my $deadline; !$deadline || clock_gettime(CLOCK_MONOTONIC) < $deadline; sleep(PAUSE_SECONDS)) {
+        my %running = map { $_ => 1 } $self->{api}->call(GET => 'gateways')->{running}->@*;
+        my @away = grep { !$running{$_} } $attachment->{gateways}->@*;
+        die "'$volume->{name}' may be in use on $attachment->{key}, waiting for the gateway @away\n" if @away;
+        $deadline //= clock_gettime(CLOCK_MONOTONIC) + RECONNECTED_WITHIN_SECONDS;
+    }
+}
+
 # Ends one attachment that another node has left behind, or returns true if there is none. Only Weir can tell whether an
 # attachment is in use, since a guest may be waiting for a gateway that is silent.
 my sub has_no_others($self, $volume) {
-    my @keys = grep { $_ ne $self->{node} } map { $_->{key} // '' } $volume->{attachments}->@* or return 1;
-    @keys = map { /^([\w.-]+)\z/a ? $1 : die "'$volume->{name}' is in use: it was attached with `weir volume attach`\n" } @keys;
-    $volume->change(DELETE => "/attachments/$keys[-1]?if_unused=true");
+    my ($other) = grep { ($_->{key} // '') ne $self->{node} } reverse($volume->{attachments}->@*) or return 1;
+    my ($key) = ($other->{key} // '') =~ /^([\w.-]+)\z/a
+        or die "'$volume->{name}' is in use: it was attached with `weir volume attach`\n";
+    let_host_reconnect($self, $volume, $other);
+    $volume->change(DELETE => "/attachments/$key?if_unused=true");
     return 0;
 }
 
