@@ -110,7 +110,7 @@ impl Volume {
         let with_uri = |attachment| Attachment::new(client, &report.info.name, attachment);
         Self {
             lasting_id: report.lasting_id(),
-            reserved_bytes: report.info.reserved_bytes.get().copied().unwrap_or(0),
+            reserved_bytes: report.info.reserved_bytes.get().map_or(0, |&it| it.min(report.info.size_bytes)),
             caps_in_force: report.info.caps_in_force(),
             attachments_revision: report.attachments.revision,
             settings_revision: report.info.revision,
@@ -149,6 +149,16 @@ impl Volume {
 }
 
 impl Client {
+    /// Whether no volume has the name, and none has the identifier under another name.
+    pub async fn is_gone(&self, volume: &Named) -> Result<bool> {
+        let Some(id) = volume.id else { return Ok(self.volume_if_any(volume).await?.is_none()) };
+        let listed = match self.cell_numbered(id.cell).await {
+            Err(why) if why.code == weir_wire::ErrorCode::NoSuchCell => return Ok(true),
+            cell => cell?.ask(&ListVolumes).await?,
+        };
+        Ok(!listed.iter().any(|it| it.info.id == id || it.first_id.get() == Some(&id)))
+    }
+
     /// Lists the volumes in the order of their names.
     pub async fn list_volumes(&self) -> Result<Listing<Volume>> {
         let (listed, silence) = self.ask_those_up(&ListVolumes).await?;

@@ -4,12 +4,12 @@ use axum::Json;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use weir_admin::Client;
 use weir_admin::volumes::{self, Attach, Detach, Ending};
+use weir_admin::{Client, Named};
 use weir_core::compat::Added;
 use weir_wire::admin::AttachMode;
-use weir_wire::refusal;
 use weir_wire::writers::MadeFor;
+use weir_wire::{ErrorCode, refusal};
 
 use super::{Gone, Made, Reply, made};
 use crate::caller::Caller;
@@ -175,10 +175,23 @@ pub async fn detach(
     At((name, key)): At<(String, String)>,
     Asking(Detaching { id, revision, if_unused }): Asking<Detaching>,
 ) -> Gone {
-    caller
-        .run(async move |client| client.end_attachment(&named(name, id), &key, revision, if_unused).await)
-        .await?;
-    Ok(StatusCode::NO_CONTENT)
+    let end = async move |client: &Client, volume: &Named| {
+        client.end_attachment(volume, &key, revision, if_unused).await
+    };
+    ended(caller, named(name, id), end).await
+}
+
+/// A volume that is gone has no attachment. But those of one that has only been renamed still write.
+async fn ended(
+    caller: Caller,
+    volume: Named,
+    end: impl AsyncFnOnce(&Client, &Named) -> weir_admin::Result<()> + Send + 'static,
+) -> Gone {
+    let command = async move |client: &Client| match end(client, &volume).await {
+        Err(why) if why.code == ErrorCode::NoSuchVolume && client.is_gone(&volume).await? => Ok(()),
+        outcome => outcome,
+    };
+    caller.run(command).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// End every attachment of a volume
@@ -189,14 +202,13 @@ pub async fn detach_all(
     At(name): At<String>,
     Asking(Detaching { id, revision, if_unused }): Asking<Detaching>,
 ) -> Gone {
-    caller
-        .run(async move |client| {
-            client
-                .detach_if(Detach { volume: named(name, id), ending: Ending::All, revision }, if_unused)
-                .await
-        })
-        .await?;
-    Ok(StatusCode::NO_CONTENT)
+    let end = async move |client: &Client, volume: &Named| {
+        client
+            .detach_if(Detach { volume: volume.clone(), ending: Ending::All, revision }, if_unused)
+            .await
+            .map(drop)
+    };
+    ended(caller, named(name, id), end).await
 }
 
 #[derive(Serialize, ToSchema)]

@@ -196,3 +196,29 @@ fn capacity_counts_what_a_snapshot_keeps_and_shows_the_cell_that_fills_first() {
         policies[1]["used_bytes"].as_u64() >= Some(64 * MIB) && capacity["tightest"] == *policies
     });
 }
+
+#[test]
+fn a_deleted_volume_has_no_attachment_to_end_and_a_renamed_one_is_not_taken_for_that() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    let id = user.create("old", "")["lasting_id"].as_str().unwrap().to_owned();
+    user.expect(200, &format!(r#"POST volumes/old/rename {{"name": "new", "lasting_id": "{id}"}}"#));
+    user.expect(404, &format!("DELETE volumes/old/attachments/h?id={id}"));
+    user.expect(204, "DELETE volumes/new");
+    for below in [&format!("/h?id={id}"), "/h", ""] {
+        user.expect(204, &format!("DELETE volumes/new/attachments{below}"));
+    }
+}
+
+#[test]
+fn a_rollback_leaves_no_more_reserved_than_the_volume_holds() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    let id = &user.create("disk", "")["id"];
+    user.expect(201, "PUT volumes/disk/snapshots/small");
+    user.expect(200, &format!(r#"PUT volumes/disk/size {{"size_bytes": {}}}"#, 80 * MIB));
+    user.expect(200, &format!(r#"PUT volumes/disk/reservation {{"reserved_bytes": {}}}"#, 80 * MIB));
+    let volume = user
+        .expect(200, &format!(r#"POST volumes/disk/rollback {{"snapshot": "small", "volume_id": {id}}}"#));
+    assert_eq!(volume["reserved_bytes"], 64 * MIB);
+}

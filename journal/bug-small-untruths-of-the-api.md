@@ -1,0 +1,11 @@
+# Small untruths of the API (P80)
+
+**How they showed.** An independent test of the platforms at 4c34823a saw each once.
+
+**A detach of a volume that was gone got 404,** where the manual says 204. It now gets 204. A volume that has only been renamed keeps its attachments, so a detach that gives its identifier under the old name still fails. Telling the two apart costs one list of the cell's volumes. The test is `a_deleted_volume_has_no_attachment_to_end_and_a_renamed_one_is_not_taken_for_that`.
+
+**After a rollback to a smaller snapshot, more was shown as reserved than the volume holds.** The controller already kept only the smaller amount, and the report now says that too. The test is `a_rollback_leaves_no_more_reserved_than_the_volume_holds`.
+
+**The manual left out that nothing is attached while the directory is down.** It now says so.
+
+**A repeated clone gets `name_taken` once its source has been renamed. This stays.** The clone's origin follows the rename, and nothing records the old name. To accept any source that does not exist would confirm a clone of a mistyped one.
