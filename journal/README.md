@@ -317,6 +317,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-cinder-calls-at-once](bug-cinder-calls-at-once.md): calls at once for a multi-attach volume ended the wrong attachment, or none
 - [bug-cinder-doomed-attachment](bug-cinder-doomed-attachment.md): Cinder moved a guest onto an attachment that the guest's own write ended
 - [bug-cinder-rebuild-keeps-bytes](bug-cinder-rebuild-keeps-bytes.md): a rebuild from a snapshot kept bytes that were written later
+- [bug-cinder-free-space](bug-cinder-free-space.md): Cinder was told of room that its volumes could not use
 - [bug-cinder-retypes](bug-cinder-retypes.md): retypes in Cinder let a second guest take the disk, failed, or erased a burst
 - [bug-cinder-revoked-server](bug-cinder-revoked-server.md): the Cinder driver believed an API server whose key was revoked
 - [bug-revisions-that-stood-still](bug-revisions-that-stood-still.md): a rollback, or a setting that was put back, let a late request through

@@ -8,14 +8,19 @@ import os
 import subprocess
 import unittest
 import uuid
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest.mock import patch
 
 import stand_ins
 
 stand_ins.install()
 
+from weir_cinder.api import Api, Json  # noqa: E402
 from weir_cinder.driver import WeirDriver  # noqa: E402
 
 GIB = 1 << 30
@@ -72,6 +77,21 @@ def new_volume(size: int = 1, kind: str = "plain", project: str = "acme") -> Sim
         volume_attachment=[],
         host=BACK_END["host"],
     )
+
+
+Send = Callable[[], Json]
+
+
+@contextmanager
+def intercepted(handle: Callable[[str, str, Send], Json]) -> Iterator[None]:
+    """Passes the method and the target of each request to `handle`, which decides when it is sent."""
+    send = Api._send
+
+    def instead(api: Api, host: str, port: int, method: str, target: str, body: Any) -> Json:
+        return handle(method, target, partial(send, api, host, port, method, target, body))
+
+    with patch.object(Api, "_send", instead):
+        yield
 
 
 def reserve(volume: SimpleNamespace, guest: str) -> SimpleNamespace:

@@ -3,30 +3,13 @@
 import os
 import signal
 import subprocess
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from functools import partial
-from typing import Any
-from unittest.mock import patch
 
 import stand_ins
 from stand_ins import VolumeBackendAPIException, VolumeIsBusy
-from support import BACK_END, PROCESSES, DriverCase, can, qemu_io, reserve, start_driver, weir
-from weir_cinder.api import Api, Json, WeirError
-
-Send = Callable[[], Json]
-
-
-@contextmanager
-def intercepted(handle: Callable[[str, str, Send], Json]) -> Iterator[None]:
-    """Passes the method and the target of each request to `handle`, which decides when it is sent."""
-    send = Api._send
-
-    def instead(api: Api, host: str, port: int, method: str, target: str, body: Any) -> Json:
-        return handle(method, target, partial(send, api, host, port, method, target, body))
-
-    with patch.object(Api, "_send", instead):
-        yield
+from support import BACK_END, PROCESSES, DriverCase, Send, can, intercepted, qemu_io, reserve, start_driver, weir
+from weir_cinder.api import Json, WeirError
 
 
 def copies_of_requests(call: Callable[[], object]) -> list[Send]:
@@ -164,6 +147,15 @@ class RaceTest(DriverCase):
         self.driver._update_volume_stats()
         deliver(late)
         self.assertIsNone(weir("volume", "show", volume.name)["attachment"])
+
+    def test_a_host_gets_two_paths_although_gateways_come_and_go_as_they_are_chosen(self) -> None:
+        volume, lists = self.create(), [["g0"], ["g0", "stopped"], []]
+
+        def handle(_method: str, target: str, send: Send) -> Json:
+            return {"running": lists.pop()} if target.endswith("/gateways") and lists else send()
+
+        with intercepted(handle):
+            self.assertEqual(len(self.driver.initialize_connection(volume, {"host": "h1"})["data"]["portals"]), 2)
 
     def connect_guest(self, export: str) -> None:
         guest = self.enterContext(subprocess.Popen(qemu_io(export), stdin=subprocess.PIPE, stdout=subprocess.PIPE))

@@ -4,10 +4,9 @@ from dataclasses import dataclass
 
 from .api import Api, Json, plain_name, unless
 from .attachments import Attachments
+from .pools import GIB
 from .settings import Settings
 from .volume import Volume
-
-GIB = 1 << 30
 
 
 @dataclass(frozen=True)
@@ -17,14 +16,7 @@ class NewVolume:
     project: str
     multiattach: bool = False
     settings: Settings = Settings()
-
-
-@dataclass(frozen=True)
-class Space:
-    free_gib: float
-    total_gib: float
-    provisioned_gib: float
-    volumes: int
+    cell: int | None = None
 
 
 class Backend:
@@ -32,23 +24,20 @@ class Backend:
         self._api = api
         self._attachments = attachments
 
-    def space(self, copies: int) -> Space:
-        total = self._api.call("GET", "capacity")["total"]
-        [free] = (policy["free_bytes"] for policy in total["policies"] if policy["copies"] == copies)
-        sizes = (free, free + total["stored_bytes"], total["provisioned_bytes"])
-        free_gib, total_gib, provisioned_gib = (round(size / GIB, 2) for size in sizes)
-        return Space(free_gib, total_gib, provisioned_gib, total["volumes"])
+    def capacity(self) -> Json:
+        return self._api.call("GET", "capacity")
 
     def create(self, new: NewVolume, source: str | None = None) -> None:
         """`source` is a volume, or a snapshot as `VOLUME@NAME`."""
         body: Json = {"size_bytes": new.size_gib * GIB, "tenant": plain_name(new.project), "shared": new.multiattach}
-        body |= {"source": source} if source else {"copies": new.settings.copies, "stripe": new.settings.stripe}
+        empty = {"copies": new.settings.copies, "stripe": new.settings.stripe, "cell": new.cell}
+        body |= {"source": source} if source else empty
         _apply(Volume(self._api, new.name, self._api.call("PUT", "volumes", new.name, body=body)), new.settings)
 
-    def retype(self, name: str, multiattach: bool, settings: Settings) -> bool:
-        """Returns false if the data must be copied to a new volume, since none becomes shared or ceases to be."""
+    def retype(self, name: str, multiattach: bool, settings: Settings, cell: int | None) -> bool:
+        """Returns false if the data must be copied to a new volume, since none changes its cell or its sharing."""
         volume = Volume(self._api, name)
-        if volume.seen["shared"] != multiattach:
+        if volume.seen["shared"] != multiattach or cell not in (None, volume.seen["cell"]):
             return False
         volume.decide(volume.call_off_earlier_requests)
         _apply(volume, settings)

@@ -17,6 +17,7 @@ from .attachments import Attachments
 from .backend import Backend, NewVolume
 from .images import Images
 from .leftovers import Leftovers
+from .pools import cell_of, room_of_default_pool, rooms_of_cells
 from .records import Record, another_may_need
 from .settings import Settings
 
@@ -96,16 +97,12 @@ class WeirDriver(driver.VolumeDriver):
     @_translated()
     def _update_volume_stats(self) -> None:
         options = self.configuration
-        space = self._backend.space(options.weir_copies)
-        self._stats = {
+        capacity = self._backend.capacity()
+        abilities = {
             "volume_backend_name": options.safe_get("volume_backend_name") or "weir",
             "vendor_name": "Weir",
             "driver_version": self.VERSION,
             "storage_protocol": constants.NVMEOF_TCP,
-            "free_capacity_gb": space.free_gib,
-            "total_capacity_gb": space.total_gib,
-            "provisioned_capacity_gb": space.provisioned_gib,
-            "total_volumes": space.volumes,
             "reserved_percentage": options.safe_get("reserved_percentage"),
             "max_over_subscription_ratio": options.safe_get("max_over_subscription_ratio"),
             "thin_provisioning_support": True,
@@ -117,6 +114,11 @@ class WeirDriver(driver.VolumeDriver):
             "sparse_copy_volume": False,
             "shared_targets": False,
         }
+        default = room_of_default_pool(capacity, options.weir_copies)
+        cells = rooms_of_cells(capacity, options.weir_copies)
+        rooms = {abilities["volume_backend_name"]: default} | cells
+        pools = [abilities | room | {"pool_name": name} for name, room in rooms.items()]
+        self._stats = abilities | default | ({"pools": pools} if cells else {})
         # This is the only call that Cinder makes regularly.
         self._leftovers.end_some()
 
@@ -130,7 +132,8 @@ class WeirDriver(driver.VolumeDriver):
     def _create(self, volume: Any, source: str | None) -> Json | None:
         """The copy that a retype makes has the new type and the old volume's flag, which the result corrects."""
         settings, multiattach = self._settings_of(volume.volume_type_id), _is_multiattach(volume.volume_type_id)
-        self._backend.create(NewVolume(volume.name, volume.size, volume.project_id, multiattach, settings), source)
+        new = NewVolume(volume.name, volume.size, volume.project_id, multiattach, settings, cell_of(volume.host))
+        self._backend.create(new, source)
         return None if multiattach == bool(volume.multiattach) else {"multiattach": multiattach}
 
     def create_volume(self, volume: Any) -> Json | None:
@@ -155,7 +158,8 @@ class WeirDriver(driver.VolumeDriver):
         is_own_cluster = host.get("cluster_name") and _is_same_back_end(host["cluster_name"], volume.cluster_name)
         if not is_own_cluster and not _is_same_back_end(host["host"], volume.host):
             return False
-        return self._backend.retype(volume.name, _is_multiattach(new_type["id"]), self._settings_of(new_type["id"]))
+        multiattach, settings = _is_multiattach(new_type["id"]), self._settings_of(new_type["id"])
+        return self._backend.retype(volume.name, multiattach, settings, cell_of(host["host"]))
 
     @_translated()
     def accept_transfer(self, context: Any, volume: Any, new_user: str, new_project: str) -> None:
