@@ -1,5 +1,6 @@
 """The class that `volume_driver` names. It only translates between Cinder's objects and the other modules."""
 
+import logging
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -21,6 +22,8 @@ from .pools import cell_of, room_of_default_pool, rooms_of_cells
 from .records import Record, another_may_need
 from .settings import Settings
 
+LOG = logging.getLogger(__name__)
+
 OPTIONS = [
     cfg.ListOpt("weir_api", default=[], help="The servers of Weir's HTTP API, each as HOST or HOST:PORT."),
     cfg.StrOpt("weir_credentials", default="/etc/cinder/weir", help="The directory from `weir ca issue platform`."),
@@ -38,6 +41,8 @@ def _translated(busy: Exception | None = None) -> Iterator[None]:
         yield
     except WeirError as error:
         if busy and error.code == "volume_in_use":
+            # Cinder logs only that it is busy.
+            LOG.warning("%s", error)
             raise busy from error
         raise exception.VolumeBackendAPIException(data=f"{error} ({error.code})") from error
 
@@ -118,7 +123,7 @@ class WeirDriver(driver.VolumeDriver):
         cells = rooms_of_cells(capacity, options.weir_copies)
         rooms = {abilities["volume_backend_name"]: default} | cells
         pools = [abilities | room | {"pool_name": name} for name, room in rooms.items()]
-        self._stats = abilities | default | ({"pools": pools} if cells else {})
+        self._stats: Json = abilities | default | ({"pools": pools} if cells else {})
         # This is the only call that Cinder makes regularly.
         self._leftovers.end_some()
 
