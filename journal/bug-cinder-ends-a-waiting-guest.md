@@ -9,6 +9,8 @@ An independent test of the platforms found this at 4c34823a, with Cinder 29's ow
 The controller cannot see a host that is between connections, as after its gateway's orderly restart. So the driver first watches for 12 s, which is longer than Linux's usual 10 s between tries.
 All of the attachments' gateways must run and answer throughout, with no client. The watch can only refuse.
 
+With real processes, `if_unused` alone spared a guest whose gateway was paused or killed, at once, after 15 s and after a failover. It did not after SIGTERM. With the watch, the guest was spared in all of these.
+
 Never ending a leftover would be simpler. But two detaches at once [leave one](bug-cinder-calls-at-once.md) in plain use, and a tenant could then not delete the volume.
 
 **Cost.** A volume with a leftover takes 12 s longer to delete, revert, rebuild or transfer. If one of its gateways stays away, an operator must detach it. A host that is cut off from all its gateways for longer than the watch still looks like one that has gone.

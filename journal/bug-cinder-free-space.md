@@ -9,6 +9,6 @@ The default pool stays, since the scheduler must find the pool of each older vol
 
 Reporting only that cell would have been shorter. But one full cell would then stop all new volumes, and adding a cell would not help.
 
-**Cost.** While one cell is full, the scheduler refuses to clone, snapshot or extend any volume of the default pool. Whoever sums the pools counts one cell twice.
+**Cost.** While one cell is full, the scheduler refuses to clone, snapshot or extend any volume of the default pool. While the cells are about equally full, that pool also gets some new volumes. Whoever sums the pools counts one cell twice.
 
-**Tests.** `drivers/cinder/tests/test_pools.py` covers it, with a made-up answer for several cells.
+**Tests.** `drivers/cinder/tests/test_pools.py` covers it, with a made-up answer for several cells. Cinder 29 with two real cells put each volume, clone and retyped volume in its pool's cell.
