@@ -221,9 +221,12 @@ impl Takeover {
     /// Returns the first slot that no copy supplies, if the log may be cut there.
     fn cut(&self, state: &State) -> Option<u8> {
         let at = (0..state.end?).find(|&slot| !state.some_copy_has(slot + 1))?;
-        let Decision::End(end) = state.decision() else { return None };
+        let (Decision::End(end) | Decision::Wait(Some(end))) = state.decision() else { return None };
         let may_cut = u32::from(at) >= end.may_cut_from? || self.has(Bug::CutAnywhere);
-        (may_cut && !state.answers().contains(&Answer::Silent)).then_some(at)
+        // A silent copy is passed over only once its node is lost, which is one of the tolerated faults.
+        let faults = state.copies.iter().filter(|copy| copy.failed || copy.answer() == Answer::Silent);
+        let has_heard_enough = !state.answers().contains(&Answer::Silent) || faults.count() < self.copies;
+        (may_cut && has_heard_enough).then_some(at)
     }
 
     fn has_caught_up_enough(&self, state: &State) -> bool {

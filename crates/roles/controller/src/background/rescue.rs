@@ -182,13 +182,10 @@ impl Repairs {
             let mut faults = holders.map(|(piece, _)| env.nodes[piece.node].faults.get(&piece.id));
             faults.all(|fault| fault == Some(&PieceFault::Damaged))
         };
-        let kept_slots = |End { slots, longest_slots, .. }| {
+        let kept_slots = |End { slots, longest_slots, may_cut_from }| {
             let longest = if extent.key.get().is_some() { longest_slots } else { slots };
-            rescue
-                .unreadable_at
-                .filter(|at| (slots..longest).contains(at))
-                .filter(is_rotten)
-                .unwrap_or(longest)
+            let unacknowledged = may_cut_from.unwrap_or(slots).min(slots)..longest;
+            rescue.unreadable_at.filter(|at| unacknowledged.contains(at)).filter(is_rotten).unwrap_or(longest)
         };
         let decision = decide(&answers);
         let end = match decision {

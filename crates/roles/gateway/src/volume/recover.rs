@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{join_all, select};
 use weir_wire::control::{ExtentState, Grant};
@@ -124,7 +125,9 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     *volume.map.borrow_mut() = BlockMap::new(stored);
     volume.map.borrow_mut().warm_up(warm);
     volume.checkpointer.note_recovered(root.clone());
-    let under_replicated = replay(volume, &loss, &root, &ended).await.inspect_err(|error| {
+    let replaying = Box::pin(replay(volume, &loss, &root, &ended));
+    let watching = Box::pin(watch_ends(volume, &loss, &grant, &ended).map(Err));
+    let under_replicated = select(replaying, watching).await.factor_first().0.inspect_err(|error| {
         let is_lost = matches!(error, RecoveryError::Lost);
         ownership.fail_early_requests(is_lost && loss.is_from_backup(replay_from.extent()));
     })?;
@@ -176,6 +179,22 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
 async fn end_open_extents(volume: &Volume, loss: &Loss, grant: &Grant) -> Vec<Ended> {
     let open = grant.extents.iter().filter(|extent| matches!(extent.state, ExtentState::Open { .. }));
     join_all(open.map(|extent| end_extent(&volume.ownership, &volume.extents, loss, extent))).await
+}
+
+/// The copies that alone have the end of an extent may fail before it has been replayed. So each such end is decided again
+/// for as long as the replay lasts. This returns once one has come out shorter, and the volume is then recovered afresh.
+async fn watch_ends(volume: &Volume, loss: &Loss, grant: &Grant, replayed: &[Ended]) -> RecoveryError {
+    let Volume { ownership, extents, .. } = volume;
+    let doubtful = replayed.iter().filter(|end| end.is_proven && end.slots > 0 && !end.lacking.is_empty());
+    for end in doubtful.cycle() {
+        ownership.host.sleep(REPORT_EVERY).await;
+        let extent = grant.extents.iter().find(|it| it.number == end.number).expect("it was granted");
+        if end_extent(ownership, extents, loss, extent).await.slots < end.slots {
+            tracing::warn!(volume = ownership.info.name, extent = %end.number, "the log ends sooner after all");
+            return RecoveryError::Interrupted;
+        }
+    }
+    std::future::pending().await
 }
 
 /// Stands for the recovery as the caller of its append, which leaves the queue once it has been given up.

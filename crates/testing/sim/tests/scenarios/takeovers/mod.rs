@@ -4,6 +4,7 @@ mod blackout;
 mod credit;
 mod early_outages;
 mod extended_leases;
+mod failing_copies;
 mod hand_over;
 mod late_claims;
 mod lost_log_tail;
