@@ -28,10 +28,17 @@ pub struct Salvages {
     /// The extents with lost slots that are not known to be garbage.
     harmed: BTreeSet<ExtentId>,
     former_pieces: FxHashMap<PieceId, FormerPiece>,
-    /// The nodes that have a disk which is missing or has failed, and since when.
-    lacking_disks: BTreeMap<NodeId, Instant>,
-    /// Those of them that have lacked one for `rebuild_after`.
-    overdue: BTreeSet<NodeId>,
+    /// The disks that are missing or have failed, and since when.
+    lacked_disks: BTreeMap<LackedDisk, Instant>,
+    /// Those of them that have been lacked for `rebuild_after`.
+    overdue: BTreeSet<LackedDisk>,
+}
+
+/// A disk's node, and the identity in its label.
+type LackedDisk = (NodeId, u64);
+
+fn disks_lacked_by(nodes: &Membership, id: NodeId) -> impl Iterator<Item = LackedDisk> {
+    nodes[id].disks.reports.iter().filter(|disk| disk.is_lacked()).map(move |disk| (id, disk.identity))
 }
 
 struct FormerPiece {
@@ -92,19 +99,19 @@ impl Salvages {
     }
 
     pub fn watch_disks(&mut self, cx: &Context, nodes: &Membership) {
-        let since = |id| self.lacking_disks.get(&id).copied().unwrap_or(cx.now);
-        let lacking = nodes.iter().filter(|(_, node)| node.lacks_a_disk());
-        self.lacking_disks = lacking.map(|(id, _)| (id, since(id))).collect();
+        let since = |disk| self.lacked_disks.get(&disk).copied().unwrap_or(cx.now);
+        let lacked = nodes.iter().flat_map(|(id, _)| disks_lacked_by(nodes, id));
+        self.lacked_disks = lacked.map(|disk| (disk, since(disk))).collect();
         let overdue =
-            self.lacking_disks.iter().filter(|&(_, &since)| cx.now - since >= cx.config.rebuild_after);
-        self.overdue = overdue.map(|(&id, _)| id).collect();
+            self.lacked_disks.iter().filter(|&(_, &since)| cx.now - since >= cx.config.rebuild_after);
+        self.overdue = overdue.map(|(&disk, _)| disk).collect();
     }
 
-    /// Whether the piece is missing, and not just on a disk that may be late.
+    /// Whether the piece is missing, and not just on a disk that may be late. Any disk that its node lacks may have it.
     pub(super) fn has_vanished(&self, nodes: &Membership, piece: Piece) -> bool {
         let node = &nodes[piece.node];
         node.faults.get(&piece.id) == Some(&PieceFault::Missing)
-            && (!node.lacks_a_disk() || self.overdue.contains(&piece.node))
+            && disks_lacked_by(nodes, piece.node).all(|disk| self.overdue.contains(&disk))
     }
 
     /// Follows a change of an extent's record. There is no `old` one when a term begins, and no `new` one after a deletion.

@@ -10,6 +10,7 @@ use weir_wire::node::InjectLatency;
 use weir_wire::rpc::Link;
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::status::NodeState;
+use weir_world::Drive;
 
 use crate::{SECOND, copies, give_up};
 
@@ -139,6 +140,29 @@ fn a_slot_is_given_up_only_once_a_disk_that_may_have_it_has_been_away_for_long()
         assert_eq!(cluster.wait("a read", read).ok(), returns.then(|| disk.contents(0).into()));
         until_whole(&cluster);
     }
+}
+
+#[test]
+fn a_late_disk_is_waited_for_although_another_of_its_node_has_long_been_dead() {
+    let cluster = Cluster::new(1, Shape { spindles: 3, rebuild_after: 100 * SECOND, ..Shape::roomy(6) });
+    let (disk, nodes) = (settled(&cluster, copies(2)), cluster.first_extent_nodes());
+    let (others, late): (Vec<_>, Vec<_>) =
+        cluster.drives_of(nodes[1], "slow").into_iter().partition(|it| it.find(&disk.contents(0)).is_empty());
+    let restart_without = |drive: &Drive| {
+        cluster.process(Node(nodes[1])).crash();
+        drive.unplug();
+        cluster.ensure_running(Node(nodes[1]));
+    };
+    restart_without(&others[0]);
+    cluster.world.run_for(150 * SECOND);
+
+    disk.rot(nodes[0], 0);
+    restart_without(&late[0]);
+    let client = disk.connect();
+    let mut read = Box::pin(client.read(0, 4096));
+    assert!(cluster.world.try_block_on(90 * SECOND, &mut read).is_none());
+    late[0].revive();
+    assert_eq!(cluster.wait("a read", read).unwrap(), disk.contents(0));
 }
 
 #[test]
