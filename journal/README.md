@@ -333,6 +333,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-last-copies-under-an-earlier-leader](bug-last-copies-under-an-earlier-leader.md): under a controller of 0.2.0, nobody checked for last copies
 - [bug-unreadable-log-end](bug-unreadable-log-end.md): a takeover kept to an end that it could no longer read
 - [bug-late-disk-beside-a-dead-one](bug-late-disk-beside-a-dead-one.md): a late spindle was given up at once if its node had a dead one
+- [bug-summaries-in-one-row](bug-summaries-in-one-row.md): one lost row of a stripe took all three summaries, and so the volume
 - [bug-unreadable-receipt](bug-unreadable-receipt.md): a node vouched for a copy whose receipt it could not read
 - [open-at-0.3.1](open-at-0.3.1.md): the newest open bugs, and attempts that were not kept
 - [bug-proxmox-path](bug-proxmox-path.md): a Proxmox disk's path led to another guest's disk

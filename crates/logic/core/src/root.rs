@@ -55,11 +55,6 @@ impl Root {
         self.repeats().map(move |slots| slots[nth])
     }
 
-    /// Whether an encoded root is in a format that has no repeats.
-    pub fn predates_repeats(bytes: &[u8]) -> bool {
-        bytes.first().is_some_and(|&format| format < 10)
-    }
-
     pub fn encode(&self) -> Vec<u8> {
         let runs = self.summary.chunk_by(|one, next| one.extent() == next.extent() && one.plus(1) == *next);
         let runs: Vec<_> = runs.map(|run| (run[0], run.len() as u32)).collect();

@@ -51,6 +51,11 @@ impl Stripe {
     pub fn width(self) -> usize {
         self.data() + self.parity()
     }
+
+    /// A slot and this many repeats of it, wherever they lie, are [never lost together](Geometry::may_lose_together).
+    pub fn safe_repeats(self) -> u8 {
+        2 * self.data
+    }
 }
 
 impl TryFrom<(Codec, u8, u8)> for Stripe {
@@ -144,6 +149,13 @@ impl Geometry {
         }
     }
 
+    /// Whether one bad sector could cost all these slots while as many pieces are gone as the stripe survives. It takes two
+    /// neighbouring places of a piece, and the same places of the missing pieces with them.
+    pub fn may_lose_together(self, slots: impl IntoIterator<Item = u32>) -> bool {
+        let places = Vec::from_iter(slots.into_iter().map(|slot| self.run_from(slot).at));
+        places.iter().max().zip(places.iter().min()).is_some_and(|(last, first)| last - first < 2)
+    }
+
     /// Returns the slot of the extent that lies `at` in a piece, or None for parity and padding.
     pub fn extent_slot(self, piece: usize, at: u32) -> Option<u32> {
         if piece >= self.data as usize || at >= self.piece_slots() {
@@ -159,6 +171,21 @@ impl Geometry {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn safe_repeats_are_never_lost_together() {
+        for stripe in [2, 4, 16].map(|data| Stripe::new(data, 1).unwrap()) {
+            for (from, length) in (0..4200).flat_map(|from| [1, 2, 3, 255, 256].map(|length| (from, length)))
+            {
+                let end = from + length * u32::from(1 + stripe.safe_repeats());
+                let instances = (from..end).step_by(length as usize);
+                assert!(
+                    !Geometry::new(stripe, end).may_lose_together(instances),
+                    "{stripe}, {from}, {length}"
+                );
+            }
+        }
+    }
 
     #[test]
     fn every_slot_has_one_place_and_is_found_there_again() {

@@ -66,7 +66,7 @@ codes! {
         ParityMismatchUnrepairable = "parity_mismatch_unrepairable",
         /// In a cluster with credentials, older data has not been rewritten with signatures yet.
         UnsignedData = "unsigned_data",
-        /// Some data from before `weir upgrade finish` has not been rewritten with a second summary or bitmap yet.
+        /// Some data has its summary or bitmap in only one place, or in one row of a stripe, and has not been rewritten yet.
         FragileData = "fragile_data",
         /// What a node has built has failed its check. The old pieces are kept.
         JobFailedCheck = "job_failed_check",

@@ -11,6 +11,7 @@ use weir_core::{ExtentId, Policy, Scheme};
 use weir_host::Instant;
 use weir_wire::status::NodeState;
 
+use super::fragility::may_lose_both_bitmaps;
 use super::jobs::NewJob;
 use super::{Jobs, Kind, Repairs, Resources, Rewrites};
 use crate::context::Context;
@@ -103,7 +104,11 @@ impl Rewrites {
         let policy = versions.policy_of(volumes, id);
         let is_replicated = extent.layout.scheme() == Scheme::Copies(policy.copies());
         let gain_bytes = gain_bytes(policy, slots(extent));
-        let is_worthwhile = slots(extent) >= min_striped_slots(&cx.config) && gain_bytes > 0;
+        let is_too_short =
+            |stripe| may_lose_both_bitmaps(Scheme::Stripe(stripe), extent.squeezed_from, slots(extent));
+        let is_worthwhile = slots(extent) >= min_striped_slots(&cx.config)
+            && gain_bytes > 0
+            && !policy.stripe().is_some_and(is_too_short);
         if is_replicated && !is_open(extent) && is_worthwhile && !self.encoding.queued.contains_key(&id) {
             self.encoding.queued.insert(id, (policy, cold_at));
             let queue = self.encoding.queues.entry(policy).or_default();

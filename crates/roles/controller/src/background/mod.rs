@@ -9,6 +9,7 @@ mod conversion;
 mod emergency_rebalance;
 mod encoding;
 mod examinations;
+mod fragility;
 mod hot_extents;
 mod jobs;
 mod making_way;

@@ -11,16 +11,17 @@ use rand::seq::IteratorRandom;
 use weir_core::compat::Gate;
 use weir_core::size::Size;
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
-use weir_core::{ExtentId, PieceId, Root, SessionId, SlotBitmap, VolumeId};
+use weir_core::{ExtentId, PieceId, Root, Scheme, SessionId, SlotBitmap, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Extent, Notification};
 use weir_wire::refit::{Refit, Repeats};
 use weir_wire::{Warning, warning};
 
+use super::fragility::{lacking_repeats, may_lose_both_bitmaps};
 use super::{JobId, Repairs, Resources, Rewrites};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
-use crate::extents::{Extents, is_open, original_slots, slots};
+use crate::extents::{Extents, is_open, slots};
 use crate::ownership::{Sessions, Volumes};
 use crate::space::SpaceAccounts;
 use crate::versions::Versions;
@@ -39,8 +40,10 @@ pub struct Refits {
     /// The sealed extents that lack something.
     due: BTreeMap<ExtentId, Lack>,
     total: Lack,
-    /// The extents that hold the only instance of a part of a summary, with the volumes and snapshots that needed it.
-    lone_summaries: BTreeMap<ExtentId, Vec<VolumeId>>,
+    /// The extents that could lose every instance of a part of a summary to one bad sector, with the volumes and snapshots that needed it.
+    fragile_summaries: BTreeMap<ExtentId, BTreeSet<VolumeId>>,
+    /// The keepers of the extents that have become stripes, or other stripes, since their summaries were looked at.
+    restriped: BTreeSet<VolumeId>,
     orders: BTreeMap<SessionId, Order>,
     /// The extents take turns, so that one which cannot be signed holds up no others.
     last_tried: Option<ExtentId>,
@@ -50,7 +53,7 @@ pub struct Refits {
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Lack {
     unsigned_bytes: u64,
-    /// An extent is fragile if one slot of it is all that there is of a summary or a bitmap.
+    /// An extent is fragile if one bad sector, beyond the policy, could take all that there is of a summary or a bitmap.
     fragile_extents: u64,
 }
 
@@ -65,9 +68,8 @@ pub fn lacks_signatures(cx: &Context, extent: &Extent) -> bool {
     cx.secrets.is_some() && extent.key.get().is_none() && !is_open(extent)
 }
 
-/// Returns the volume's checkpoint, if that has its summary only once.
-fn lone_root(volumes: &Volumes, id: VolumeId) -> Option<Root> {
-    Root::decode(&volumes.get(id)?.record.checkpoint).filter(|root| root.repeats.get().is_none())
+fn root_of(volumes: &Volumes, id: VolumeId) -> Option<Root> {
+    Root::decode(&volumes.get(id)?.record.checkpoint)
 }
 
 /// Returns the extent's length after a refit, or `None` if it cannot have these repeats.
@@ -90,15 +92,22 @@ impl Refits {
             self.forget_summary_in(id);
         }
         let lacks_twin = extent.squeezed_from.is_some() && extent.has_twin.get().is_none();
+        let is_twin_too_near =
+            may_lose_both_bitmaps(extent.layout.scheme(), extent.squeezed_from, slots(extent));
         let lack = Lack {
             unsigned_bytes: if lacks_signatures(cx, extent) { slot::bytes_of(slots(extent)) } else { 0 },
-            fragile_extents: (lacks_twin || self.lone_summaries.contains_key(&id)).into(),
+            fragile_extents: (lacks_twin || is_twin_too_near || self.fragile_summaries.contains_key(&id))
+                .into(),
         };
         if lack != Lack::default() && !is_open(extent) {
             self.due.insert(id, lack);
             self.total.unsigned_bytes += lack.unsigned_bytes;
             self.total.fragile_extents += lack.fragile_extents;
         }
+    }
+
+    pub(super) fn note_new_stripe_of(&mut self, keeper: VolumeId) {
+        self.restriped.insert(keeper);
     }
 
     pub(super) fn withdraw(&mut self, id: ExtentId) {
@@ -109,7 +118,7 @@ impl Refits {
 
     /// Call this when the extent is deleted.
     pub fn forget_summary_in(&mut self, id: ExtentId) {
-        self.lone_summaries.remove(&id);
+        self.fragile_summaries.remove(&id);
     }
 
     pub fn look_at_checkpoints(
@@ -119,14 +128,17 @@ impl Refits {
         versions: &Versions,
         extents: &Extents,
     ) {
+        volumes.with_unexamined_summary.append(&mut self.restriped);
         for _ in 0..CHECKPOINTS_PER_STEP {
-            let Some(volume) = volumes.with_old_checkpoint.pop_first() else { return };
-            let Some(root) = lone_root(volumes, volume) else { continue };
+            let Some(volume) = volumes.with_unexamined_summary.pop_first() else { return };
+            let Some(root) = root_of(volumes, volume) else { continue };
             let parts = root.summary.chunk_by(|one, next| one.extent() == next.extent());
             let lineage = versions.tree()[volume].lineage();
             for id in parts.filter_map(|part| lineage.id_of(part[0].extent())) {
-                let Some(extent) = extents.get(&id) else { continue };
-                self.lone_summaries.entry(id).or_default().push(volume);
+                let Some(extent) = extents.get(&id).filter(|it| lacking_repeats(&root, it).is_some()) else {
+                    continue;
+                };
+                self.fragile_summaries.entry(id).or_default().insert(volume);
                 self.consider(cx, id, extent);
             }
         }
@@ -135,12 +147,11 @@ impl Refits {
     /// Returns the repeats that the extent needs. Its summary may have been replaced or deleted since it was found.
     fn repeats_for(&mut self, env: &Resources, id: ExtentId) -> Option<Repeats> {
         let extent = &env.extents[&id];
-        let repeats = self.lone_summaries.get(&id)?.iter().find_map(|&volume| {
-            let summary = lone_root(env.volumes, volume)?.summary.into_iter();
-            let slots = Vec::from_iter(summary.filter(|at| at.extent() == id.number).map(|at| at.slot()));
-            let (from, times) = (original_slots(extent), Root::repeats_for(slots.len()) - 1);
-            (!slots.is_empty()).then_some(Repeats { slots, from, times })
-        });
+        let repeats = self
+            .fragile_summaries
+            .get(&id)?
+            .iter()
+            .find_map(|&volume| lacking_repeats(&root_of(env.volumes, volume)?, extent));
         if repeats.is_none() {
             self.forget_summary_in(id);
             self.consider(env.cx, id, extent);
@@ -187,7 +198,7 @@ impl Refits {
         let fragile = (fragile_extents > 0 && gate.is_ok()).then(|| {
             warning!(
                 FragileData,
-                "Data from before the upgrade still has its summary or bitmap only once, in {fragile_extents} of the extents. \
+                "A summary or a bitmap still lies in only one place, in {fragile_extents} of the extents. \
                  Damage beyond the policy there could cost a whole extent, snapshot or volume. Gateways rewrite that data {when}."
             )
         });
@@ -246,6 +257,8 @@ impl Rewrites {
             return None;
         }
         let new_slots = slots_after_refit(extent, repeats.as_ref())?;
+        let needs_copies = may_lose_both_bitmaps(scheme, extent.squeezed_from, new_slots);
+        let scheme = if needs_copies { Scheme::Copies(policy.copies()) } else { scheme };
         let limits = env.space.conversion_limits(env.volumes, policy, true);
         let targets = env.space.place_rewrite(env.cx, env.extents, &limits, id, scheme, new_slots).ok()?;
         let key = extent.key.get().copied().or_else(|| env.cx.new_extent_key(env.cell.cluster_version()));

@@ -14,6 +14,7 @@ use weir_wire::control::Refusal;
 use weir_wire::node::Selection;
 use weir_wire::versions::{Squeeze, Squeezed};
 
+use super::fragility::may_lose_both_bitmaps;
 use super::jobs::NewJob;
 use super::{Kind, Repairs, Resources, Rewrites};
 use crate::context::Context;
@@ -162,5 +163,9 @@ fn schemes_for_squeezing(
     let is_smaller = |&scheme: &Scheme| {
         new_slots < slots(extent) && raw_bytes(scheme, new_slots) < raw_bytes(present, slots(extent))
     };
-    stripe.into_iter().chain([present]).filter(is_smaller).collect()
+    let or_copies = |scheme| match may_lose_both_bitmaps(scheme, Some(live.original_slots()), new_slots) {
+        true => Scheme::Copies(policy.copies()),
+        false => scheme,
+    };
+    stripe.into_iter().chain([present]).map(or_copies).filter(is_smaller).collect()
 }

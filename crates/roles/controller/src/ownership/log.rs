@@ -1,6 +1,6 @@
 //! What a volume's record and totals say of its log: the extents that it keeps, their numbers, and its checkpoint.
 
-use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Root, Scheme, VolumeId};
+use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Scheme, VolumeId};
 use weir_wire::control::{Commit, Extent, Open};
 use weir_wire::versions::{Holding, Keeping};
 
@@ -49,7 +49,7 @@ impl Volumes {
 
     /// Records a checkpoint, and the garbage that is left after it. The caller saves the record.
     pub fn set_checkpoint(&mut self, commit: Commit) {
-        self.with_old_checkpoint.extend(Root::predates_repeats(&commit.checkpoint).then_some(commit.volume));
+        self.with_unexamined_summary.insert(commit.volume);
         let volume = self.volume_mut(commit.volume);
         volume.is_recovering_log = false;
         volume.record.committed = Some(commit.serial);

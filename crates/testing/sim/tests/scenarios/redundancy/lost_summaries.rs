@@ -6,13 +6,19 @@ use weir_core::slot::SLOT_BYTES;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Ledger};
 use weir_wire::WarningCode;
+use weir_world::Drive;
 
 use super::lost_slots::{NONE, cell, shape, spare_bytes, until_whole, warns_of_loss};
 use crate::{SECOND, copies};
 
 const BLOCKS: u64 = 48;
-const SUMMARY_TAG: [u8; 5] = [4, 0, 0, 0, 0];
-const BITMAP_TAG: [u8; 4] = [15, 0, 0, 0];
+pub const SUMMARY_TAG: [u8; 5] = [4, 0, 0, 0, 0];
+pub const BITMAP_TAG: [u8; 4] = [15, 0, 0, 0];
+
+pub fn find_tags(drive: &Drive, tag: &[u8]) -> Vec<u64> {
+    let is_of_a_slot = |at: &u64| at.is_multiple_of(16) && drive.read(at - 64, 64) == [0; 64];
+    drive.find(tag).into_iter().filter(is_of_a_slot).collect()
+}
 
 /// The cell's first extent, of 2 copies, loses `some` of the slots whose tags begin so, counted in the order in which
 /// they lie. Returns the node that has died.
@@ -20,8 +26,7 @@ fn lose_slots_tagged(cluster: &Cluster, tag: &[u8], some: impl RangeBounds<usize
     cluster.world.run_for(30 * SECOND);
     let (nodes, mut count) = (cluster.first_extent_nodes(), 0);
     for drive in cluster.drives_of(nodes[0], "") {
-        let is_of_a_slot = |at: &u64| at.is_multiple_of(16) && drive.read(at - 64, 64) == [0; 64];
-        let tags = Vec::from_iter(drive.find(tag).into_iter().filter(is_of_a_slot));
+        let tags = find_tags(&drive, tag);
         for run in tags.chunk_by(|one, next| next - one < 16 * SLOT_BYTES as u64) {
             for (_, at) in run.iter().enumerate().filter(|(nth, _)| some.contains(nth)) {
                 drive.flip_bit(at - 1);

@@ -5,6 +5,7 @@ mod encoding;
 mod endless_waits;
 pub mod false_slots;
 mod lost_pages;
+mod lost_rows;
 mod lost_slots;
 mod lost_summaries;
 mod repair;
