@@ -40,8 +40,8 @@ pub use dead_links::DeadLink;
 pub use full::{run_full, run_full_with_other_timing};
 pub use guest::{Guest, Lag, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume};
 pub use run::{
-    Report, replay_command, run, run_crowded, run_with_checked_jobs, run_with_late_signatures,
-    run_with_nvme_hosts, run_with_snapshots, run_with_upgrade,
+    Report, replay_command, run, run_crowded, run_with_bad_sectors, run_with_checked_jobs,
+    run_with_late_signatures, run_with_nvme_hosts, run_with_snapshots, run_with_upgrade,
 };
 pub use snapshots::{Snapshot, SnapshotTally};
 pub use trials::{

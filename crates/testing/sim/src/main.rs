@@ -84,6 +84,9 @@ struct Kind {
     /// A crowded cell with large extents, where faults strike while cleaners write long stripes.
     #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late", "nvme", "upgraded"])]
     crowded: bool,
+    /// Sectors that give read errors are among the faults.
+    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late", "nvme", "upgraded", "crowded"])]
+    bad_sectors: bool,
 }
 
 impl Kind {
@@ -96,6 +99,7 @@ impl Kind {
             _ if self.nvme => println!("{:?}", weir_sim::run_with_nvme_hosts(seed)),
             _ if self.upgraded => println!("{:?}", weir_sim::run_with_upgrade(seed)),
             _ if self.crowded => println!("{:?}", weir_sim::run_crowded(seed)),
+            _ if self.bad_sectors => println!("{:?}", weir_sim::run_with_bad_sectors(seed)),
             _ if self.checked => println!("{:?}", weir_sim::run_with_checked_jobs(seed)),
             (false, false) => println!("{:?}", weir_sim::run(seed)),
             (false, true) => println!("{:?}", weir_sim::run_with_snapshots(seed)),
@@ -115,6 +119,7 @@ impl Kind {
             (self.nvme, "--nvme"),
             (self.upgraded, "--upgraded"),
             (self.crowded, "--crowded"),
+            (self.bad_sectors, "--bad-sectors"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }

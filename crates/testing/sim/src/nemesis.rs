@@ -143,6 +143,11 @@ impl<'a> Nemesis<'a> {
             self.cluster.process(Machine::Node(node)).lose_power();
         }
         self.cluster.heal();
+        // A sector that stayed bad would harm later data too, as one more fault than is tolerated then.
+        harmed
+            .iter()
+            .flat_map(|&node| self.cluster.drives_of(node, ""))
+            .for_each(|it| it.remap_bad_sectors());
         self.cluster.resume_all();
         std::mem::take(&mut self.slowed)
             .into_iter()
@@ -427,7 +432,7 @@ impl<'a> Nemesis<'a> {
                 self.cluster.try_command_disk(node, &path, DiskAction::Drain);
                 Heal::ResumeDisk(node, path)
             }
-            Fault::FailingDisk | Fault::FlippedBits | Fault::Wipe | Fault::Rollback => {
+            Fault::FailingDisk | Fault::FlippedBits | Fault::BadSectors | Fault::Wipe | Fault::Rollback => {
                 self.damage_disks(fault)
             }
             Fault::Blackout if self.rng.random_bool(0.3) => return self.set_back_disks(),

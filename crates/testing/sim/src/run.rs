@@ -78,8 +78,16 @@ pub fn run_crowded(seed: u64) -> Report {
     run_seed(seed, seed % 2 == 1, Credentials::Never, Some(Twist::Crowded))
 }
 
+/// Runs a cluster in which about a quarter of the faults are sectors that give read errors. Odd seeds use snapshots, and
+/// every other pair of seeds has credentials.
+pub fn run_with_bad_sectors(seed: u64) -> Report {
+    let credentials = if seed % 4 >= 2 { Credentials::Always } else { Credentials::Never };
+    run_seed(seed, seed % 2 == 1, credentials, Some(Twist::BadSectors))
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Twist {
+    BadSectors,
     NvmeHosts,
     Upgrade,
     Crowded,
@@ -108,6 +116,9 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(fault_share)).collect();
     if is_crowded {
         faults.extend(crowded::INTERRUPTIONS);
+    }
+    if twist == Some(Twist::BadSectors) {
+        faults.extend(vec![Fault::BadSectors; faults.len() / 3 + 1]);
     }
     let conditions = random_conditions(rng);
     tracing::info!(?shape, ?faults, ?conditions);

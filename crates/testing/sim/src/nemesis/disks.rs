@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use weir_world::{DiskFaults, Drive};
+use weir_world::{DiskFaults, Drive, Rot};
 
 use super::{Fault, Heal, Nemesis};
 use crate::random_choices::RandomChoices;
@@ -89,9 +89,17 @@ impl Nemesis<'_> {
                 drives.iter().for_each(|drive| drive.set_faults(faults));
                 return Heal::Disks(node);
             }
-            Fault::FlippedBits => {
+            Fault::FlippedBits | Fault::BadSectors => {
+                let rot = match fault {
+                    Fault::FlippedBits => Rot::FlippedBit,
+                    _ => self.rng.one_of([Rot::BadSector, Rot::DeadSector]),
+                };
                 self.watch_absences();
-                drives.iter().cycle().take(self.rng.one_of([1, 10, 100])).for_each(Drive::flip_random_bit)
+                drives
+                    .iter()
+                    .cycle()
+                    .take(self.rng.one_of([1, 10, 100]))
+                    .for_each(|drive| drive.rot_at_random(rot))
             }
             _ => {
                 // Two rollbacks that nobody can notice, with the third copy's node lost, would be three faults.

@@ -69,6 +69,8 @@ pub enum Fault {
     /// A disk's drain is no fault. It is cancelled, perhaps halfway.
     DiskDrain,
     FlippedBits,
+    /// Sectors give read errors, for good or until they are written. Only [`crate::run_with_bad_sectors`] deals this.
+    BadSectors,
     Wipe,
     Rollback,
     /// All power fails just as a write is acknowledged, and as many nodes as may be are destroyed.

@@ -188,6 +188,10 @@ impl Contents {
         self.bad_sectors.extend(sectors.map(|sector| (sector, is_mended_by_a_write)));
     }
 
+    pub fn take_bad_sectors(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.bad_sectors).into_keys().collect()
+    }
+
     pub fn has_bad_sector(&self, sectors: Range<u64>) -> bool {
         self.bad_sectors.range(sectors).next().is_some()
     }

@@ -290,6 +290,12 @@ impl Drive {
         self.contents().borrow_mut().spoil(bytes, false);
     }
 
+    /// Replaces each bad sector with a blank one, as a drive's own repair does.
+    pub fn remap_bad_sectors(&self) {
+        let sectors = self.contents().borrow_mut().take_bad_sectors();
+        sectors.into_iter().for_each(|offset| self.overwrite(offset, &[0; contents::SECTOR_BYTES]));
+    }
+
     pub fn flip_random_bit(&self) {
         self.rot_at_random(Rot::FlippedBit);
     }
