@@ -296,6 +296,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-regrown-file](bug-regrown-file.md): a file that was added with a larger size was missing after every restart
 - [bug-shifted-names](bug-shifted-names.md): after disks' names had shifted, a node did not start, or commands met the wrong disk
 - [bug-full-flash](bug-full-flash.md): flash on a full file system took its node out, or failed thousands of times a second
+- [bug-nine-bad-pages](bug-nine-bad-pages.md): nine bad pages that held nothing cost a whole spindle
 - [bug-many-starts](bug-many-starts.md): after 128 starts, intact disks were said to have lost writes
 - [bug-writes-after-detach](bug-writes-after-detach.md): writes that waited for a cap landed long after a detach
 - [bug-evicted-host-writes-on](bug-evicted-host-writes-on.md): an evicted NVMe host stayed connected under a new number

@@ -1,6 +1,7 @@
 //! What answers after a failure, as the same open device, may be empty, somebody else's or old.
 
 use weir_core::PieceId;
+use weir_core::spindle::SpindleGeometry;
 use weir_device::Tier;
 use weir_wire::disk::{DiskAction, DiskState};
 use weir_wire::node::NodeError;
@@ -137,4 +138,16 @@ fn flash_on_a_full_file_system_fails_alone_until_there_is_room() {
     rig.set_faults(FLASH, DiskFaults::default());
     rig.world.run_for(2 * SECOND);
     rig.append(3, 20, 0..10).unwrap();
+}
+
+#[test]
+fn many_bad_pages_behind_a_table_cost_no_piece() {
+    let mut rig = Rig::new(1, config(768, 2048, false));
+    (0..9).for_each(|piece| rig.put(piece, 10).unwrap());
+    rig.process.crash();
+    let spindle = rig.drives(SPINDLE).remove(0);
+    let table = SpindleGeometry::of(spindle.size_bytes()).unwrap().table_offset(0);
+    spindle.spoil_sectors(table + 12 * 4096..table + 28 * 4096);
+    rig.restart();
+    assert_eq!(whole_pieces(&rig).len(), 9);
 }

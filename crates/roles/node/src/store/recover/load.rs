@@ -16,8 +16,6 @@ use crate::format::{
 };
 use crate::store::commit::NextPlaces;
 
-/// With more bad sectors than this in one read, the device is taken to have failed.
-const MAX_BAD_PAGES: usize = 8;
 const SEGMENTS_AT_ONCE: usize = 8;
 
 /// Reads bytes for which there is no other source. A bad sector reads as zeros, like any other damage.
@@ -29,7 +27,7 @@ pub async fn read_with_retries(device: &Device, offset: u64, bytes: usize) -> io
 pub async fn read_what_is_left(device: &Device, offset: u64, bytes: usize) -> io::Result<Readable> {
     let found = device.read_around_bad_sectors(Class::Client, offset, bytes, AtBadSector::GoOn).await?;
     let bad_pages = found.bad.chunk_by(|one, next| one.start / PAGE == next.start / PAGE).count();
-    if bad_pages > MAX_BAD_PAGES || bad_pages * PAGE_BYTES >= bytes.max(2 * PAGE_BYTES) {
+    if bad_pages * PAGE_BYTES >= bytes.max(2 * PAGE_BYTES) {
         return Err(io::Error::other(format!("{bad_pages} pages from byte {offset} on cannot be read")));
     }
     Ok(found)
