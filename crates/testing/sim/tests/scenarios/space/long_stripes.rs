@@ -39,10 +39,17 @@ fn crowded() -> (Cluster, Rc<Volume>, Rc<Volume>) {
             let first = host.random() as u32 % (BLOCKS / 16) * 16;
             guest.write(first..first + 16);
         }
-        // A cell that is full, and not just crowded, is right to refuse a snapshot.
-        long_stripes(&cluster) > 1 && cluster.status().free_bytes["3"] > 0
+        long_stripes(&cluster) > 1
     });
     drop(guest);
+    // A cell that is full, and not just crowded, is right to refuse a snapshot.
+    let mut unwanted = (0..FILLER_BLOCKS).step_by(256);
+    while cluster.status().free_bytes["3"] == 0 {
+        let first = unwanted.next().expect("trims make room");
+        cluster.attach(&filler, 0).trim(first..first + 256);
+        cluster.world.run_for(SECOND);
+    }
+    assert!(long_stripes(&cluster) > 1);
     (cluster, volume, filler)
 }
 
