@@ -24,16 +24,14 @@ await_paths() {
   await "[ \"\$(cat /sys/block/nvme0*n1/size | xargs)\" = '$1 $1 $1' ]"
 }
 
-# Linux may send a command from the process that submits it, which then gets this signal if the gateway has just died.
-trap '' PIPE
-
 # Writes 24 MiB over some seconds, checks each block soon after, and at the end all again. The pattern names the offset and the
 # round, so a lost write shows. It prints the longest that a request took.
 load() {
   rounds=$((rounds + 1))
   job="--name=load --filename=$disk --offset=${1:-1M} --size=24M --direct=1 --ioengine=libaio --iodepth=16 --rw=randwrite
     --bsrange=512-256k --randseed=$rounds --verify=pattern --verify_pattern=%o\"round$rounds\" --verify_fatal=1 --verify_state_save=0"
-  fio --minimal $job --rate=,8m --verify_backlog=32 >/report || { cat /report; false; }
+  # Linux may send a command from the process that submits it, which then gets this signal if the gateway has just died.
+  (trap '' PIPE; exec fio --minimal $job --rate=,8m --verify_backlog=32) >/report || { cat /report; false; }
   awk -F';' '$1 == 3 { printf "longest request: %d ms\n", ($15 > $56 ? $15 : $56) / 1000 }' /report
   fio --minimal $job --verify_only=1 >/report || { cat /report; false; }
 }
