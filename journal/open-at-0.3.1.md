@@ -5,7 +5,6 @@
 | Found by a test of | The scene | The cause |
 |---|---|---|
 | Caps | Lowering a cap from 50 op/s to 40 let 2,484 reads through in 2 s | A change refills the burst, in the gateway's `ownership/limits.rs` |
-| The data path | In a full cell, a striped template with a clone of `--stripe none` is deleted. A volume with all its size reserved then gets ENOSPC | The clone inherits the stripes, and their conversion ignores reservations |
 | The operator's tools | With two cells, a guest's only gateway is stopped in order, and status gives no `gateway_missing` | The warning needs a recorded use, which a stop seems to clear |
 | The operator's tools | `weir assign` reads `n0 48 TB` as 48 bytes in the domain `TB` | `parse` in `commands/assign.rs` |
 

@@ -56,7 +56,7 @@ impl SpaceMap {
         RepairPlan { targets, stranded }
     }
 
-    fn is_member(&self, node: NodeId) -> bool {
+    pub fn is_member(&self, node: NodeId) -> bool {
         self.account(node).is_some_and(|account| account.is_member())
     }
 }

@@ -21,11 +21,14 @@ pub struct Kept {
     pub stored_bytes: u64,
     pub raw_bytes: u64,
     pub kept_for_seconds: u64,
+    #[serde(skip)]
+    has_reservation: bool,
 }
 
 impl From<DeletedVolume> for Kept {
     fn from(DeletedVolume { info, stored_bytes, raw_bytes, kept_for, .. }: DeletedVolume) -> Self {
         Self {
+            has_reservation: info.reserved_bytes.get().is_some(),
             name: info.name,
             id: info.id,
             cell: info.id.cell,
@@ -51,6 +54,8 @@ pub struct Undeleted {
     pub name: String,
     #[serde(serialize_with = "as_text")]
     pub id: VolumeId,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_lost_reservation: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -80,17 +85,24 @@ impl Client {
         let name = undelete.new_name.clone().unwrap_or_else(|| undelete.name.clone());
         let request = request.number("undelete", (&undelete.name, &undelete.id, &name));
         let call = |volume| UndeleteVolume { request, volume, name: name.clone() };
+        let mut has_lost_reservation = false;
         let id = match self.choose_deleted(undelete).await {
-            Ok(id) => self.order(&call(id)).await.map(|()| id)?,
+            Ok(Kept { id, has_reservation, .. }) => {
+                self.order(&call(id)).await?;
+                if has_reservation && let Ok((_, back)) = self.describe(&(&name).into()).await {
+                    has_lost_reservation = back.info.id == id && back.info.reserved_bytes.get().is_none();
+                }
+                id
+            }
             Err(missed) => {
                 self.unless_repeated(missed, &call(VolumeId::NOBODY)).await?;
                 self.describe(&(&name).into()).await?.1.info.id
             }
         };
-        Ok(Undeleted { name, id })
+        Ok(Undeleted { name, id, has_lost_reservation })
     }
 
-    async fn choose_deleted(&self, Undelete { name, id, .. }: Undelete) -> Result<VolumeId> {
+    async fn choose_deleted(&self, Undelete { name, id, .. }: Undelete) -> Result<Kept> {
         let Listing { items: mut kept, left_out } = self.list_deleted(std::slice::from_ref(&name)).await?;
         let choice = some_of(&Vec::from_iter(kept.iter().map(|volume| volume.id.to_string())));
         kept.retain(|volume| id.as_ref().is_none_or(|id| *id == volume.id.to_string()));
@@ -98,7 +110,7 @@ impl Client {
             (Some(silence), _) => Err(silence.context(format!(
                 "a cell that does not answer may keep a deleted volume '{name}' too, so wait for it or give --id with one of {choice}"
             ))),
-            (None, [volume]) => Ok(volume.id),
+            (None, [_]) => Ok(kept.remove(0)),
             (None, _) => Err(refusal!(Ambiguous, "say which deleted volume '{name}' is meant, with --id and one of {choice}").volume(name)),
         }
     }

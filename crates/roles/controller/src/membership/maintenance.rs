@@ -21,9 +21,8 @@ const LONGEST: Duration = Duration::from_secs(24 * 3600);
 const RECORDED_EVERY_SECONDS: u64 = 10;
 
 impl Membership {
-    /// Fails if the cell could not do without the node. The other nodes in maintenance are taken to be down, and so
-    /// are those that a new leader has yet to check.
-    fn can_do_without(&self, volumes: &Volumes, extents: &Extents, id: NodeId) -> Result<(), AdminError> {
+    /// Fails if new extents would find too few domains once this node takes no pieces.
+    pub fn check_others_take_writes(&self, volumes: &Volumes, id: NodeId) -> Result<(), AdminError> {
         let others =
             self.iter().filter(|&(other, node)| other != id && node.takes_pieces() && !node.is_unchecked());
         let domains = others.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
@@ -33,6 +32,13 @@ impl Membership {
                 "{copies} copies need {copies} failure domains, and {domains} would be left"
             ));
         }
+        Ok(())
+    }
+
+    /// Fails if the cell could not do without the node. The other nodes in maintenance are taken to be down, and so
+    /// are those that a new leader has yet to check.
+    fn can_do_without(&self, volumes: &Volumes, extents: &Extents, id: NodeId) -> Result<(), AdminError> {
+        self.check_others_take_writes(volumes, id)?;
         let is_away = |node: &Node| !node.is_up() || node.is_unchecked() || node.record.maintenance.is_some();
         let stays = |&&piece: &&Piece| piece.node != id && self.is_good(piece) && !is_away(&self[piece.node]);
         let layouts = self.extents_at_risk(id, is_away).into_iter().map(|extent| &extents[&extent].layout);

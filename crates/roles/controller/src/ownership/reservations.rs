@@ -30,6 +30,13 @@ impl Volume {
         self.raw_bytes_of(slots_for(self.reserved_bytes()).min(self.live_slots()))
     }
 
+    /// Returns how many more raw bytes that will be with so many `copies`.
+    pub fn raw_bytes_to_widen_reservation(&self, copies: u8) -> u64 {
+        let present = self.record.info.policy.copies();
+        self.lacking_raw_bytes(self.reserved_bytes()) / u64::from(present)
+            * u64::from(copies.saturating_sub(present))
+    }
+
     /// Whether it may write new blocks while others may not. Its open extents may be empty still.
     pub fn is_within_reservation(&self) -> bool {
         let bytes = self.reserved_bytes();

@@ -89,8 +89,7 @@ impl SpaceAccounts {
         self.map.set_largest_piece(slot::piece_bytes(self.settings.max_extent_slots));
         self.domains = self.map.domain_capacities().len();
         for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
-            level.growth_bytes = reserves.growth_bytes(Scheme::Copies(copies));
-            level.gc_bytes = reserves.gc_bytes(Scheme::Copies(copies)).min(level.growth_bytes);
+            level.set_reserves(&reserves, copies);
             level.extent_bytes = reserves.largest_extent_bytes();
             level.victim_bytes = slot::piece_bytes(self.settings.max_cleaned_slots());
             level.capacity_after_losses =

@@ -3,16 +3,16 @@
 //! It plans a move for each of the node's pieces, which takes too long for one step if the node is large. It is then made
 //! on another thread, while the command's caller asks again. `journal/bug-long-steps.md` says why the outcome still holds.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::{NodeId, Scheme};
+use weir_core::NodeId;
 use weir_host::Instant;
 use weir_placement::{Refusal, SpaceMap};
 use weir_wire::AdminError;
 
 use super::SpaceAccounts;
 use super::shared_trims::with_code;
+use super::withdrawals::RoomLeft;
 use crate::ownership::Volumes;
 
 /// A command gives up after this long, so an older outcome is for an earlier command.
@@ -33,7 +33,7 @@ pub struct DrainTrial {
 
 pub struct DrainOutcome {
     verdict: Result<(), Refusal>,
-    free_bytes_by_copies: BTreeMap<u8, u64>,
+    left: RoomLeft,
 }
 
 /// The last trial that was made on another thread. It has no outcome while it runs.
@@ -54,8 +54,7 @@ impl DrainTrial {
         let Self { premises: Premises { node, copies_in_use, .. }, mut map } = self;
         let plainly = map.can_plainly_drain(node);
         let verdict = plainly.unwrap_or(map.try_drain(node));
-        let free_with = |copies| (copies, map.free_bytes(Scheme::Copies(copies)));
-        DrainOutcome { verdict, free_bytes_by_copies: copies_in_use.into_iter().map(free_with).collect() }
+        DrainOutcome { verdict, left: RoomLeft::in_map(&map, copies_in_use) }
     }
 }
 
@@ -89,7 +88,7 @@ impl SpaceAccounts {
     ) -> Result<(), AdminError> {
         let judge = |outcome: &DrainOutcome| {
             outcome.verdict.map_err(with_code)?;
-            self.check_leaves_room_for_trims(volumes, |copies| outcome.free_bytes_by_copies[&copies])
+            self.check_keeps_promises(volumes, node, &outcome.left)
         };
         match (self.plain_verdict(volumes, node), self.known_outcome(now, volumes, node)) {
             (Some(verdict), _) => verdict.map_err(with_code),
@@ -100,7 +99,7 @@ impl SpaceAccounts {
 
     fn plain_verdict(&self, volumes: &Volumes, node: NodeId) -> Option<Result<(), Refusal>> {
         let verdict = self.map.can_plainly_drain(node)?;
-        (verdict.is_err() || self.drain_plainly_leaves_room_for_trims(volumes, node)).then_some(verdict)
+        (verdict.is_err() || self.drain_plainly_keeps_promises(volumes, node)).then_some(verdict)
     }
 
     fn known_outcome(&self, now: Instant, volumes: &Volumes, node: NodeId) -> Option<&DrainOutcome> {

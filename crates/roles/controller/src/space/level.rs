@@ -16,9 +16,10 @@
 
 use std::time::Duration;
 
+use weir_core::Scheme;
 use weir_core::slot::{self, BLOCK_BYTES};
 use weir_host::Instant;
-use weir_placement::{OWN_MAP_BYTES, less_block_maps};
+use weir_placement::{OWN_MAP_BYTES, Reserves, less_block_maps};
 use weir_wire::control::{Open, WriteAdmission};
 
 /// This is longer than it takes for idle extents to be sealed, and for nodes to confirm it.
@@ -202,9 +203,27 @@ impl Level {
 
     /// Returns the free bytes that new data must leave.
     pub(super) fn new_data_floor_bytes(&self) -> u64 {
-        (self.growth_bytes + self.conversion_bytes + self.uncleaned_bytes)
-            .saturating_add(self.shared_trim_bytes)
-            .saturating_add(self.reserved_bytes)
+        (self.growth_bytes + self.uncleaned_bytes).saturating_add(self.promised_bytes())
+    }
+
+    /// Returns all the room that has been promised, beyond the headroom and the reserves.
+    fn promised_bytes(&self) -> u64 {
+        self.conversion_bytes.saturating_add(self.shared_trim_bytes).saturating_add(self.reserved_bytes)
+    }
+
+    /// Returns the free bytes that it takes to keep every promise and still overwrite. Drains, snapshots and clones leave them.
+    pub(super) fn promised_floor_bytes(&self) -> u64 {
+        self.overwrite_floor_bytes().saturating_add(self.promised_bytes())
+    }
+
+    /// Conversions leave what is promised to others. Not all have been admitted: deleting a version can begin one.
+    pub(super) fn conversion_floor_bytes(&self) -> u64 {
+        self.promised_floor_bytes() - self.conversion_bytes
+    }
+
+    pub(super) fn set_reserves(&mut self, reserves: &Reserves, copies: u8) {
+        self.growth_bytes = reserves.growth_bytes(Scheme::Copies(copies));
+        self.gc_bytes = reserves.gc_bytes(Scheme::Copies(copies)).min(self.growth_bytes);
     }
 
     /// Returns the free bytes that new data and snapshots must leave even if no snapshot's garbage is ever freed.

@@ -190,7 +190,9 @@ impl SpaceAccounts {
     /// A conversion that `grows` never takes the headroom.
     pub fn conversion_limits(&self, volumes: &Volumes, policy: Policy, grows: bool) -> Limits {
         let mode = if grows { Mode::KeepHeadroom } else { self.encoding_limits(volumes, policy).mode };
-        Limits::above(mode, self.floors(volumes, Level::overwrite_floor_bytes))
+        // Reservations may put the floor far above where room gets tight.
+        let floors = if grows { Self::placeable_schemes } else { Self::floors };
+        Limits::above(mode, floors(self, volumes, Level::conversion_floor_bytes))
     }
 
     pub(super) fn grant_reserve(&mut self, now: Instant, volumes: &Volumes, to: VolumeId) {

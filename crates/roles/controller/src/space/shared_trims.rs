@@ -6,7 +6,7 @@
 //! they take the room of overwrites.
 
 use weir_core::size::Size;
-use weir_core::{NodeId, Policy, Scheme, VolumeId};
+use weir_core::{Policy, VolumeId};
 use weir_placement::Refusal;
 use weir_placement::{OWN_MAP_BYTES, shared_trim_bytes};
 use weir_wire::{AdminError, ErrorCode, refusal};
@@ -83,53 +83,11 @@ impl SpaceAccounts {
         Ok(())
     }
 
-    /// The node's pieces cost at most their own size, and as much again in headroom.
-    pub(super) fn drain_plainly_leaves_room_for_trims(&self, volumes: &Volumes, node: NodeId) -> bool {
-        let most_lost_bytes = 2 * self.map.capacity_bytes_of(node);
-        volumes.copies_in_use().all(|copies| {
-            self.room_for_trims(copies)
-                .is_none_or(|bytes| self.level(copies).free_bytes >= bytes.saturating_add(most_lost_bytes))
-        })
-    }
-
-    pub fn check_can_shrink(&self, volumes: &Volumes, node: NodeId, bytes: u64) -> Result<(), AdminError> {
-        let afterwards = self.map.after_shrinking(node, bytes).map_err(with_code)?;
-        self.check_leaves_room_for_trims(volumes, |copies| afterwards.free_bytes(Scheme::Copies(copies)))
-    }
-
-    pub(super) fn check_leaves_room_for_trims(
-        &self,
-        volumes: &Volumes,
-        free_bytes_afterwards: impl Fn(u8) -> u64,
-    ) -> Result<(), AdminError> {
-        let short_bytes = |copies: u8| {
-            let free_bytes =
-                free_bytes_afterwards(copies) + self.returning_bytes(volumes) / u64::from(copies);
-            self.room_for_trims(copies)?.checked_sub(free_bytes)
-        };
-        match volumes.copies_in_use().filter_map(short_bytes).max() {
-            None | Some(0) => Ok(()),
-            Some(bytes) => Err(refusal!(
-                NoSpace,
-                "the cell would lack {} of the room for the block maps of volumes that share blocks with snapshots: \
-                 delete something, or add a node",
-                Size(bytes)
-            )),
-        }
-    }
-
-    /// Returns the free bytes that it takes for all trims of shared blocks to be admitted, if there are such blocks.
-    fn room_for_trims(&self, copies: u8) -> Option<u64> {
-        let level = self.level(copies);
-        (level.shared_trim_bytes > 0)
-            .then(|| level.overwrite_floor_bytes().saturating_add(level.shared_trim_bytes))
-    }
-
-    /// Whether overwrites would have their room if `raw_bytes` more were kept, once what is under way has come back.
+    /// Whether every promise would have its room if `raw_bytes` more were kept, once what is under way has come back.
     fn can_keep(&self, raw_bytes: u64, under_way_bytes: u64, copies: u8) -> bool {
         let (level, copies) = (self.level(copies), u64::from(copies));
-        let floor_bytes = level.overwrite_floor_bytes().saturating_add(level.shared_trim_bytes);
-        level.free_bytes + under_way_bytes / copies >= floor_bytes.saturating_add(raw_bytes / copies)
+        level.free_bytes + under_way_bytes / copies
+            >= level.promised_floor_bytes().saturating_add(raw_bytes / copies)
     }
 }
 

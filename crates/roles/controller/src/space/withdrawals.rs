@@ -2,13 +2,32 @@
 
 use std::collections::BTreeSet;
 
-use weir_core::NodeId;
+use weir_core::size::Size;
+use weir_core::{NodeId, Scheme};
 use weir_host::Instant;
+use weir_placement::{Reserves, SpaceMap};
 use weir_wire::{AdminError, refusal};
 
 use super::SpaceAccounts;
+use super::shared_trims::with_code;
 use crate::membership::{Membership, Withdrawal};
 use crate::ownership::Volumes;
+
+/// The cell as a dry run has left it.
+pub(super) struct RoomLeft {
+    free_bytes_by_copies: Vec<(u8, u64)>,
+    reserves: Reserves,
+}
+
+impl RoomLeft {
+    pub fn in_map(map: &SpaceMap, copies_in_use: impl IntoIterator<Item = u8>) -> Self {
+        let free_with = |copies| (copies, map.free_bytes(Scheme::Copies(copies)));
+        Self {
+            free_bytes_by_copies: copies_in_use.into_iter().map(free_with).collect(),
+            reserves: map.reserves(),
+        }
+    }
+}
 
 impl SpaceAccounts {
     pub fn check_can_withdraw(
@@ -42,7 +61,49 @@ impl SpaceAccounts {
                 "{copies} copies need {needed} failure domains, and {domains} would be left"
             ));
         }
+        if nodes[id].takes_pieces() {
+            nodes.check_others_take_writes(volumes, id)?;
+        }
         self.check_can_drain(now, volumes, id)
+    }
+
+    fn check_can_shrink(&self, volumes: &Volumes, node: NodeId, bytes: u64) -> Result<(), AdminError> {
+        let afterwards = self.map.after_shrinking(node, bytes).map_err(with_code)?;
+        self.check_keeps_promises(volumes, node, &RoomLeft::in_map(&afterwards, volumes.copies_in_use()))
+    }
+
+    /// The node's pieces cost at most their own size, and as much again in headroom.
+    pub(super) fn drain_plainly_keeps_promises(&self, volumes: &Volumes, node: NodeId) -> bool {
+        let most_lost_bytes = 2 * self.map.capacity_bytes_of(node);
+        let mut levels = volumes.copies_in_use().map(|copies| self.level(copies));
+        levels.all(|level| level.free_bytes >= level.promised_floor_bytes().saturating_add(most_lost_bytes))
+    }
+
+    /// A node that counts as no room has none to take away.
+    pub(super) fn check_keeps_promises(
+        &self,
+        volumes: &Volumes,
+        node: NodeId,
+        left: &RoomLeft,
+    ) -> Result<(), AdminError> {
+        let reserves = left.reserves.clone().with_largest_extent(self.settings.max_extent_slots);
+        let short_bytes = |&(copies, free_bytes): &(u8, u64)| {
+            let mut level = *self.level(copies);
+            level.set_reserves(&reserves, copies);
+            level
+                .promised_floor_bytes()
+                .saturating_sub(free_bytes + self.sure_bytes(volumes) / u64::from(copies))
+        };
+        let writable = left.free_bytes_by_copies.iter().filter(|&&(copies, _)| self.domains > copies.into());
+        match writable.map(short_bytes).max() {
+            Some(bytes @ 1..) if self.map.is_member(node) => Err(refusal!(
+                NoSpace,
+                "the cell would lack {} of the room that is kept for overwrites, reservations, conversions and the block maps \
+                 of volumes that share blocks with snapshots: delete something, reserve less, or add a node",
+                Size(bytes)
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// A node without flash takes no appends. After the losses that a policy survives, a takeover must still find

@@ -244,6 +244,8 @@ impl ControllerState {
     }
 
     pub fn undelete_volume(&mut self, call: &UndeleteVolume) -> Result<(), AdminError> {
+        let was_deleted = self.volumes.is_kept_as_deleted(call.volume);
+        self.space.keep_room_for_reservations(&self.volumes);
         self.trash.undelete_volume(
             &mut self.cx,
             &self.cell,
@@ -251,7 +253,11 @@ impl ControllerState {
             &mut self.volumes,
             &self.tenants,
             call,
-        )
+        )?;
+        if was_deleted {
+            self.readmit_reservation(call.volume);
+        }
+        Ok(())
     }
 
     pub fn list_deleted(&self) -> Vec<DeletedVolume> {

@@ -210,7 +210,9 @@ impl ControllerState {
             all
         });
         let copies = policy.copies();
-        let mut needed = u64::try_from(other_growth_bytes).unwrap_or(0) / u64::from(copies);
+        let reserved_bytes = self.volumes[self.volumes.find(name)?].raw_bytes_to_widen_reservation(copies);
+        let mut needed =
+            (u64::try_from(other_growth_bytes).unwrap_or(0) + reserved_bytes) / u64::from(copies);
         let free = self.writable_bytes(copies);
         let with_the_others = |mut sizes: NarrowedSizes| {
             sizes.combine(others.unwrap_or_default(), u64::strict_add);

@@ -1,6 +1,7 @@
 //! Gives the space accounts what they need of the other parts of the state.
 
 use weir_core::NodeId;
+use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_wire::admin::ReserveSpace;
@@ -16,6 +17,20 @@ impl ControllerState {
     pub(super) fn update_admission(&mut self) {
         self.with_repairs(|repairs, env| repairs.review_wide_extents(env));
         self.space.update_admission(self.backlog(), &mut self.cx, &self.nodes, &self.volumes, &self.extents)
+    }
+
+    /// A volume that has been undeleted loses its reservation if others have taken the room. To refuse it would let its
+    /// data expire. The levels must not count the reservation yet.
+    pub(super) fn readmit_reservation(&mut self, id: VolumeId) {
+        self.space.read_levels();
+        let volume = &self.volumes[id];
+        if !self.space.has_room_to_reserve(&self.volumes, volume.lacking_raw_bytes(volume.reserved_bytes())) {
+            tracing::warn!(volume = %volume.record.info.name, "undeleted without its reservation, for lack of room");
+            self.volumes
+                .revise(&mut self.cx, &mut self.sessions, id, |info| info.reserved_bytes = Added::default());
+            self.volumes.index_reservation(id);
+        }
+        self.space.keep_room_for_reservations(&self.volumes);
     }
 
     pub fn reserve_space(

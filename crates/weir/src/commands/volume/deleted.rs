@@ -45,7 +45,12 @@ impl Undelete {
         let Self { name, id, new_name } = self;
         let back =
             client.undelete_volume(&client.new_request(), volumes::Undelete { name, id, new_name }).await?;
-        output.show(&back, || format!("{} is back.", back.name))
+        let but = if back.has_lost_reservation {
+            ", but without its reservation, for which the cell has no room"
+        } else {
+            ""
+        };
+        output.show(&back, || format!("{} is back{but}.", back.name))
     }
 }
 

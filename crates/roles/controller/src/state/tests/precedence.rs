@@ -15,7 +15,7 @@ fn a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound() {
 }
 
 fn lose_a_piece_while_draining(drained_copies: u8) {
-    let mut rig = Rig::new(&[4096; 8]);
+    let mut rig = Rig::new(&[4352; 8]);
     let (session, drained) = rig.attach(copies(drained_copies));
     rig.write(drained, 12_000 / usize::from(drained_copies - 1));
     let volume = rig.create("w", copies(3)).unwrap();

@@ -6,5 +6,6 @@ mod full_cells;
 mod layout;
 mod long_stripes;
 mod narrowing;
+mod promised_room;
 mod reservations;
 mod unusable_room;

@@ -15,11 +15,11 @@ use crate::{SECOND, copies};
 const PLENTY_OF_BLOCKS: u32 = 32_768;
 const BLOCKS: u32 = 768;
 
-fn cell(seed: u64, sizes: &[u64]) -> Cluster {
+pub(super) fn cell(seed: u64, sizes: &[u64]) -> Cluster {
     Cluster::new(seed, Shape { max_extent_slots: 32, ..Shape::of_mebibytes(sizes) })
 }
 
-fn reserve(cluster: &Cluster, name: &str, blocks: u32) -> Result<(), AdminError> {
+pub(super) fn reserve(cluster: &Cluster, name: &str, blocks: u32) -> Result<(), AdminError> {
     let bytes = u64::from(blocks) * BLOCK_BYTES as u64;
     cluster.ask(&ReserveSpace { gate: Gate::early(), name: name.into(), bytes, seen: Default::default() })
 }
@@ -31,7 +31,7 @@ fn written(cluster: &Cluster, name: &str, policy: Policy) -> Rc<Volume> {
 }
 
 /// Has a new volume take all that it can, and returns how many blocks that was.
-fn fill(cluster: &Cluster, name: &str, policy: Policy) -> u32 {
+pub(super) fn fill(cluster: &Cluster, name: &str, policy: Policy) -> u32 {
     let taken = cluster
         .attach(&cluster.create_volume(name, PLENTY_OF_BLOCKS, policy, false), 0)
         .fill(PLENTY_OF_BLOCKS);
