@@ -24,9 +24,12 @@ use crate::space_map::Unit;
 use crate::space_map::demand::{Domain, DomainSet, add_to_row, covers};
 use crate::{Narrowing, SpaceMap};
 
-/// A search that has read this many rows makes do with lower bounds. That is safe, and happens only with
-/// stripes far wider than 4+2 on a nearly full cluster.
+/// A search that has read this many rows makes do with lower bounds. That is safe.
 const MAX_ROWS_PER_SEARCH: usize = 2048;
+/// Sets of this many domains are too many to visit. Such a search relies on [`Search::bound_by_spreading`], and reads few
+/// rows besides those of single domains. `journal/bug-wide-stripe-hangs-the-controller.md` has the numbers.
+const DEEP_FROM: usize = 9;
+const MAX_ROWS_PER_DEEP_SEARCH: usize = 64;
 
 /// A hypothetical change to the space map.
 #[derive(Clone, Copy, Default)]
@@ -197,11 +200,12 @@ impl<'a> Slacks<'a> {
     }
 
     fn search(&self, goal: Goal, depth: usize, at_most: i128) -> Search<'_> {
-        let (found_in, rows_left) = (DomainSet::new(), MAX_ROWS_PER_SEARCH);
+        let found_in = DomainSet::new();
+        let rows_left = if depth < DEEP_FROM { MAX_ROWS_PER_SEARCH } else { MAX_ROWS_PER_DEEP_SEARCH };
         let mut search =
             Search { headroom: self, goal, depth, found: at_most, found_in, skipped: at_most, rows_left };
         if depth > 0 {
-            search.extend(&DomainSet::new(), 0, self.total_room());
+            search.extend(&DomainSet::new(), 0, self.total_room(), i128::MIN);
         }
         search
     }
@@ -209,6 +213,27 @@ impl<'a> Slacks<'a> {
     /// The room of `count` domains from position `first`.
     fn room(&self, first: usize, count: usize) -> i128 {
         self.room_before[first + count] - self.room_before[first]
+    }
+
+    /// Spreads each extent that covers `set` evenly over the domains that it leaves out, and returns at most what each
+    /// domain gets. Whichever domains join the set, D falls by at least the sum of their shares.
+    fn shares_of_demand(&self, set: &DomainSet) -> Vec<i128> {
+        let mut shares = vec![0; self.space_map.domain_count()];
+        for (least_span, row) in self.space_map.demand_rows_below(self.narrowed_from, self.unit, set) {
+            let holding = row.iter().filter(|&&demand| demand > 0).count();
+            let empty = self.order.iter().filter(|&&domain| row[domain] == 0).count();
+            let most_left_out = (holding + empty).saturating_sub(least_span).max(1) as u64;
+            for &domain in &self.order {
+                shares[domain] += i128::from((row[set[0]] - row[domain]) / most_left_out);
+            }
+        }
+        for (extent, bytes) in self.demand_changes.iter().filter(|(extent, _)| covers(extent, set)) {
+            let left_out = Vec::from_iter(self.order.iter().filter(|domain| !extent.contains(domain)));
+            for &&domain in &left_out {
+                shares[domain] += i128::from(bytes.div_euclid(left_out.len() as i64));
+            }
+        }
+        shares
     }
 
     fn demand_row(&self, set: &DomainSet) -> Vec<u64> {
@@ -248,8 +273,8 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// Scores every set made of `set` and domains from position `first` on.
-    fn extend(&mut self, set: &DomainSet, first: usize, outside: i128) {
+    /// Scores every set made of `set` and domains from position `first` on. None scores under `at_least`.
+    fn extend(&mut self, set: &DomainSet, first: usize, outside: i128, mut at_least: i128) {
         let headroom = self.headroom;
         let row = headroom.demand_row(set);
         let size = set.len() + 1;
@@ -267,22 +292,45 @@ impl Search<'_> {
         if let Some(domain) = best {
             self.found_in = set.iter().copied().chain([domain]).collect();
         }
+        let is_deep = self.depth >= DEEP_FROM;
+        if is_deep && let Some(&member) = set.first() {
+            at_least = at_least.max(self.bound_by_spreading(set, first, outside - i128::from(row[member])));
+        }
+        let is_free = is_deep && set.is_empty();
         for at in positions.clone() {
             let more = (self.depth - size).min(positions.end - at - 1);
             let slack = slack_with(at);
             let bound = (1..=more).fold(self.found, |bound, added| {
                 self.lower(bound, slack - headroom.room(at + 1, added), size + added)
             });
-            if bound >= self.good_enough() || self.rows_left == 0 {
+            let bound = bound.max(at_least);
+            if bound >= self.good_enough() || (self.rows_left == 0 && !is_free) {
                 self.skipped = self.skipped.min(bound);
                 continue;
             }
-            self.rows_left -= 1;
+            self.rows_left -= usize::from(!is_free);
             let mut larger = set.clone();
             larger.push(headroom.order[at]);
             larger.sort_unstable();
-            self.extend(&larger, at + 1, outside - headroom.room(at, 1));
+            self.extend(&larger, at + 1, outside - headroom.room(at, 1), at_least);
         }
+    }
+
+    /// Bounds the scores of `set`, which has `slack`, with two or more domains from position `first` on. Each takes its
+    /// room from the slack, and gives back its [share](Slacks::shares_of_demand) of the demand.
+    fn bound_by_spreading(&self, set: &DomainSet, first: usize, mut slack: i128) -> i128 {
+        let (headroom, mut bound) = (self.headroom, self.found);
+        let shares = headroom.shares_of_demand(set);
+        let cost_of = |at: usize| headroom.room(at, 1) - shares[headroom.order[at]];
+        let mut costs = Vec::from_iter((first..headroom.order.len()).map(cost_of));
+        costs.sort_unstable_by_key(|&cost| Reverse(cost));
+        for (size, cost) in (set.len() + 1..=self.depth).zip(costs) {
+            slack -= cost;
+            if size > set.len() + 1 {
+                bound = self.lower(bound, slack, size);
+            }
+        }
+        bound
     }
 
     /// The lesser of `score`, and the score of a set of `size` domains with `slack`.

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use weir_core::NodeId;
 
 use crate::{Mode, Narrowing};
-use demand::{Domain, DomainSet};
+use demand::{Domain, DomainSet, covers};
 use widths::OfWidth;
 
 /// The nodes of one extent's pieces.
@@ -375,25 +375,38 @@ impl SpaceMap {
 
     /// Returns D(`set` + d) for every domain d, among the extents of fewer than `width` pieces.
     pub(crate) fn demand_row_below(&self, width: usize, unit: Unit, set: &DomainSet) -> Vec<u64> {
+        let add = |mut sum: Vec<u64>, row: Vec<u64>| {
+            sum.iter_mut().zip(row).for_each(|(sum, demand)| *sum += demand);
+            sum
+        };
+        let rows = self.demand_rows_below(width, unit, set).map(|(_, row)| row);
+        rows.reduce(add).unwrap_or_else(|| vec![0; self.domain_count()])
+    }
+
+    /// Returns the same for each width by itself, with the fewest domains that one of its extents lies in.
+    pub(crate) fn demand_rows_below(
+        &self,
+        width: usize,
+        unit: Unit,
+        set: &DomainSet,
+    ) -> impl Iterator<Item = (usize, Vec<u64>)> {
         let holds = |nodes: &Nodes, domain| nodes.iter().any(|&node| self.domain_of(node) == domain);
-        let rows = self.narrower_than(width).map(|(width, of_width)| {
+        self.narrower_than(width).map(move |(width, of_width)| {
             let amount = |group: &Group| unit.of(group.extents, group.piece_bytes);
             if let Some(sets) = &of_width.by_domains {
-                let extents = sets.iter().map(|(domains, group)| (domains.clone(), amount(group)));
-                return of_width.demand(unit).row(set, extents);
+                let extents = sets
+                    .iter()
+                    .filter(|(domains, _)| covers(domains, set))
+                    .map(|(domains, group)| (domains.clone(), amount(group)));
+                return (of_width.least_span(), of_width.demand(unit).row(set, extents));
             }
             let groups = self
                 .groups
                 .iter()
                 .filter(|(nodes, _)| nodes.len() == width && set.iter().all(|&domain| holds(nodes, domain)));
             let extents = groups.map(|(nodes, group)| (self.domains_of(nodes), amount(group)));
-            of_width.demand(unit).row(set, extents)
-        });
-        let add = |mut sum: Vec<u64>, row: Vec<u64>| {
-            sum.iter_mut().zip(row).for_each(|(sum, demand)| *sum += demand);
-            sum
-        };
-        rows.reduce(add).unwrap_or_else(|| vec![0; self.domain_count()])
+            (of_width.least_span(), of_width.demand(unit).row(set, extents))
+        })
     }
 
     /// Moves one of the extents on `from` to as many other nodes.

@@ -15,6 +15,8 @@ pub(super) struct OfWidth {
     pub total: Group,
     /// The part of those that has a piece on each node, indexed by its identifier.
     on_nodes: Vec<Group>,
+    /// Entry `n` counts those that lie in `n` domains, which may be fewer than their pieces after a change of domains.
+    by_span: Vec<u64>,
     /// There is one for each [`Unit`].
     demands: [Demand; 2],
     /// The extents by their failure domains, unless those sets have once been too many. A million extents in eight racks
@@ -40,6 +42,9 @@ impl OfWidth {
             sum.piece_bytes = sum.piece_bytes.strict_add_signed(sign * group.piece_bytes.cast_signed());
         };
         apply(&mut self.total);
+        self.by_span.resize(nodes.len() + 1, 0);
+        let alike = &mut self.by_span[domains.len()];
+        *alike = alike.strict_add_signed(sign * group.extents.cast_signed());
         if let Some(sets) = &mut self.by_domains {
             let sum = sets.entry(domains.clone()).or_default();
             apply(sum);
@@ -56,6 +61,11 @@ impl OfWidth {
             let amount = unit.of(group.extents, group.piece_bytes).cast_signed();
             self.demands[unit as usize].apply(domains, sign * amount);
         }
+    }
+
+    /// Returns the fewest domains that one of the extents lies in.
+    pub fn least_span(&self) -> usize {
+        self.by_span.iter().position(|&extents| extents > 0).unwrap_or(0)
     }
 
     pub fn on(&self, node: NodeId) -> Group {

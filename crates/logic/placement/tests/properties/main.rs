@@ -6,3 +6,4 @@ mod fleet;
 mod model;
 mod rebalance;
 mod repair;
+mod wide_stripes;
