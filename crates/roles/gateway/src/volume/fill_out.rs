@@ -98,8 +98,14 @@ impl Volume {
         let _permit = self.scheduler.admit(Class::FillOut, 1, urgency).await;
         let _pin = self.map.pin(&blocks).await.ok()?;
         let is_partial = || self.map.borrow().partial().first_among(&blocks).is_some();
+        // Nobody waits for this, so a block that would take new room stays partial while the cell has none.
+        let need = || {
+            self.need_of(&blocks)
+                .filter(|need| matches!(need, Need::Overwrite) || self.ownership.takes_new_blocks())
+        };
         let mut old = None;
         if is_partial() && self.known_bytes(bytes.clone()).is_none() {
+            need()?;
             let location = self.map.borrow().locate(block).ok()??;
             old = Some((location, self.read_old_block(block, location, is_urgent).await?));
         }
@@ -116,9 +122,9 @@ impl Volume {
         })?;
         let mut slot = BytesMut::with_capacity(SLOT_BYTES);
         Record::Block(block).push(&mut slot, self.ownership.info.id, &data);
-        // Even if the block was a hole, its room was granted when its first fragment was written.
+        let need = need()?;
         let yields_to_writes: Rc<dyn Caller> = Rc::new(YieldsToWrites(lock));
-        self.append(blocks, slot.freeze(), Need::Overwrite, &yields_to_writes).await.ok()?;
+        self.append(blocks, slot.freeze(), need, &yields_to_writes).await.ok()?;
         self.ownership.cell.counters.borrow_mut().filled_out_blocks += 1;
         Some(())
     }

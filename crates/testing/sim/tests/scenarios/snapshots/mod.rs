@@ -2,6 +2,7 @@
 
 mod changed_blocks;
 mod cuts;
+mod inherited_fragments;
 mod snapshot_space;
 mod squeezing;
 mod templates;
