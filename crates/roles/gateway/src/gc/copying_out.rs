@@ -36,11 +36,8 @@ impl Collector {
         }
 
         let has_room = ownership.has_ample_room();
-        if is_flattening && !has_room {
-            ownership.report_wait(warning!(
-                FlatteningAwaitsSpace,
-                "cannot be flattened until there is more free space"
-            ));
+        if !has_room {
+            self.report_lack_of_room();
         }
         let is_its_turn = is_flattening || self.scheduler.is_ready(Class::Compaction);
         if !has_room || !is_its_turn || ownership.cell.nodes.are_overloaded() {
@@ -53,10 +50,20 @@ impl Collector {
         };
         let victims = first_round(shared, OUTPUTS_PER_ROUND * most_slots);
         if !self.cleaner.clean(&[victims], most_slots, false).await? {
+            self.report_lack_of_room();
             return Ok(Step::Failed);
         }
         self.checkpointer.checkpoint().await?;
         Ok(Step::Done)
+    }
+
+    fn report_lack_of_room(&self) {
+        if self.ownership.limits.is_flattening() {
+            self.ownership.report_wait(warning!(
+                FlatteningAwaitsSpace,
+                "cannot be flattened until there is more free space"
+            ));
+        }
     }
 
     async fn finish_flattening(&self) -> Result<Step, IoError> {

@@ -91,6 +91,8 @@ pub struct Collector {
     was_at_rest: Cell<bool>,
     /// Whether some garbage or some small extents are waiting only for time to pass.
     is_putting_off: Cell<bool>,
+    /// Whether other work has had a round since flattening was last tried. A busy volume always has other work.
+    is_flattening_next: Cell<bool>,
     next_look_at: Cell<Instant>,
     next_arranging_at: Cell<Instant>,
     zones: RefCell<Zones>,
@@ -121,6 +123,7 @@ impl Collector {
             is_review_wanted: Cell::new(false),
             was_at_rest: Cell::new(false),
             is_putting_off: Cell::new(false),
+            is_flattening_next: Cell::new(false),
             next_look_at: Cell::default(),
             next_arranging_at: Cell::default(),
             zones: RefCell::default(),
@@ -275,6 +278,13 @@ impl Collector {
         if self.is_review_wanted.take() {
             self.accounting.review().await?;
         }
+        if self.is_flattening_next.take()
+            && self.ownership.limits.is_flattening()
+            && matches!(Box::pin(self.copy_out(self.most_slots())).await?, Step::Done | Step::DoneOptional)
+        {
+            return Ok(Step::Done);
+        }
+        self.is_flattening_next.set(true);
         let (host, space) = (&self.ownership.host, self.ownership.cell.space());
         let (mut candidates, stats) = self.accounting.measure();
         self.next_look_at.set(host.now() + BETWEEN_LOOKS_PER_EXTENT * candidates.len() as u32);
@@ -320,6 +330,7 @@ impl Collector {
             || ((params.at_rest || victims.is_empty()) && self.arrange(stats, params.at_rest).await?);
         if !is_checkpoint_due {
             if victims.is_empty() {
+                self.is_flattening_next.set(false);
                 return self.copy_out(params.most_slots).await;
             }
             let _compacting = match can_wait {

@@ -1,5 +1,6 @@
 //! Snapshots and clones.
 
+mod busy_flattening;
 mod changed_blocks;
 mod cuts;
 mod inherited_fragments;
