@@ -32,6 +32,8 @@ pub struct Salvages {
     lacked_disks: BTreeMap<LackedDisk, Instant>,
     /// Those of them that have been lacked for `rebuild_after`.
     overdue: BTreeSet<LackedDisk>,
+    /// The nodes whose lacked disks an operator has given up, until it is known what their other disks hold.
+    given_up: BTreeSet<NodeId>,
 }
 
 /// A disk's node, and the identity in its label.
@@ -105,6 +107,25 @@ impl Salvages {
         let overdue =
             self.lacked_disks.iter().filter(|&(_, &since)| cx.now - since >= cx.config.rebuild_after);
         self.overdue = overdue.map(|(&disk, _)| disk).collect();
+    }
+
+    pub fn give_up_disks_of(&mut self, node: NodeId) {
+        self.given_up.insert(node);
+    }
+
+    /// Returns those of these nodes that have since listed the pieces on all the disks that they still have.
+    pub fn take_given_up(&mut self, nodes: &Membership) -> Vec<NodeId> {
+        self.given_up.extract_if(.., |&id| nodes[id].has_listed_every_disk()).collect()
+    }
+
+    /// Returns the former layout with no hope for the pieces that the nodes which were `given_up` do not hold.
+    pub fn without_given_up(&self, former: &Former, given_up: &[NodeId]) -> Former {
+        let is_gone = |id: &mut PieceId| {
+            self.former_pieces.get(id).is_some_and(|piece| !piece.is_held && given_up.contains(&piece.node))
+        };
+        let mut left = former.clone();
+        left.dropped.extend(left.absent.extract_if(.., is_gone));
+        left
     }
 
     /// Whether the piece is missing, and not just on a disk that may be late. Any disk that its node lacks may have it.

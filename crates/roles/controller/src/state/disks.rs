@@ -29,20 +29,30 @@ impl ControllerState {
         if !call.even_with_last_copies && (node.lacks_a_disk() || node.runs_without_its_disks(self.cx.now)) {
             self.check_has_no_lost_slot(&call.name)?;
         }
-        self.nodes.rejoin(self.cx.now, &self.extents, call, given)
+        let progress = self.nodes.rejoin(self.cx.now, &self.extents, call, given)?;
+        if call.even_with_last_copies
+            && let Rejoining::Joined(id, _) = progress
+        {
+            self.jobs.salvages.give_up_disks_of(id);
+        }
+        Ok(progress)
     }
 
     /// Returns the node to pass the command to.
     pub fn admit_disk_command(&mut self, call: &CommandDisk) -> Result<NodeId, AdminError> {
         let id = self.nodes.named(&call.node).or_else(|unknown| self.check_store().and(Err(unknown)))?;
         let node = &self.nodes[id];
-        if call.even_with_last_copies.get().is_none() && node.disk_given_up_by(&call.command).is_some() {
+        let gives_up_a_disk = node.disk_given_up_by(&call.command).is_some();
+        if call.even_with_last_copies.get().is_none() && gives_up_a_disk {
             self.check_has_no_lost_slot(&call.node)?;
         }
         let now = self.cx.now;
         let check =
             |nodes: &_, withdrawal| self.space.check_can_withdraw(now, &self.volumes, nodes, withdrawal);
         let id = self.nodes.admit_disk_command(&mut self.cx, &self.extents, call, check)?;
+        if gives_up_a_disk && call.even_with_last_copies.get().is_some() {
+            self.jobs.salvages.give_up_disks_of(id);
+        }
         self.follow_drain_orders(id);
         Ok(id)
     }

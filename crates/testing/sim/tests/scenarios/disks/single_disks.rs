@@ -165,6 +165,19 @@ fn drain_first_spindle(cluster: &Cluster, node: usize) -> Result<(), AdminError>
 }
 
 #[test]
+fn the_last_spindle_of_a_recorder_without_flash_is_drained() {
+    let cluster = crate::recovering_if(true, 1, Shape { spindles: 1, ..Shape::roomy(5) });
+    let volume = replicated(&cluster, 3, BLOCKS);
+    cluster.disks[0].get(FLASH).unwrap().unplug();
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    cluster.world.run_for(60 * SECOND);
+    let path = first_spindle(&cluster, 0);
+    drain_first_spindle(&cluster, 0).unwrap();
+    assert_eq!(disk(&cluster, &path).used_bytes, 0);
+    cluster.read_back(&volume, 1);
+}
+
+#[test]
 fn a_node_whose_last_spindle_is_draining_counts_as_no_room() {
     let (cluster, volume) = cluster_with_spindles(5, 1, 256);
     let (free_bytes, path) = (|| cluster.status().free_bytes["3"], first_spindle(&cluster, 0));

@@ -418,6 +418,23 @@ fn a_lost_slot_of_a_stripe_comes_back_although_another_of_its_nodes_is_being_dra
 }
 
 #[test]
+fn a_drain_does_not_wait_for_disks_that_a_rejoin_has_given_up() {
+    let cluster = cell(false);
+    let disk = settled(&cluster, Policy::with_usual_stripe(2).unwrap());
+    let nodes = cluster.first_extent_nodes();
+    disk.rot(nodes[0], 0);
+    cluster.destroy(nodes[4]);
+    until_whole(&cluster);
+    assert!(cluster.drain(nodes[1]));
+    cluster.ensure_running(Node(nodes[4]));
+    let name = Node(nodes[1]).to_string();
+    cluster.wait_until("the drain", || {
+        cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0)
+    });
+    assert_eq!(disk.lost(), [0]);
+}
+
+#[test]
 fn a_stripe_with_a_lost_slot_is_narrowed_when_too_few_domains_are_left() {
     for checks_jobs in [false, true] {
         let cluster = Cluster::new(1, Shape { checks_jobs, encode_after: 3 * SECOND, ..Shape::roomy(7) });
