@@ -148,7 +148,7 @@ impl SpaceAccounts {
         if let Some(&wider) = self.wider_level(volumes, Policy::COPIES[0]) {
             let narrow = &mut self.levels[0];
             narrow.could_grow &= wider.could_grow;
-            narrow.awaits_squeezing = narrow.may_grow_soon() && wider.may_grow_soon();
+            narrow.awaits_rewrites = narrow.may_grow_soon() && wider.may_grow_soon();
             if wider.write_admission != WriteAdmission::Everything
                 && narrow.write_admission == WriteAdmission::Everything
             {
@@ -297,10 +297,13 @@ impl SpaceAccounts {
         if has_headroom && with(hoped_for_bytes) > level.gc_bytes && !has_given_up {
             let will_have_room = with(returning_bytes - useless_bytes) > level.new_data_floor_bytes();
             let may_grow = will_have_room && with(sure_bytes - useless_bytes) > level.sure_floor_bytes();
-            level.awaits_squeezing = will_have_room && !may_grow;
+            let fits_once_striped = backlog.encoding_gain_bytes > 0
+                && with(likely_bytes + backlog.encoding_gain_bytes) > level.new_data_floor_bytes();
+            level.awaits_rewrites =
+                !may_grow && (will_have_room || (fits_once_striped && backlog.is_encoding_likely));
             level.write_admission =
                 if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };
-            level.could_grow = with(likely_bytes) > level.new_data_floor_bytes();
+            level.could_grow = fits_once_striped || with(likely_bytes) > level.new_data_floor_bytes();
             level.shortage = None;
             return level;
         }
@@ -319,7 +322,7 @@ impl SpaceAccounts {
             may_wait || backlog.awaits_nodes || backlog.is_listing_wide_extents || backlog.is_halted;
         level.write_admission = if must_wait { WriteAdmission::Paused } else { WriteAdmission::Nothing };
         level.shortage = Some((since, least_bytes));
-        (level.could_grow, level.awaits_squeezing) = (false, false);
+        (level.could_grow, level.awaits_rewrites) = (false, false);
         level
     }
 
@@ -333,7 +336,7 @@ impl SpaceAccounts {
             WriteAdmission::Overwrites => {
                 let since = *level.growth_wanted_since.get_or_insert(now);
                 level.growth_was_in_sight |= level.could_grow;
-                let timeout = if level.awaits_squeezing { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
+                let timeout = if level.awaits_rewrites { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
                 // They may have taken reserved room too, however long others have been refused.
                 let awaits_its_own = volume.is_within_reservation()
                     && now - *level.reserved_room_wanted_since.get_or_insert(now) < TIMEOUT;

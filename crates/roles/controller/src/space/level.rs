@@ -67,8 +67,8 @@ pub struct Level {
     pub(super) fault_at: Option<Instant>,
     /// Whether new blocks would be admitted if all the room in open extents turned out to be unwritten.
     pub(super) could_grow: bool,
-    /// Whether they will be admitted once the garbage of snapshots has been freed.
-    pub(super) awaits_squeezing: bool,
+    /// Whether they will be admitted once the garbage of snapshots has been freed, or copies have become stripes.
+    pub(super) awaits_rewrites: bool,
     /// Since when new blocks have been asked for, without the write admission ever allowing them.
     pub(super) growth_wanted_since: Option<Instant>,
     /// Since when a volume that is within its reservation has asked for it in vain.
@@ -101,7 +101,7 @@ impl Default for Level {
             stalled_at: None,
             fault_at: None,
             could_grow: false,
-            awaits_squeezing: false,
+            awaits_rewrites: false,
             growth_wanted_since: None,
             reserved_room_wanted_since: None,
             growth_was_in_sight: false,
@@ -176,7 +176,7 @@ impl Level {
     }
 
     pub(super) fn may_grow_soon(&self) -> bool {
-        self.write_admission == WriteAdmission::Everything || self.awaits_squeezing
+        self.write_admission == WriteAdmission::Everything || self.awaits_rewrites
     }
 
     pub(super) fn has_stalled_for(&self, time: Duration, now: Instant) -> bool {

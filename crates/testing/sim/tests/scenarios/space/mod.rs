@@ -2,6 +2,7 @@
 
 mod capacity;
 mod cleaning;
+mod fast_fills;
 mod full_cells;
 mod layout;
 mod long_stripes;

@@ -1,0 +1,13 @@
+# A fill got ENOSPC seconds before it would fit
+
+**Found.** An independent test of the known issues at 4c34823a got ENOSPC at 576 of 648 MiB. All of it fitted 3 s later.
+
+**Cause.** New blocks waited only if garbage or open extents could lift the cell above their floor. What encoding would free was counted only for overwrites.
+
+**Fix.** They also wait if that gain would lift it: for 3 s in any case, and for up to a minute while stripes are being built. The gain admits nothing by itself, since its stripes may never find a place.
+
+**Cost.** A write that is refused in the end may learn so later.
+
+**Left.** New blocks do not wait for rebalancing.
+
+**Test.** `a_fill_that_outruns_the_encoder_waits_for_it`.
