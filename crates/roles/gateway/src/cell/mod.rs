@@ -53,6 +53,8 @@ pub struct CellClient {
     lease: Cell<Option<Lease>>,
     /// This is raised when the lease is renewed, and when a volume that depends on it closes.
     pub lease_changed: Signal,
+    /// This is raised when a volume may have missed the news of a move.
+    pub layouts_doubted: Signal,
     settings: Cell<Settings>,
     space: Cell<Space>,
     /// When it was first and last heard that trims of shared blocks lack room, in the latest spell of that.
@@ -87,6 +89,7 @@ impl CellClient {
             counters: RefCell::default(),
             lease: Cell::new(None),
             lease_changed: Signal::default(),
+            layouts_doubted: Signal::default(),
             settings: settings.into(),
             space: space.into(),
             scarcity: Cell::new(None),

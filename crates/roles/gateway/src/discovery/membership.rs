@@ -54,7 +54,8 @@ impl Membership {
     pub(super) fn new(host: &Host, dispatcher: Rc<Dispatcher>, id: CellId, addresses: &[String]) -> Self {
         let controllers = Rc::new(Controllers::new(host, addresses));
         let shared = Arc::new(SharedCell::new(id, ControllerProxy(host.share(controllers.clone()))));
-        let state = CellState { shared: shared.clone(), lease: None, settings_and_space: None, nodes: None };
+        let state =
+            CellState { shared: shared.clone(), lease: None, settings_and_space: None, nodes: None, gaps: 0 };
         dispatcher.update_cell(&state);
         Self {
             host: host.clone(),

@@ -3,7 +3,9 @@
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentNumber, MetadataVersion, NodeId};
-use weir_wire::control::{Extent, ExtentState, Grade, Open, Opened, Origin, Purpose, WriteAdmission};
+use weir_wire::control::{
+    ContinueGrant, Extent, ExtentState, Grade, Open, Opened, Origin, Purpose, Refusal, WriteAdmission,
+};
 
 use super::Extents;
 use super::descriptions::Description;
@@ -149,6 +151,26 @@ impl Extents {
             let _ = self.seal(&[(number, 0)]).await;
         }
         origin
+    }
+
+    /// Fetches every layout again. Returns false if that is to be tried once more.
+    pub async fn refresh_all(&self) -> bool {
+        let (ownership, mut from) = (&self.ownership, ExtentNumber(0));
+        // Before that version, nothing is read without a controller anyway.
+        let gate = Gate::open(ownership.cell.settings().cluster_version).ok();
+        let Some((gate, granted_in)) = gate.zip(ownership.cell.seen()) else { return true };
+        loop {
+            let call =
+                ContinueGrant { gate, volume: ownership.info.id, epoch: ownership.epoch, granted_in, from };
+            let page = match ownership.ask(&call).await {
+                Ok(Ok(page)) => page,
+                Ok(Err(Refusal::NotOwner)) | Err(_) => return true,
+                Ok(Err(_)) => return false,
+            };
+            page.extents.iter().for_each(|extent| self.update(extent));
+            let Some(&(_, next)) = page.continues_at.get() else { return true };
+            from = next;
+        }
     }
 
     /// Fetches an extent's layout again, in case a notification of its repair or encoding has been missed.

@@ -12,6 +12,7 @@ mod client_session;
 mod doubt;
 mod forwarding;
 mod guest_errors;
+mod layouts;
 mod opening;
 mod permit;
 mod routes;
@@ -125,6 +126,9 @@ pub struct Route {
     warm_pages: Cell<WarmPages>,
     /// See [`Self::count_work`].
     work: Cell<u64>,
+    doubts_layouts: Cell<bool>,
+    /// Whether news of a move has come, or been lost, since the last claim was sent.
+    may_have_overtaken_grant: Cell<bool>,
     is_shut: Cell<bool>,
     /// It was shut because the volume goes to another thread.
     has_moved: Cell<bool>,
@@ -164,6 +168,8 @@ impl Route {
             forwarded: tokio::sync::RwLock::default(),
             warm_pages: Cell::default(),
             work: Cell::default(),
+            doubts_layouts: Cell::default(),
+            may_have_overtaken_grant: Cell::default(),
             is_shut: Cell::default(),
             has_moved: Cell::default(),
             was_unused: Cell::default(),
@@ -474,6 +480,7 @@ impl Route {
         // It stays astray if nobody waits for the answer.
         let (earlier, asked_at) = (self.claims.replace(Claims::Astray(session)), self.host.now());
         let former = self.owned().map(|volume| (volume.extents.drawn(), volume));
+        self.may_have_overtaken_grant.set(false);
         let mut claimed = cell.call_about(self.info.id, &claim).await;
         let waited = self.host.now() - asked_at;
         if let Ok(Claimed::Granted(grant)) = &mut claimed
@@ -530,6 +537,9 @@ impl Route {
         self.warm_pages.take();
         if let Owner::Here(old) = self.owner.replace(owner) {
             old.ownership.close();
+        }
+        if self.may_have_overtaken_grant.get() {
+            self.doubt_layouts();
         }
         self.owner_named.raise();
         Ok(Some(session))

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use weir_core::{CellId, ExtentId, NodeId, VolumeId};
 use weir_host::Task;
 use weir_wire::control::{NodeView, Renew, Settings, Space};
@@ -18,6 +19,9 @@ use crate::scheduler::Class;
 /// For this long after a node has failed, its readers need all the time that the spindles can spare.
 const CLEANING_PUT_OFF_FOR: Duration = Duration::from_millis(1500);
 const HOT_EXTENTS_PER_RENEWAL: usize = 256;
+/// Every thread of every gateway asks a new leader for layouts, and must leave it time for claims.
+const REVIEWS_AT_ONCE: usize = 2;
+const BETWEEN_REVIEWS: Duration = Duration::from_millis(500);
 
 /// The gateway's state in a cell. Every shard is sent each new one, in order.
 #[derive(Clone)]
@@ -28,12 +32,16 @@ pub struct CellState {
     pub settings_and_space: Option<(Settings, Space)>,
     /// This is `None` while the gateway is not in the cell.
     pub nodes: Option<Arc<[NodeView]>>,
+    /// How often notifications may have been lost, with a leader or from a full queue.
+    pub gaps: u64,
 }
 
 pub(super) struct KnownCell {
     client: Rc<CellClient>,
     nodes: Option<Arc<[NodeView]>>,
+    gaps: u64,
     _rewarming: Task,
+    _reviewing: Task,
 }
 
 impl Shard {
@@ -47,18 +55,22 @@ impl Shard {
         self.cells.borrow().values().map(|cell| cell.client.clone()).collect()
     }
 
-    pub fn update_cell(&self, CellState { shared, lease, settings_and_space, nodes }: CellState) {
+    pub fn update_cell(&self, CellState { shared, lease, settings_and_space, nodes, gaps }: CellState) {
         let mut cells = self.cells.borrow_mut();
         let known = cells.entry(shared.id).or_insert_with(|| {
             let client = Rc::new(CellClient::new(&self.host, shared, self.labels.clone()));
             let _rewarming = self.host.spawn_scoped(keep_warm(self.routes.clone(), client.clone()));
-            KnownCell { client, nodes: None, _rewarming }
+            let _reviewing = self.host.spawn_scoped(keep_layouts_true(self.routes.clone(), client.clone()));
+            KnownCell { client, nodes: None, gaps, _rewarming, _reviewing }
         });
         let cell = &known.client;
         let has_ended = cell.session().is_some_and(|old| lease.is_none_or(|new| new.session != old));
         cell.set_lease(lease);
         if has_ended {
             self.routes.within(cell).iter().for_each(|route| route.revoke());
+        }
+        if std::mem::replace(&mut known.gaps, gaps) != gaps {
+            self.routes.within(cell).iter().for_each(|route| route.doubt_layouts());
         }
         if let Some((settings, space)) = settings_and_space {
             cell.set_settings(settings);
@@ -127,6 +139,17 @@ impl Shard {
         let cell = self.cell(cell);
         join_all(self.routes.within(&cell).iter().map(|route| route.give_back())).await;
         self.routes.owned_within(&cell).is_empty()
+    }
+}
+
+/// Fetches the layouts whose news may have been missed. A read that fails would do so too, but may find no controller.
+async fn keep_layouts_true(routes: Rc<Routes>, cell: Rc<CellClient>) {
+    loop {
+        cell.layouts_doubted.until(|| routes.within(&cell).iter().any(|route| route.doubts_layouts())).await;
+        routes.host.sleep(BETWEEN_REVIEWS).await;
+        stream::iter(routes.within(&cell))
+            .for_each_concurrent(REVIEWS_AT_ONCE, async |route| route.review_layouts().await)
+            .await;
     }
 }
 

@@ -32,12 +32,10 @@ impl Shard {
         let (host, routes, cell) = (&self.host, &self.routes, self.cell(cell));
         match notification {
             Notification::Moved(id, extent) => {
-                routes.owner_of(id).into_iter().for_each(|volume| volume.extents.update(&extent))
+                routes.get(id).into_iter().for_each(|route| route.note_move(None, &extent))
             }
             Notification::SharedMoved(creator, extent) => {
-                let volumes = routes.owned_within(&cell).into_iter();
-                let sharing = volumes.filter(|volume| volume.extents.creator_of(extent.number) == creator);
-                sharing.for_each(|volume| volume.extents.update(&extent));
+                routes.within(&cell).iter().for_each(|route| route.note_move(Some(creator), &extent))
             }
             Notification::Close(extent) => {
                 if let Some(volume) = routes.owner_of(extent.volume) {

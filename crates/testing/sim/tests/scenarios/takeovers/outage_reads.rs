@@ -1,0 +1,33 @@
+//! Connected guests go on reading without controllers, whatever came before. Times are virtual.
+
+use std::ops::Range;
+
+use weir_core::{Policy, Stripe};
+use weir_sim::{Cluster, Guest, Outcome, Shape};
+
+use super::credit::{BLOCKS, kill_controllers, shape};
+use crate::{MILLISECOND, SECOND};
+
+fn reads(cluster: &Cluster, guest: &Guest<'_>, blocks: Range<u32>) -> bool {
+    let read = |first| cluster.world.try_block_on(10 * SECOND, guest.begin_read(first..first + 8));
+    blocks.step_by(8).all(|first| read(first) == Some(Outcome::Done))
+}
+
+#[test]
+fn all_is_read_although_a_leader_was_lost_with_news_of_moved_extents() {
+    for seed in 0..4 {
+        let cluster =
+            Cluster::new(seed, Shape { encode_after: SECOND, extents_per_grant_page: 5, ..shape(8) });
+        let policy = Policy::new(3, Some(Stripe::new(3, 2).unwrap())).unwrap();
+        let guest = cluster.attach(&cluster.create_volume("disk", 8 * BLOCKS, policy, false), 0);
+        guest.write(0..8 * BLOCKS);
+        while cluster.extents().iter().all(|extent| extent.nodes.len() == 3) {
+            cluster.world.run_for(MILLISECOND);
+        }
+        kill_controllers(&cluster);
+        cluster.heal();
+        cluster.world.run_for(90 * SECOND);
+        kill_controllers(&cluster);
+        assert!(reads(&cluster, &guest, 0..8 * BLOCKS), "seed {seed}");
+    }
+}
