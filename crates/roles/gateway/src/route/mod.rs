@@ -12,6 +12,7 @@ mod client_session;
 mod doubt;
 mod forwarding;
 mod guest_errors;
+mod inquiries;
 mod layouts;
 mod opening;
 mod permit;
@@ -94,8 +95,9 @@ pub struct Route {
     info: VolumeInfo,
     pub limits: Rc<VolumeLimits>,
     owner: RefCell<Owner>,
-    /// This is raised when the controller has named an owner.
+    /// This is raised when the controller has named an owner, or a doubt about one has ended.
     owner_named: Signal,
+    doubts_owner: Cell<bool>,
     forwarding: Outage,
     log_errors_at: Cell<Instant>,
     /// This is held for each claim and release, so that we never give up an epoch that we are about to hear of.
@@ -147,6 +149,7 @@ impl Route {
             limits: Rc::default(),
             owner: RefCell::new(Owner::Unknown),
             owner_named: Signal::default(),
+            doubts_owner: Cell::default(),
             forwarding: Outage::default(),
             log_errors_at: Cell::default(),
             claiming: tokio::sync::Mutex::default(),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use weir_core::{Policy, Stripe};
-use weir_sim::{Cluster, Guest, Outcome, Shape};
+use weir_sim::{Cluster, Guest, Machine, Outcome, Shape};
 
 use super::credit::{BLOCKS, kill_controllers, shape};
 use crate::{MILLISECOND, SECOND};
@@ -30,4 +30,20 @@ fn all_is_read_although_a_leader_was_lost_with_news_of_moved_extents() {
         kill_controllers(&cluster);
         assert!(reads(&cluster, &guest, 0..8 * BLOCKS), "seed {seed}");
     }
+}
+
+#[test]
+fn a_forwarding_gateway_finds_the_owner_again_after_their_link_was_dead() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = crate::replicated(&cluster, 3, BLOCKS);
+    let (_writer, reader) = (super::credit::writer(&cluster, &volume), cluster.attach(&volume, 1));
+    reader.verify(0..8);
+    kill_controllers(&cluster);
+    cluster.partition(Machine::Gateway(0), Machine::Gateway(1));
+    (0..5).for_each(|node| cluster.partition(Machine::Gateway(1), Machine::Node(node)));
+    let mut read = Box::pin(reader.begin_read(0..8));
+    assert_eq!(cluster.world.try_block_on(20 * SECOND, &mut read), None);
+    cluster.heal();
+    kill_controllers(&cluster);
+    assert_eq!(cluster.world.try_block_on(20 * SECOND, read), Some(Outcome::Done));
 }
