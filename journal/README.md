@@ -363,3 +363,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-small-untruths-of-the-api](bug-small-untruths-of-the-api.md): a detach of a deleted volume failed, and a reservation was shown as larger than its volume
 - [bug-stale-layouts](bug-stale-layouts.md): after a failover, old data could not be read in a later outage
 - [bug-forgotten-owner](bug-forgotten-owner.md): without controllers, one busy answer stopped a forwarding gateway
+- [bug-reader-without-an-owner](bug-reader-without-an-owner.md): without controllers, a reader stopped if its volume had no owner, or the owner let go

@@ -1,10 +1,18 @@
 //! Asks who owns a volume, without giving up what is known. Only a controller could name an owner again.
 
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
-use weir_core::Epoch;
+use weir_core::{Epoch, ExtentId, ExtentNumber};
+use weir_wire::control::Describe;
 
-use super::{BETWEEN_INQUIRIES, Route};
+use super::{BETWEEN_INQUIRIES, Owner, Route};
+
+/// A guest that is starting sends its first request sooner, so the volume goes to its gateway and not to a standby.
+const CLAIMED_AFTER: Duration = Duration::from_secs(2);
+/// Each standby of an NVMe host asks this often.
+const OWNER_CHECKED_EVERY: Duration = Duration::from_secs(15);
 
 impl Route {
     /// Call this when the owner under that epoch has not taken a request. It may only be busy, so it is forgotten only
@@ -34,6 +42,43 @@ impl Route {
                 .host
                 .timeout(BETWEEN_INQUIRIES, self.owner_named.until(|| !self.doubts_owner.get()))
                 .await;
+        }
+    }
+
+    /// Whether a controller answers now. A volume that is closed before that is known may be served by nobody for a whole
+    /// outage.
+    pub(super) async fn could_pass_on(&self) -> bool {
+        let call = Describe { extent: ExtentId { volume: self.info.id, number: ExtentNumber(0) } };
+        let mut answer = pin!(async { self.cell.controllers.call(&call).await });
+        while self.cell.is_controller_prompt() {
+            if self.host.timeout(BETWEEN_INQUIRIES, &mut answer).await.is_ok() {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Sees to it that a volume whose clients rest has an owner, and that we know it. Their next request may find no
+    /// controller. This is called a few times a second.
+    pub fn keep_owner_known(self: &Rc<Self>) {
+        let now = self.host.now();
+        if self.owned().is_some()
+            || !self.has_clients()
+            || self.has_heard_from_owner(now)
+            || self.claiming.try_lock().is_err()
+        {
+            return self.unsure_since.set(None);
+        }
+        let since = self.unsure_since.get().unwrap_or(now);
+        self.unsure_since.set(Some(since));
+        let patience = match self.usable_owner() {
+            Owner::Elsewhere(..) => OWNER_CHECKED_EVERY,
+            Owner::Here(_) | Owner::Unknown => CLAIMED_AFTER,
+        };
+        if now - since >= patience && self.cell.is_controller_prompt() {
+            self.unsure_since.set(None);
+            let route = self.clone();
+            self.host.spawn(async move { route.adopt().await });
         }
     }
 }

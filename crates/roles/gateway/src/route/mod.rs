@@ -98,6 +98,8 @@ pub struct Route {
     /// This is raised when the controller has named an owner, or a doubt about one has ended.
     owner_named: Signal,
     doubts_owner: Cell<bool>,
+    /// See [`Self::keep_owner_known`].
+    unsure_since: Cell<Option<Instant>>,
     forwarding: Outage,
     log_errors_at: Cell<Instant>,
     /// This is held for each claim and release, so that we never give up an epoch that we are about to hear of.
@@ -150,6 +152,7 @@ impl Route {
             owner: RefCell::new(Owner::Unknown),
             owner_named: Signal::default(),
             doubts_owner: Cell::default(),
+            unsure_since: Cell::default(),
             forwarding: Outage::default(),
             log_errors_at: Cell::default(),
             claiming: tokio::sync::Mutex::default(),

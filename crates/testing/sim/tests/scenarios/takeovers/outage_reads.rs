@@ -47,3 +47,39 @@ fn a_forwarding_gateway_finds_the_owner_again_after_their_link_was_dead() {
     kill_controllers(&cluster);
     assert_eq!(cluster.world.try_block_on(20 * SECOND, read), Some(Outcome::Done));
 }
+
+#[test]
+fn a_reader_goes_on_when_the_last_client_at_the_owner_has_left() {
+    for delay in [MILLISECOND, 5 * SECOND] {
+        let cluster = Cluster::new(1, shape(5));
+        let volume = crate::replicated(&cluster, 3, BLOCKS);
+        let (writer, reader) = (super::credit::writer(&cluster, &volume), cluster.attach(&volume, 1));
+        reader.verify(0..8);
+        drop(writer);
+        cluster.world.run_for(SECOND);
+        kill_controllers(&cluster);
+        cluster.world.run_for(delay);
+        assert!(reads(&cluster, &reader, 0..BLOCKS), "after {delay:?}");
+    }
+}
+
+#[test]
+fn a_guest_that_has_only_connected_can_read() {
+    let cluster = Cluster::new(1, shape(5));
+    let guest = cluster.attach(&crate::replicated(&cluster, 3, BLOCKS), 0);
+    cluster.world.run_for(10 * SECOND);
+    kill_controllers(&cluster);
+    assert!(reads(&cluster, &guest, 0..BLOCKS));
+}
+
+#[test]
+fn a_resting_reader_can_read_although_the_owner_that_it_knew_has_stopped() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = crate::replicated(&cluster, 3, BLOCKS);
+    let (_writer, reader) = (super::credit::writer(&cluster, &volume), cluster.attach(&volume, 1));
+    reader.verify(0..8);
+    cluster.stop_gateway(0);
+    cluster.world.run_for(30 * SECOND);
+    kill_controllers(&cluster);
+    assert!(reads(&cluster, &reader, 0..BLOCKS));
+}
