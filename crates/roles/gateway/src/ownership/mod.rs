@@ -273,12 +273,13 @@ impl Ownership {
     }
 
     /// Returns the session's credit while no controller answers, if the log may use it. A store that is recovered may lack an
-    /// unsaved grant, so nothing is written under one.
+    /// unsaved grant, so nothing is written under one. Pressure on room does not matter, since the leader recalls a credit that
+    /// no longer fits.
     pub fn credit(&self) -> Option<Arc<Account>> {
         let may_draw = self.cell.are_controllers_away()
             && self.phase() == Phase::Serving
             && self.is_leased()
-            && self.has_ample_room()
+            && self.takes_new_blocks()
             && self.cell.shared.unsaved_grants().is_empty();
         may_draw.then(|| self.cell.shared.wallet.account_of(self.session)).flatten()
     }

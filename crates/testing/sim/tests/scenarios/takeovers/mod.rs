@@ -9,6 +9,7 @@ mod hand_over;
 mod late_claims;
 mod lost_log_tail;
 mod outage_reads;
+mod outage_writes;
 mod ownership;
 mod restarts;
 mod waits;
