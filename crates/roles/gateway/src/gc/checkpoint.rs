@@ -191,6 +191,36 @@ impl Checkpointer {
     /// stored that are not.
     pub async fn checkpoint(&self) -> Result<(), IoError> {
         let _lock = self.lock().await;
+        self.checkpoint_under_lock().await
+    }
+
+    /// Waits for the `commit` of a cut, whose caller holds the lock. If the controllers are away, pages are stored meanwhile
+    /// as memory needs it. That deletes nothing, since nobody can tell which extents are the snapshot's by now.
+    pub(super) async fn finish_cut(
+        &self,
+        commit: impl Future<Output = Result<(), IoError>>,
+    ) -> Result<(), IoError> {
+        let (mut commit, mut uncommitted) = (pin!(commit), 0);
+        loop {
+            if let Either::Left((answer, _)) = select(commit.as_mut(), pin!(self.another_is_needed(()))).await
+            {
+                break answer?;
+            }
+            let _permit = self.scheduler.admit_metadata(self.ownership.info.size_bytes).await;
+            self.check_sound()?;
+            let begun = Begun { deletable: Vec::new(), ..self.begin(self.log.applied()) };
+            self.store(begun, Destination::Log).await?;
+            uncommitted += 1;
+        }
+        self.note_committed();
+        if uncommitted > 0 {
+            self.checkpoint_under_lock().await?;
+            (0..uncommitted).for_each(|_| self.note_committed());
+        }
+        Ok(())
+    }
+
+    async fn checkpoint_under_lock(&self) -> Result<(), IoError> {
         let mut uncommitted: Option<Commit> = None;
         loop {
             let permit = self.scheduler.admit_metadata(self.ownership.info.size_bytes).await;

@@ -151,14 +151,15 @@ impl Cutter {
         };
         let is_snapshot = is_in_step && !remainder.has_overflowed();
         drop(remainder);
-        self.log.sealed_below(start.extent()).await;
-        self.extents.seals_saved().await?;
-        if is_snapshot {
-            self.commit_cut(order.id, start.extent(), commit).await?;
-        } else {
-            self.ownership.change(&commit).await?;
-        }
-        self.checkpointer.note_committed();
+        let committed = async {
+            self.log.sealed_below(start.extent()).await;
+            self.extents.seals_saved().await?;
+            match is_snapshot {
+                true => self.commit_cut(order.id, start.extent(), commit).await,
+                false => self.ownership.change(&commit).await,
+            }
+        };
+        self.checkpointer.finish_cut(committed).await?;
         self.failures.update(|failures| if is_snapshot { 0 } else { failures + 1 });
         Ok(if is_snapshot { Attempt::Committed } else { Attempt::Failed })
     }

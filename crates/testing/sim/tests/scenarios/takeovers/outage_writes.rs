@@ -1,9 +1,9 @@
 //! Connected guests go on writing without controllers, whatever came before. Times are virtual.
 
-use weir_sim::{Cluster, Shape};
+use weir_sim::{Cluster, Outcome, Shape};
 
 use super::credit::{BLOCKS, credit_bytes, kill_controllers, rewrites, shape, writer};
-use crate::{SECOND, copies};
+use crate::{MILLISECOND, SECOND, copies};
 
 #[test]
 fn credit_is_used_although_another_volume_has_no_failure_domain_to_spare() {
@@ -15,4 +15,33 @@ fn credit_is_used_although_another_volume_has_no_failure_domain_to_spare() {
     assert!(credit_bytes(&cluster) > 0);
     kill_controllers(&cluster);
     assert!((0..4).all(|_| rewrites(&cluster, &guest)));
+}
+
+#[test]
+fn scattered_writes_go_on_at_whatever_moment_of_a_snapshot_the_controllers_are_lost() {
+    for delay in (0..24).map(|step| step * MILLISECOND / 2) {
+        let cluster = Cluster::new(1, Shape { map_cache_bytes: 64 << 10, ..shape(7) });
+        let volume = crate::replicated(&cluster, 3, 400 * BLOCKS);
+        let guest = writer(&cluster, &volume);
+        guest.write(0..BLOCKS);
+        let mut taking = Box::pin(cluster.begin_snapshot(std::slice::from_ref(&volume), "s"));
+        let taken = cluster.world.try_block_on(delay, &mut taking);
+        kill_controllers(&cluster);
+        let scattered = || (0..volume.blocks).step_by(BLOCKS as usize).map(|block| block..block + 1);
+        assert!(rewrites(&cluster, &guest), "after {delay:?}");
+        for blocks in scattered() {
+            let outcome = cluster.world.try_block_on(2 * SECOND, guest.begin_write(blocks));
+            assert_eq!(outcome, Some(Outcome::Done), "after {delay:?}");
+            cluster.world.run_for(20 * MILLISECOND);
+        }
+        cluster.heal();
+        let taken = taken.unwrap_or_else(|| cluster.wait("the snapshot", taking));
+        assert!(rewrites(&cluster, &guest), "after {delay:?}");
+        cluster.process(weir_sim::Machine::Gateway(0)).lose_power();
+        let reader = cluster.attach(&volume, 1);
+        scattered().chain(Some(0..BLOCKS)).for_each(|blocks| reader.verify(blocks));
+        if let Ok(taken) = taken {
+            cluster.attach(&cluster.clone_snapshot(&taken[0], "clone"), 1).verify(0..2 * BLOCKS);
+        }
+    }
 }
