@@ -366,3 +366,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-reader-without-an-owner](bug-reader-without-an-owner.md): without controllers, a reader stopped if its volume had no owner, or the owner let go
 - [bug-credit-under-pressure](bug-credit-under-pressure.md): a gateway did not use the credit that status showed
 - [bug-snapshot-blocks-credit](bug-snapshot-blocks-credit.md): a snapshot that was under way stopped writes on credit
+- [bug-look-stops-writes](bug-look-stops-writes.md): a look at a volume stopped its guest's writes in a later outage
