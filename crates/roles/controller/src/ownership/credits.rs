@@ -52,6 +52,8 @@ struct Holder {
 pub struct Credits {
     all: BTreeMap<SessionId, OpenCredit>,
     pub review_at: Instant,
+    /// The number of copies and the share of a session for whose credit no room has just been found.
+    pub left_out: Option<(u8, u64)>,
 }
 
 impl Deref for Credits {
@@ -118,7 +120,7 @@ impl OpenCredit {
 impl Credits {
     pub fn new(records: BTreeMap<SessionId, CreditRecord>) -> Self {
         let open = |(id, record)| (id, OpenCredit::new(record, None));
-        Self { all: records.into_iter().map(open).collect(), review_at: Instant::default() }
+        Self { all: records.into_iter().map(open).collect(), review_at: Instant::default(), left_out: None }
     }
 
     pub fn groups(&self) -> impl Iterator<Item = &Group> + Clone {

@@ -140,7 +140,7 @@ impl SpaceAccounts {
     }
 
     /// Places a credit for each number of copies and share that is `wanted`, beside those that have been `given`. One that
-    /// does not fit gets no groups.
+    /// does not fit gets no groups. All are made smaller if that leaves fewer without.
     pub fn place_credits<'a>(
         &mut self,
         cx: &Context,
@@ -149,7 +149,20 @@ impl SpaceAccounts {
         wanted: &[(u8, u64)],
     ) -> Vec<Vec<Group>> {
         self.cover_check.due = cx.now;
-        self.with_groups(given, QUARTERS_WHEN_GIVEN, |space| space.place_each(cx, (nodes, volumes), wanted))
+        let left_out = |placed: &[Vec<Group>]| placed.iter().filter(|groups| groups.is_empty()).count();
+        self.with_groups(given, QUARTERS_WHEN_GIVEN, |space| {
+            let mut best = space.place_each(cx, (nodes, volumes), wanted);
+            for divisor in [2, 4] {
+                if left_out(&best) > 0 {
+                    let less =
+                        Vec::from_iter(wanted.iter().map(|&(copies, bytes)| (copies, bytes / divisor)));
+                    best = std::cmp::min_by_key(best, space.place_each(cx, (nodes, volumes), &less), |it| {
+                        left_out(it)
+                    });
+                }
+            }
+            best
+        })
     }
 
     fn place_each(

@@ -268,6 +268,7 @@ impl ControllerState {
             let needs = self.needs();
             self.end_outdated_credits(&holders, &needs);
             self.give_credits(&holders, needs);
+            self.make_room_for_credit();
         }
     }
 
@@ -362,11 +363,13 @@ impl ControllerState {
         };
         let due = Vec::from_iter(needs.into_iter().filter(is_due).take(MOST_PER_STEP));
         if due.is_empty() {
+            self.credits.left_out = None;
             return;
         }
         let wanted = Vec::from_iter(due.iter().map(|(_, need)| (need.copies, need.share_bytes)));
         let placed =
             self.space.place_credits(&self.cx, (&self.nodes, &self.volumes), self.credits.groups(), &wanted);
+        let left_out = wanted.iter().zip(&placed).find(|(_, groups)| groups.is_empty()).map(|(&it, _)| it);
         for ((id, Need { share_bytes, widened, .. }), groups) in due.into_iter().zip(placed) {
             if groups.is_empty() {
                 continue;
@@ -392,6 +395,24 @@ impl ControllerState {
             );
             self.credits.give(&mut self.cx, &mut self.sessions, id, record, ticket);
         }
+        self.credits.left_out = left_out;
+    }
+
+    /// Ends the largest credit, if its room would do both for its own session and for one that has been left out.
+    fn make_room_for_credit(&mut self) -> Option<()> {
+        let left_out = self.credits.left_out.take()?;
+        self.credits.values().all(|open| !open.record.is_ending).then_some(())?;
+        let (&id, largest) = self.credits.iter().max_by_key(|(_, open)| open.record.credit.bytes())?;
+        self.sessions.get(&id)?.steady_for(self.cx.now)?;
+        let wanted =
+            [left_out, (largest.record.credit.groups.first()?.nodes.len() as u8, largest.record.share_bytes)];
+        let others = self
+            .credits
+            .iter()
+            .filter(|&(&other, _)| other != id)
+            .flat_map(|(_, open)| &open.record.credit.groups);
+        let trial = self.space.place_credits(&self.cx, (&self.nodes, &self.volumes), others, &wanted);
+        trial.iter().all(|groups| !groups.is_empty()).then(|| self.end_credit(id, "another gateway has none"))
     }
 
     pub(super) fn unread_notes_warning(&self) -> Option<Warning> {

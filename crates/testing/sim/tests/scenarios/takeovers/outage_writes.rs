@@ -69,3 +69,21 @@ fn a_guest_that_has_only_read_so_far_can_write() {
     kill_controllers(&cluster);
     assert!(rewrites(&cluster, &guest), "the first write has waited");
 }
+
+#[test]
+fn every_gateway_gets_credit_if_their_guests_start_one_after_another_on_unequal_nodes() {
+    for gateways in 3..9 {
+        let sizes = Shape::of_mebibytes(&[100, 100, 100, 100, 200, 200, 200, 200, 1200, 1200, 1200]);
+        let cluster = Cluster::new(1, Shape { capacities: sizes.capacities, gateways, ..shape(11) });
+        let start = |gateway| {
+            let volume = cluster.create_volume(&format!("v{gateway}"), BLOCKS, copies(3), false);
+            let guest = cluster.attach(&volume, gateway);
+            guest.write(0..1);
+            cluster.world.run_for(5 * SECOND);
+            guest
+        };
+        let guests = Vec::from_iter((0..gateways).map(start));
+        kill_controllers(&cluster);
+        assert!(guests.iter().all(|guest| rewrites(&cluster, guest)), "{gateways} gateways");
+    }
+}

@@ -1,0 +1,13 @@
+# On unequal nodes, some gateways got no credit
+
+An independent test of the control plane at 4c34823a found this. Guests started one after another in an empty cell of unequal nodes. In an outage two of five could not write, although status showed credit.
+
+**Cause.** Earlier credits are kept while they are near their shares, and on unequal nodes their groups can cost twice their size. Not even a quarter of the next one fitted, and every review passed over that session.
+
+**Fix.** Credits that are placed together are all halved, up to twice, if that leaves fewer sessions out. If one is still left out, the largest credit is ended, but only when a trial shows that its room would do for both. Without that trial, a session that can have no credit at all would have the others' replaced for ever.
+
+**Cost.** A credit may be smaller than its share. While a session is left out, each review places credit up to six times.
+
+**What is left.** Status shows only the sum of all credit, and does not name a gateway that has none.
+
+**Test.** `every_gateway_gets_credit_if_their_guests_start_one_after_another_on_unequal_nodes` in [`outage_writes.rs`](../crates/testing/sim/tests/scenarios/takeovers/outage_writes.rs).
