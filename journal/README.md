@@ -368,3 +368,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-snapshot-blocks-credit](bug-snapshot-blocks-credit.md): a snapshot that was under way stopped writes on credit
 - [bug-look-stops-writes](bug-look-stops-writes.md): a look at a volume stopped its guest's writes in a later outage
 - [bug-gateway-without-credit](bug-gateway-without-credit.md): on unequal nodes, some gateways got no credit
+- [bug-credit-strands-space](bug-credit-strands-space.md): writes on credit took twice their size of the free space

@@ -28,6 +28,8 @@ const MOST_GROUPS: usize = 96;
 const LEAST_GROUP_BYTES: u64 = slot::piece_bytes(64);
 /// A node gets no group that would be so many times smaller than another node could take.
 const MOST_GROUP_RATIO: u64 = 16;
+/// One part in so many of a credit is to outlast any one failure domain, even if that strands free space.
+const LEAST_OUTLASTING: u64 = 8;
 /// One node may fill up while the levels stay as they are.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 
@@ -190,7 +192,8 @@ impl SpaceAccounts {
         placed
     }
 
-    /// Each group goes round the failure domains that the others use most, so that about half outlast any one of them.
+    /// Each group goes round the failure domains that the others use most, so that about half outlast any one of them. It goes
+    /// round fewer if it would otherwise take more of the free space than its size, as one on small nodes does.
     fn choose_groups(
         &mut self,
         cx: &Context,
@@ -215,19 +218,32 @@ impl SpaceAccounts {
             let room_on = |id| (self.map.free_bytes_on(id) / 4).min(most_bytes);
             let most_room = nodes.ids().map(room_on).max().unwrap_or(0);
             let is_used_up = |id| room_on(id) < LEAST_GROUP_BYTES.max(most_room / MOST_GROUP_RATIO);
-            let chosen = (0..=most_used.len().min(copies.into())).rev().find_map(|count| {
+            let given_bytes = bytes - left_bytes;
+            let must_go_round = most_used
+                .first()
+                .is_some_and(|domain| (given_bytes - uses[domain]) * LEAST_OUTLASTING < given_bytes);
+            let candidates = (0..=most_used.len().min(copies.into())).rev().filter_map(|count| {
                 let is_avoided =
                     |&id: &NodeId| is_used_up(id) || most_used[..count].contains(&&*nodes[id].domain);
                 let avoid = &Vec::from_iter(nodes.ids().filter(is_avoided));
-                self.map.place(Request { avoid, ..Request::new(scheme, piece_bytes) }, &mut rng).ok()
+                let chosen =
+                    self.map.place(Request { avoid, ..Request::new(scheme, piece_bytes) }, &mut rng).ok()?;
+                let piece_bytes = chosen.iter().copied().map(room_on).fold(left_bytes, u64::min);
+                Some((count, Group { piece_bytes, nodes: chosen.to_vec() }))
             });
-            let Some(chosen) = chosen else { break };
-            let group = Group {
-                piece_bytes: chosen.iter().copied().map(room_on).fold(left_bytes, u64::min),
-                nodes: chosen.to_vec(),
-            };
+            let free_bytes = self.map.free_bytes(scheme);
+            let chosen = Vec::from_iter(candidates).into_iter().find(|(count, group)| {
+                let left = |space: &mut Self| space.map.free_bytes(scheme);
+                *count <= usize::from(must_go_round)
+                    || self.with_groups([group].into_iter(), QUARTERS_WHEN_GIVEN, left)
+                        + taken(group)
+                        + taken(group) / 16
+                        >= free_bytes
+            });
+            let Some((_, group)) = chosen else { break };
             if group.piece_bytes >= LEAST_GROUP_BYTES {
-                chosen
+                group
+                    .nodes
                     .iter()
                     .for_each(|&id| *uses.entry(&nodes[id].domain).or_default() += group.piece_bytes);
                 left_bytes -= group.piece_bytes;

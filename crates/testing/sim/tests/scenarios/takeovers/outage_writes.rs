@@ -87,3 +87,20 @@ fn every_gateway_gets_credit_if_their_guests_start_one_after_another_on_unequal_
         assert!(guests.iter().all(|guest| rewrites(&cluster, guest)), "{gateways} gateways");
     }
 }
+
+#[test]
+fn writes_on_credit_take_no_more_of_the_free_space_on_unequal_nodes_than_their_size() {
+    let sizes = Shape::of_mebibytes(&[24, 24, 24, 24, 48, 48, 48, 48, 288, 288, 288]);
+    let cluster = Cluster::new(1, Shape { controllers: 3, ..sizes });
+    let volume = crate::replicated(&cluster, 3, 100_000);
+    let guest = writer(&cluster, &volume);
+    let free_blocks = || (cluster.status().free_bytes["3"] >> 12) as u32;
+    let (before, written) = (free_blocks(), (credit_bytes(&cluster) >> 12) as u32 / 4 * 3);
+    kill_controllers(&cluster);
+    guest.write(BLOCKS..BLOCKS + written);
+    cluster.heal();
+    cluster.wait_until("the notes", || free_blocks() + written / 2 < before);
+    guest.write(0..1);
+    let taken = before - free_blocks();
+    assert!(taken < written / 10 * 11, "{written} blocks have taken {taken} of {before}");
+}
