@@ -369,3 +369,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-look-stops-writes](bug-look-stops-writes.md): a look at a volume stopped its guest's writes in a later outage
 - [bug-gateway-without-credit](bug-gateway-without-credit.md): on unequal nodes, some gateways got no credit
 - [bug-credit-strands-space](bug-credit-strands-space.md): writes on credit took twice their size of the free space
+- [bug-maintenance-of-recorders](bug-maintenance-of-recorders.md): maintenance was accepted for nodes without which nothing could be saved

@@ -40,6 +40,15 @@ impl Membership {
     fn can_do_without(&self, volumes: &Volumes, extents: &Extents, id: NodeId) -> Result<(), AdminError> {
         self.check_others_take_writes(volumes, id)?;
         let is_away = |node: &Node| !node.is_up() || node.is_unchecked() || node.record.maintenance.is_some();
+        let name = self[id].name();
+        if self.could_save(|node| !is_away(node))
+            > self.could_save(|node| !is_away(node) && node.name() != name)
+        {
+            return Err(refusal!(
+                TooFewFailureDomains,
+                "too few of the nodes that record the metadata would be left"
+            ));
+        }
         let stays = |&&piece: &&Piece| piece.node != id && self.is_good(piece) && !is_away(&self[piece.node]);
         let layouts = self.extents_at_risk(id, is_away).into_iter().map(|extent| &extents[&extent].layout);
         match layouts

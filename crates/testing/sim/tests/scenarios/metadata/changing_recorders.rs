@@ -191,3 +191,20 @@ fn a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_r
         assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "seed {seed}");
     }
 }
+
+#[test]
+fn nodes_whose_maintenance_has_been_accepted_can_all_be_stopped_at_once() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    cluster.attach(&crate::replicated(&cluster, 2, 8), 0).verify(0..1);
+    cluster.world.run_for(10 * SECOND);
+    // Recorders that have just restarted cannot be replaced for some seconds.
+    (0..5).for_each(|node| cluster.restart(Node(node)));
+    cluster.world.run_for(3 * SECOND);
+    let is_accepted = |&node: &usize| {
+        cluster.ask(&MaintainNode { name: Node(node).to_string(), period: 3600 * SECOND }).is_ok()
+    };
+    let spared = Vec::from_iter((0..3).filter(is_accepted));
+    assert!(spared.len() >= 2, "{spared:?}");
+    kill(&cluster, &spared);
+    assert!(saves_changes(&cluster));
+}
