@@ -8,6 +8,8 @@ An independent test of the control plane at 4c34823a found this. During an outag
 
 **Rejected.** Forgetting only while renewals are prompt would leave the first second of every outage exposed.
 
+**A first attempt failed.** It asked only who the owner was. But an owner also turns away an attachment's superseded connection, which used to learn that by claiming again. An NVMe host that changed paths then waited for ever. So the inquiry names the writer.
+
 **Cost.** While a slow controller is being asked, requests may try a dead owner once more every 0.2 s.
 
 **Test.** `a_forwarding_gateway_finds_the_owner_again_after_their_link_was_dead` in [`outage_reads.rs`](../crates/testing/sim/tests/scenarios/takeovers/outage_reads.rs).

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use weir_core::{Epoch, ExtentId, ExtentNumber};
 use weir_wire::control::Describe;
+use weir_wire::writers::ConnectionId;
 
 use super::{BETWEEN_INQUIRIES, Owner, Route};
 
@@ -17,7 +18,9 @@ const OWNER_CHECKED_EVERY: Duration = Duration::from_secs(15);
 impl Route {
     /// Call this when the owner under that epoch has not taken a request. It may only be busy, so it is forgotten only
     /// if a controller that gives leases does not name it. Its epoch and its lease make it safe to go on trying it.
-    pub(super) async fn doubt_owner(self: &Rc<Self>, failed: Epoch) {
+    ///
+    /// The owner also turns away a `writer` that has been superseded, which only that writer's claim brings to light.
+    pub(super) async fn doubt_owner(self: &Rc<Self>, failed: Epoch, writer: Option<ConnectionId>) {
         if !self.is_owner_elsewhere(failed) {
             return;
         }
@@ -27,7 +30,7 @@ impl Route {
             self.host.spawn(async move {
                 let _claiming = route.claiming.lock().await;
                 if route.is_owner_elsewhere(failed) {
-                    match route.claim_for_request(None).await {
+                    match route.claim_for_request(writer).await {
                         Ok(Some(_)) => {}
                         Ok(None) if !route.cell.is_controller_prompt() => {}
                         Ok(None) | Err(_) => route.forget_owner(failed),
