@@ -84,6 +84,16 @@ fn a_migration_that_is_aborted_leaves_the_source_writing() {
 }
 
 #[test]
+fn a_migration_whose_target_has_gone_is_aborted_without_being_named() {
+    let (cluster, mut source) = with_a_vm();
+    let target = Vm::start(&cluster, "disk", "g1", "--migrate");
+    target.hang_up(&cluster, 1);
+    assert_eq!(cluster.json("volume detach disk --abort-migration")["detached_from"], json!(["g1"]));
+    assert!(!target.writes_on_a_new_connection(&cluster));
+    assert!(source.write());
+}
+
+#[test]
 fn no_abort_ends_the_attachment_of_a_guest_that_has_not_written_since_it_migrated() {
     let (cluster, vm) = after_a_quiet_migration();
     let failed = Vm::start(&cluster, "disk", "g0", "--migrate");
