@@ -313,6 +313,9 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-deleted-volume-served-on](bug-deleted-volume-served-on.md): a volume that had been deleted by force went on taking writes
 - [bug-clone-of-a-namesake](bug-clone-of-a-namesake.md): a repeated `PUT` confirmed the clone of an earlier snapshot of the same name
 - [bug-one-token-on-two-volumes](bug-one-token-on-two-volumes.md): one attachment's key could count for another's with the same token
+- [bug-old-size-under-a-new-lease](bug-old-size-under-a-new-lease.md): a gateway that returned after a growth told the old size
+- [bug-ended-migration-gives-up-a-guest](bug-ended-migration-gives-up-a-guest.md): ending a migration let a waiting guest's volume be deleted
+- [bug-refused-deletion-disconnects](bug-refused-deletion-disconnects.md): a refused forced deletion disconnected the guest, and said that nothing had changed
 - [bug-dead-gateway-holds-a-detached-volume](bug-dead-gateway-holds-a-detached-volume.md): a dead gateway kept a detached volume from being rolled back or deleted
 - [bug-nvme-hosts-take-turns](bug-nvme-hosts-take-turns.md): two NVMe hosts wrote through one attachment, and nothing warned
 - [bug-overlapping-writes-and-a-dead-link](bug-overlapping-writes-and-a-dead-link.md): one dead link disconnected a shared volume's writer whose own writes overlapped

@@ -11,4 +11,8 @@ The records are held and not failed, so a lease that comes back costs the guest 
 
 **Cost.** The log's writer reads the clock once more whenever something is queued. That was not measured.
 
+**What is left.** An independent test of the fences showed at fc846ff0 that a write which is already in the gateway's sockets can still land after the detach, if the gateway was cut off from the nodes too.
+The detach fences no node. Any read in between does, so no reader sees the block change. A fix would have the detach wait until a new owner or the controller has fenced the log. That has not been tried.
+`writers::fences::a_write_that_is_on_its_way_to_the_nodes_does_not_land_after_a_detach` shows it, and is expected to fail.
+
 **Test.** `writers::ended_rights`, in the simulator.

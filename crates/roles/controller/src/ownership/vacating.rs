@@ -23,6 +23,7 @@ const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
 pub struct Vacating {
     volumes: BTreeSet<VolumeId>,
     pub(super) canvass: Canvass,
+    had_gateways: bool,
     began: Instant,
     wanted_at: Instant,
 }
@@ -44,7 +45,8 @@ impl Volumes {
         let as_deleted = |&id: &VolumeId| VolumeInfo { is_deleted: true, ..self[id].record.info.clone() };
         let serving = volumes.iter().flat_map(|&id| self.sessions_serving(sessions, id));
         let canvass = Canvass::new(poll, volumes.iter().map(as_deleted).collect(), None, serving);
-        self.vacatings.push(Vacating { volumes, canvass, began: cx.now, wanted_at: cx.now });
+        let had_gateways = !canvass.is_complete();
+        self.vacatings.push(Vacating { volumes, canvass, had_gateways, began: cx.now, wanted_at: cx.now });
         self.pursue_vacatings(cx, sessions);
     }
 
@@ -59,6 +61,13 @@ impl Volumes {
     /// Call this when the volume has been deleted, since it may be brought back at once.
     pub(super) fn forget_vacating(&mut self, id: VolumeId) {
         self.vacatings.iter_mut().for_each(|it| _ = it.volumes.remove(&id));
+    }
+
+    /// Lets the volumes be opened again, and returns whether clients of theirs may have been disconnected.
+    pub fn call_off_vacating(&mut self, ids: &[VolumeId]) -> bool {
+        let had_gateways = ids.iter().filter_map(|&id| self.vacating_of(id)).any(|it| it.had_gateways);
+        ids.iter().for_each(|&id| self.forget_vacating(id));
+        had_gateways
     }
 
     fn vacating_of(&self, id: VolumeId) -> Option<&Vacating> {

@@ -94,11 +94,13 @@ pub async fn once_vacated(
         hold_while(leader, |state| !state.are_vacated(&ids)).await;
         awaited = vacate();
     }
-    match awaited {
-        Ok(Some(_)) => Err(NotActive),
-        Ok(None) => leader.confirmed(leader.decide(delete)).await,
-        Err(refusal) => leader.confirmed(Err(refusal)).await,
-    }
+    let outcome = match awaited {
+        Ok(Some(_)) => return Err(NotActive),
+        Ok(None) => leader.decide(delete),
+        Err(refusal) => Err(refusal),
+    };
+    let refuse = |why| leader.decide(|state| state.refuse_forced_deletion(&ids, why));
+    leader.confirmed(outcome.map_err(refuse)).await
 }
 
 /// A deletion or an undeletion that is not ready is left out, so that it does not hold up the directory's other changes.

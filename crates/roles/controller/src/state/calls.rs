@@ -2,6 +2,8 @@
 //!
 //! The server may read an owner directly, but can change one only through a step of the state machine.
 
+use std::collections::BTreeSet;
+
 use weir_core::compat::ClusterVersion;
 use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
 use weir_host::Instant;
@@ -112,9 +114,13 @@ impl ControllerState {
     }
 
     /// Returns the sessions that have been told, or `None` if there is no such volume.
-    pub fn announce_volume(&mut self, id: VolumeId) -> Option<Vec<SessionId>> {
+    pub fn announce_volume(&mut self, id: VolumeId) -> Option<BTreeSet<SessionId>> {
         self.volumes.get(id)?;
-        Some(self.volumes.announce(&mut self.cx, &mut self.sessions, id).into_iter().collect())
+        Some(self.volumes.announce(&mut self.cx, &mut self.sessions, id))
+    }
+
+    pub fn end_if_lapsed(&mut self, sessions: &BTreeSet<SessionId>) {
+        self.sessions.end_if_lapsed(&mut self.cx, &mut self.volumes, sessions)
     }
 
     pub fn is_fenced(&self, id: VolumeId) -> bool {

@@ -70,8 +70,8 @@ impl ControllerState {
 
     pub(super) fn note_former_hosts(&mut self, id: VolumeId, before: &Attachments) {
         let record = &self.volumes[id].record;
-        // The plain URI of a shared volume has writers of its own, who may be waiting for the same gateway.
-        if !record.info.shared {
+        // Unless an attachment holds the volume, its plain URI may have writers, who may be waiting for the same gateway.
+        if before.holder.is_some() {
             let is_left =
                 |gateway: &&String| record.writers.attachments.all().all(|it| it.rank_of(gateway).is_none());
             let left = Vec::from_iter(before.all().flat_map(Attachment::gateways).filter(is_left));
@@ -91,6 +91,11 @@ impl ControllerState {
         self.volumes.vacate(&mut self.cx, &mut self.sessions, ids);
         ids.iter().try_for_each(|&id| self.volumes.check_vacating(self.cx.now, &self.sessions, id))?;
         Ok(self.are_vacated(ids))
+    }
+
+    /// Gives the volumes back to their clients, whom this try or an earlier one may have disconnected.
+    pub fn refuse_forced_deletion(&mut self, ids: &[VolumeId], why: AdminError) -> AdminError {
+        if self.volumes.call_off_vacating(ids) { why.in_part() } else { why }
     }
 
     pub fn are_vacated(&self, ids: &[VolumeId]) -> bool {

@@ -47,6 +47,16 @@ impl ControllerState {
         Ok(ids)
     }
 
+    /// Returns those of the call's volumes and snapshots that exist, whether or not it may remove them.
+    pub fn named_by(&self, call: &RemoveVolumes) -> Vec<VolumeId> {
+        let names = &call.deletion.names;
+        let mut ids = self.volumes.existing(names);
+        if call.with_snapshots {
+            ids.extend(names.iter().flat_map(|name| self.volumes.snapshots_of(name)));
+        }
+        ids
+    }
+
     pub fn remove_volumes(&mut self, call: &RemoveVolumes) -> Result<(), AdminError> {
         let (snapshots, heads): (Vec<_>, Vec<_>) =
             self.find_to_remove(call)?.into_iter().partition(|&id| self.volumes[id].record.info.is_snapshot);

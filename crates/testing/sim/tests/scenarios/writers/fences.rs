@@ -1,13 +1,17 @@
 //! A client whose right has ended neither reads nor writes, and a gateway without a lease vouches for nothing.
 
+use std::pin::pin;
+
+use weir_core::compat::Gate;
 use weir_nvme::Status;
 use weir_nvme::host::{Controller as Path, HostError};
-use weir_sim::Machine::{Controller, Gateway};
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Uri};
 use weir_wire::ErrorCode;
 use weir_wire::admin::{
-    AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, EvictClients, ListClients,
+    AnnounceVolume, AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, EvictClients, ListClients,
 };
+use weir_wire::guarded::RemoveVolumes;
 use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots};
 use weir_wire::writers::Whom;
 
@@ -68,6 +72,53 @@ fn a_gateway_without_a_lease_does_not_say_where_the_volume_ends() {
     let read = cluster.wait("a read", standby.read(u64::from(100 * BLOCK), BLOCK));
     assert_eq!(read, Err(HostError::Failed(Status::PATH_ERROR)));
     assert!(cluster.wait("a scan", cluster.world.host().timeout(5 * SECOND, standby.rescan())).is_err());
+}
+
+#[test]
+fn a_gateway_that_has_missed_a_growth_never_tells_the_old_size_however_late_its_renewals_are_answered() {
+    let (cluster, volume, uris) = attached(0, false);
+    let (standby, host) = (connect(&cluster, 1, &uris), cluster.world.host());
+    // A session that owns a volume outlasts its lease.
+    cluster.create_volume("idle", 64, copies(3), false);
+    let neighbour = plain_client(&cluster, 1, "idle");
+    cluster.wait("a read", neighbour.read(0, BLOCK)).unwrap();
+    cluster.world.run_for(2 * SECOND);
+    (0..3).for_each(|gateway| cluster.partition(Gateway(gateway), Controller(0)));
+    grow(&cluster, 128);
+    let call = AnnounceVolume { gate: Gate::early(), volume: cluster.report_on(&volume).info.id };
+    cluster.wait_until("the growth has returned", || cluster.ask(&call).unwrap().is_empty());
+
+    // Each renewal is answered only when the gateway has stopped waiting for it.
+    for _ in 0..10 {
+        cluster.world.heal();
+        cluster.world.slow_down("c0", "g1", 3 * SECOND / 2);
+        cluster.world.run_for(SECOND);
+        let read = cluster.wait("a read", host.timeout(SECOND, standby.read(u64::from(100 * BLOCK), BLOCK)));
+        assert!(!matches!(read, Ok(Err(HostError::Failed(Status::OUT_OF_RANGE)))));
+    }
+    cluster.heal();
+    cluster.world.run_for(10 * SECOND);
+    assert_eq!(connect(&cluster, 1, &uris).size_bytes(), u64::from(128 * BLOCK));
+}
+
+#[test]
+#[should_panic(expected = "it has landed after the detach")]
+fn a_write_that_is_on_its_way_to_the_nodes_does_not_land_after_a_detach() {
+    let (cluster, volume, uris) = attached(0, false);
+    let path = connect(&cluster, 0, &uris);
+    assert!(can_write(&cluster, &path));
+    (0..3).for_each(|gateway| cluster.partition(Gateway(gateway), Controller(0)));
+    (0..cluster.shape.nodes()).for_each(|node| cluster.partition(Gateway(0), Node(node)));
+    let mut write = pin!(path.write(0, vec![2; BLOCK as usize].into()));
+    assert!(cluster.world.try_block_on(SECOND / 10, &mut write).is_none());
+    cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap();
+    cluster.heal();
+    (0..3).for_each(|gateway| cluster.partition(Gateway(gateway), Controller(0)));
+    cluster.world.run_for(15 * SECOND);
+    cluster.heal();
+    cluster.world.run_for(15 * SECOND);
+    let data = cluster.wait("a read", plain_client(&cluster, 2, "disk").read(0, BLOCK)).unwrap();
+    assert_eq!(data[0], 1, "it has landed after the detach");
 }
 
 fn deletion(force: bool) -> DeleteVolumes {
@@ -138,6 +189,42 @@ fn a_gateway_that_is_gone_holds_up_no_deletion_once_its_attachment_has_ended() {
         cluster.world.run_for(20 * SECOND);
         let refusal = cluster.ask(&deletion(false)).err().map(|why| why.code);
         assert_eq!(refusal, has_other_client.then_some(ErrorCode::VolumeInUse), "after {gone_for} s");
+    }
+}
+
+#[test]
+fn the_end_of_a_migration_does_not_give_up_a_guest_of_the_plain_uri_that_waits_for_the_same_gateway() {
+    let cluster = Cluster::new(0, Shape { gateways: 2, ..Shape::roomy(4) });
+    let volume = cluster.create_volume("disk", 64, copies(3), false);
+    let guest = plain_client(&cluster, 0, "disk");
+    cluster.wait("a write", guest.write(0, vec![1; BLOCK as usize].into())).unwrap();
+    attach(&cluster, &volume, &[1, 0], AttachMode::Migrate);
+    cluster.process(Gateway(0)).pause();
+    cluster.world.run_for(30 * SECOND);
+    cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap();
+    assert_eq!(cluster.report_on(&volume).attachments.all().count(), 0);
+    assert_eq!(cluster.ask(&deletion(false)).map_err(|why| why.code), Err(ErrorCode::VolumeInUse));
+}
+
+#[test]
+fn a_forced_deletion_that_is_refused_halfway_says_so_and_lets_the_guest_back_at_once() {
+    // The refusal comes in the try that began the deletion, or in a later one.
+    for paused_for in [SECOND / 20, SECOND] {
+        let (cluster, volume, uris) = attached(0, false);
+        let _paths = [0, 1].map(|gateway| connect(&cluster, gateway, &uris));
+        let mut call = RemoveVolumes::from(deletion(true));
+        call.revisions.attachments = Some(cluster.report_on(&volume).attachments.revision);
+        cluster.process(Gateway(1)).pause();
+        let controllers =
+            weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
+        let mut outcome = pin!(controllers.call(&call));
+        assert!(cluster.world.try_block_on(SECOND / 10, &mut outcome).is_none());
+        attach(&cluster, &volume, &[2], AttachMode::Migrate);
+        cluster.world.run_for(paused_for);
+        cluster.process(Gateway(1)).resume();
+        assert!(cluster.wait("the refusal", outcome).unwrap_err().class.may_have_changed());
+        assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+        assert!(!cluster.ask(&call).unwrap_err().class.may_have_changed());
     }
 }
 
