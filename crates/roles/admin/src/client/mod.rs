@@ -19,6 +19,7 @@ use weir_core::{CellId, Role};
 use weir_host::Host;
 use weir_wire::admin::{DescribeVolume, GetClusterVersion, GetStatus, Outcome};
 use weir_wire::control::Answer;
+use weir_wire::directory::ListCellStores;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::spares::{Duty, GetReadiness, Readiness};
 use weir_wire::status::Status;
@@ -307,9 +308,14 @@ impl Client {
     }
 }
 
-/// Asks what every role may ask of every release.
+/// Asks what every role may ask of every release. The address may be a controller's or a directory's.
 async fn is_active(link: &Link) -> bool {
-    matches!(link.call(&DescribeVolume { name: String::new() }).await, Ok(Ok(_)))
+    match link.another().call(&DescribeVolume { name: String::new() }).await {
+        Err(why) if why.shows_lack_of::<DescribeVolume>() => {
+            matches!(link.call(&ListCellStores { gate: Gate::ALWAYS }).await, Ok(Ok(_)))
+        }
+        answer => matches!(answer, Ok(Ok(_))),
+    }
 }
 
 fn is_refusal(why: &LinkError) -> bool {
