@@ -112,7 +112,7 @@ groups:
           summary: "Gateway {{ $labels.about }} has attachments and serves nobody, so its guests wait. Start it."
 
       - alert: WeirSpareGatewayMissing
-        expr: max without (instance, code) (weir_cell_warning{code="spare_gateway_missing"}) == 1
+        expr: max without (instance, code) (weir_cell_warning{code=~"spare_gateway_missing|migration_gateway_missing"}) == 1
         for: 2m
         labels: { severity: ticket }
         annotations:

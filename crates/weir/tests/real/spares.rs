@@ -2,8 +2,9 @@
 
 use std::fs::{self, File};
 use std::os::unix::net::UnixDatagram;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::monitoring::{get, get_at};
@@ -147,6 +148,39 @@ fn a_gateway_that_has_an_attachment_is_named_while_it_is_frozen_and_one_that_has
     );
     ["g0", "g1"].into_iter().for_each(|name| cluster.thaw(name));
     cluster.await_status("it is back", |status| named(status, "gateway_missing", "gateways").is_empty());
+}
+
+/// Attaches `disk` at g0, and has a guest connected there during the `scene`.
+fn with_a_guest(cluster: &Cluster, scene: impl FnOnce()) {
+    cluster.run("volume create disk --size 1MiB");
+    let attachment = cluster.json("volume attach disk --gateway g0");
+    let uri = cluster.uri("g0", attachment["export"].as_str().unwrap());
+    let mut guest = Command::new("qemu-io").args(["-f", "raw", &uri]).stdin(Stdio::piped()).spawn().unwrap();
+    eventually("it has connected", || cluster.json("volume show disk")["clients"][0].is_string());
+    scene();
+    guest.kill().and_then(|()| guest.wait()).unwrap();
+}
+
+#[test]
+fn a_guest_is_not_said_to_wait_when_the_target_of_its_migration_dies() {
+    let cluster = Cluster::start(&spec("gateways = 2", &[64; 4]));
+    with_a_guest(&cluster, || {
+        cluster.run("volume attach disk --gateway g1 --migrate");
+        cluster.kill(&["g1"]);
+        let status = cluster
+            .await_status("it is named", |it| named(it, "migration_gateway_missing", "gateways") == ["g1"]);
+        assert!(!status["warnings"].to_string().contains("--force"), "{}", status["warnings"]);
+    });
+}
+
+#[test]
+fn a_gateway_that_is_stopped_under_its_guest_is_named_among_several_cells() {
+    let cluster = Cluster::start(&spec("gateways = 2\ncells = 2", &[64; 8]));
+    with_a_guest(&cluster, || {
+        cluster.signal("g0", Signal::TERM);
+        eventually("it has stopped", || !cluster.is_alive("g0"));
+        cluster.await_status("it is named", |it| named(it, "gateway_missing", "gateways") == ["g0"]);
+    });
 }
 
 #[test]

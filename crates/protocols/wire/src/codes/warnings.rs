@@ -154,6 +154,8 @@ codes! {
         GatewayMissing = "gateway_missing",
         /// One of an attachment's gateways is not running, or has no lease, and another serves its guest.
         SpareGatewayMissing = "spare_gateway_missing",
+        /// The gateway at one end of a migration is not running, or has no lease, and the other end has a client.
+        MigrationGatewayMissing = "migration_gateway_missing",
         /// Nothing answers at the address of a controller or a directory process.
         StandbyDown = "standby_down",
         /// A standby answers, but could not take over.

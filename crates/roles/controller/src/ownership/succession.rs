@@ -50,7 +50,7 @@ impl Sessions {
     pub fn note_departure(&mut self, cx: &mut Context, id: SessionId) {
         let Some(session) = self.all.get_mut(&id) else { return };
         session.reported_dead_at.get_or_insert(cx.now);
-        self.end_all_uses_of(cx, id);
+        self.end_uses_at_departure(cx, id);
     }
 
     pub(super) fn note_dead_runs(&mut self, now: Instant, gateway: &str, dead_runs: &[RunId]) {

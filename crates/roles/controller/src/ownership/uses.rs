@@ -71,8 +71,15 @@ impl Sessions {
         self.end_uses_of(cx, id, |_, _| true);
     }
 
+    /// A gateway that leaves of its own accord has been idle, so one that has uses has been stopped.
+    pub(super) fn end_uses_at_departure(&mut self, cx: &mut Context, id: SessionId) {
+        self.stopped_with_clients.extend(self.uses.get(&id).map(|uses| uses.gateway.clone()));
+        self.end_all_uses_of(cx, id);
+    }
+
     /// A gateway that joins has no clients from before. If another of its name is alive, that names its own again.
     pub(super) fn end_uses_at(&mut self, cx: &mut Context, gateway: &str) {
+        self.stopped_with_clients.remove(gateway);
         let earlier = self.uses.iter().filter(|(_, uses)| uses.gateway == gateway).map(|(&id, _)| id);
         Vec::from_iter(earlier).into_iter().for_each(|id| self.end_all_uses_of(cx, id));
     }
@@ -133,7 +140,11 @@ impl Sessions {
 
     /// Returns the gateways that had clients when they were last heard from.
     pub fn gateways_with_clients(&self) -> BTreeSet<&String> {
-        self.uses.values().map(|uses| &uses.gateway).collect()
+        self.uses.values().map(|uses| &uses.gateway).chain(&self.stopped_with_clients).collect()
+    }
+
+    pub fn is_used_at(&self, gateway: &str, volume: VolumeId) -> bool {
+        self.uses.values().any(|uses| uses.gateway == gateway && uses.volumes.contains_key(&volume))
     }
 
     /// Returns the missing gateways that were serving the volume.

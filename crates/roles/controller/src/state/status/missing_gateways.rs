@@ -23,12 +23,24 @@ impl ControllerState {
         let is_missing = |name: &String| {
             !leased.contains(name) && (!self.cx.config.has_directory || had_clients.contains(name))
         };
-        let (mut waiting, mut exposed) = (VolumesAt::new(), VolumesAt::new());
+        let [mut waiting, mut exposed, mut migrating] = <[VolumesAt; 3]>::default();
         for record in self.volumes.heads_by_name().map(|id| &self.volumes[id].record) {
-            for attachment in record.writers.attachments.all() {
+            let attachments = &record.writers.attachments;
+            // Until the target writes, nothing tells at which end of a migration the guest runs.
+            let has_end_in_use = || {
+                let mut gateways = attachments.all().flat_map(|it| it.gateways());
+                gateways.any(|name| leased.contains(name) && self.sessions.is_used_at(name, record.info.id))
+            };
+            for attachment in attachments.all() {
                 for gateway in attachment.gateways().filter(|name| is_missing(name)) {
                     let has_another = attachment.gateways().any(|name| leased.contains(name));
-                    let volumes = if has_another { &mut exposed } else { &mut waiting };
+                    let volumes = if has_another {
+                        &mut exposed
+                    } else if !attachments.successors.is_empty() && has_end_in_use() {
+                        &mut migrating
+                    } else {
+                        &mut waiting
+                    };
                     volumes.entry(gateway).or_default().push(&record.info.name);
                 }
             }
@@ -47,7 +59,15 @@ impl ControllerState {
                  gateways. Start it again."
             )
         });
-        [waiting, exposed].concat()
+        let migrating = warn(migrating, |gateways, volumes| {
+            warning!(
+                MigrationGatewayMissing,
+                "Gateway {gateways} is not running or has no lease, and is one end of a migration of {volumes}. The other \
+                 end has a client. If the guest runs at the source, give `weir volume detach --abort-migration`, and if it \
+                 runs at the target, `--complete-migration`."
+            )
+        });
+        [waiting, exposed, migrating].concat()
     }
 }
 
