@@ -338,6 +338,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-old-directory-called-a-standby](bug-old-directory-called-a-standby.md): an active directory of an older release was called a standby
 - [bug-going-back-kills-every-role](bug-going-back-kills-every-role.md): installing the package of 0.2.0 had systemd kill every role
 - [bug-missing-gateways](bug-missing-gateways.md): status advised forcing a healthy guest's volume, and missed a stopped gateway
+- [bug-steps-that-stop-halfway](bug-steps-that-stop-halfway.md): the manual's steps for a new machine and a second site stopped halfway
 - [bug-attach-by-key](bug-attach-by-key.md): a forced attach fenced nobody, and an attach landed after its detach
 - [bug-abort-beside-a-lingering-source](bug-abort-beside-a-lingering-source.md): a repeated abort took the running guest's disk
 - [bug-unchecked-lists-and-names](bug-unchecked-lists-and-names.md): one list took gigabytes, a gateway's name forged log lines, and a tenant's admin could not attach
