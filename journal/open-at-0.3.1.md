@@ -5,8 +5,6 @@
 | Found by a test of | The scene | The cause |
 |---|---|---|
 | Caps | Lowering a cap from 50 op/s to 40 let 2,484 reads through in 2 s | A change refills the burst, in the gateway's `ownership/limits.rs` |
-| The operator's tools | With two cells, a guest's only gateway is stopped in order, and status gives no `gateway_missing` | The warning needs a recorded use, which a stop seems to clear |
-| The operator's tools | `weir assign` reads `n0 48 TB` as 48 bytes in the domain `TB` | `parse` in `commands/assign.rs` |
 
 One lead ran once, with no control. Three of five nodes were accepted for maintenance and stopped, and after a gateway's restart nothing was served. `can_do_without` ignores recorders.
 

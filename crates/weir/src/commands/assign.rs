@@ -5,7 +5,7 @@ use std::num::NonZeroU16;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use weir_core::CellId;
-use weir_core::size::Size;
+use weir_core::size::{GIB, Size};
 use weir_placement::{Candidate, assign_cells};
 
 use crate::terminal::Output;
@@ -62,5 +62,26 @@ fn parse(line: &str) -> Result<(&str, Candidate<'_>)> {
         ),
         _ => bail!("expected NAME CAPACITY [DOMAIN [CELL]]"),
     };
-    Ok((name, Candidate { domain, capacity_bytes: capacity.parse::<Size>()?.0, cell: cell.map(CellId) }))
+    let Size(capacity_bytes) = capacity.parse()?;
+    // The output has whole nodes' sizes in bytes, and a rack may well be called `b` or `g`.
+    if capacity_bytes < GIB && format!("{capacity} {domain}").parse::<Size>().is_ok() {
+        bail!(
+            "write '{capacity} {domain}' without the space, or it is {capacity} bytes in the domain '{domain}'"
+        );
+    }
+    Ok((name, Candidate { domain, capacity_bytes, cell: cell.map(CellId) }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_unit_is_not_taken_for_a_domain() {
+        assert!(parse("n0 48 TB").is_err() && parse("n0 48 T 1").is_err());
+        for line in ["n0 48TB b", "n0 48000000000000 b 1"] {
+            let (_, node) = parse(line).unwrap();
+            assert_eq!((node.capacity_bytes, node.domain), (48_000_000_000_000, "b"));
+        }
+    }
 }
