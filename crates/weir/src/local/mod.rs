@@ -17,6 +17,7 @@ mod down;
 mod held_sockets;
 mod job;
 mod launch;
+mod maintenance;
 mod manifest;
 mod member;
 mod name;

@@ -12,11 +12,12 @@ use serde_json::json;
 use weir_admin::Client;
 use weir_core::size::Size;
 use weir_host::Host;
-use weir_wire::admin::{GetStatus, MaintainNode, ResumeNode};
+use weir_wire::admin::GetStatus;
 use weir_wire::status::{NodeReport, NodeState};
 
 use super::held_sockets::HeldSockets;
 use super::job::{self, Job, Summary};
+use super::maintenance::Maintenance;
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process::Liveness;
@@ -28,8 +29,6 @@ use crate::target::Target;
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Output, ProgressUpdate, Unit};
 
-/// If the job is killed while a node is down, the node is rebuilt after this long.
-const MAINTENANCE: Duration = Duration::from_secs(300);
 /// A node may fail just after the cluster was seen to be healthy. The controller then refuses maintenance for any other
 /// until it is back, so a step is tried this many times.
 const MAX_REFUSALS: u32 = 10;
@@ -88,6 +87,7 @@ impl Restart {
         let round =
             RollingRestart { client: &client, manifest: &manifest, running, timeout: self.give_up_after };
         let order = round.order(&self.names).await?;
+        Maintenance::of(root).end_if_left_over(&client).await?;
         let names: Vec<String> = order.iter().map(Member::to_string).collect();
 
         for (done, &member) in order.iter().enumerate() {
@@ -149,8 +149,7 @@ impl RollingRestart<'_> {
         let is_in_our_maintenance =
             node.as_ref().is_some_and(|node| node.maintenance_seconds.is_none() && !node.draining);
         if is_in_our_maintenance {
-            let call = MaintainNode { name: name.clone(), period: MAINTENANCE };
-            if let Err(refusal) = self.client.cell_of_node(&name).await?.ask(&call).await? {
+            if let Err(refusal) = Maintenance::of(self.manifest.root()).begin(self.client, &name).await? {
                 return Ok(Err(refusal.message));
             }
             self.client.host().sleep(REWARMING).await;
@@ -174,7 +173,7 @@ impl RollingRestart<'_> {
             let cell = self.client.cell_of_node(&name).await?;
             launch.until_back(cell, &before).await?;
             if is_in_our_maintenance {
-                cell.order(&ResumeNode { name }).await?;
+                Maintenance::of(self.manifest.root()).end(self.client, &name).await?;
             }
         }
         Ok(())

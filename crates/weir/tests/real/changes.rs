@@ -271,6 +271,26 @@ fn a_restart_ends_when_it_is_called_off_or_the_cluster_is_stopped() {
 }
 
 #[test]
+fn a_restart_ends_the_maintenance_that_an_earlier_one_has_left() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let is_any_held = |status: &serde_json::Value| {
+        crate::support::items(&status["nodes"]).iter().any(|node| !node["maintenance_seconds"].is_null())
+    };
+    // The worker is caught during a node's turn only by luck.
+    eventually("a restart has been cut short", || {
+        let mut first = cluster.command("restart n0 n1 n2 n3").stderr(Stdio::null()).spawn().unwrap();
+        cluster
+            .await_status("it is a node's turn", |it| is_any_held(it) || first.try_wait().unwrap().is_some());
+        cluster.run("down");
+        first.wait().unwrap();
+        cluster.ensure_running();
+        is_any_held(&cluster.await_status("it is back", |_| true))
+    });
+    cluster.run("restart n0 n1 n2 n3");
+    assert!(!is_any_held(&cluster.await_status("it answers", |_| true)));
+}
+
+#[test]
 fn a_job_does_nothing_unless_it_is_on_record() {
     let cluster = Cluster::start(&spec("", &[64; 3]));
     let gateway = cluster.pid("g0");
