@@ -25,13 +25,7 @@ pub struct Rejoined {
 impl Client {
     /// Has a running node give up the disks that it lacks, and use those that it has.
     pub async fn rejoin_node(&self, name: &str, may: Permissions) -> Result<Rejoined> {
-        if !self.is_led_by_this_release().await? {
-            return Err(refusal!(
-                NeedsUpgrade,
-                "the active controller has release 0.2.0, which takes a node's new disks by rules of its own: see \
-                 `weir status`"
-            ));
-        }
+        self.check_can_rejoin_nodes().await?;
         let Permissions { overwrite, lose_data: even_with_last_copies } = may;
         let call = RejoinNode { gate: Gate::early(), name: name.into(), overwrite, even_with_last_copies };
         let (left_out, unconfirmed) = match self.order(&call).await {
@@ -39,6 +33,17 @@ impl Client {
             outcome => (outcome?, None),
         };
         Ok(Rejoined { name: name.into(), left_out, unconfirmed })
+    }
+
+    pub async fn check_can_rejoin_nodes(&self) -> Result<()> {
+        if !self.is_led_by_this_release().await? {
+            return Err(refusal!(
+                NeedsUpgrade,
+                "the active controller has release 0.2.0, which takes a node's new disks by rules of its own: see \
+                 `weir status`"
+            ));
+        }
+        Ok(())
     }
 
     /// Whether the active controller understands version 10, even if that has not been switched on.

@@ -1,0 +1,12 @@
+# A node or disk that was replaced under a leader of 0.2.0 shut the node out
+
+An independent test of the operator's tools at 4c34823a found this.
+The commands succeeded, and the next leader said that the node ran without its disks.
+
+**Cause.** A node no longer reports its mounts. Without them, a controller of 0.2.0 never ends its doubt of an emptied node, and never records a new disk's identity.
+
+**Fix.** `weir node replace` is refused under such a leader, before it drains anything. And the new leader takes another file at a known path if the node no longer lists the former one,
+and at least as many known disks are unchanged. Their labels would list a file that a mount merely hides.
+Reporting mounts again was rejected, since it brings back the code by which 0.2.0 trusts blank files unasked.
+
+**Test.** It is `former_doubts::tests::a_file_counts_as_replaced_only_if_the_known_disks_have_forgotten_it`. The refusal has none, since the project's tests run no earlier release.
