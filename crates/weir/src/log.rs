@@ -1,8 +1,11 @@
 //! A role's log. One thread writes it, so that a reader that has stalled costs lines, and holds up no client.
 
+mod kept;
+
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io::{self, IsTerminal, Write};
+use std::path::Path;
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -10,6 +13,7 @@ use anyhow::{Context, Result};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use self::kept::{Kept, Left};
 use crate::terminal::Output;
 
 const MAX_WAITING_BYTES: usize = 4 << 20;
@@ -24,12 +28,18 @@ struct Queue {
     /// The size of those lines, and of the one that is being written.
     waiting_bytes: usize,
     dropped_lines: u64,
+    kept: Option<Kept>,
     /// When this period began, and how long lines have been waited for since.
     waited: Option<(Instant, Duration)>,
 }
 
-static QUEUE: Mutex<Queue> =
-    Mutex::new(Queue { lines: VecDeque::new(), waiting_bytes: 0, dropped_lines: 0, waited: None });
+static QUEUE: Mutex<Queue> = Mutex::new(Queue {
+    lines: VecDeque::new(),
+    waiting_bytes: 0,
+    dropped_lines: 0,
+    kept: None,
+    waited: None,
+});
 static QUEUED: Condvar = Condvar::new();
 static EMPTIED: Condvar = Condvar::new();
 thread_local!(static IS_WRITER: Cell<bool> = const { Cell::new(false) });
@@ -53,6 +63,28 @@ pub fn start(output: Output) -> Result<()> {
     Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
 }
 
+/// Has the lines of changes kept in a file while they wait, and logs those that the last run has left there.
+pub fn keep_changes_in(directory: &Path, role_name: &str) {
+    let path = directory.join(format!("unlogged-changes-of-{role_name}"));
+    let (kept, Left { lines, may_lack_some }) = match Kept::open(&path) {
+        Ok(opened) => opened,
+        Err(error) => {
+            return tracing::warn!(?path, %error, "changes cannot be kept while this log is not read");
+        }
+    };
+    if !lines.is_empty() {
+        tracing::warn!(
+            may_lack_some,
+            "the last run's log was not read, so the changes that it may lack follow"
+        );
+    }
+    let mut queue = QUEUE.lock().expect(UNPOISONED);
+    queue.waiting_bytes += lines.len();
+    queue.lines.push_back(lines);
+    queue.kept = Some(kept);
+    QUEUED.notify_one();
+}
+
 /// Waits for a while until all lines have been written, and returns whether they have.
 pub fn flush() -> bool {
     wait_until_written(QUEUE.lock().expect(UNPOISONED), PATIENCE_AT_THE_END).waiting_bytes == 0
@@ -72,6 +104,7 @@ impl Write for Line {
         let mut queue = QUEUE.lock().expect(UNPOISONED);
         if queue.waiting_bytes > MAX_WAITING_BYTES {
             queue.dropped_lines += 1;
+            queue.kept.iter_mut().for_each(|kept| kept.add_if_of_a_change(line));
             return Ok(line.len());
         }
         queue.lines.push_back(line.to_vec());
@@ -81,8 +114,11 @@ impl Write for Line {
         queue.waited.take_if(|(since, _)| now - *since >= PERIOD);
         let (_, waited) = *queue.waited.get_or_insert((now, Duration::ZERO));
         if waited < PATIENCE && !IS_WRITER.get() {
-            let mut queue = wait_until_written(queue, PATIENCE - waited);
+            queue = wait_until_written(queue, PATIENCE - waited);
             queue.waited.iter_mut().for_each(|(_, waited)| *waited += now.elapsed());
+        }
+        if queue.waiting_bytes > 0 {
+            queue.kept.iter_mut().for_each(|kept| kept.add_if_of_a_change(line));
         }
         Ok(line.len())
     }
@@ -102,6 +138,7 @@ fn write_lines() {
         let mut queue = QUEUE.lock().expect(UNPOISONED);
         queue.waiting_bytes -= line.len();
         if queue.waiting_bytes == 0 {
+            queue.kept.iter_mut().for_each(Kept::clear);
             EMPTIED.notify_all();
             let lines = std::mem::take(&mut queue.dropped_lines);
             drop(queue);

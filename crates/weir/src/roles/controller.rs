@@ -87,10 +87,10 @@ impl Controller {
         };
         let store = location.open(&host).await?;
         let seal = super::kept_secrets::start(&host, store.clone(), kept_in.clone(), cell)?;
-        let memory = self
-            .state_dir
-            .or(kept_in)
-            .map_or(Ok(Memory::passing()), |directory| memory_in(&directory, cell))?;
+        let state_dir = self.state_dir.or(kept_in);
+        let memory =
+            state_dir.as_ref().map_or(Ok(Memory::passing()), |directory| memory_in(directory, cell))?;
+        state_dir.iter().for_each(|directory| crate::log::keep_changes_in(directory, &self.common.name));
         match weir_controller::run_monitored(host, config, store, seal, memory, monitor).await? {}
     }
 }

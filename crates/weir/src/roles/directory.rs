@@ -34,6 +34,9 @@ impl Directory {
         let location = location.context("a directory needs a store: give --dir or --etcd")?;
         self.common.check_exposure(&host, Role::Controller, &[])?;
         super::begin("directory", &self.common, output)?;
+        if let Some(state_dir) = std::env::var_os("STATE_DIRECTORY") {
+            crate::log::keep_changes_in(state_dir.as_ref(), &self.common.name);
+        }
         let cells = self.cells;
         let monitor = self.common.observed(&host, "directory", Dashboard::Cells(cells.clone()))?;
         expiries::keep_reporting(&host, &self.common.name, WarningTarget::Cell(cells[0].clone()));

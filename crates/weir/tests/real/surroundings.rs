@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use weir_nbd::Client;
 
-use crate::support::{Cluster, TEST_TIMEOUT, node, spec, succeed, weir};
+use crate::support::{Cluster, TEST_TIMEOUT, eventually, node, spec, succeed, weir};
 
 #[test]
 fn a_name_that_is_found_only_after_a_silent_name_server_is_reached() {
@@ -68,10 +68,7 @@ fn a_gateway_serves_while_nobody_reads_its_log() {
         .map(|(name, kind)| cluster.process(name)[kind].as_str().unwrap().to_owned());
     cluster.kill(&["g0"]);
 
-    let (mut reader, mut log) = UnixStream::pair().unwrap();
-    log.set_nonblocking(true).unwrap();
-    while log.write(b"\n").is_ok() {}
-    log.set_nonblocking(false).unwrap();
+    let (mut reader, log) = full_log();
     let line = format!("gateway --name g1 --listen {listen} --nbd {nbd} --controllers {controller}");
     let mut gateway = cluster.named().args(line.split(' ')).stderr(OwnedFd::from(log)).spawn().unwrap();
     let serves_within = |limit| {
@@ -93,4 +90,34 @@ fn a_gateway_serves_while_nobody_reads_its_log() {
     gateway.wait().unwrap();
     assert!(serves_at_all);
     assert!(serves_unread, "the gateway serves only once its log is read");
+}
+
+/// Returns the reader's end and the writer's.
+fn full_log() -> (UnixStream, UnixStream) {
+    let (reader, mut log) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    (reader, log)
+}
+
+#[test]
+fn a_change_is_logged_even_if_its_controller_dies_while_nobody_reads_the_log() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    cluster.run("volume create disk --size 1MiB --copies 2");
+    let line = fs::read_to_string(format!("/proc/{}/cmdline", cluster.process("c0")["pid"])).unwrap();
+    cluster.kill(&["c0"]);
+
+    let (_reader, log) = full_log();
+    let controller =
+        cluster.named().args(line.split_terminator('\0').skip(1)).stderr(OwnedFd::from(log)).spawn().unwrap();
+    let controller =
+        scopeguard::guard(controller, |mut child| drop(child.kill().and_then(|()| child.wait())));
+    cluster.await_redundancy(&[]);
+    cluster.run("volume delete disk --yes");
+    drop(controller);
+
+    cluster.ensure_running();
+    let log = cluster.path("cluster/logs/c0.log");
+    eventually("the deletion is logged", || fs::read_to_string(&log).unwrap().contains("DeleteVolumes"));
 }

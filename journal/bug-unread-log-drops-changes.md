@@ -1,0 +1,13 @@
+# Changes were missing from the log, and nothing said so
+
+An independent test of the known issues at 4c34823a found this.
+The log's reader paused, and the controller was killed. Of 602 confirmed commands, 289 were logged, and a purge was not.
+
+**Cause.** So that a stalled log holds up no guest, up to 4 MiB of lines wait in memory while their changes go ahead.
+
+**Fix.** A change's line that is still waiting is also appended to a file in the state directory, before the change is made. The file is emptied when the log has caught up, and the next run logs what it finds there.
+A log that is read costs nothing more. The file is not synced, so a power cut during such a stall still loses lines.
+
+Refusing changes during a stall was rejected, since a stuck journal would then prevent a fence. Numbering the lines cannot show that the last ones are missing. Keeping them in the store would close the gap, and needs a new format.
+
+**Test.** It is `real::surroundings::a_change_is_logged_even_if_its_controller_dies_while_nobody_reads_the_log`.
