@@ -6,6 +6,9 @@ Independent tests of a deployment and of the operator's tools found these at 4c3
 Now, if the other end has a client, the warning is `migration_gateway_missing`, and names both commands that end a migration. Leaving out only targets was rejected: a guest that has moved and not yet written gets the same bad advice when its source dies.
 
 **A guest's only gateway was stopped in order, with two cells.** Nothing warned. An idle gateway leaves a cell, so the warning needs a recorded use, and a stop ends those.
-The controller now notes which gateways had uses when they left. Keeping the uses was rejected, since they would refuse deletions after the guest had been detached. No record can hold the note, so a failover still ends this warning.
+The same cause let a detach with `?if_unused=true` take the waiting guest's disk, with any number of cells.
+A stop now keeps the uses of volumes that are attached at that gateway, as a crash does. They end with the attachment. When the gateway joins again they pass to its new session,
+and such a detach is refused until the guest is back, or for 20 s. A failover cuts that wait short, since no record can hold it. A first attempt only noted the gateway's name for status, which mended neither the detach nor a failover.
 
 **Tests.** In `real::spares` they are `a_guest_is_not_said_to_wait_when_the_target_of_its_migration_dies` and `a_gateway_that_is_stopped_under_its_guest_is_named_among_several_cells`.
+The detach is in `real::api::one_step::a_guest_keeps_its_attachment_while_its_gateway_is_stopped`.

@@ -47,10 +47,10 @@ impl Session {
 
 impl Sessions {
     /// Takes a gateway's own word that it has stopped serving, as it would a successor's.
-    pub fn note_departure(&mut self, cx: &mut Context, id: SessionId) {
+    pub fn note_departure(&mut self, cx: &mut Context, volumes: &Volumes, id: SessionId) {
         let Some(session) = self.all.get_mut(&id) else { return };
         session.reported_dead_at.get_or_insert(cx.now);
-        self.end_uses_at_departure(cx, id);
+        self.end_unattached_uses_of(cx, volumes, id);
     }
 
     pub(super) fn note_dead_runs(&mut self, now: Instant, gateway: &str, dead_runs: &[RunId]) {

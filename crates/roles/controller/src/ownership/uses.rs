@@ -12,17 +12,19 @@ use weir_core::compat::Gate;
 use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 
-use super::Sessions;
+use super::{Sessions, Volumes};
 use crate::context::Context;
 use crate::records::{Key, UseRecord};
 
 /// A renewal that leaves out a newer use may have been sent before that began.
 const REPORTED_WITHIN: Duration = Duration::from_secs(2);
+/// QEMU waits for up to 16 s between its tries to connect again, and Linux for 10 s.
+const RECONNECTED_WITHIN: Duration = Duration::from_secs(20);
 
 /// The uses under one session, which may have ended.
 pub struct Uses {
     gateway: String,
-    /// When each was last heard of.
+    /// When each was last heard of, or until when its client is expected back.
     volumes: BTreeMap<VolumeId, Instant>,
     /// When the last renewal arrived that the store has confirmed. A slow store holds up a lookup's answer too, and
     /// until that comes the gateway cannot name the volume.
@@ -66,22 +68,39 @@ impl Sessions {
         self.uses.entry(id).and_modify(|uses| uses.confirmed_up_to = Some(arrived));
     }
 
-    /// Its gateway has left, or is known to be dead.
-    pub(super) fn end_all_uses_of(&mut self, cx: &mut Context, id: SessionId) {
-        self.end_uses_of(cx, id, |_, _| true);
+    /// Its gateway has left, or is known to be dead. A guest that is attached there cannot go elsewhere, and waits.
+    pub(super) fn end_unattached_uses_of(&mut self, cx: &mut Context, volumes: &Volumes, id: SessionId) {
+        let Some(gateway) = self.uses.get(&id).map(|uses| uses.gateway.clone()) else { return };
+        self.end_uses_of(cx, id, |volume, _| {
+            let mut attachments =
+                volumes.get(volume).into_iter().flat_map(|it| it.record.writers.attachments.all());
+            attachments.all(|it| it.rank_of(&gateway).is_none())
+        });
     }
 
-    /// A gateway that leaves of its own accord has been idle, so one that has uses has been stopped.
-    pub(super) fn end_uses_at_departure(&mut self, cx: &mut Context, id: SessionId) {
-        self.stopped_with_clients.extend(self.uses.get(&id).map(|uses| uses.gateway.clone()));
-        self.end_all_uses_of(cx, id);
+    /// A gateway that joins has no clients from before, but its attached guests are expected back. If another of its name
+    /// is alive, that names its own again.
+    pub(super) fn pass_uses_to(&mut self, cx: &mut Context, volumes: &Volumes, heir: SessionId) {
+        let gateway = &self.all[&heir].record.name;
+        let earlier = self.uses.iter().filter(|(_, uses)| uses.gateway == *gateway).map(|(&id, _)| id);
+        for id in Vec::from_iter(earlier) {
+            self.end_unattached_uses_of(cx, volumes, id);
+            let attached = self.uses.get(&id).into_iter().flat_map(|uses| uses.volumes.keys().copied());
+            Vec::from_iter(attached).into_iter().for_each(|volume| self.note_use(cx, heir, volume));
+            self.end_uses_of(cx, id, |_, _| true);
+        }
+        let passed = self.uses.get_mut(&heir).into_iter().flat_map(|uses| uses.volumes.values_mut());
+        passed.for_each(|heard_of| *heard_of = cx.now + RECONNECTED_WITHIN);
     }
 
-    /// A gateway that joins has no clients from before. If another of its name is alive, that names its own again.
-    pub(super) fn end_uses_at(&mut self, cx: &mut Context, gateway: &str) {
-        self.stopped_with_clients.remove(gateway);
-        let earlier = self.uses.iter().filter(|(_, uses)| uses.gateway == gateway).map(|(&id, _)| id);
-        Vec::from_iter(earlier).into_iter().for_each(|id| self.end_all_uses_of(cx, id));
+    /// Returns the gateways that have just joined again, and to which a guest of the volume may yet come back.
+    pub fn gateways_expecting_clients_of(
+        &self,
+        now: Instant,
+        volume: VolumeId,
+    ) -> impl Iterator<Item = &String> {
+        let expects = move |uses: &&Uses| uses.volumes.get(&volume).is_some_and(|&until| until > now);
+        self.uses.values().filter(expects).map(|uses| &uses.gateway)
     }
 
     pub(super) fn end_uses_of_volume(&mut self, cx: &mut Context, volume: VolumeId) {
@@ -140,7 +159,7 @@ impl Sessions {
 
     /// Returns the gateways that had clients when they were last heard from.
     pub fn gateways_with_clients(&self) -> BTreeSet<&String> {
-        self.uses.values().map(|uses| &uses.gateway).chain(&self.stopped_with_clients).collect()
+        self.uses.values().map(|uses| &uses.gateway).collect()
     }
 
     pub fn is_used_at(&self, gateway: &str, volume: VolumeId) -> bool {

@@ -234,11 +234,11 @@ impl ControllerState {
     }
 
     pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {
-        self.sessions.join(&mut self.cx, &mut self.cell, join)
+        self.sessions.join(&mut self.cx, &mut self.cell, &self.volumes, join)
     }
 
     pub fn note_departure(&mut self, id: SessionId) {
-        self.sessions.note_departure(&mut self.cx, id)
+        self.sessions.note_departure(&mut self.cx, &self.volumes, id)
     }
 
     pub fn note_path_of_session(&mut self, id: SessionId, is_relayed: bool) {

@@ -63,6 +63,23 @@ fn a_guest_that_waits_for_its_gateway_keeps_its_attachment_and_its_snapshots() {
 }
 
 #[test]
+fn a_guest_keeps_its_attachment_while_its_gateway_is_stopped() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("disk", "");
+    let export = export_of(&user.expect(201, r#"PUT volumes/disk/attachments/h1 {"gateways": ["g0"]}"#));
+    let mut guest = user.qemu_io(&export).stdin(std::process::Stdio::piped()).spawn().unwrap();
+    eventually("it has connected", || cluster.json("volume show disk")["clients"][0].is_string());
+    cluster.signal("g0", rustix::process::Signal::TERM);
+    eventually("it has stopped", || !cluster.is_alive("g0"));
+    user.is_refused(409, "volume_in_use", "DELETE volumes/disk/attachments/h1?if_unused=true");
+
+    guest.kill().and_then(|()| guest.wait()).unwrap();
+    cluster.ensure_running();
+    eventually("it is unused", || user.send("DELETE volumes/disk/attachments/h1?if_unused=true").0 == 204);
+}
+
+#[test]
 fn a_detach_calls_off_an_attach_and_force_ends_all_others() {
     let cluster = start(1, "");
     let user = User::new(&cluster, "platform", "cloud");
