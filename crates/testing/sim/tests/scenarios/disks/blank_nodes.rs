@@ -234,7 +234,8 @@ fn files_that_nodes_once_rejoined_with_are_not_used_again_unasked() {
 
 #[test]
 fn disks_that_are_hidden_under_running_nodes_are_reported_and_waited_for_after_a_restart() {
-    for part in ["slow", "flash", ""] {
+    // A restart that comes before the nodes have noticed finds the last writes only on flash.
+    for (part, is_noticed) in ["slow", "flash", ""].into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let (cluster, volume) = cluster_with_data(Cluster::new, 256);
         let (guest, mut hidden) = (cluster.attach(&volume, 0), Vec::new());
         guest.write(0..BLOCKS);
@@ -242,9 +243,11 @@ fn disks_that_are_hidden_under_running_nodes_are_reported_and_waited_for_after_a
             let paths = drives.all().into_iter().map(|(path, _)| path).filter(|path| path.starts_with(part));
             hidden.extend(paths.map(|path| (drives, drives.cover(&path), path)));
         }
-        cluster.world.run_for(10 * SECOND);
-        assert_ne!(count_warnings(&cluster, WarningCode::DiskPathChanged), 0);
-        assert_eq!(cluster.world.try_block_on(30 * SECOND, guest.begin_write(0..16)), None);
+        if is_noticed {
+            cluster.world.run_for(10 * SECOND);
+            assert_ne!(count_warnings(&cluster, WarningCode::DiskPathChanged), 0);
+            assert_eq!(cluster.world.try_block_on(30 * SECOND, guest.begin_write(0..16)), None);
+        }
         restart_with(&cluster, &ALL, "", Drive::revive);
         write_all(&cluster, &volume);
         hidden.into_iter().for_each(|(drives, drive, path)| drives.uncover(&path, drive));
