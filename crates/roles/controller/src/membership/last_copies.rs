@@ -123,6 +123,24 @@ impl Membership {
         .disk(name, path))
     }
 
+    /// The disk at a node's path has another's label. This fails unless a node of this cell has had that label, since a
+    /// cell cannot tell what the nodes of the others need.
+    pub fn check_is_of_this_cell(&self, id: NodeId, path: &str) -> Result<(), AdminError> {
+        let (name, identity) = (self[id].name(), self[id].disks.strangers.get(path));
+        let had_it = |node: &Node| {
+            let former = node.record.former_disks.get().into_iter().flatten();
+            former.chain([&node.record.disk]).any(|disk| Some(disk) == identity)
+        };
+        if self.all.iter().any(had_it) {
+            return Ok(());
+        }
+        Err(refusal!(
+            LastCopy,
+            "{path} of {name} may be a disk of a node of another cell: put it back, or add --lose-data if no cell needs it"
+        )
+        .disk(name, path))
+    }
+
     /// Call this before a node is told to give up a journal that it has not read. No inventory will show what that held.
     pub(super) fn expect_loss_of_journal(&mut self, id: NodeId) {
         let node = self.node_mut(id);

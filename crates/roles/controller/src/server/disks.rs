@@ -31,6 +31,7 @@ pub async fn command_disk(leader: Rc<Leader>, call: CommandDisk) -> Outcome<()> 
     });
     let node = match leader.confirmed(admitted.ok_or(NotActive)?).await? {
         Ok(node) => node,
+        Err(_) if is_taken_back(&leader, &call).await => return Ok(Ok(())),
         Err(refusal) => return Ok(Err(refusal)),
     };
     if let DiskAction::Add { tier, file_bytes, overwrite: true } = call.command.action {
@@ -66,6 +67,18 @@ pub async fn command_disk(leader: Rc<Leader>, call: CommandDisk) -> Outcome<()> 
     Ok(Err(refusal!(DiskRefused, "{why}").disk(&call.node, &call.command.path)))
 }
 
+/// An addition at a path that no flag names gives up nothing if the disk is still there. Only the node can see that, so
+/// it is told to resume the disk, which formats nothing whatever is there.
+async fn is_taken_back(leader: &Rc<Leader>, CommandDisk { node: name, command, .. }: &CommandDisk) -> bool {
+    let owner = leader.look(|state| {
+        let node = state.nodes().named(name).ok()?;
+        state.nodes()[node].disk_given_up_by(command)?.state.is_not_named().then_some(node)
+    });
+    let (Some(node), DiskAction::Add { .. }) = (owner, command.action) else { return false };
+    let resume = DiskCommand { path: command.path.clone(), action: DiskAction::Resume };
+    matches!(pass_on(leader, node, name, &resume).await, Ok(Ok(())))
+}
+
 /// Waits for the node to report the label that it has just found, and checks that disk's owner.
 async fn check_owner_does_without(leader: &Rc<Leader>, node: NodeId, call: &CommandDisk) -> Outcome<()> {
     // The first heartbeat may have been under way already.
@@ -80,9 +93,7 @@ async fn check_owner_does_without(leader: &Rc<Leader>, node: NodeId, call: &Comm
         }
     }
     let path = &call.command.path;
-    leader
-        .confirmed(leader.decide(|state| state.nodes().check_no_other_node_lacks(state.now(), node, path)))
-        .await
+    leader.confirmed(leader.decide(|state| state.check_can_overwrite(node, path))).await
 }
 
 pub async fn rejoin_node(leader: Rc<Leader>, call: RejoinNode) -> Outcome<Vec<AdminError>> {

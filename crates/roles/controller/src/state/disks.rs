@@ -57,6 +57,12 @@ impl ControllerState {
         Ok(id)
     }
 
+    /// The node has just found another node's label at the path.
+    pub fn check_can_overwrite(&self, id: NodeId, path: &str) -> Result<(), AdminError> {
+        self.nodes.check_no_other_node_lacks(self.cx.now, id, path)?;
+        if self.cx.config.has_directory { self.nodes.check_is_of_this_cell(id, path) } else { Ok(()) }
+    }
+
     /// The node has refused the drain.
     pub fn forget_ordered_drain(&mut self, id: NodeId, path: &str) {
         self.nodes.order_drain(&mut self.cx, id, path, false);

@@ -111,7 +111,7 @@ pub struct Member {
     /// been rolled back. From version 9 on, flash has here the sequence after which the journal moved to it.
     #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
-    /// Version 9 keeps a file's mount here. Later it is empty, or says that [flags have named](Member::was_named) the path.
+    /// Version 9 keeps a file's mount here. Later it is empty, or has a [mark](Member::mark) of the node's flags.
     pub mount: Added<9, Mount>,
     /// For flash, the incarnation that had read its journal and moved that away.
     pub left_by: Added<9, Incarnation>,
@@ -123,9 +123,18 @@ impl Member {
         self.mount == self.mark_of_flags()
     }
 
-    /// Version 9 would take the mark for another mount.
-    pub fn set_named(&mut self, _: Gate<10>, is_named: bool) {
-        self.mount = if is_named { self.mark_of_flags() } else { Added::default() };
+    /// Whether the node has used it beside the flags with this checksum, which did not name it.
+    pub fn was_used_beside(&self, flags: u32) -> bool {
+        self.mount == Self::mark_beside(flags)
+    }
+
+    /// Notes that flags name its path, or else their checksum. Version 9 would take the mark for another mount.
+    pub fn mark(&mut self, _: Gate<10>, is_named: bool, flags: u32) {
+        self.mount = if is_named { self.mark_of_flags() } else { Self::mark_beside(flags) };
+    }
+
+    fn mark_beside(flags: u32) -> Added<9, Mount> {
+        Added::always(Mount { place: flags, file_system: 1 })
     }
 
     fn mark_of_flags(&self) -> Added<9, Mount> {

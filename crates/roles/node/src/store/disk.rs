@@ -39,6 +39,8 @@ pub struct Disk {
     pub stranger: Option<DiskId>,
     /// It is missing because its path has been [withdrawn](super::flags), and is not looked for.
     pub is_withdrawn: bool,
+    /// The path that it had until this store was opened, if a missing member may be there now.
+    pub vacated_path: Option<String>,
     /// It is missing, and its path, which no flag names, leads to somebody else's disk.
     pub is_displaced: Cell<bool>,
     pub is_draining: Cell<bool>,
@@ -95,6 +97,7 @@ impl Disk {
             landmark: Cell::new(None),
             stranger: None,
             is_withdrawn: false,
+            vacated_path: None,
             is_displaced: Cell::new(false),
             is_draining: Cell::new(false),
             is_astray: Cell::new(false),

@@ -36,8 +36,13 @@ impl Store {
         };
         check_path()?;
         let identity = identify(&device).await;
-        let is_kept =
-            |label: &Label| label.node == self.disk && (!format_foreign || check_fit(&device, label).is_ok());
+        // The controller has checked only that the node can do without the member that had this path.
+        let is_listed_elsewhere =
+            |label: &Label| self.disk_with(label.device).is_some_and(|it| it.path != path);
+        let is_kept = |label: &Label| {
+            label.node == self.disk
+                && (!format_foreign || is_listed_elsewhere(label) || check_fit(&device, label).is_ok())
+        };
         let disk = match identity.label() {
             // To format a member through a second path would erase it beneath the first.
             Some(label)

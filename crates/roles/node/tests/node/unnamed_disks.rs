@@ -89,3 +89,19 @@ fn an_added_path_that_leads_to_somebody_elses_disk_is_no_longer_the_nodes() {
     rig.restart();
     assert!(state_of(&rig, ADDED).is_not_named());
 }
+
+#[test]
+fn resuming_a_withdrawn_disk_takes_it_back_and_formats_nothing_in_its_place() {
+    let mut rig = stopped_with_an_added_disk();
+    rig.config.disks.retain(|disk| disk.path != SPINDLE);
+    rig.restart();
+    let hidden = rig.drives.cover(SPINDLE);
+    assert!(command(&rig, SPINDLE, DiskAction::Resume).is_err());
+    assert_eq!(rig.drives(SPINDLE)[0].used_bytes(), 0);
+
+    rig.drives.uncover(SPINDLE, hidden);
+    command(&rig, SPINDLE, DiskAction::Resume).unwrap();
+    rig.world.run_for(5 * SECOND);
+    rig.restart();
+    assert_eq!((state_of(&rig, SPINDLE), whole_pieces(&rig).len()), (DiskState::Active, 12));
+}

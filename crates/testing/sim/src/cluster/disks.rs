@@ -104,6 +104,17 @@ impl Cluster {
         self.disks[nodes[0]].swap_with(&self.disks[nodes[1]], path);
     }
 
+    /// From their next start on, all nodes' flags name the same drives by other paths.
+    pub fn rename_flagged_disks(&self) {
+        const PREFIX: &str = "by-id/";
+        self.prefix_in_flags.set(PREFIX);
+        for (node, drives) in self.disks.iter().enumerate() {
+            for disk in self.shape.disks_of(node) {
+                drives.link(&disk.path, &format!("{PREFIX}{}", disk.path));
+            }
+        }
+    }
+
     /// Pulls a drive out of one node, and plugs it into another.
     pub fn move_disk(&self, (from, old_path): (usize, &str), (to, new_path): (usize, &str)) {
         let drive = self.disks[from].get(old_path).expect("only a drive that exists is moved");

@@ -117,13 +117,15 @@ impl Cluster {
 
     fn launch_node(&self, number: usize, process: &Process) {
         let (shape, machine) = (&self.shape, Machine::Node(number));
+        let mut disks = shape.disks_of(number);
+        disks.iter_mut().for_each(|disk| disk.path.insert_str(0, self.prefix_in_flags.get()));
         let config = weir_node::Config {
             name: self.name_of(number),
             listen: self.address_of(number),
             advertise: self.address_of(number),
             controllers: shape.controller_addresses(shape.cell_of(number)),
             labels: on_machine(shape, shape.domain_of(number)),
-            disks: shape.disks_of(number),
+            disks,
             connection_threads: 1,
             format_foreign: true,
         };

@@ -43,6 +43,8 @@ pub struct Cluster {
     checks_jobs: Cell<bool>,
     failure_domain: Cell<Option<FailureDomain>>,
     guises: RefCell<guises::Guises>,
+    /// The nodes' flags have this before each path.
+    prefix_in_flags: Cell<&'static str>,
     /// The nodes whose disks have been replaced and that have yet to rejoin, each with whether all that it had is gone.
     replaced: Rc<RefCell<BTreeMap<usize, bool>>>,
     /// What each controller keeps on its own disk.
@@ -72,6 +74,7 @@ impl Cluster {
             checks_jobs: shape.checks_jobs.into(),
             failure_domain: shape.failure_domain.into(),
             guises: RefCell::default(),
+            prefix_in_flags: Cell::default(),
             replaced: Rc::default(),
             memories: Rc::default(),
             front: Rc::new(Controllers::new(&world.host(), &shape.front_addresses())),

@@ -110,6 +110,11 @@ fn warning(owner: &Node, disk: &DiskReport, has_last_copies: bool) -> Option<War
                  them up before that, unplug it first."
             )
         }
+        state if state.is_not_named() && has_last_copies => warning!(
+            DiskHasLastCopies,
+            "{trouble}. It may have the last copy of some data, so do not erase it. Once it is at that path, {add} \
+             takes it back."
+        ),
         DiskState::Failed(_) | DiskState::Missing if has_last_copies => warning!(
             DiskHasLastCopies,
             "{trouble}. It may have the last copy of some data, so do not erase it. Bring it back, or the other nodes \

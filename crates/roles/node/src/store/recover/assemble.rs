@@ -161,9 +161,12 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, opening: &Opening) -> R
         unusable.sort_by_key(|(_, error)| error.is_transient());
         return Err(unusable.pop().map_or(DiskError::NoDisks, |(_, error)| error));
     }
+    let mut vacated = opening.flags.vacated(&disk_set.membership.members, &disk_set.disks, &withdrawn);
     disk_set.update_members(host, unusable);
     disk_set.rename_ousted_members();
-    disk_set.disks.iter_mut().for_each(|disk| disk.is_withdrawn = withdrawn.contains(&disk.id));
+    for disk in &mut disk_set.disks {
+        (disk.is_withdrawn, disk.vacated_path) = (withdrawn.contains(&disk.id), vacated.remove(&disk.id));
+    }
     Ok(disk_set)
 }
 

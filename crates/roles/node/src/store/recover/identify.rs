@@ -42,6 +42,8 @@ pub enum DiskError {
     OtherNode { path: String, node: DiskId },
     #[error("{path} was once a disk of this node, and still has what it held then")]
     FormerMember { path: String },
+    #[error("{path} does not lead to the disk that the node had there")]
+    NotThere { path: String },
     #[error("{path} is blank")]
     Blank { path: String },
     #[error("none of the disks says what the node consists of")]

@@ -257,3 +257,96 @@ fn a_rejoin_on_unusable_disks_is_refused_with_the_reason_and_the_node_goes_on_wa
     cluster.rejoin(0, false).unwrap();
     cluster.read_back(&volume, 1);
 }
+
+#[test]
+fn a_nodes_own_disk_at_a_new_path_is_overwritten_as_the_other_tier_only_once_it_is_given_up() {
+    let (cluster, volume) = with_data(Cluster::new(1, shape(5, 2)), 2);
+    cluster.process(Node(0)).lose_power();
+    cluster.move_disk((0, "slow/spindle-0"), (0, "moved"));
+    cluster.ensure_running(Node(0));
+    cluster.world.run_for(120 * SECOND);
+    let moved = cluster.disks[0].get("moved").unwrap();
+    let before = moved.image();
+    let add = DiskAction::Add { tier: Tier::Flash, file_bytes: None, overwrite: true };
+    assert!(cluster.command_disk(0, "moved", add).unwrap_err().message.contains("other tier"));
+    assert!(moved.image() == before);
+
+    cluster.command_disk(0, "slow/spindle-0", DiskAction::Remove).unwrap();
+    cluster.command_disk(0, "moved", add).unwrap();
+    cluster.read_back(&volume, 1);
+}
+
+#[test]
+fn flagged_and_added_disks_that_swap_their_names_in_a_blackout_are_found() {
+    let cluster = Cluster::new(1, shape(4, 1));
+    (0..4).for_each(|node| cluster.add_disk(node, "slow/added", 16 << 20).unwrap());
+    let (cluster, volume) = with_data(cluster, 2);
+    cluster.black_out();
+    for drives in &cluster.disks {
+        let [flagged, added] = ["slow/spindle-0", "slow/added"].map(|path| drives.cover(path));
+        drives.uncover("slow/spindle-0", added);
+        drives.uncover("slow/added", flagged);
+    }
+    cluster.heal();
+    cluster.world.run_for(20 * SECOND);
+    assert!((0..4).all(|node| is_whole(&cluster, node)));
+    cluster.read_back(&volume, 1);
+}
+
+#[test]
+fn a_disk_of_a_node_of_another_cell_is_not_overwritten_unasked() {
+    let cluster = Cluster::new(1, Shape { cells: 2, ..shape(8, 1) });
+    let taker = (1..8).find(|&node| cluster.shape.cell_of(node) != cluster.shape.cell_of(0)).unwrap();
+    cluster.process(Node(0)).lose_power();
+    cluster.world.run_for(10 * SECOND);
+    cluster.move_disk((0, "slow/spindle-0"), (taker, "slow/moved"));
+    let add = DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: true };
+    let add = || cluster.command_disk(taker, "slow/moved", add).map_err(|why| why.code);
+    assert_eq!([add(), add()], [Err(ErrorCode::LastCopy); 2]);
+}
+
+#[test]
+fn added_disks_whose_names_shift_into_a_freed_path_of_the_flags_all_stay_in_service() {
+    let cluster = Cluster::new(1, shape(5, 1));
+    for path in ["slow/first", "slow/second", "flash/added"] {
+        cluster.add_disk(0, path, 16 << 20).unwrap();
+    }
+    for (path, _) in FIRST_DISKS {
+        for action in [DiskAction::Drain, DiskAction::Remove] {
+            cluster.world.run_for(20 * SECOND);
+            cluster.command_disk(0, path, action).unwrap();
+        }
+    }
+    cluster.world.run_for(5 * SECOND);
+    cluster.process(Node(0)).lose_power();
+    cluster.disks[0].get("flash/journal").unwrap().unplug();
+    cluster.move_disk((0, "slow/first"), (0, "slow/spindle-0"));
+    cluster.move_disk((0, "slow/second"), (0, "slow/first"));
+    cluster.ensure_running(Node(0));
+    cluster.world.run_for(20 * SECOND);
+    let disks = Vec::from_iter(cluster.disks_of(0).into_iter().map(|disk| (disk.path, disk.state)));
+    assert_eq!(
+        disks,
+        ["slow/first", "slow/spindle-0", "flash/added"].map(|it| (it.to_owned(), DiskState::Active))
+    );
+}
+
+#[test]
+fn withdrawn_disks_with_last_copies_are_taken_back_by_an_addition_and_not_replaced_by_one() {
+    let cluster = Cluster::new(1, shape(4, 1));
+    (0..4).for_each(|node| cluster.add_disk(node, "slow/added", 1 << 30).unwrap());
+    let (cluster, volume) = with_data(cluster, 2);
+    cluster.world.run_for(30 * SECOND);
+    cluster.black_out();
+    cluster.rename_flagged_disks();
+    cluster.shape.controllers_of(0).chain((0..4).map(Node)).for_each(|it| cluster.ensure_running(it));
+    cluster.world.run_for(30 * SECOND);
+    let add = DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false };
+    let hidden = cluster.disks[0].cover("slow/added");
+    assert_eq!(cluster.command_disk(0, "slow/added", add).unwrap_err().code, ErrorCode::LastCopy);
+    cluster.disks[0].uncover("slow/added", hidden);
+
+    (0..4).for_each(|node| cluster.command_disk(node, "slow/added", add).unwrap());
+    cluster.heal();
+    cluster.read_back(&volume, 1);
+}
