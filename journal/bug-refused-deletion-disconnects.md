@@ -10,3 +10,4 @@ An independent test of the fences found this at fc846ff0. A forced deletion wait
 A new leader does not know what the last one had begun, so its refusal does not say so. A deletion through the directory does not pass here, and is unchanged.
 
 **Test.** `writers::fences::a_forced_deletion_that_is_refused_halfway_says_so_and_lets_the_guest_back_at_once`, in the simulator.
+`a_forced_deletion_that_is_refused_halfway_disconnects_nobody` shows what is left, and is expected to fail.

@@ -1,6 +1,7 @@
 //! A client whose right has ended neither reads nor writes, and a gateway without a lease vouches for nothing.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use weir_core::compat::Gate;
 use weir_nvme::Status;
@@ -206,26 +207,38 @@ fn the_end_of_a_migration_does_not_give_up_a_guest_of_the_plain_uri_that_waits_f
     assert_eq!(cluster.ask(&deletion(false)).map_err(|why| why.code), Err(ErrorCode::VolumeInUse));
 }
 
+/// Returns whether the guest's first connection still writes.
+fn refuse_a_forced_deletion_halfway(paused_for: Duration) -> bool {
+    let (cluster, volume, uris) = attached(0, false);
+    let paths = [0, 1].map(|gateway| connect(&cluster, gateway, &uris));
+    let mut call = RemoveVolumes::from(deletion(true));
+    call.revisions.attachments = Some(cluster.report_on(&volume).attachments.revision);
+    cluster.process(Gateway(1)).pause();
+    let controllers = weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
+    let mut outcome = pin!(controllers.call(&call));
+    assert!(cluster.world.try_block_on(SECOND / 10, &mut outcome).is_none());
+    attach(&cluster, &volume, &[2], AttachMode::Migrate);
+    cluster.world.run_for(paused_for);
+    cluster.process(Gateway(1)).resume();
+    assert!(cluster.wait("the refusal", outcome).unwrap_err().class.may_have_changed());
+    let is_kept = can_write(&cluster, &paths[0]);
+    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+    assert!(!cluster.ask(&call).unwrap_err().class.may_have_changed());
+    is_kept
+}
+
 #[test]
 fn a_forced_deletion_that_is_refused_halfway_says_so_and_lets_the_guest_back_at_once() {
     // The refusal comes in the try that began the deletion, or in a later one.
     for paused_for in [SECOND / 20, SECOND] {
-        let (cluster, volume, uris) = attached(0, false);
-        let _paths = [0, 1].map(|gateway| connect(&cluster, gateway, &uris));
-        let mut call = RemoveVolumes::from(deletion(true));
-        call.revisions.attachments = Some(cluster.report_on(&volume).attachments.revision);
-        cluster.process(Gateway(1)).pause();
-        let controllers =
-            weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
-        let mut outcome = pin!(controllers.call(&call));
-        assert!(cluster.world.try_block_on(SECOND / 10, &mut outcome).is_none());
-        attach(&cluster, &volume, &[2], AttachMode::Migrate);
-        cluster.world.run_for(paused_for);
-        cluster.process(Gateway(1)).resume();
-        assert!(cluster.wait("the refusal", outcome).unwrap_err().class.may_have_changed());
-        assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
-        assert!(!cluster.ask(&call).unwrap_err().class.may_have_changed());
+        refuse_a_forced_deletion_halfway(paused_for);
     }
+}
+
+#[test]
+#[should_panic(expected = "the guest has been disconnected")]
+fn a_forced_deletion_that_is_refused_halfway_disconnects_nobody() {
+    assert!(refuse_a_forced_deletion_halfway(SECOND), "the guest has been disconnected");
 }
 
 #[test]
