@@ -14,6 +14,9 @@ and [the design](../docs/design/recorders.md#running-ahead) lists those calls wi
 
 The tests are in `scenarios::metadata::unsaved_commands`. Both failed without the fix. One scene of `unsaved_answers` had waited for a list of clients while nothing could be saved, and now only sends that call.
 
+An independent test of this fix found that a repeated `node forget` still answered `no_such_node` from unsaved state. The first try had the controller hold that refusal back, but its test showed that the controller never gives it.
+The command takes it from status, and now denies no node while status warns of unsaved changes.
+
 ## What it cost
 
 While too few recorders are up, lists give an error after 15 s, with the reason from status. Before, they answered after 1 s. In a healthy cell nothing changes, since answers already waited for a save that had not stalled.

@@ -92,11 +92,33 @@ pub fn find_node<'a>(status: &'a Status, name: &str) -> Result<&'a NodeReport> {
     found.ok_or_else(|| unknown_node([status], name))
 }
 
-/// A store that is not trusted may have lost the node.
+/// A store that is not trusted may have lost the node, and a recovery may bring back one whose forgetting is not saved.
 pub(crate) fn unknown_node<'a>(statuses: impl IntoIterator<Item = &'a Status>, name: &str) -> AdminError {
-    let doubts = [WarningCode::StoreRecovering, WarningCode::StoreRolledBack, WarningCode::WrongStore];
+    let doubts = [
+        WarningCode::StoreRecovering,
+        WarningCode::StoreRolledBack,
+        WarningCode::WrongStore,
+        WarningCode::StoreUnvalidated,
+        WarningCode::ChangesUnsaved,
+    ];
     match statuses.into_iter().flat_map(|status| &status.warnings).find(|it| doubts.contains(&it.code)) {
         Some(why) => refusal!(StoreRefused, "{why}"),
         None => refusal!(NoSuchNode, "there is no node '{name}'").node(name),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_wire::warning;
+
+    use super::*;
+
+    #[test]
+    fn a_status_that_is_not_saved_denies_no_node() {
+        let unsaved =
+            Status { warnings: vec![warning!(ChangesUnsaved, "Nothing is saved.")], ..Status::default() };
+        let code_in = |status: &Status| find_node(status, "n0").unwrap_err().code;
+        assert_eq!(code_in(&Status::default()), ErrorCode::NoSuchNode);
+        assert_eq!(code_in(&unsaved), ErrorCode::StoreRefused);
     }
 }
