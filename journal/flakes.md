@@ -64,7 +64,8 @@ Two of the last 22 runs of the first hunt failed.
   At ten times the cores it hung in 3 of 10 starts. The likely cause is the screenshot, which nothing checked, and which waits for a frame after virtual time has stopped. It is no longer taken.
 - `a_node_cannot_answer_in_the_place_of_another` found a port by binding it, and then bound it again. An independent test showed that a process which another test forks meanwhile holds the first listener until its `exec`.
   Four tests did this. They now take an address that nothing has bound.
-- In the guest of the NVMe test, fio died of SIGPIPE just as a gateway was killed. The kernel had logged `failed to send request -32`, so it had sent a command from fio's own context. The guest now ignores that signal.
+- In the guest of the NVMe test, fio died of SIGPIPE just as a gateway was killed. The kernel had logged `failed to send request -32`, so it had sent a command from fio's own context. The guest's fio now ignores that signal.
+  The first try had the whole shell ignore it, and the test then hung at its `wait` for two held-up writes, in 2 of 2 runs. With only fio ignoring it, 4 of 4 passed. Why it hung was not traced.
 
 ## The simulator's tests that depend on the moment
 

@@ -1,17 +1,15 @@
-# Open bugs that independent tests found at 4c34823a
+# Open bugs that have no file of their own
 
-[The known issues](../docs/reference/known-issues.md) list every kind that is open. These are the newest. Each repeated on real processes, and passed without its trigger. None has a fix or a test of the project yet.
+[The known issues](../docs/reference/known-issues.md) list every kind that is open. What remains of a bug that was partly fixed is in that bug's file. These two repeated on real processes, and passed without their triggers.
+Neither has a fix or a test of the project yet.
 
-| Found by a test of | The scene | The cause |
+| Found by an independent test of | The scene | The cause |
 |---|---|---|
-| Caps | Lowering a cap from 50 op/s to 40 let 2,484 reads through in 2 s | A change refills the burst, in the gateway's `ownership/limits.rs` |
+| Caps, at 4c34823a | Lowering a cap from 50 op/s to 40 let 2,484 reads through in 2 s | A change refills the burst, in the gateway's `ownership/limits.rs` |
+| The drivers, at 36bedecc | Once another node has activated a Proxmox template, an activation disconnects it for over a second, although another task has claimed it | `Attachments.pm` ignores claims there |
 
-One lead ran once, with no control. Three of five nodes were accepted for maintenance and stopped, and after a gateway's restart nothing was served. `can_do_without` ignores recorders.
+## Leads
 
-## Attempts that were not kept
-
-- **A takeover that decides again.** A watcher beside the replay called `end_extent` again for each end that some copy lacked, and began afresh if it came out shorter. A damaged, unacknowledged slot was cut once silent nodes were lost.
-  Its test could not set its scene, since the read was answered before the holder died, and the changed model was not run. A change to where logs are cut needs both, so it was left out.
-- **One gate for commands' answers.** `Commands::answer_query` would wait for `Leader::saved`, so that refusals and lists show only saved state. Status, forced commands, dismissals, disks' commands and the directory's watch would be exempt. It was drafted and never run.
-  For reused identifiers, a recovery must skip `next_volume`, and lookups must hide unsaved ones, since a store that goes back only to what was saved has no recovery.
-- **Credit in one rack.** `end_outdated_credits` needs one more reason, a group with two nodes in one domain. That too was drafted and never run.
+- Seed 33 of `weir-sim sweep --bad-sectors` at aa3978cc has `node forget` refused for good. With sectors that stayed bad between rounds, 13 of 69 seeds failed, three with read errors. Those probably exceeded the tolerance, but nobody has shown it.
+- One sector that took 7 s to fail delayed a repair by two minutes, in one run.
+- `a_quiet_volume_does_not_wait_for_a_slow_store_when_a_flood_drives_it_off_its_nodes` saw one write of 107 ms, where 100 are allowed, on one intermediate build. It passed on later ones unchanged, so it depends on the schedule.

@@ -532,3 +532,19 @@ It found **two checks that are weaker and two tests that are narrower.** Only th
 | `skipped_epochs_do_not_make_the_first_write_to_a_shared_volume_seem_late` no longer accepts late writes | Stricter. It had passed without its fix |
 | Crowded seeds share the code of the other seeds | The others' draws, faults and checks are unchanged |
 | The corrected `one-writer` | Stricter. The review made the copy anew from [the text above](#the-outside-check-one-writer), and it passed all 12 cases on 4fa8aa29, c099771d and b4296b2e. The original fails only at the target's first write |
+
+## Verdicts on the changes since 4c34823a
+
+Independent reviews read each change.
+
+| Change | Verdict |
+|---|---|
+| A completed migration's target no longer writes on the connection that it had, unless it accepts late writes | Stricter. The old test demanded the write that loses data |
+| `no_abort_ends…` names the attachment | It no longer tried an abort without a name. A new test does |
+| Two scenarios of hidden disks expect writes to wait | One no longer restarted with its last writes only on flash, and has gained three such cases. The other is as strict |
+| Three tests of the node expect a shrunken, copied or full disk to fail alone | As strict, given the fixes |
+| `with_a_lost_deletion` does not wait for its list of clients, the dashboard's tests take no screenshot, and the guest's fio ignores SIGPIPE | No assertion changed |
+| The scene of `long_stripes` ends in a cell that is not full, since a full one rightly refuses the snapshot | No assertion changed. The review saw a first form that waited for room, which never came. It now trims the filler |
+| The outside script of a lost row takes the refitted extent | The same verdict and damage. It does not check that the extent belongs to the volume that it reads, so its pass proves less |
+| `a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound` has nodes of 4352 MiB in place of 4096, since its drain took the room for overwrites | VERDICT1 |
+| The outside script of an unread log restarts the controller, and reads both runs' logs | VERDICT2 |
