@@ -383,3 +383,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-gateway-without-credit](bug-gateway-without-credit.md): on unequal nodes, some gateways got no credit
 - [bug-credit-strands-space](bug-credit-strands-space.md): writes on credit took twice their size of the free space
 - [bug-maintenance-of-recorders](bug-maintenance-of-recorders.md): maintenance was accepted for nodes without which nothing could be saved
+- [cost-of-the-fixes](cost-of-the-fixes.md): the main job on 0.3.0 and on the fixes since, in turn

@@ -16,3 +16,7 @@ None has a fix or a test of the project yet.
 - Seed 33 of `weir-sim sweep --bad-sectors` at aa3978cc has `node forget` refused for good. With sectors that stayed bad between rounds, 13 of 69 seeds failed, three with read errors. Those probably exceeded the tolerance, but nobody has shown it.
 - One sector that took 7 s to fail delayed a repair by two minutes, in one run.
 - `a_quiet_volume_does_not_wait_for_a_slow_store_when_a_flood_drives_it_off_its_nodes` saw one write of 107 ms, where 100 are allowed, on one intermediate build. It passed on later ones unchanged, so it depends on the schedule.
+
+## An attempt that failed
+
+- **Credit under a very slow store.** With 3.2 to 4 s for each request, the leader answers renewals with no lease and opens no extent, so gateways leave their credit unused. Counting only answers with a lease made it worse: the longest waits in the last test of [`outage_writes.rs`](../crates/testing/sim/tests/scenarios/takeovers/outage_writes.rs) went from 4.9, 6.0 and 6.7 s to 7.0, 8.3 and 10.0 s. That was not traced. A used credit is replaced, which takes several such commits, so a fix probably needs two credits at a time.

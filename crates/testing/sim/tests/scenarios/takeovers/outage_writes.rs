@@ -104,3 +104,22 @@ fn writes_on_credit_take_no_more_of_the_free_space_on_unequal_nodes_than_their_s
     let taken = before - free_blocks();
     assert!(taken < written / 10 * 11, "{written} blocks have taken {taken} of {before}");
 }
+
+#[test]
+#[should_panic(expected = "writes have waited")]
+fn a_store_that_takes_seconds_for_each_request_holds_writes_up_no_longer_than_a_dead_one() {
+    let wait_with = |milliseconds| {
+        let cluster = Cluster::new(1, shape(7));
+        let guest = writer(&cluster, &crate::replicated(&cluster, 3, BLOCKS));
+        cluster.stores[0].set_faults(|faults| faults.delay = milliseconds * MILLISECOND);
+        let wait = |_| {
+            cluster.world.run_for(100 * MILLISECOND);
+            let began = cluster.world.elapsed();
+            guest.write(0..8);
+            cluster.world.elapsed() - began
+        };
+        (0..400).map(wait).max().unwrap()
+    };
+    let waits = [3200u32, 3500, 4000].map(wait_with);
+    assert!(waits.iter().all(|&wait| wait < 2 * SECOND), "writes have waited for {waits:?}");
+}
