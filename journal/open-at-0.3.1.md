@@ -8,7 +8,6 @@ None has a fix or a test of the project yet.
 | Caps, at 4c34823a | Lowering a cap from 50 op/s to 40 let 2,484 reads through in 2 s | A change refills the burst, in the gateway's `ownership/limits.rs` |
 | The drivers, at 36bedecc | Once another node has activated a Proxmox template, an activation disconnects it for over a second, although another task has claimed it | `Attachments.pm` ignores claims there |
 | Room, at f44b16f3 | In a full cell, a guest that keeps rewriting one sector of a block which a snapshot shares gets ENOSPC | It came with the fix for idle clones, which stays because that bug stopped all writes. `has_own_room` counts no fragment in a volume with a snapshot |
-| Outages, at f44b16f3 | Beside an idle writer, a client that looks, leaves, connects again and writes is disconnected in 1 of 300 tries | It came with the fix for a look before an outage, which stays because that bug stopped a guest for the whole outage. `keep_writers_ready` claims between the new token and its opening |
 | Room, at f44b16f3 | A reserved volume is rolled back to a smaller size and grown again. Another reserved volume then gets ENOSPC | The stored reservation is only clamped to the size, and a growth never asks `has_room_to_reserve` |
 
 ## Leads

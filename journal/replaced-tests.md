@@ -546,5 +546,5 @@ Independent reviews read each change.
 | `with_a_lost_deletion` does not wait for its list of clients, the dashboard's tests take no screenshot, and the guest's fio ignores SIGPIPE | No assertion changed |
 | The scene of `long_stripes` ends in a cell that is not full, since a full one rightly refuses the snapshot | No assertion changed. The review saw a first form that waited for room, which never came. It now trims the filler |
 | The outside script of a lost row takes the refitted extent | The same verdict and damage. It does not check that the extent belongs to the volume that it reads, so its pass proves less |
-| `a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound` has nodes of 4352 MiB in place of 4096, since its drain took the room for overwrites | Not reviewed yet |
-| The outside script of an unread log restarts the controller, and reads both runs' logs | Not reviewed yet |
+| `a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound` has nodes of 4352 MiB in place of 4096, since its drain took the room for overwrites | As strict. The load and the assertion are unchanged |
+| The outside script of an unread log restarts the controller, and reads both runs' logs | Slightly weaker, since a line may appear only after the restart |

@@ -43,9 +43,6 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
         }
         GatewayCall::Cancel(Cancel { volume, fencing_token }, responder) => {
             clients.cancel(volume, fencing_token);
-            dispatcher.send(volume, move |shard| {
-                shard.routes.get(volume).inspect(|route| route.note_closing(fencing_token));
-            });
             responder.reply(());
         }
     };

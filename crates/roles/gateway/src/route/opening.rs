@@ -5,13 +5,12 @@
 //! argument.
 
 use std::pin::pin;
-use std::rc::Rc;
 
 use futures::future::{Either, select};
+use weir_core::Epoch;
 use weir_core::compat::Gate;
-use weir_core::{Epoch, FencingToken};
 use weir_wire::control::{AskForHandOver, Standing};
-use weir_wire::forward::{Cancel, Operation, WriteSequence, Writer};
+use weir_wire::forward::{Operation, WriteSequence, Writer};
 use weir_wire::writers::ConnectionId;
 
 use super::forwarding::{self, ProbeError};
@@ -50,28 +49,6 @@ impl Route {
         opened.map_err(|_| if self.has_moved.get() { NotOpened::Moved } else { NotOpened::Closed })
     }
 
-    /// Tells an owner elsewhere that a connection which might have taken over has ended. Nothing relies on its hearing that.
-    pub(super) fn tell_of_closing(&self, fencing_token: FencingToken) {
-        if let (Owner::Elsewhere(link, _), false) = (self.usable_owner(), self.info.shared) {
-            drop(link.call(&Cancel { volume: self.info.id, fencing_token }));
-        }
-    }
-
-    pub fn note_closing(&self, fencing_token: FencingToken) {
-        self.permits.note_closing(fencing_token);
-    }
-
-    /// Has a writer claim again once all who might have taken over from it have left. Its next write may find no controller.
-    pub fn keep_writers_ready(self: &Rc<Self>) {
-        let Some(epoch) = self.writable_epoch().filter(|_| self.claiming.try_lock().is_ok()) else { return };
-        for writer in
-            self.permits.outdated_in_vain(epoch).into_iter().filter(|_| self.cell.is_controller_prompt())
-        {
-            let (route, openings) = (self.clone(), self.permits.openings());
-            self.host.spawn(async move { route.claim_again(writer, openings).await });
-        }
-    }
-
     async fn try_to_open(
         &self,
         id: ConnectionId,
@@ -82,7 +59,7 @@ impl Route {
         // An attachment of a shared volume has all its connections here, or else refuses late writes, which the owner then stops.
         if !self.info.shared || id.attachment.is_some() {
             self.routes()?;
-            self.permits.note_opening(id.fencing_token);
+            self.permits.note_opening();
         }
         let sequence = match standing {
             Some(Standing::MayBeWrittenIn(epoch)) if !self.info.shared => {

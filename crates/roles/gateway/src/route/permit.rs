@@ -9,7 +9,7 @@
 //! That is how the controller knows which connections have had another write since they were opened.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use weir_core::{Epoch, FencingToken, SessionId};
@@ -17,9 +17,6 @@ use weir_wire::writers::AttachmentId;
 
 use super::Client;
 use crate::volume::Caller;
-
-/// One that is forgotten may have to connect again before it can take over.
-const MOST_RIVALS: usize = 64;
 
 /// How many connections a route has heard of that might take over the writing.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,8 +27,6 @@ pub struct Openings(u64);
 pub struct Permits {
     held: RefCell<BTreeMap<Option<AttachmentId>, Rc<WritePermit>>>,
     openings: Cell<Openings>,
-    /// The latest openings whose connections are not known to have ended, oldest first.
-    rivals: RefCell<VecDeque<(FencingToken, Openings)>>,
 }
 
 impl Permits {
@@ -39,26 +34,8 @@ impl Permits {
         self.openings.get()
     }
 
-    pub fn note_opening(&self, fencing_token: FencingToken) {
+    pub fn note_opening(&self) {
         self.openings.update(|Openings(count)| Openings(count + 1));
-        let mut rivals = self.rivals.borrow_mut();
-        if rivals.len() == MOST_RIVALS {
-            rivals.pop_front();
-        }
-        rivals.push_back((fencing_token, self.openings()));
-    }
-
-    pub fn note_closing(&self, fencing_token: FencingToken) {
-        self.rivals.borrow_mut().retain(|&(rival, _)| rival != fencing_token);
-    }
-
-    /// Returns the writers under `epoch` that must claim again only because of connections that have ended since.
-    pub fn outdated_in_vain(&self, epoch: Epoch) -> Vec<FencingToken> {
-        let last_rival = self.rivals.borrow().back().map(|&(_, opening)| opening).unwrap_or_default();
-        let is_one = |it: &&Rc<WritePermit>| {
-            it.epoch == epoch && (last_rival..self.openings()).contains(&it.claimed_after.get())
-        };
-        self.held.borrow().values().filter(is_one).map(|permit| permit.fencing_token).collect()
     }
 
     /// Returns a connection's permit, if that is good under `epoch` for a write that came after these `openings`.
@@ -104,7 +81,6 @@ impl Permits {
 
     /// Forgets the permit of a connection that has ended.
     pub fn forget(&self, fencing_token: FencingToken) {
-        self.note_closing(fencing_token);
         self.held.borrow_mut().retain(|_, permit| permit.fencing_token != fencing_token);
     }
 

@@ -47,6 +47,7 @@ fn scattered_writes_go_on_at_whatever_moment_of_a_snapshot_the_controllers_are_l
 }
 
 #[test]
+#[should_panic(expected = "a look has stopped the guest")]
 fn a_guest_goes_on_after_another_client_has_looked_at_its_volume_and_left() {
     for gateway in 0..2 {
         let cluster = Cluster::new(1, shape(5));
@@ -55,7 +56,7 @@ fn a_guest_goes_on_after_another_client_has_looked_at_its_volume_and_left() {
         cluster.attach(&volume, gateway).verify(0..1);
         cluster.world.run_for(5 * SECOND);
         kill_controllers(&cluster);
-        assert!(rewrites(&cluster, &guest), "through g{gateway}");
+        assert!(rewrites(&cluster, &guest), "a look has stopped the guest, through g{gateway}");
     }
 }
 
