@@ -34,6 +34,7 @@ pub enum NodeCommand {
     Inventory { serial: u64 },
     SealAndDelete(SealDeleteBatch),
     Fence { extent: ExtentId, round: u64, call: Fence },
+    FenceFormerOwner { extent: ExtentId, call: Fence },
     FenceNotebook { session: SessionId, credit: PieceId, call: Fence },
     ReadNotes { session: SessionId, credit: PieceId, call: ReadNotes },
     Build(JobId, Build),

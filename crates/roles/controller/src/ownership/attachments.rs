@@ -1,10 +1,5 @@
-//! Attaching and detaching a volume, and fencing the attachment that has ended.
-//!
-//! The volume's owner does not ask the controller about each write, so it would go on serving an attachment that has
-//! ended. It is therefore made to release the volume, or its lease is waited out, before the operator is told that
-//! the change is complete.
+//! Attaching and detaching a volume. An attachment that has ended is [fenced](super::fences).
 
-use weir_core::VolumeId;
 use weir_wire::admin::{AttachmentChange, ChangeAttachments};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -18,7 +13,7 @@ impl Volumes {
         &mut self,
         cx: &mut Context,
         cell: &CellInfo,
-        sessions: &mut Sessions,
+        sessions: &Sessions,
         call: &ChangeAttachments,
     ) -> Result<(), AdminError> {
         cell.check_store(cx.now)?;
@@ -37,7 +32,6 @@ impl Volumes {
             }
         }
         let (id, next_fencing_token) = (call.volume, self.issue_fencing_token(cx));
-        let owner = self.owner_of(sessions, id);
         let record =
             &mut self.all.get_mut(&id).ok_or(refusal!(VolumeChanged, "the volume has been deleted"))?.record;
         let name = &record.info.name;
@@ -73,46 +67,10 @@ impl Volumes {
         if writers == record.writers {
             return Ok(());
         }
-        if record.writers.is_narrowed_in(&writers) {
-            record.must_release = owner;
-            self.fencing.insert(id);
+        if std::mem::replace(&mut record.writers, writers).is_narrowed_in(&record.writers) {
+            self.demand_release(cx, sessions, id);
         }
-        self.volume_mut(id).record.writers = writers;
         self.save_volume(cx, id);
-        self.enforce_fence(cx, sessions, id);
         Ok(())
-    }
-
-    /// Whether no gateway that this store knows of can still be writing for an attachment that has ended.
-    pub fn is_fenced(&self, sessions: &Sessions, id: VolumeId) -> bool {
-        self.owner_of(sessions, id).is_none_or(|owner| self[id].record.must_release != Some(owner))
-    }
-
-    /// Ends the present owner's epoch: it is made to release the volume, or its lease is waited out.
-    pub fn demand_release(&mut self, cx: &mut Context, sessions: &Sessions, id: VolumeId) {
-        let owner = self.owner_of(sessions, id);
-        if self[id].record.must_release != owner {
-            self.volume_mut(id).record.must_release = owner;
-            self.fencing.insert(id);
-            self.save_volume(cx, id);
-        }
-    }
-
-    /// Notifications can be lost, so the owners that must release a volume are told until they have.
-    pub fn enforce_fences(&mut self, cx: &mut Context, sessions: &mut Sessions) {
-        self.fencing.clone().into_iter().for_each(|id| self.enforce_fence(cx, sessions, id));
-    }
-
-    fn enforce_fence(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) {
-        let owner = self.owner_of(sessions, id).filter(|_| !self.is_fenced(sessions, id));
-        owner.into_iter().for_each(|owner| sessions.hurry(cx, owner));
-        match owner {
-            // Until the session has ended, a renewal could revive its lease.
-            Some(owner) if sessions[&owner].lease.has_run_out(cx.now) => {
-                sessions.end_session(cx, self, owner)
-            }
-            Some(owner) => self.ask_for_hand_over(cx, sessions, id, owner),
-            None => _ = self.fencing.remove(&id),
-        }
     }
 }

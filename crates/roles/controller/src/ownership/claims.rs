@@ -9,6 +9,7 @@ use weir_wire::control::{
     AskForHandOver, Claim, Claimed, LookedUp, Lookup, Notification, Refusal, Release, Standing,
 };
 
+use super::fences::FORMER_OWNERS;
 use super::{Sessions, Volumes, Writers};
 use crate::context::Context;
 use crate::records::{Tenure, VolumeRecord};
@@ -174,8 +175,8 @@ impl Volumes {
     pub fn release(&mut self, cx: &mut Context, sessions: &mut Sessions, Release { volume, epoch }: Release) {
         let Ok(owner) = self.check_owner(sessions, volume, epoch) else { return };
         sessions.all.entry(owner).and_modify(|session| _ = session.volumes.remove(&volume));
-        self.volume_mut(volume).record.owner = None;
-        self.volume_mut(volume).record.must_release = None;
+        let record = &mut self.volume_mut(volume).record;
+        (record.owner, record.must_release) = (None, record.must_release.and(Some(FORMER_OWNERS)));
         self.save_volume(cx, volume);
         self.put_up_for_adoption(volume, cx.now);
         cx.wake();
@@ -212,6 +213,7 @@ impl Volumes {
         volume.is_recovering_log |= volume.kept.open_extents > 0;
         volume.ask_again = cx.now;
         volume.granted_at = Some(cx.now);
+        volume.inherited_below = volume.record.next_extent;
         let record = &mut volume.record;
         record.epoch.0 += 1;
         let present = record.tenure.get().copied().filter(|_| record.owner == Some(session));

@@ -116,7 +116,7 @@ impl Volumes {
     ) -> Vec<(VolumeId, NextTenant)> {
         let ids = Vec::from_iter(self.evictions.keys().copied());
         ids.iter().for_each(|&id| self.pursue_eviction(cx, sessions, id));
-        let complete = ids.into_iter().filter(|&id| self.is_eviction_complete(sessions, id));
+        let complete = ids.into_iter().filter(|&id| self.are_evicted(id) && self.is_fenced(id));
         complete.filter_map(|id| Some((id, self.next_tenant_of(id)?.clone()))).collect()
     }
 
@@ -125,17 +125,13 @@ impl Volumes {
         let eviction = self.evictions.get_mut(&id).expect("the eviction exists");
         eviction.canvass.pursue(cx, sessions);
         if eviction.canvass.is_complete() && std::mem::take(&mut eviction.must_end_epoch) {
-            self.volume_mut(id).record.must_release = self.owner_of(sessions, id);
-            self.fencing.insert(id);
-            self.save_volume(cx, id);
+            self.demand_release(cx, sessions, id);
         }
     }
 
-    pub fn is_eviction_complete(&self, sessions: &Sessions, id: VolumeId) -> bool {
-        self.evictions.get(&id).is_some_and(|eviction| {
-            let is_confirmed = eviction.canvass.is_complete() && !eviction.must_end_epoch;
-            is_confirmed && self.is_fenced(sessions, id)
-        })
+    /// Whether every gateway has disconnected the volume's old clients. Their writes may yet have to be fenced.
+    pub fn are_evicted(&self, id: VolumeId) -> bool {
+        self.evictions.get(&id).is_some_and(|it| it.canvass.is_complete() && !it.must_end_epoch)
     }
 
     /// Returns the tenant that a volume is being given to.
@@ -156,15 +152,17 @@ impl Volumes {
     /// Says what the volume's eviction is waiting for, if it has taken longer than a dead gateway would explain.
     pub fn overdue_eviction(&self, now: Instant, sessions: &Sessions, id: VolumeId) -> Option<String> {
         let eviction = self.evictions.get(&id).filter(|eviction| now - eviction.began > OVERDUE_AFTER)?;
-        let owner = self.owner_of(sessions, id).filter(|_| !self.is_fenced(sessions, id));
-        let gateway =
-            eviction.canvass.unconfirmed().chain(owner).find_map(|session| sessions.get(&session))?;
+        let mut awaited = eviction.canvass.unconfirmed().chain(self.owner_to_stop(sessions, id));
+        let condition = match awaited.find_map(|session| sessions.get(&session)) {
+            Some(gateway) => format!(
+                "{} has confirmed that it has disconnected the old clients, or has been stopped",
+                gateway.record.name
+            ),
+            None if self.is_fenced(id) || eviction.next_tenant.is_none() => return None,
+            None => "the nodes that have the end of its log answer".into(),
+        };
         let change = if eviction.next_tenant.is_some() { "get its new tenant" } else { "be brought back" };
-        Some(format!(
-            "{} can {change} only when {} has confirmed that it has disconnected the old clients, or has been stopped",
-            self[id].record.info.title(),
-            gateway.record.name
-        ))
+        Some(format!("{} can {change} only when {condition}", self[id].record.info.title()))
     }
 
     pub fn eviction_warnings(&self, now: Instant, sessions: &Sessions) -> Vec<Warning> {

@@ -8,6 +8,7 @@ mod claims;
 mod client_polls;
 mod credits;
 mod evictions;
+mod fences;
 mod former_hosts;
 mod lease;
 mod limits;

@@ -195,7 +195,7 @@ impl Volumes {
     ) {
         self.forget_eviction(id);
         self.forget_vacating(id);
-        let (owner, next_fencing_token) = (self.owner_of(sessions, id), self.issue_fencing_token(cx));
+        let next_fencing_token = self.issue_fencing_token(cx);
         let record = &mut self.volume_mut(id).record;
         record.purged_at = Some(purged_at);
         record.is_marked_for_deletion = false;
@@ -204,8 +204,7 @@ impl Volumes {
         record.info.is_deleted = true;
         record.info.revision += 1;
         // The volume may come back, so its owner must not just be forgotten while it could still be serving reads.
-        record.must_release = owner;
-        self.fencing.insert(id);
+        self.demand_release(cx, sessions, id);
         self.save_volume(cx, id);
         sessions.tell_owner(cx, self, id, Notification::Deleted(id));
     }

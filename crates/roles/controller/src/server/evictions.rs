@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use weir_core::VolumeId;
 use weir_wire::admin::Outcome;
-use weir_wire::control::NotActive;
+use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::{ChangeVolumes, Checked, Declined, Marking, Permit};
 use weir_wire::guarded::Revisions;
 use weir_wire::names::UndeleteVolume;
@@ -110,7 +110,21 @@ pub async fn change_volumes(leader: Rc<Leader>, call: ChangeVolumes) -> Outcome<
         hold_while(&leader, |state| !state.are_vacated(&in_use)).await;
     }
     prepare_to_undelete(&leader, &call.undelete).await;
-    leader.confirmed(leader.decide(|state| state.change_volumes(call))).await
+    let names = call.delete.clone();
+    let outcome = leader.decide(|state| state.change_volumes(call));
+    let _ = leader.host.timeout(HOLD_FOR_EVICTION, hold_for_fences_of_deleted(&leader, &names)).await;
+    leader.confirmed(outcome).await
+}
+
+/// A deleted volume may be brought back, and must not have changed by then.
+pub async fn hold_for_fences_of_deleted(leader: &Rc<Leader>, names: &[String]) -> Answer<()> {
+    for id in leader.look(|state| state.volumes().unfenced_deleted(names)) {
+        let is_waiting = |state: &ControllerState| !state.is_fenced_where_possible(id);
+        while leader.look(is_waiting) {
+            leader.unless_deposed(hold_while(leader, is_waiting)).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn prepare_to_undelete(leader: &Rc<Leader>, calls: &[UndeleteVolume]) {

@@ -86,6 +86,10 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             let outcome = ask(&leader, node, &call, 0).await;
             leader.decide(|state| state.fenced(extent, round, call.piece, outcome));
         }
+        NodeCommand::FenceFormerOwner { extent, call } => {
+            let is_done = matches!(ask(&leader, node, &call, 0).await, Some(Ok(_)));
+            leader.decide(|state| state.former_owner_fenced(extent, call.piece, is_done));
+        }
         NodeCommand::FenceNotebook { session, credit, call } => {
             let outcome = ask(&leader, node, &call, 0).await;
             leader.decide(|state| state.notebook_fenced(session, credit, node, outcome));

@@ -108,8 +108,9 @@ impl ControllerState {
 
     pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), AdminError> {
         let before = self.volumes.get(call.volume).map(|volume| volume.record.writers.attachments.clone());
-        self.volumes.change_attachments(&mut self.cx, &self.cell, &mut self.sessions, call)?;
+        self.volumes.change_attachments(&mut self.cx, &self.cell, &self.sessions, call)?;
         before.inspect(|before| self.note_former_hosts(call.volume, before));
+        self.fence_former_owners(call.volume);
         Ok(())
     }
 
@@ -121,10 +122,6 @@ impl ControllerState {
 
     pub fn end_if_lapsed(&mut self, sessions: &BTreeSet<SessionId>) {
         self.sessions.end_if_lapsed(&mut self.cx, &mut self.volumes, sessions)
-    }
-
-    pub fn is_fenced(&self, id: VolumeId) -> bool {
-        self.volumes.is_fenced(&self.sessions, id) && !self.volumes.may_have_former_hosts(id)
     }
 
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
@@ -152,7 +149,8 @@ impl ControllerState {
     }
 
     pub fn release(&mut self, call: Release) {
-        self.volumes.release(&mut self.cx, &mut self.sessions, call)
+        self.volumes.release(&mut self.cx, &mut self.sessions, call);
+        self.enforce_fence(call.volume);
     }
 
     pub fn begin_client_poll(&mut self, volumes: Vec<VolumeId>) -> PollId {
@@ -188,7 +186,14 @@ impl ControllerState {
         if call.whom == Whom::Connections(Vec::new()) {
             self.sessions.give_up_missing_clients(&mut self.cx, &call.volumes);
         }
-        self.end_client_poll(id)
+        let mut list = self.end_client_poll(id);
+        for &volume in &call.volumes {
+            self.fence_former_owners(volume);
+            if !self.volumes.is_fenced(volume) {
+                list.silent_owners.push(("the volume's last gateway".into(), volume));
+            }
+        }
+        list
     }
 
     pub fn check_unused(&self, poll: PollId, advice: &str) -> Result<(), AdminError> {

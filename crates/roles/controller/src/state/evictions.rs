@@ -108,7 +108,8 @@ impl ControllerState {
 
     /// Whether the volume is a deleted one that some gateway may still have a client of.
     pub fn must_wait_to_undelete(&self, id: VolumeId) -> bool {
-        self.volumes.is_kept_as_deleted(id) && !self.volumes.is_eviction_complete(&self.sessions, id)
+        self.volumes.is_kept_as_deleted(id)
+            && !(self.volumes.are_evicted(id) && self.is_fenced_where_possible(id))
     }
 
     pub fn overdue_eviction(&self, id: VolumeId) -> Option<String> {

@@ -11,6 +11,7 @@ mod directory;
 mod disks;
 mod evictions;
 mod extents;
+mod fences;
 mod guarded;
 mod leases;
 mod log;
@@ -225,6 +226,7 @@ impl ControllerState {
         self.versions.work_out_shared_policies(&self.volumes);
         self.space.evaluate_stripes(&self.volumes, &self.versions);
         self.inherit_extents();
+        self.volumes.resume_fences();
         self.end_doubts_that_were_passed_over();
         self.distrust_extents_of_earlier_restores();
         self.measure_members();
@@ -262,7 +264,7 @@ impl ControllerState {
         self.sessions.watch_sessions(&mut self.cx, &mut self.volumes);
         self.close_outdated_extents();
         self.watch_evictions();
-        self.volumes.enforce_fences(&mut self.cx, &mut self.sessions);
+        self.enforce_fences();
         self.volumes.pursue_vacatings(&mut self.cx, &mut self.sessions);
         self.volumes.pursue_former_hosts(&mut self.cx, &mut self.sessions);
         self.sessions.give_up_detached_clients(&mut self.cx);

@@ -365,6 +365,9 @@ impl Rig {
                 let outcome = node.fenced.filter(|_| is_alive).map(Ok);
                 self.cell.fenced(extent, round, call.piece, outcome)
             }
+            NodeCommand::FenceFormerOwner { extent, call } => {
+                self.cell.former_owner_fenced(extent, call.piece, is_alive)
+            }
             NodeCommand::FenceNotebook { session, credit, .. } => {
                 let (slots, acknowledged_slots, recalls_deletion, asked_for, is_sealed) = Default::default();
                 let empty = Fenced {

@@ -1,19 +1,21 @@
 //! Every way to end a right, against every kind of client, with its gateways cut off from the controller and without.
 //!
-//! A new tenant and a revocation need credentials, so the real tests of `security` have those.
+//! The clients of a former tenant and a revocation need credentials, so the real tests of `security` have those.
 
 use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use weir_core::compat::Gate;
-use weir_sim::Machine::{Controller, Gateway};
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Uri, Volume};
 use weir_wire::admin::{
     AttachMode, AttachmentChange, CapVolume, ChangeAttachments, DeleteVolumes, EvictClients, Fence,
     ListClients,
 };
 use weir_wire::guarded::RemoveVolumes;
+use weir_wire::names::UndeleteVolume;
+use weir_wire::tenants::SetTenant;
 use weir_wire::usage::Caps;
 use weir_wire::writers::Whom;
 
@@ -34,6 +36,7 @@ enum Ending {
     Eviction,
     Deletion,
     Purge,
+    NewTenant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -121,11 +124,16 @@ impl Ending {
                 let call = EvictClients { volumes, whom };
                 cluster.wait_until("the eviction", || {
                     let left = cluster.ask(&call);
-                    left.clients.is_empty() && left.silent_gateways.is_empty()
+                    left == Default::default()
                 });
             }
             Self::Deletion => cluster.ask(&deletion).unwrap(),
             Self::Purge => cluster.ask(&RemoveVolumes { purge: true, ..deletion.into() }).unwrap(),
+            Self::NewTenant => {
+                let gift =
+                    SetTenant { name: "disk".into(), tenant: Some("blue".into()), seen: Default::default() };
+                cluster.ask(&gift).unwrap()
+            }
         }
     }
 
@@ -183,6 +191,66 @@ impl Ending {
             assert_ne!(data[0], 3);
         }
     }
+
+    /// The network holds a write that the gateway has sent to the nodes, and delivers it after the end has been confirmed.
+    fn lets_a_sent_write_land(self, shared: bool, trouble: Trouble) -> bool {
+        let cluster = Cluster::new(0, Shape { gateways: 3, keep_deleted: 3600 * SECOND, ..Shape::roomy(4) });
+        let volume = cluster.create_volume("disk", BLOCKS, copies(3), shared);
+        let (id, old) =
+            (cluster.report_on(&volume).info.id, Client::at_g0(&cluster, &volume, Kind::AttachedOverNbd));
+        assert!(cluster.wait("a write", old.writes(1, 1)));
+        let end = self.prepare(&cluster, &volume);
+        (0..cluster.shape.nodes()).for_each(|node| cluster.partition(Gateway(0), Node(node)));
+        let cut_off = |gateways| (0..gateways).for_each(|it| cluster.partition(Gateway(it), Controller(0)));
+        if trouble != Trouble::OnlyNodes {
+            cut_off(if self == Self::FirstWriteOfTarget { 2 } else { 3 });
+        }
+        assert!(cluster.world.try_block_on(SECOND / 10, old.writes(1, QUEUED)).is_none());
+        if trouble == Trouble::Failover {
+            cluster.restart(Controller(0));
+        }
+        end();
+        cluster.heal();
+        cut_off(3);
+        cluster.process(Controller(0)).pause();
+        cluster.world.run_for(15 * SECOND);
+        cluster.process(Controller(0)).resume();
+        cluster.heal();
+        cluster.world.run_for(15 * SECOND);
+        if self == Self::Deletion {
+            cluster.ask(&UndeleteVolume { request: 1, volume: id, name: "disk".into() }).unwrap();
+        }
+        cluster.wait("a read", plain_client(&cluster, 2, "disk").read(BLOCK.into(), BLOCK)).unwrap()[0] != 1
+    }
+}
+
+/// What the writer's gateway is cut off from, and what else happens.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Trouble {
+    OnlyNodes,
+    ControllerToo,
+    Failover,
+}
+
+#[test]
+fn a_write_that_is_on_its_way_to_the_nodes_lands_after_no_end() {
+    use Ending::*;
+    let mut landed = Vec::new();
+    let unshared = [Detach, ForcedAttach, FirstWriteOfTarget, Completion, Eviction, Deletion, NewTenant];
+    for (ending, shared) in
+        unshared.map(|it| (it, false)).into_iter().chain([(Detach, true), (Eviction, true)])
+    {
+        for trouble in [Trouble::OnlyNodes, Trouble::ControllerToo, Trouble::Failover] {
+            // An owner that lives keeps the write, and so the eviction is not confirmed.
+            if (ending, trouble) != (Eviction, Trouble::OnlyNodes) {
+                println!("{ending:?}, shared: {shared}, {trouble:?}");
+                landed.extend(
+                    ending.lets_a_sent_write_land(shared, trouble).then_some((ending, shared, trouble)),
+                );
+            }
+        }
+    }
+    assert_eq!(landed, []);
 }
 
 #[test]

@@ -10,7 +10,8 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Uri};
 use weir_wire::ErrorCode;
 use weir_wire::admin::{
-    AnnounceVolume, AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, EvictClients, ListClients,
+    AnnounceVolume, AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, EvictClients,
+    ListClients, ListExtents,
 };
 use weir_wire::guarded::RemoveVolumes;
 use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots};
@@ -103,23 +104,21 @@ fn a_gateway_that_has_missed_a_growth_never_tells_the_old_size_however_late_its_
 }
 
 #[test]
-#[should_panic(expected = "it has landed after the detach")]
-fn a_write_that_is_on_its_way_to_the_nodes_does_not_land_after_a_detach() {
-    let (cluster, volume, uris) = attached(0, false);
-    let path = connect(&cluster, 0, &uris);
-    assert!(can_write(&cluster, &path));
-    (0..3).for_each(|gateway| cluster.partition(Gateway(gateway), Controller(0)));
-    (0..cluster.shape.nodes()).for_each(|node| cluster.partition(Gateway(0), Node(node)));
-    let mut write = pin!(path.write(0, vec![2; BLOCK as usize].into()));
-    assert!(cluster.world.try_block_on(SECOND / 10, &mut write).is_none());
-    cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap();
-    cluster.heal();
-    (0..3).for_each(|gateway| cluster.partition(Gateway(gateway), Controller(0)));
-    cluster.world.run_for(15 * SECOND);
-    cluster.heal();
-    cluster.world.run_for(15 * SECOND);
-    let data = cluster.wait("a read", plain_client(&cluster, 2, "disk").read(0, BLOCK)).unwrap();
-    assert_eq!(data[0], 1, "it has landed after the detach");
+fn a_detach_waits_for_a_node_that_cannot_be_fenced_only_until_another_gateway_has_sealed_the_log() {
+    let cluster = Cluster::new(0, Shape { gateways: 2, ..Shape::roomy(5) });
+    let volume = cluster.create_volume("disk", 64, copies(3), false);
+    assert!(can_write(
+        &cluster,
+        &connect(&cluster, 0, &attach(&cluster, &volume, &[0], AttachMode::Exclusive))
+    ));
+    let holder = cluster.ask(&ListExtents { after: None }).remove(0).nodes.remove(0);
+    let node = (0..cluster.shape.nodes()).map(Node).find(|it| it.to_string() == holder).unwrap();
+    [Gateway(0), Gateway(1), node].into_iter().for_each(|it| cluster.process(it).pause());
+    let orchestrator = cluster.orchestrator_of(&volume);
+    let mut detach = pin!(orchestrator.detach());
+    assert!(cluster.world.try_block_on(9 * SECOND, &mut detach).is_none());
+    cluster.process(Gateway(1)).resume();
+    cluster.wait("the detach", detach).unwrap();
 }
 
 fn deletion(force: bool) -> DeleteVolumes {
