@@ -363,6 +363,9 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-without-running-nodes](bug-without-running-nodes.md): `recover --without` failed although it had worked, and said to forget a healthy node
 - [bug-given-up-copies-look-whole](bug-given-up-copies-look-whole.md): copies that had been given up overwrote a later backup
 - [bug-identifier-given-twice](bug-identifier-given-twice.md): after a recovery, a client reached another tenant's volume or snapshot
+- [bug-erased-store-denies-by-identifier](bug-erased-store-denies-by-identifier.md): an erased store said that a volume had been deleted
+- [bug-attachment-without-nvme](bug-attachment-without-nvme.md): after a failover, an attachment was made without NVMe
+- [bug-guarded-rename-refused](bug-guarded-rename-refused.md): a guarded rename was refused although it had worked
 - [bug-refusal-confirms-unsaved-change](bug-refusal-confirms-unsaved-change.md): refusals, lists and `node forget` confirmed changes that a recovery undid
 - [bug-drain-believes-an-old-store](bug-drain-believes-an-old-store.md): a drain said to erase a node that had data
 - [bug-credit-in-one-rack](bug-credit-in-one-rack.md): a credit outlived a raise of the failure domain

@@ -87,7 +87,14 @@ impl Client {
                     portals.push(address);
                     wants_tls |= needs_tls;
                 }
-                Portal::Off | Portal::Unreported => without = Some(gateway.clone()),
+                Portal::Off => without = Some(gateway.clone()),
+                Portal::Unreported => {
+                    let why = refusal!(
+                        GatewaySilent,
+                        "gateway '{gateway}' has not said yet whether it serves NVMe/TCP"
+                    );
+                    return Err(why.gateway(gateway));
+                }
             }
         }
         match without {

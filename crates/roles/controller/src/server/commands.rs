@@ -202,8 +202,10 @@ impl<'a> Commands<'a> {
 
 /// A store that names few nodes may be an erased one whose own are away, and must not deny that something exists.
 pub fn unless_denied_blindly<T>(leader: &Leader, outcome: Outcome<T>) -> Outcome<T> {
-    let is_denial =
-        |why: &AdminError| matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::NoSuchSnapshot);
+    use ErrorCode::{NoSuchDeletedVolume, NoSuchSnapshot, NoSuchVolume, VolumeChanged};
+    let is_denial = |why: &AdminError| {
+        matches!(why.code, NoSuchVolume | NoSuchSnapshot | NoSuchDeletedVolume | VolumeChanged)
+    };
     match outcome {
         Ok(Err(why)) if is_denial(&why) && !leader.look(ControllerState::knows_all_names) => Err(NotActive),
         outcome => outcome,

@@ -9,6 +9,7 @@ mod failover;
 mod finished_restores;
 mod giving_way;
 mod histories;
+mod interrupted_commands;
 mod late_witnesses;
 mod recovery;
 mod restored_leaves;
