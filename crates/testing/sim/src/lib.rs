@@ -15,6 +15,9 @@
 //! | Changed blocks leave out no change | `snapshots::snapshot` |
 //! | Deleting a version takes nothing from the others, and leaks nothing | `snapshots::end` |
 //! | Damage beyond the policy costs only the blocks that are gone, and status names them | `check::losses`, in [`run_beyond_tolerance`] |
+//! | A confirmed command holds, and a client reaches only what it has named | `commands`, in [`run_with_commands`] and [`run_lifelike`] |
+//! | Connected clients go on without controllers | [`run_with_outages`] |
+//! | No accepted command takes promised room, and every accepted job ends | [`run_with_promised_room`] |
 //! | Requests are answered soon after the last fault | `check::liveness` |
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
 
@@ -22,11 +25,15 @@ mod beyond;
 mod cells;
 mod check;
 mod cluster;
+mod commands;
 mod crowded;
 mod dead_links;
 mod full;
 mod guest;
+mod lifelike;
 mod nemesis;
+mod outages;
+mod promised_room;
 mod random_choices;
 mod run;
 mod snapshots;
@@ -39,9 +46,11 @@ pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
 pub use full::{run_full, run_full_with_other_timing};
 pub use guest::{Guest, Lag, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume};
+pub use outages::{OutageTally, run_with_outages};
+pub use promised_room::{RoomTally, run_with_promised_room};
 pub use run::{
-    Report, replay_command, run, run_crowded, run_with_bad_sectors, run_with_checked_jobs,
-    run_with_late_signatures, run_with_nvme_hosts, run_with_snapshots, run_with_upgrade,
+    Report, replay_command, run, run_crowded, run_lifelike, run_with_bad_sectors, run_with_checked_jobs,
+    run_with_commands, run_with_late_signatures, run_with_nvme_hosts, run_with_snapshots, run_with_upgrade,
 };
 pub use snapshots::{Snapshot, SnapshotTally};
 pub use trials::{

@@ -56,6 +56,7 @@ struct Sweep {
 }
 
 #[derive(Clone, Copy, clap::Args)]
+#[command(group = clap::ArgGroup::new("twist").conflicts_with_all(["cells", "snapshots"]))]
 struct Kind {
     /// Several cells under a directory, instead of one cell.
     #[arg(long)]
@@ -64,28 +65,40 @@ struct Kind {
     #[arg(long)]
     snapshots: bool,
     /// A cell that is full, with snapshots and perhaps a node in maintenance, and with no other fault.
-    #[arg(long, conflicts_with_all = ["cells", "snapshots"])]
+    #[arg(long, group = "twist")]
     full: bool,
+    /// Operators give commands of every kind while the leader runs ahead, and its store is lost.
+    #[arg(long, group = "twist")]
+    commands: bool,
+    /// Long extents, large caches and volumes, busy threads, caps, growth and reservations.
+    #[arg(long, group = "twist")]
+    lifelike: bool,
+    /// The controllers are lost at any moment, and connected clients must go on.
+    #[arg(long, group = "twist")]
+    outages: bool,
+    /// Commands ask for room in a nearly full cell, and must take none that was promised.
+    #[arg(long, group = "twist")]
+    promised_room: bool,
     /// The controllers check the work of jobs, as they do with credentials.
-    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full"])]
+    #[arg(long, group = "twist")]
     checked: bool,
     /// A volume is damaged beyond its policy, until the dead nodes return.
-    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked"])]
+    #[arg(long, group = "twist")]
     beyond: bool,
     /// Runs clusters that get credentials under load, and then sign what they had written.
-    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked"])]
+    #[arg(long, group = "twist")]
     signed_late: bool,
     /// The writers are NVMe hosts with several paths, whose connections are held up.
-    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late"])]
+    #[arg(long, group = "twist")]
     nvme: bool,
     /// An upgrade is finished under load, and what the version before had written is refitted.
-    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late", "nvme"])]
+    #[arg(long, group = "twist")]
     upgraded: bool,
     /// A crowded cell with large extents, where faults strike while cleaners write long stripes.
-    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late", "nvme", "upgraded"])]
+    #[arg(long, group = "twist")]
     crowded: bool,
     /// Sectors that give read errors are among the faults.
-    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late", "nvme", "upgraded", "crowded"])]
+    #[arg(long, group = "twist")]
     bad_sectors: bool,
 }
 
@@ -94,6 +107,10 @@ impl Kind {
         weir_linux::keep_spare_blocks();
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
+            _ if self.commands => println!("{:?}", weir_sim::run_with_commands(seed)),
+            _ if self.lifelike => println!("{:?}", weir_sim::run_lifelike(seed)),
+            _ if self.outages => println!("{:?}", weir_sim::run_with_outages(seed)),
+            _ if self.promised_room => println!("{:?}", weir_sim::run_with_promised_room(seed)),
             _ if self.beyond => println!("{} blocks were lost", weir_sim::run_beyond_tolerance(seed)),
             _ if self.signed_late => println!("{:?}", weir_sim::run_with_late_signatures(seed)),
             _ if self.nvme => println!("{:?}", weir_sim::run_with_nvme_hosts(seed)),
@@ -113,6 +130,10 @@ impl Kind {
             (self.cells, "--cells"),
             (self.snapshots, "--snapshots"),
             (self.full, "--full"),
+            (self.commands, "--commands"),
+            (self.lifelike, "--lifelike"),
+            (self.outages, "--outages"),
+            (self.promised_room, "--promised-room"),
             (self.checked, "--checked"),
             (self.beyond, "--beyond"),
             (self.signed_late, "--signed-late"),

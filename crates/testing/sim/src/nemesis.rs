@@ -238,6 +238,7 @@ impl<'a> Nemesis<'a> {
     fn burst(&self) {
         self.workloads.iter().for_each(Workload::burst);
         self.snapshots.inspect(|snapshots| snapshots.burst());
+        self.cluster.timeline.ask_for_commands();
     }
 
     /// Runs `check` on the volumes and their clones, and on the snapshots. None of them is deleted meanwhile.

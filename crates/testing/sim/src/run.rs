@@ -13,11 +13,12 @@ use weir_core::{Policy, Stripe};
 use weir_wire::status::Counters;
 use weir_world::{Conditions, Latency};
 
+use crate::commands::CommandLoad;
 use crate::guest::{Workload, WorkloadProfile};
 use crate::nemesis::{Fault, Nemesis};
 use crate::random_choices::RandomChoices;
 use crate::snapshots::{SnapshotLoad, SnapshotTally};
-use crate::{Cluster, Shape, Tally, Volume, crowded};
+use crate::{Cluster, Shape, Tally, Volume, crowded, lifelike};
 
 /// No volume of a tight cluster is larger, to keep a seed cheap.
 const MAX_VOLUME_BLOCKS: u32 = 3000;
@@ -34,6 +35,8 @@ pub struct Report {
     pub snapshots: SnapshotTally,
     /// How often a fault came just after a cleaner had opened a long stripe.
     pub long_stripes_struck: u32,
+    /// How many commands were confirmed through `weir-admin`.
+    pub confirmations: u32,
 }
 
 pub fn replay_command(seed: u64) -> String {
@@ -85,8 +88,22 @@ pub fn run_with_bad_sectors(seed: u64) -> Report {
     run_seed(seed, seed % 2 == 1, credentials, Some(Twist::BadSectors))
 }
 
+/// Runs a cluster whose operators give commands of every kind, while about half of the faults strike its store.
+pub fn run_with_commands(seed: u64) -> Report {
+    run_seed(seed, false, Credentials::Never, Some(Twist::Commands))
+}
+
+/// Runs a cluster with long extents, large caches and volumes, and threads that fall behind, whose volumes are capped, grown
+/// and given reservations under load. Every third seed has snapshots and every third NVMe hosts. Odd ones have credentials.
+pub fn run_lifelike(seed: u64) -> Report {
+    let credentials = if seed % 2 == 1 { Credentials::Always } else { Credentials::Never };
+    run_seed(seed, seed % 3 == 1, credentials, Some(Twist::Lifelike))
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Twist {
+    Commands,
+    Lifelike,
     BadSectors,
     NvmeHosts,
     Upgrade,
@@ -101,16 +118,24 @@ enum Credentials {
 }
 
 fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Option<Twist>) -> Report {
-    let (has_nvme_hosts, is_upgraded) = (twist == Some(Twist::NvmeHosts), twist == Some(Twist::Upgrade));
+    let (is_lifelike, is_upgraded) = (twist == Some(Twist::Lifelike), twist == Some(Twist::Upgrade));
+    let has_nvme_hosts = twist == Some(Twist::NvmeHosts) || (is_lifelike && seed % 3 == 2);
+    let has_commands = twist == Some(Twist::Commands) || is_lifelike;
     let rng = &mut SmallRng::seed_from_u64(seed);
     let is_crowded = twist == Some(Twist::Crowded);
-    let tight = !is_crowded && rng.random_bool(0.3);
+    let tight = !is_crowded && !has_commands && rng.random_bool(0.3);
     let mut shape = Shape { checks_jobs: credentials == Credentials::Always, ..Shape::random(rng, tight) };
     if is_crowded {
         shape = crowded::shape(shape, rng);
     }
     if has_snapshots {
         shape.keep_deleted = rng.one_of(Shape::TIMES_TO_KEEP_DELETED);
+    }
+    if is_lifelike {
+        shape = lifelike::shape(shape, rng);
+    }
+    if has_commands {
+        shape.keep_deleted = Shape::TIMES_TO_KEEP_DELETED[1];
     }
     let fault_share = rng.one_of([0.15, 0.4, 1.0]);
     let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(fault_share)).collect();
@@ -120,7 +145,13 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     if twist == Some(Twist::BadSectors) {
         faults.extend(vec![Fault::BadSectors; faults.len() / 3 + 1]);
     }
-    let conditions = random_conditions(rng);
+    if twist == Some(Twist::Commands) {
+        faults.extend(vec![Fault::LostStore; faults.len() + 1]);
+    }
+    let mut conditions = random_conditions(rng);
+    if has_commands {
+        conditions = lifelike::conditions(conditions, rng);
+    }
     tracing::info!(?shape, ?faults, ?conditions);
 
     let start = if is_upgraded { Cluster::before_upgrade } else { Cluster::new };
@@ -135,13 +166,18 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     let (busy, filler) = is_crowded.then(|| crowded::fill(&cluster, rng)).unzip();
     let volumes = match busy {
         Some(busy) => vec![busy],
+        None if is_lifelike => create_growing_volumes(&cluster, rng, has_snapshots),
         None => create_volumes(&cluster, rng, tight, cluster.shape.domains() - late_domains),
     };
     let gateways = cluster.shape.gateways;
     for volume in &volumes {
-        let share = if tight { rng.one_of([0.7, 1.0]) } else { rng.one_of([0.0, 0.3]) };
+        let share = if tight || (is_lifelike && rng.random()) {
+            rng.one_of([0.7, 1.0])
+        } else {
+            rng.one_of([0.0, 0.3])
+        };
         let guest = cluster.attach(volume, rng.random_range(0..gateways));
-        let filled = guest.fill((f64::from(volume.blocks) * share) as u32);
+        let filled = guest.fill((f64::from(volume.present_blocks()) * share) as u32);
         // However full the cluster is, overwrites are slowed and not refused.
         for _ in 0..rng.one_of([0, 20, 400]).min(filled) {
             let block = rng.random_range(0..filled);
@@ -164,7 +200,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
             volume,
             gateways,
             match twist {
-                Some(Twist::NvmeHosts) => profile.over_nvme(),
+                _ if has_nvme_hosts => profile.over_nvme(),
                 Some(Twist::Crowded) => profile.churning(),
                 _ => profile,
             },
@@ -182,6 +218,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         ));
     }
     let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, rng));
+    let commands = has_commands.then(|| CommandLoad::start(&cluster, &volumes, rng));
     for _ in 0..3 {
         workloads.iter().for_each(Workload::burst);
         snapshots.iter().for_each(SnapshotLoad::burst);
@@ -216,6 +253,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         nemesis.heal_and_settle();
     }
     let long_stripes_struck = nemesis.long_stripes_struck;
+    let confirmations = commands.map_or(0, |commands| commands.finish(&cluster));
     drop(workloads);
     for volume in volumes.iter().filter(|volume| volume.needs_attachment.take()) {
         cluster.wait("a detach", cluster.orchestrator_of(volume).detach_for_good());
@@ -240,6 +278,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         rebalanced_bytes: status.rebalance.moved_bytes,
         snapshots: tally,
         long_stripes_struck,
+        confirmations,
         simulated: cluster.world.elapsed(),
         digest: cluster.world.digest(),
     }
@@ -262,7 +301,7 @@ pub(crate) fn finish(cluster: &Cluster, volumes: &[Rc<Volume>], rng: &mut SmallR
     cluster.check_nothing_is_left();
 }
 
-fn random_conditions(rng: &mut SmallRng) -> Conditions {
+pub(crate) fn random_conditions(rng: &mut SmallRng) -> Conditions {
     let micros = Duration::from_micros;
     let network = Latency::between(micros(20), micros(rng.one_of([100, 2000])));
     let disk = Latency::between(micros(5), micros(rng.one_of([100, 5000])));
@@ -274,6 +313,7 @@ fn random_conditions(rng: &mut SmallRng) -> Conditions {
         large_read_time: Duration::ZERO,
         overtake_rate: rng.one_of([0.0, 0.2]),
         buggify_rate: rng.one_of([0.0, 0.01, 0.1]),
+        falling_behind_rate: 0.0,
         // The lease's margin is a fifteenth of it, and two clocks can drift apart.
         max_drift_ppm: rng.one_of([200, 20_000]),
         retransmissions_back_off: rng.random(),
@@ -282,14 +322,31 @@ fn random_conditions(rng: &mut SmallRng) -> Conditions {
     }
 }
 
+pub(crate) fn random_policy(copies: u8, domains: usize, rng: &mut SmallRng) -> Policy {
+    let stripe = Stripe::new(rng.one_of([2, 2, 3, 4]), copies - 1).ok();
+    let stripe = stripe.filter(|stripe| stripe.width() < domains && rng.random_bool(0.8));
+    Policy::new(copies, stripe).expect("the stripe is as strong as the copies")
+}
+
+/// Their clients use what they gain, unless they have snapshots, whose checks need a size that stays.
+fn create_growing_volumes(cluster: &Cluster, rng: &mut SmallRng, has_snapshots: bool) -> Vec<Rc<Volume>> {
+    let (count, copies, operator) = (rng.random_range(1..=2), rng.one_of([2, 3]), cluster.operator());
+    let create = |number| {
+        let (blocks, shared) = (lifelike::volume_blocks(has_snapshots, rng), rng.random_bool(0.25));
+        let policy = random_policy(copies, cluster.shape.domains(), rng);
+        let volume = Volume::new(&cluster.timeline, &format!("v{number}"), blocks, policy, shared);
+        volume.grown_to.set((!has_snapshots).then_some(blocks / 2));
+        cluster.wait("a volume", operator.create(volume))
+    };
+    (0..count).map(create).collect()
+}
+
 /// A tight cluster's volumes add up to about what it can hold, or more.
 fn create_volumes(cluster: &Cluster, rng: &mut SmallRng, tight: bool, domains: usize) -> Vec<Rc<Volume>> {
     let (count, usual_copies) = (rng.random_range(1..=3), rng.one_of([2, 3]));
     let create = |number| {
         let copies = if rng.random_bool(0.8) { usual_copies } else { rng.one_of([2, 3]) };
-        let stripe = Stripe::new(rng.one_of([2, 2, 3, 4]), copies - 1).ok();
-        let stripe = stripe.filter(|stripe| stripe.width() < domains && rng.random_bool(0.8));
-        let policy = Policy::new(copies, stripe).expect("the stripe is as strong as the copies");
+        let policy = random_policy(copies, domains, rng);
         let blocks = if tight {
             let free_blocks = cluster.status().free_bytes[&copies.to_string()] / BLOCK_BYTES as u64;
             ((free_blocks as f64 * rng.one_of([0.8, 1.5])) as u32 / count).clamp(16, MAX_VOLUME_BLOCKS)

@@ -22,6 +22,8 @@ pub struct Conditions {
     pub overtake_rate: f64,
     /// How often [`weir_host::Platform::buggify`] says yes.
     pub buggify_rate: f64,
+    /// How often a thread that asks whether it [is behind](weir_host::Platform::is_behind) falls behind for some milliseconds.
+    pub falling_behind_rate: f64,
     /// How many cores each machine says that it has.
     pub cores: usize,
     /// The processor time that a thread is told each of its polls has taken. No time passes for it.
@@ -41,6 +43,7 @@ impl Default for Conditions {
             large_read_time: Duration::ZERO,
             overtake_rate: 0.0,
             buggify_rate: 0.0,
+            falling_behind_rate: 0.0,
             cores: 8,
             poll_cost: Duration::ZERO,
             max_drift_ppm: 200,

@@ -63,6 +63,7 @@ pub struct Group {
     pub name: Rc<str>,
     pub run_state: Cell<RunState>,
     pub busy_time: Cell<Duration>,
+    pub behind_until: Cell<Instant>,
     ready: RefCell<VecDeque<TaskId>>,
     is_listed: Cell<bool>,
     /// How many stalls it is in.
@@ -75,6 +76,7 @@ impl Group {
             name: name.into(),
             run_state: Cell::new(RunState::Running),
             busy_time: Cell::default(),
+            behind_until: Cell::default(),
             ready: RefCell::default(),
             is_listed: Cell::new(false),
             stalls: Cell::new(0),

@@ -166,6 +166,19 @@ impl Platform for Thread {
         self.group.busy_time.get()
     }
 
+    fn is_behind(&self) -> bool {
+        let (kernel, until) = (&self.process.kernel, &self.group.behind_until);
+        if kernel.now() > until.get() && kernel.chance(kernel.conditions.borrow().falling_behind_rate) {
+            until.set(kernel.now() + Duration::from_micros(kernel.pick(1..=10_000)));
+        }
+        kernel.now() < until.get()
+    }
+
+    fn wake_when_caught_up(&self, task: &Waker) {
+        let (kernel, until, task) = (&self.process.kernel, self.group.behind_until.get(), task.clone());
+        if kernel.now() < until { kernel.schedule(until, || task.wake()) } else { task.wake() }
+    }
+
     /// The work takes a while, so that other tasks can overtake the one that waits for it.
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         self.process.kernel.schedule(

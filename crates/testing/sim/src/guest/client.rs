@@ -40,6 +40,13 @@ impl From<HostError> for Failure {
 }
 
 impl Client {
+    pub fn size_bytes(&self) -> u64 {
+        match self {
+            Self::Nbd(client) => client.export().size_bytes,
+            Self::Nvme(controller) => controller.size_bytes(),
+        }
+    }
+
     pub fn read(&self, offset: u64, bytes: u32) -> LocalBoxFuture<'static, Result<Bytes, Failure>> {
         match self {
             Self::Nbd(client) => client.read(offset, bytes).err_into().boxed_local(),

@@ -64,6 +64,7 @@ impl Connection {
     /// refuses it.
     pub async fn open_at(host: &Host, volume: &Rc<Volume>, uri: &Uri) -> Option<Self> {
         let (opened, gateway, generation) = (volume.now(), uri.gateway, uri.generation);
+        let grown_to = volume.grown_to.get();
         match weir_nbd::Client::connect(host, &Machine::Gateway(gateway).nbd_address(), &uri.export).await {
             Ok(client) => {
                 let lifetime = Rc::new(Lifetime {
@@ -75,7 +76,10 @@ impl Connection {
                     established: volume.now(),
                     closed: None.into(),
                 });
-                Some(Self { client: Client::Nbd(client), volume: volume.clone(), lifetime, lags: Vec::new() })
+                let connection =
+                    Self { client: Client::Nbd(client), volume: volume.clone(), lifetime, lags: Vec::new() };
+                connection.check_size(grown_to);
+                Some(connection)
             }
             Err(ClientError::Disconnected(_)) => None,
             Err(ClientError::Refused(why)) if uri.export != volume.name && why.contains("attach") => None,
@@ -92,6 +96,7 @@ impl Connection {
         options: Options,
     ) -> Result<Option<Self>, RefusedForGood> {
         let (opened, gateway, lags) = (volume.now(), uri.gateway, RefCell::new(Vec::new()));
+        let grown_to = volume.grown_to.get();
         let dial = async || {
             let lag = Lag::before(host, host.connect(&Machine::Gateway(gateway).nvme_address()).await?);
             lags.borrow_mut().push(lag.clone());
@@ -113,7 +118,43 @@ impl Connection {
             established: Moment { serial: NEVER.serial - 1, ..NEVER },
             closed: None.into(),
         });
-        Ok(Some(Self { client, volume: volume.clone(), lifetime, lags: lags.take() }))
+        let connection = Self { client, volume: volume.clone(), lifetime, lags: lags.take() };
+        connection.check_size(grown_to);
+        Ok(Some(connection))
+    }
+
+    /// Returns how many of the volume's blocks this client knows of.
+    pub fn blocks(&self) -> u32 {
+        (self.client.size_bytes() / registers::bytes_of_blocks(1)).min(self.volume.blocks.into()) as u32
+    }
+
+    fn check_size(&self, confirmed_blocks: Option<u32>) {
+        assert!(
+            Some(self.blocks()) >= confirmed_blocks,
+            "g{} says at {:?} that {} has {} blocks, and {confirmed_blocks:?} had been confirmed",
+            self.lifetime.gateway,
+            self.volume.now().time,
+            self.volume.name,
+            self.blocks()
+        );
+    }
+
+    /// An NVMe host asks for the size of a volume that is growing. Returns whether it is still connected.
+    pub async fn rescan(&self) -> bool {
+        let (Some(controller), grown_to @ Some(_)) = (self.controller(), self.volume.grown_to.get()) else {
+            return true;
+        };
+        controller.rescan().await.inspect(|_| self.check_size(grown_to)).is_ok()
+    }
+
+    /// Sends a write again for as long as it is sent back.
+    pub async fn write_until_taken(&self, registers: Registers) -> Outcome {
+        loop {
+            match self.change(Change::Write, registers.clone()).await {
+                Outcome::SentBack => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// An NVMe controller has one for each queue, beginning with the admin queue.

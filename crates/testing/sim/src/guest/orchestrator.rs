@@ -99,9 +99,7 @@ impl Orchestrator {
 
     /// Returns None if the controller refuses, as it does if another change came in between.
     pub async fn detach(&self) -> Option<()> {
-        let generation = self.change(AttachmentChange::Detach).await?;
-        self.volume.end_generations_before(generation);
-        self.volume.plain_generation.update(|plain| plain.max(generation));
+        self.volume.note_detachment(self.change(AttachmentChange::Detach).await?);
         Some(())
     }
 

@@ -29,6 +29,10 @@ pub fn offset_of(register: u32) -> u64 {
         + CUTS[(register % REGISTERS_PER_BLOCK) as usize]
 }
 
+pub fn bytes_of_blocks(blocks: u32) -> u64 {
+    u64::from(blocks) * BLOCK_BYTES as u64
+}
+
 pub fn bytes_in(registers: &Registers) -> u32 {
     (offset_of(registers.end) - offset_of(registers.start)) as u32
 }

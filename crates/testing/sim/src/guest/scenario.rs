@@ -73,7 +73,7 @@ impl Cluster {
     /// Reads a whole volume, over as many connections as it takes.
     #[track_caller]
     pub fn read_back(&self, volume: &Rc<Volume>, gateway: usize) {
-        let mut unread = requests(0..volume.blocks).peekable();
+        let mut unread = requests(0..volume.present_blocks()).peekable();
         self.wait_until("a volume to be read back", || {
             let guest = self.attach(volume, gateway);
             while unread

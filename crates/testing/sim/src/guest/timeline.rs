@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 
-use weir_host::{Host, Instant};
+use weir_host::{Host, Instant, Signal};
 use weir_nbd::{ClientError, Errno};
 
 use crate::check::history::Moment;
@@ -16,6 +16,8 @@ pub struct Timeline {
     /// While this is set, an I/O error is kept here with its time. Whoever has set it must show that the policy was exceeded.
     pub io_errors: RefCell<Option<Vec<(Instant, String)>>>,
     events: Cell<u64>,
+    commands_asked: Cell<u64>,
+    asked: Signal,
     /// How many more blocks can be changed before the cluster may be full.
     safe_blocks: Cell<u64>,
 }
@@ -28,8 +30,21 @@ impl Timeline {
             has_faults: Cell::new(false),
             io_errors: RefCell::default(),
             events: Cell::new(0),
+            commands_asked: Cell::new(0),
+            asked: Signal::default(),
             safe_blocks: safe_blocks.into(),
         }
+    }
+
+    /// Has the resting operators give their next commands.
+    pub(crate) fn ask_for_commands(&self) {
+        self.commands_asked.update(|asked| asked + 1);
+        self.asked.raise();
+    }
+
+    pub(crate) async fn until_commands_are_asked(&self) {
+        let before = self.commands_asked.get();
+        self.asked.until(|| self.commands_asked.get() > before).await;
     }
 
     pub(super) fn note_change(&self, blocks: u32) {

@@ -14,6 +14,8 @@ use crate::check::history::{Anomaly, History, Moment, NEVER, Value, WriteId};
 pub struct Volume {
     pub name: String,
     pub blocks: u32,
+    /// If it began with fewer blocks than that, this is how many have been confirmed so far.
+    pub(crate) grown_to: Cell<Option<u32>>,
     /// The policy that it was created with. No random change makes it weaker.
     pub policy: Policy,
     /// How many copies its new data gets, as last reported.
@@ -86,6 +88,7 @@ impl Volume {
         Self {
             name: name.into(),
             blocks,
+            grown_to: Cell::new(None),
             policy,
             copies: Cell::new(policy.copies()),
             shared,
@@ -125,8 +128,13 @@ impl Volume {
         Self {
             histories: self.histories.clone(),
             newest_writer: self.newest_writer.clone(),
+            plain_generation: self.plain_generation.clone(),
             ..self.relative(name, self.shared, &[])
         }
+    }
+
+    pub(crate) fn present_blocks(&self) -> u32 {
+        self.grown_to.get().unwrap_or(self.blocks)
     }
 
     pub(crate) fn note_snapshot(&self) {
@@ -170,6 +178,18 @@ impl Volume {
     /// Notes that the operator has been told that all earlier generations are fenced.
     pub(super) fn end_generations_before(&self, generation: u64) {
         self.newest_writer.update(|newest| newest.max((generation, Moment::default())));
+    }
+
+    /// Notes that an attachment has been confirmed which ends all others.
+    pub(crate) fn note_attachment(&self, gateway: usize, export: String, generation: u64) -> Uri {
+        self.end_generations_before(generation);
+        Uri { gateway, export, generation, accepts_late_writes: false }
+    }
+
+    /// Notes that the end of all attachments has been confirmed.
+    pub(crate) fn note_detachment(&self, generation: u64) {
+        self.end_generations_before(generation);
+        self.plain_generation.update(|plain| plain.max(generation));
     }
 
     /// Notes that the operator has been told that one attachment of a shared volume is fenced.
@@ -291,7 +311,7 @@ impl Volume {
         });
     }
 
-    pub(super) fn observe(&self, registers: Registers, sent: Moment, data: &[u8]) {
+    pub(crate) fn observe(&self, registers: Registers, sent: Moment, data: &[u8]) {
         let (values, now) = (self.recognise(registers.clone(), data), self.now());
         self.check_each(registers.clone(), |register, history| {
             history.observe(values[(register - registers.start) as usize].1, sent, now).map(drop)

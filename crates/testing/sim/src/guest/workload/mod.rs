@@ -342,7 +342,15 @@ impl Vm {
         unanswered: &mut Vec<Registers>,
         rng: &mut SmallRng,
     ) -> bool {
+        if self.volume.grown_to.get().is_some()
+            && rng.random_bool(0.2)
+            && !self.host.timeout(self.profile.timeout, connection.rescan()).await.unwrap_or(false)
+        {
+            return false;
+        }
+        let blocks = connection.blocks();
         let mut planned = std::mem::take(unanswered);
+        planned.retain(|registers| registers.end <= blocks * REGISTERS_PER_BLOCK);
         let mut unsent = rng.random_range(1..=self.profile.burst_requests).max(planned.len() as u32);
         let mut in_flight = FuturesUnordered::new();
         loop {
@@ -350,7 +358,7 @@ impl Vm {
                 unsent -= 1;
                 let (change, registers) = match planned.pop() {
                     Some(registers) => (Some(Change::Write), registers),
-                    None => (self.pick_change(rng).filter(|_| writes), self.pick_registers(rng)),
+                    None => (self.pick_change(rng).filter(|_| writes), self.pick_registers(blocks, rng)),
                 };
                 let Some(change) = change else {
                     in_flight.push(connection.read(registers).map(|outcome| (None, outcome)).left_future());
@@ -388,13 +396,12 @@ impl Vm {
         }
     }
 
-    fn pick_registers(&self, rng: &mut SmallRng) -> Registers {
-        let Vm { profile, volume, .. } = self;
-        let among = if rng.random_bool(profile.hot_share) { profile.hot_blocks } else { volume.blocks };
-        let first = rng.random_range(0..among.min(volume.blocks));
+    fn pick_registers(&self, blocks: u32, rng: &mut SmallRng) -> Registers {
+        let profile = &self.profile;
+        let among = if rng.random_bool(profile.hot_share) { profile.hot_blocks } else { blocks };
+        let first = rng.random_range(0..among.min(blocks));
         let most = if rng.random_bool(0.01) { 100 } else { profile.max_request_blocks };
-        let mut registers =
-            registers::of_blocks(first..volume.blocks.min(first + rng.random_range(1..=most)));
+        let mut registers = registers::of_blocks(first..blocks.min(first + rng.random_range(1..=most)));
         if rng.random_bool(profile.unaligned_share) {
             registers.start += rng.random_range(0..REGISTERS_PER_BLOCK);
             registers.end =
