@@ -93,10 +93,23 @@ Seed 84390271 with `--snapshots` at b4296b2e had only one recovery. But earlier 
 | Start no repair until the recovery is saved | It risks data to save a little room |
 | Claim a second range once the recovery is saved | This should work, but it needs a new record and deletes more, so it needs the model first. Not built |
 
-**Three gaps were found by reading.** We found no way for them to give wrong bytes or lose data, now that no gateway learns [a size that is not saved](bug-growth-shown-after-a-failover.md). Until then, the first could also keep such a size.
+## Gateways that do not own the volume
 
-| Gap | What it can do |
+Three gaps were found by reading, and scenarios then showed each. None gave wrong bytes or lost data.
+
+| What the gateway kept | What followed | The scenario |
+|---|---|---|
+| A lost deletion, from a list of clients | It dropped the volume's clients, and each new try kept the route | `a_volume_whose_deletion_was_lost_is_served_to_a_client_that_keeps_trying` |
+| The revision of two lost changes, of which the owner had not heard | It ignored the next growth, so an NVMe host kept the old size | `every_path_learns_of_a_growth_after_changes_that_were_lost_with_the_store` |
+| A lost epoch | It did not catch up with a grant whose answer it had missed, and refused what was forwarded to it | `a_gateway_that_forwarded_under_a_lost_epoch_serves_a_volume_that_it_was_granted_unawares` |
+
+**The cause** is that numbers were taken for the order of events. **The fix** goes by the gateway's own clock. A record that a leader has read after the gateway learnt its present one wins, whatever its revision.
+That holds for a lookup or a grant that was asked for since. It holds for news if a renewal that was sent since has brought all earlier news. And a gateway that is still sent requests under one epoch a second after it has refused them asks the controller.
+
+| Option | Against |
 |---|---|
-| A gateway that does not own a volume keeps a lost revision, until it owns the volume or drops its route | After a lost deletion it drops the volume's clients, and each new try keeps the route. A scenario shows that. After two lost changes it would ignore the next growth, so that an NVMe host gets errors beyond the old end. Only owners place or delete data by the record, and a grant replaces theirs |
-| Lists of clients carry records that are not saved | A gateway takes in only those of deleted volumes, and then drops their clients, so nobody sees the size. This is how the lost deletion gets there |
-| A gateway that forwarded under a lost epoch does not catch up with a grant whose answer it has missed | It refuses what is forwarded to it, so those requests wait until it next claims the volume |
+| Each term makes revisions jump | Users see revisions, and a lost term is used again. It would not undo a lost deletion either |
+| The gateway looks the volume up when it is shown a lower revision | A lookup counts as a client, and so can refuse a deletion. The first client would still be dropped |
+| A new call for the record | A controller of 0.3.0 ends the connection for it |
+
+**What is left.** An NVMe host misses a growth until it connects again, if the store is lost within a second of the changes, and the volume grows before that gateway has reached the next leader.

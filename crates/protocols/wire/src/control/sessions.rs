@@ -155,6 +155,17 @@ pub struct Cursor {
     pub nodes: u64,
 }
 
+impl Cursor {
+    /// One renewal brings no more notifications than this.
+    pub const MAX_STEP: usize = 2048;
+
+    /// Whether the answer that has led here may have left notifications for the next.
+    pub fn may_be_cut_short_after(self, last: Option<Self>) -> bool {
+        let first = last.filter(|last| last.term == self.term).map_or(0, |last| last.notifications);
+        self.notifications.abs_diff(first) >= Self::MAX_STEP as u64
+    }
+}
+
 /// The raw bytes in a volume's sealed extents that cleaning would give back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Garbage(pub u64);

@@ -12,7 +12,6 @@ use crate::space::SpaceAccounts;
 
 /// Notifications are only hints, so a gateway that is this far behind loses the oldest.
 const MAX_QUEUED: usize = 16_384;
-const MAX_PER_RENEWAL: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
@@ -142,7 +141,7 @@ impl Sessions {
     ) -> Option<(Vec<Notification>, u64)> {
         let queue = &mut self.all.get_mut(&id)?.notifications;
         (queue.told, queue.provisions) = (Some(summary.urgent_part()), provisions);
-        let notifications: Vec<Notification> = queue.items.iter().take(MAX_PER_RENEWAL).cloned().collect();
+        let notifications: Vec<Notification> = queue.items.iter().take(Cursor::MAX_STEP).cloned().collect();
         let end = queue.first + notifications.len() as u64;
         Some((notifications, end))
     }

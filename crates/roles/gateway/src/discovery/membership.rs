@@ -79,7 +79,7 @@ impl Membership {
     /// There is no session while the controller refuses this gateway. The lookup must then be repeated once there is.
     pub async fn look_up(&self, lookup: &Lookup) -> Option<(Option<SessionId>, LookedUp)> {
         loop {
-            let session = self.session();
+            let (session, asked_at) = (self.session(), self.host.now());
             // No controller answers under a session that it does not know.
             let (call, has_ended) =
                 (self.under(session, lookup), || session.is_some() && self.session() != session);
@@ -103,6 +103,7 @@ impl Membership {
                 if let Some(store) = self.shared.store().filter(|_| session.is_some() && has_nodes) {
                     self.controllers.keep_to_cell_of(store);
                 }
+                self.dispatcher.show_record(&volume.info, asked_at);
                 return Some((session, volume));
             }
         }

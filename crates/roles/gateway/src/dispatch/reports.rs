@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use weir_core::compat::Added;
 use weir_core::{CellId, VolumeId};
+use weir_host::Instant;
 use weir_wire::control::{Notification, PollId, Renew, VolumeInfo};
 use weir_wire::writers::{OpenClient, ShutOuts, Whom};
 
@@ -112,7 +113,7 @@ impl Dispatcher {
             self.call(info.id, async move |shard| {
                 let route = shard.routes.get(info.id)?;
                 if info.is_deleted {
-                    route.limits.learn(&info);
+                    route.limits.learn(route.host.now(), &info);
                     route.disconnect_clients_if_deleted();
                 }
                 let Some(whom) = evicted else { return Some(route.open_clients()) };
@@ -122,6 +123,16 @@ impl Dispatcher {
         };
         clients.extend(join_all(volumes.iter().map(ask)).await.into_iter().flatten().flatten().flatten());
         clients
+    }
+
+    /// Shows a volume's route, if it has one, a record that a leader has read no earlier than `since`. An owner deletes data by
+    /// its record, so only a grant takes that back. The leader passes an owner's lost revisions instead.
+    pub fn show_record(&self, info: &VolumeInfo, since: Instant) {
+        let info = info.clone();
+        self.send(info.id, move |shard| {
+            let route = shard.routes.get(info.id).filter(|route| route.owned().is_none());
+            route.inspect(|route| route.limits.learn_as_of(route.host.now(), &info, since));
+        });
     }
 
     /// Passes a notification about one volume to its shard.

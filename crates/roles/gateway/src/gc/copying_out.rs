@@ -76,7 +76,8 @@ impl Collector {
         self.checkpointer.checkpoint().await?;
         let call =
             FinishFlatten { volume: ownership.info.id, epoch: ownership.epoch, refers_from: keeping.from };
-        ownership.limits.learn(&ownership.change(&call).await?);
+        let info = ownership.change(&call).await?;
+        ownership.limits.learn(ownership.host.now(), &info);
         Ok(Step::DoneOptional)
     }
 }

@@ -206,7 +206,7 @@ impl Cutter {
                 CutCommitted::StillOpen(numbers) => self.delete_orphans(numbers).await?,
             }
         };
-        self.ownership.limits.learn(&info);
+        self.ownership.limits.learn(self.ownership.host.now(), &info);
         // The garbage has passed to the snapshot, and the collector may be in a pause.
         self.checkpointer.accounting.measure();
         self.checkpointer.wakeup.wake();

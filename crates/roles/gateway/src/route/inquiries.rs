@@ -14,8 +14,20 @@ use super::{BETWEEN_INQUIRIES, Owner, Route};
 const CLAIMED_AFTER: Duration = Duration::from_secs(2);
 /// Each standby of an NVMe host asks this often.
 const OWNER_CHECKED_EVERY: Duration = Duration::from_secs(15);
+/// A gateway that has been turned away has heard of any other owner by then.
+const STILL_NAMED_AFTER: Duration = Duration::from_secs(1);
 
 impl Route {
+    /// Whether other gateways go on forwarding under an epoch that we do not serve. They ask the controller after each refusal,
+    /// so any later epoch that we know of has probably been lost with the store.
+    pub(super) fn is_still_named_for(&self, epoch: Epoch) -> bool {
+        let now = self.host.now();
+        let since = self.refusing.get().filter(|it| it.0 == epoch).map_or(now, |it| it.1);
+        let is_still_named = now - since >= STILL_NAMED_AFTER;
+        self.refusing.set((!is_still_named).then_some((epoch, since)));
+        is_still_named
+    }
+
     /// Call this when the owner under that epoch has not taken a request. It may only be busy, so it is forgotten only
     /// if a controller that gives leases does not name it. Its epoch and its lease make it safe to go on trying it.
     ///

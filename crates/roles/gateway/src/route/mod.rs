@@ -106,6 +106,8 @@ pub struct Route {
     claiming: tokio::sync::Mutex<()>,
     claims: Cell<Claims>,
     released: Cell<Option<Epoch>>,
+    /// See [`Self::is_still_named_for`].
+    refusing: Cell<Option<(Epoch, Instant)>>,
     ask_again_at: Cell<Instant>,
     inquire_again_at: Cell<Instant>,
     owner_trusted_until: Cell<Instant>,
@@ -158,6 +160,7 @@ impl Route {
             claiming: tokio::sync::Mutex::default(),
             claims: Cell::default(),
             released: Cell::default(),
+            refusing: Cell::default(),
             ask_again_at: Cell::default(),
             inquire_again_at: Cell::default(),
             owner_trusted_until: Cell::default(),
@@ -481,7 +484,6 @@ impl Route {
             true => Added::always(self.last_writers.borrow_mut().claimant(|| self.host.random())),
             false => Added::default(),
         };
-        let known_revision = self.limits.revision();
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen(), claimant };
         // It stays astray if nobody waits for the answer.
         let (earlier, asked_at) = (self.claims.replace(Claims::Astray(session)), self.host.now());
@@ -503,7 +505,7 @@ impl Route {
         self.routes().map_err(|_| ClaimError::Closed)?;
         if let Ok(Claimed::Granted(grant)) = &claimed {
             cell.observe_version(grant.metadata_version, claim.seen);
-            self.limits.learn_from_grant(&grant.info, known_revision);
+            self.limits.learn_as_of(self.host.now(), &grant.info, asked_at);
             self.disconnect_clients_if_deleted();
         }
         // The grant may lack the extents that the former epoch has opened on credit since we asked.
@@ -574,8 +576,7 @@ impl Route {
         let has_closed = matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.ownership.is_closed());
         let known = self.owners_epoch();
         let is_behind = known < Some(epoch) || (known == Some(epoch) && has_closed);
-        if is_behind
-            && self.released.get() < Some(epoch)
+        if (is_behind && self.released.get() < Some(epoch) || self.is_still_named_for(epoch))
             && let Ok(_claiming) = self.claiming.try_lock()
         {
             let _ = self.claim(None).await;

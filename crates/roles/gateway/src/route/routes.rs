@@ -45,7 +45,7 @@ impl Routes {
         let mut routes = self.routes.borrow_mut();
         let route =
             routes.entry(info.id).or_insert_with(|| Rc::new(Route::new(self, cell.clone(), info.clone())));
-        route.limits.learn(&info);
+        route.limits.learn(self.host.now(), &info);
         route.was_unused.set(false);
         route.clone()
     }

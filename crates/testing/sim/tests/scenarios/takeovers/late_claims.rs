@@ -4,16 +4,19 @@ use std::rc::Rc;
 
 use weir_core::compat::{Added, Software};
 use weir_core::{Policy, SessionId};
-use weir_sim::Machine::Gateway;
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::control::{Claim, Claimed, Join, LEASE};
 
-use crate::{SECOND, plain_client, replicated};
+use crate::{SECOND, cut_off, is_read_within, plain_client, replicated};
 
-/// Returns a cluster, a volume and the session of g0. Sessions are numbered in turn, so it is the one before that which
-/// the test opens.
+/// Returns a cluster, a volume and the session of g0.
 fn with_a_known_session() -> (Cluster, Rc<Volume>, SessionId) {
-    let cluster = Cluster::new(1, Shape::roomy(5));
+    find_session_in(Cluster::new(1, Shape::roomy(5)))
+}
+
+/// Sessions are numbered in turn, so that of g0 is the one before that which the test opens.
+fn find_session_in(cluster: Cluster) -> (Cluster, Rc<Volume>, SessionId) {
     cluster.world.run_for(2 * LEASE);
     cluster.stop_gateway(0);
     cluster.ensure_running(Gateway(0));
@@ -30,7 +33,7 @@ fn with_a_known_session() -> (Cluster, Rc<Volume>, SessionId) {
     (cluster, volume, SessionId(next.unwrap().0 - 1))
 }
 
-fn deliver_late_claim(cluster: &Cluster, volume: &Volume, session: SessionId) {
+fn is_late_claim_granted(cluster: &Cluster, volume: &Volume, session: SessionId) -> bool {
     let claim = Claim {
         session,
         volume: cluster.report_on(volume).info.id,
@@ -39,7 +42,11 @@ fn deliver_late_claim(cluster: &Cluster, volume: &Volume, session: SessionId) {
         seen: None,
         claimant: Default::default(),
     };
-    assert!(matches!(cluster.ask(&claim), Ok(Claimed::Granted(_))));
+    matches!(cluster.ask(&claim), Ok(Claimed::Granted(_)))
+}
+
+fn deliver_late_claim(cluster: &Cluster, volume: &Volume, session: SessionId) {
+    assert!(is_late_claim_granted(cluster, volume, session));
     assert_eq!(cluster.report_on(volume).owner.as_deref(), Some("g0"));
 }
 
@@ -105,4 +112,30 @@ fn a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant() {
     assert_eq!((began, tenure_of(1).0), (first, first));
     let (began, epoch) = tenure_of(2);
     assert_eq!(began, epoch);
+}
+
+/// The first gateway only forwards under the grant that is lost. Its own epoch is a lower one in about half of the seeds.
+#[test]
+fn a_gateway_that_forwarded_under_a_lost_epoch_serves_a_volume_that_it_was_granted_unawares() {
+    for seed in 0..8 {
+        let shape = Shape { rebuild_after: 3600 * SECOND, gateways: 3, ..Shape::roomy(7) };
+        let (cluster, volume, session) = find_session_in(Cluster::new(seed, shape));
+        cluster.world.run_for(20 * SECOND);
+        cluster.restart(Controller(0));
+        cluster.world.run_for(20 * SECOND);
+        let (saved, disks) = (cluster.stores[0].image(), [4, 5].map(|node| (node, cluster.image_of(node))));
+        (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+        let readers = [2, 0].map(|gateway| cluster.attach(&volume, gateway));
+        readers.iter().for_each(|reader| reader.verify(0..1));
+
+        cluster.world.reset_connections("c0");
+        [Controller(0), Node(6)].into_iter().for_each(|machine| cluster.process(machine).lose_power());
+        disks.iter().for_each(|(node, image)| cluster.roll_back(*node, image));
+        cluster.stores[0].replace(saved);
+        cluster.heal_but_for(&[6]);
+        cluster.wait_until("a grant", || is_late_claim_granted(&cluster, &volume, session));
+        // With a client it would ask for the owner again after 15 s.
+        drop(readers);
+        assert!(is_read_within(&cluster, &volume, 1, 20 * SECOND), "seed {seed}");
+    }
 }

@@ -449,3 +449,34 @@ fn a_growth_that_is_not_saved_stays_hidden_after_a_failover() {
         assert_eq!((cluster.report_on(&volume).info.size_bytes, sizes()), (size_bytes, [size_bytes; 2]));
     }
 }
+
+/// The second gateway does not own the volume, and the lost changes have given it a higher revision than the growth has.
+#[test]
+fn every_path_learns_of_a_growth_after_changes_that_were_lost_with_the_store() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
+        let volume = crate::replicated(&cluster, 2, BLOCKS);
+        let paths = both(&cluster, &volume, &attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive));
+        write_insistently(&paths[0], 0);
+        cluster.world.run_for(30 * SECOND);
+        // An owner that had heard of them would have the leader pass the lost revisions.
+        cluster.process(Gateway(0)).pause();
+        cluster.world.run_for(SECOND);
+        (0..4).for_each(|node| crate::cut_off(&cluster, Machine::Node(node)));
+        for _ in 0..3 {
+            let cap = CapVolume { name: "disk".into(), caps: Caps::default(), seen: Default::default() };
+            assert_eq!(cluster.ask_within(20 * MILLISECOND, &cap), None);
+        }
+        cluster.world.run_for(2 * SECOND);
+        let machines = (0..4).map(Machine::Node).chain([Machine::Controller(0)]);
+        machines.for_each(|machine| cluster.process(machine).lose_power());
+        cluster.stores[0].replace(Default::default());
+        cluster.heal();
+        cluster.world.run_for(20 * SECOND);
+
+        let size_bytes = 2 * u64::from(BLOCKS * BLOCK);
+        cluster.ask(&GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() }).unwrap();
+        cluster.world.run_for(5 * SECOND);
+        assert_eq!(paths[1].controller().size_bytes(), size_bytes, "seed {seed}");
+    }
+}
