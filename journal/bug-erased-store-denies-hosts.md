@@ -6,6 +6,11 @@
 
 **Fix.** They now wait in the same way. The test is `an_erased_store_denies_no_attachment_although_the_controllers_have_forgotten_too`.
 
+## Lists
+
+Such a store still listed no volumes, deleted volumes or snapshots, which a platform could take for their deletion. We found that by reading, and `an_erased_store_gives_no_empty_list_although_the_controllers_have_forgotten_too` showed it.
+Lists now wait as lookups do. The cost is that a new cell answers them only once nodes of three failure domains have joined, which its first volume needs anyway.
+
 ## The default of `--state-dir`
 
 A controller that was started by hand remembered nothing.

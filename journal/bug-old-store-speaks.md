@@ -33,5 +33,4 @@ The test is `an_old_store_is_recovered_from_nodes_whose_disks_have_been_replaced
 
 ## What is left
 
-- By the code, an erased store that no node has called still lists no volumes, as a new cell does.
 - A node that has closed its disks still leaves the recorder's calls unanswered for 10 s.

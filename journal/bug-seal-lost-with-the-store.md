@@ -91,7 +91,8 @@ Seed 84390271 with `--snapshots` at b4296b2e had only one recovery. But earlier 
 | Let the term begin within the range | A store that went back unnoticed would delete the later state's pieces |
 | Claim all that the replaced store has issued | It does nothing for an erased store, and a backup of the replaced store may need those pieces |
 | Start no repair until the recovery is saved | It risks data to save a little room |
-| Claim a second range once the recovery is saved | This should work, but it needs a new record and deletes more, so it needs the model first. Not built |
+| Claim a second range once the recovery is saved | It misses the store that needs no recovery |
+| **Any term gives such pieces up, once it is saved and every node has accepted it** | Built. See [why that is safe](bug-unsaved-pieces.md#without-a-recovery) |
 
 ## Gateways that do not own the volume
 

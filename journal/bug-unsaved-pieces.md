@@ -16,6 +16,16 @@ The recovered store had never issued those, and such pieces are kept, because th
 
 The record is written together with the recovered state. It is left out after an unfinished restore or a dismissal, since unknown pieces may then be another store's.
 
-**What is left.** A store that goes back by no more than its unsaved changes needs no recovery. Such pieces then stay, and status names them.
-
 **Test.** `what_a_repair_has_built_while_nothing_could_be_saved_is_deleted_after_a_recovery`.
+
+## Without a recovery
+
+A store that goes back by no more than its unsaved changes needs no recovery, and a second recovery claims the same range as the first. Pieces stayed in both cases.
+
+No term can tell those from an ordinary failover, so now every term gives up the pieces that it has no record of. It waits until it is saved, and until every node that has not been forgotten has accepted it.
+A node saves the version that comes with an append, so one that has a write of a later state objects. The range ends 2^44 above the term's own identifiers, which leaves out the pieces from another restore.
+Nothing is stored for this. It does not apply after an unfinished restore or a dismissal, nor in a cell without recorders.
+
+So such pieces still stay while a dead node has not been forgotten, and status names them. A quorum's word would have deleted them sooner, but also in a cell whose store has gone back unnoticed.
+
+**Tests.** `what_a_repair_has_built_between_two_recoveries_is_deleted` and `what_a_repair_has_built_is_deleted_if_the_store_goes_back_only_to_what_was_saved`.

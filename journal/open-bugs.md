@@ -11,7 +11,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P15 | One node of three [is a third of them](bug-wrong-mtu.md). | [`a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover_in_a_cell_of_three_nodes`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
 | P16 | For a few seconds after a disk is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that`](../crates/roles/node/tests/node/disks.rs) |
 | H1 | What is left of it: the start of a term visits every extent, and the space map is copied in one step. See [the rest](bug-long-steps.md#grants-and-policies). | [`a_term_takes_up_the_extents_of_a_large_cell_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
-| Kept pieces | A second recovery [claims the same piece identifiers as the first](bug-seal-lost-with-the-store.md#what-is-left), and so misses those that were issued between the two. A store that loses only unsaved changes is not recovered, and claims none. | [`what_a_repair_has_built_is_deleted_if_the_store_goes_back_only_to_what_was_saved`](../crates/testing/sim/tests/scenarios/metadata/unsaved_answers.rs), [`what_a_repair_has_built_between_two_recoveries_is_deleted`](../crates/testing/sim/tests/scenarios/metadata/recovery.rs) |
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.

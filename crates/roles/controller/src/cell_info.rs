@@ -175,6 +175,10 @@ impl CellInfo {
         self.versions_shown.iter().filter(move |(_, seen)| is_later(seen)).map(|(name, _)| name)
     }
 
+    pub fn is_sole_store(&self) -> bool {
+        self.record.is_sole_store()
+    }
+
     pub fn has_been_restored(&self) -> bool {
         self.record.piece_floor > PieceId(0)
     }

@@ -7,7 +7,7 @@ use super::{CellRecord, Key, MAX_NUMBER, RecordError, Records, put};
 use crate::recording::RosterRecord;
 
 /// This covers the runs of eight terms or more.
-const UNSAVED_PIECES: u64 = 1 << 43;
+pub const UNSAVED_PIECES: u64 = 1 << 43;
 /// A leader takes commands for only a moment after it has lost its recorders. This leaves room for 4,000 recoveries.
 const UNSAVED_VOLUMES: u32 = 1 << 20;
 
@@ -43,6 +43,13 @@ impl CopySummary {
     }
 }
 
+impl CellRecord {
+    /// After a restore or a dismissal, pieces of which there is no record may be another store's.
+    pub fn is_sole_store(&self) -> bool {
+        !self.has_unfinished_restore() && self.dismissed.get().is_none_or(Vec::is_empty)
+    }
+}
+
 /// Decodes only the kinds of record that begin with these keys.
 fn read_kinds(
     state: &weir_metastore::Records,
@@ -72,12 +79,10 @@ pub fn skip_unsaved_ids(copy: &mut weir_metastore::Records) -> Result<(), Record
 /// Has the copy count the next piece identifiers as its own.
 ///
 /// Jobs do not wait for a save, so the lost store may have had pieces built under identifiers that the copy lacks. Nothing
-/// that was saved names those, so they are garbage. After a restore or a dismissal, such pieces may be another store's.
+/// that was saved names those, so they are garbage.
 fn claim_unsaved_pieces(copy: &mut weir_metastore::Records) -> Result<(), RecordError> {
     let records = read_kinds(copy, [Key::Cell, Key::Issued(PieceId(0))])?;
-    let is_sole_store =
-        |cell: &CellRecord| !cell.has_unfinished_restore() && cell.dismissed.get().is_none_or(Vec::is_empty);
-    let Some(cell) = records.cell.filter(is_sole_store) else { return Ok(()) };
+    let Some(cell) = records.cell.filter(CellRecord::is_sole_store) else { return Ok(()) };
     let first = records.issued.values().fold(cell.piece_floor, |highest, &end| highest.max(end));
     let (key, value) =
         put(Key::Issued(first), &PieceId(first.0.saturating_add(UNSAVED_PIECES).min(MAX_NUMBER)));

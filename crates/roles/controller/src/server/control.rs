@@ -108,9 +108,9 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             let asked = call.clone();
             once(leader, move |state| state.answers_lookup(&asked), |leader| look_up(leader, call))
         }),
-        ControlCall::ListNames(_, to) => answer_from_records(dispatcher, to, |state| state.volumes().names()),
+        ControlCall::ListNames(_, to) => answer_with_denials(dispatcher, to, |state| state.volumes().names()),
         ControlCall::ListNamesOf(call, to) => {
-            answer_from_records(dispatcher, to, move |state| state.volumes().names_of(&call.tenant))
+            answer_with_denials(dispatcher, to, move |state| state.volumes().names_of(&call.tenant))
         }
         ControlCall::WantsGateway(call, to) => {
             dispatcher.answer(to, |leader| ready(Ok(leader.look(|state| state.wants_gateway(call.besides)))))

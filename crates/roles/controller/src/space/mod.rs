@@ -74,6 +74,8 @@ pub struct SpaceAccounts {
     late_nodes: Vec<NodeId>,
     /// No piece below this is deleted or sealed, until the restore is finished.
     kept_below: PieceId,
+    /// A piece below this that the store has not issued is from changes that were never saved.
+    unsaved_below: Option<PieceId>,
     /// What gateways are told about space.
     summary: Space,
     settings: Settings,
@@ -116,6 +118,7 @@ impl SpaceAccounts {
             map,
             piece_ids,
             kept_below,
+            unsaved_below: None,
             pending_frees: Vec::new(),
             building_bytes: 0,
             long_trial: None,

@@ -279,6 +279,7 @@ impl ControllerState {
         self.watch_marks();
         self.watch_losses();
         self.guard_doubts();
+        self.give_up_unsaved_pieces();
         self.repairs.observe_clients(self.cx.now, &self.space, &self.jobs, &self.counters, &self.latencies);
         self.with_repairs(|repairs, env| repairs.watch_repairs(env));
         self.space.watch_room(self.cx.now, &mut self.volumes);

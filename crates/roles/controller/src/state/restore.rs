@@ -163,6 +163,22 @@ impl ControllerState {
         Some(names.iter().take(MAX_SUBJECTS).fold(warning, |warning, name| warning.volume(name)))
     }
 
+    /// Jobs do not wait for a save, and no term can tell whether its store has lost their changes. But a node that had a
+    /// write of a later state would object. So once every node has accepted a term that is saved, such pieces are garbage.
+    pub(super) fn give_up_unsaved_pieces(&mut self) {
+        let have_all_accepted =
+            || self.nodes.iter().all(|(_, node)| node.record.forgotten || node.has_acknowledged_term());
+        if self.nodes.has_recorders()
+            && self.is_validated()
+            && self.nodes.is_term_saved()
+            && self.cell.is_sole_store()
+            && have_all_accepted()
+            && self.space.give_up_unsaved_pieces()
+        {
+            self.nodes.retake_inventories();
+        }
+    }
+
     fn give_up_unrecorded_pieces(&mut self) -> Result<(), AdminError> {
         let next = self.space.next_piece_id();
         let seen =

@@ -8,13 +8,13 @@ use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
-use weir_wire::admin::{CreateVolumes, DismissObjection, EvictClients, ListClients};
-use weir_wire::control::FindAttachment;
+use weir_wire::admin::{CreateVolumes, DismissObjection, EvictClients, ListClients, ListVolumes};
+use weir_wire::control::{FindAttachment, ListNames};
 use weir_wire::loss::AcceptLoss;
 use weir_wire::names::PurgeVolumes;
 use weir_wire::recorder::{Canvass, Label, RecoverMetadata, Recovery};
 use weir_wire::rpc::{Addressee, Link};
-use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots};
+use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots, ListSnapshots};
 use weir_wire::status::NodeState;
 use weir_wire::writers::{AttachmentId, Whom};
 
@@ -250,9 +250,7 @@ fn what_a_repair_has_built_while_nothing_could_be_saved_is_deleted_after_a_recov
     cluster.check_nothing_is_left();
 }
 
-/// Kept pieces
 #[test]
-#[should_panic(expected = "pieces are kept")]
 fn what_a_repair_has_built_between_two_recoveries_is_deleted() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 2, 2000);
@@ -573,6 +571,16 @@ fn with_blank_nodes_on_an_erased_store() -> (Cluster, Rc<Volume>) {
     cluster.wait_until("the blank nodes to join", || cluster.status().nodes.len() == 2);
     cluster.world.run_for(10 * SECOND);
     (cluster, volume)
+}
+
+#[test]
+fn an_erased_store_gives_no_empty_list_although_the_controllers_have_forgotten_too() {
+    let (cluster, _) = with_blank_nodes_on_an_erased_store();
+    assert!(cluster.try_ask(&ListVolumes).is_none());
+    assert!(cluster.try_ask(&ListNames).is_none());
+    assert!(cluster.try_ask(&ListSnapshots { volumes: Vec::new() }).is_none());
+    cluster.heal();
+    assert_eq!(cluster.ask(&ListNames), ["disk"]);
 }
 
 #[test]

@@ -301,17 +301,16 @@ fn a_volume_whose_deletion_was_lost_is_served_once_its_clients_have_paused() {
     (0..2).for_each(|gateway| assert!(is_read_within(&cluster, &volume, gateway, 60 * SECOND)));
 }
 
-/// Lost revision
 #[test]
-#[should_panic(expected = "drops its clients")]
 fn a_volume_whose_deletion_was_lost_is_served_to_a_client_that_keeps_trying() {
-    let (cluster, volume) = with_a_lost_deletion();
-    assert!(is_read_within(&cluster, &volume, 0, 60 * SECOND), "the gateway drops its clients");
+    for gateway in 0..2 {
+        let (cluster, volume) = with_a_lost_deletion();
+        assert!(is_read_within(&cluster, &volume, gateway, 60 * SECOND), "g{gateway} drops its clients");
+    }
 }
 
-/// Kept pieces. The second term has too few promises to ship anything, so nothing recovers the store after it.
+/// The second term has too few promises to ship anything, so nothing recovers the store after it.
 #[test]
-#[should_panic(expected = "pieces are kept")]
 fn what_a_repair_has_built_is_deleted_if_the_store_goes_back_only_to_what_was_saved() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 2, 2000);
