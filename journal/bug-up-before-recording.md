@@ -39,7 +39,19 @@ After the fix, none of 120 real runs of the tight sequence stalled, and the test
 Now a node that held no pieces when it came up or was resumed degrades nothing. It is still shown as suspect, since the cell does not survive two more failures before it records.
 Showing it as up would have brought the bug back for a replaced node, and giving it no pieces is the third option above.
 
-**What is left.** The window itself stays: two failures within it stop writes until one node returns or is forgotten. But status no longer invites them.
+**What is left.** Two failures before the record of both sets is saved stop writes until one node returns or is forgotten. That takes some milliseconds, and status does not invite them.
 A node that keeps failing to take a copy is shown as up without being a recorder.
 
 **The tests** are in `changing_recorders.rs` among the simulator's scenarios.
+
+## The long window
+
+An independent test of the known issues at 4c34823a killed two of six nodes 3 s after all had restarted and two had returned. A write waited 65 s, and got ENOSPC.
+
+**The cause.** The record of both sets had long been saved, and the leader only waited for the old set's leases. Two of the four are enough to recall those. But the leader took no step of a change while saving was stalled, although that very step would have ended the stall.
+
+**The fix.** A stalled leader goes on with whichever set has all that is awaited. The protocol always had to allow for that, since a stall can begin just after the step. The model took the step only with every change saved, and now needs only the roster's record saved.
+The test is `a_change_of_recorders_is_finished_although_the_former_ones_can_no_longer_save`, of whose 40 seeds all failed. Writes still wait for up to 6.4 s.
+
+**What is left.** A leader that takes over in that state must first save its term under both sets, which it cannot. It may not skip that. An earlier leader may have called the change off and saved more with the old set alone,
+and the record of both may never have been saved, so that a recovery would not ask the new set. An expected failure shows it.

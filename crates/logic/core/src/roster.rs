@@ -93,7 +93,7 @@ impl<M: Clone + Ord> Panel<M> {
         self.members().filter(|member| holds(member)).count()
     }
 
-    fn is_saved(&self, has_it: impl Fn(&M) -> bool) -> bool {
+    pub fn is_saved(&self, has_it: impl Fn(&M) -> bool) -> bool {
         let needed = self.savers().saturating_sub(self.given_up.len());
         self.count(has_it) >= needed.max(majority(self.members().count()))
     }

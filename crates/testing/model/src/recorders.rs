@@ -305,13 +305,18 @@ impl Recording {
         if has_store && state.commits < self.commits {
             steps.push(Step::Commit { leader });
         }
-        let is_settled =
-            self.is_saved(state, it, it.tip) || stage == 1 && self.has(Flaw::DropsTheOldPanelEarly);
+        // What has been committed since the roster's last step need not be saved.
+        let is_roster_saved = (1..=it.tip).any(|entry| {
+            state.includes(it.tip, entry)
+                && state.entry(entry).stage == stage
+                && self.is_saved(state, it, entry)
+        });
+        let is_settled = is_roster_saved || stage == 1 && self.has(Flaw::DropsTheOldPanelEarly);
         if has_store && is_settled && stage < 2 && self.panels.1.is_some() {
             steps.push(Step::ChangeRoster { leader });
         }
         let may_call_off = self.may_call_off && has_store && stage == 1;
-        if may_call_off && (self.is_saved(state, it, it.tip) || self.has(Flaw::CallsOffEarly)) {
+        if may_call_off && (is_roster_saved || self.has(Flaw::CallsOffEarly)) {
             steps.push(Step::CallOff { leader });
         }
         let roster = self.roster(stage);

@@ -336,13 +336,20 @@ impl Recording {
     pub fn change_roster(&mut self, cx: &mut Context, gate: Gate<10>, has_had_volumes: bool) -> bool {
         let has_copy = |name: &String| self.reports.is_in_touch(cx.now, name) && self.has_revision(name, 0);
         let is_ready = |panel: &&Panel<String>| {
-            let alone = Roster { present: (*panel).clone(), next: None };
-            alone.is_saved(has_copy) && panel.members().all(|it| has_copy(it) || self.members().contains(it))
+            panel.is_saved(has_copy) && panel.members().all(|it| has_copy(it) || self.members().contains(it))
         };
+        // Each change needs both panels, so to go on with one of them may end a stall. No other step is taken in one.
+        let ends_stall =
+            |panel: &Panel<String>| self.is_stalled && panel.is_saved(|it| self.keeps_up(cx.now, it));
         let roster = match (self.roster.clone(), self.wanted.as_ref().filter(is_ready).cloned()) {
             // Every lease so far has needed the present panel, so none must be waited out.
-            (Some(Roster { present, next: Some(_) }), _) if self.shrinks_needlessly => {
+            (Some(Roster { present, next: Some(_) }), _)
+                if self.shrinks_needlessly && !self.is_stalled || ends_stall(&present) =>
+            {
                 Roster { present, next: None }
+            }
+            (roster, _) if self.is_stalled && !roster.iter().flat_map(|it| &it.next).any(ends_stall) => {
+                return false;
             }
             // A gateway that is cut off would go on with the old panel, which nobody would call any more.
             (Some(Roster { next: Some(_), .. }), _)

@@ -198,8 +198,7 @@ impl ControllerState {
             return;
         }
         let last = self.roster_ticket.unwrap_or_else(|| self.ask_to_save());
-        let is_settled =
-            self.nodes.is_saved(last) && self.nodes.is_term_saved() && !self.recording().is_stalled();
+        let is_settled = self.nodes.is_saved(last) && self.nodes.is_term_saved();
         let has_had_volumes = self.has_had_volumes();
         let has_changed =
             is_settled && self.nodes.recording.change_roster(&mut self.cx, gate, has_had_volumes);

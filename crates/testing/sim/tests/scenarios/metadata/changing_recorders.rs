@@ -66,6 +66,34 @@ fn once_two_lost_nodes_are_shown_as_up_again_two_others_may_fail() {
     assert!(failing.is_empty(), "{failing:?}");
 }
 
+/// Two lost nodes of six return with a restart of all, after which the leases of the four former recorders take seconds to end.
+fn takes_writes_after_two_deaths_in_that_time(seed: u64, then: impl Fn(&Cluster)) -> bool {
+    let cluster = cell_of(6, seed);
+    let guest = cluster.attach(&replicated(&cluster, 3, BLOCKS), 0);
+    guest.write(0..BLOCKS);
+    kill(&cluster, &[0, 1]);
+    await_first_whole_status(&cluster, &[0, 1]);
+    (0..6).for_each(|node| cluster.restart(Node(node)));
+    cluster.world.run_for(SECOND + seed as u32 * 100 * MILLISECOND);
+    kill(&cluster, &[2, 3]);
+    then(&cluster);
+    takes_writes(&cluster, &guest)
+}
+
+#[test]
+fn a_change_of_recorders_is_finished_although_the_former_ones_can_no_longer_save() {
+    let failing = failing_seeds(|seed| takes_writes_after_two_deaths_in_that_time(seed, |_| ()));
+    assert!(failing.is_empty(), "{failing:?}");
+}
+
+/// Few recorders
+#[test]
+#[should_panic(expected = "writes have stopped")]
+fn a_new_leader_finishes_a_change_of_recorders_although_the_former_ones_can_no_longer_save() {
+    let fail_over = |cluster: &Cluster| cluster.restart(cluster.active_controller());
+    assert!(takes_writes_after_two_deaths_in_that_time(1, fail_over), "writes have stopped");
+}
+
 /// A node that has failed to take a copy is otherwise passed over for some seconds.
 #[test]
 fn nodes_whose_disks_had_refused_the_metadata_record_again_before_they_are_shown_as_up() {
