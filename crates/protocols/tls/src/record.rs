@@ -20,8 +20,6 @@ pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_BODY_BYTES;
 const TAG_BYTES: usize = 16;
 /// In TLS 1.3, every protected record is labelled as application data of TLS 1.2.
 const HEADER_START: [u8; 3] = [23, 3, 3];
-/// AES-GCM is safe for 2^24.5 records under one key (section 5.5), and the other ciphers for longer.
-const RECORDS_PER_KEY: u64 = 1 << 23;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Version {
@@ -84,8 +82,8 @@ impl TrafficKey {
         Ok(Self { version, key, iv: iv.try_into().map_err(|_| unsupported())?, sequence })
     }
 
-    pub fn needs_update(&self) -> bool {
-        self.sequence >= RECORDS_PER_KEY
+    pub fn records(&self) -> u64 {
+        self.sequence
     }
 
     /// Adds a record to `out`, whose content is what `write` appends.

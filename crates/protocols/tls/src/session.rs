@@ -25,11 +25,18 @@ const FATAL: u8 = 2;
 
 /// The secrets from which the next key of each direction is derived.
 pub trait KeySchedule: Send {
+    /// Returns after how many records the sending key is changed, although the peer has not asked for that.
+    fn records_per_key(&self) -> u64;
     fn next_sending_key(&mut self) -> Result<TrafficKey, Error>;
     fn next_receiving_key(&mut self) -> Result<TrafficKey, Error>;
 }
 
 impl<Side: Send> KeySchedule for KernelConnection<Side> {
+    /// AES-GCM keeps a margin of 2^-57 for 2^24.5 records (RFC 8446, section 5.5), and the other ciphers for longer.
+    fn records_per_key(&self) -> u64 {
+        1 << 23
+    }
+
     fn next_sending_key(&mut self) -> Result<TrafficKey, Error> {
         TrafficKey::new(Version::Tls13, self.update_tx_secret()?)
     }
@@ -48,6 +55,7 @@ pub struct Session {
 /// What the directions share in TLS 1.3. TLS 1.2 never changes its keys.
 struct KeyUpdates {
     schedule: Mutex<Box<dyn KeySchedule>>,
+    records_per_key: u64,
     is_requested: AtomicBool,
 }
 
@@ -90,8 +98,13 @@ impl Session {
         receiving: TrafficKey,
         schedule: Box<dyn KeySchedule>,
     ) -> Self {
-        let updates = (version == Version::Tls13)
-            .then(|| Arc::new(KeyUpdates { schedule: schedule.into(), is_requested: false.into() }));
+        let updates = (version == Version::Tls13).then(|| {
+            Arc::new(KeyUpdates {
+                records_per_key: schedule.records_per_key(),
+                schedule: schedule.into(),
+                is_requested: false.into(),
+            })
+        });
         Self {
             sending: Sending { key: sending, updates: updates.clone() },
             receiving: Receiving {
@@ -115,7 +128,8 @@ impl Sending {
         records: &mut BytesMut,
     ) -> Result<usize, Error> {
         if let Some(updates) = &self.updates
-            && (updates.is_requested.swap(false, Ordering::Relaxed) || self.key.needs_update())
+            && (updates.is_requested.swap(false, Ordering::Relaxed)
+                || self.key.records() >= updates.records_per_key)
         {
             self.key.seal(ContentType::Handshake, records, |out| out.put_slice(&KEY_UPDATE));
             self.key = updates.schedule().next_sending_key()?;

@@ -56,6 +56,11 @@ fn update(secret: &mut Secret) {
 }
 
 impl KeySchedule for Schedule {
+    /// Linux's NVMe host drops its path at a change of keys. These are up to 4 PiB, for which AES-GCM keeps a margin of 2^-32.
+    fn records_per_key(&self) -> u64 {
+        1 << 38
+    }
+
     fn next_sending_key(&mut self) -> Result<TrafficKey, Error> {
         update(&mut self.sending);
         self.key_of(&self.sending)
@@ -64,5 +69,33 @@ impl KeySchedule for Schedule {
     fn next_receiving_key(&mut self) -> Result<TrafficKey, Error> {
         update(&mut self.receiving);
         self.key_of(&self.receiving)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::IoSlice;
+
+    use aws_lc_rs::aead::AES_128_GCM;
+    use bytes::BytesMut;
+    use rustls::ContentType;
+
+    use super::*;
+
+    #[test]
+    fn a_key_is_changed_only_after_petabytes() {
+        let record_after = |records| {
+            let key =
+                || TrafficKey::from_parts(Version::Tls13, &AES_128_GCM, &[7; 16], &[9; 12], records).unwrap();
+            let schedule = Box::new(Schedule { cipher: &AES_128_GCM, sending: [1; 32], receiving: [2; 32] });
+            let (mut session, mut sent) =
+                (Session::with_keys(Version::Tls13, key(), key(), schedule), BytesMut::new());
+            session.sending.encrypt(&[IoSlice::new(b"data")], 4, &mut sent).unwrap();
+            key().open(&mut sent).unwrap().unwrap().kind
+        };
+        assert_eq!(
+            [1 << 37, 1 << 38].map(record_after),
+            [ContentType::ApplicationData, ContentType::Handshake]
+        );
     }
 }
