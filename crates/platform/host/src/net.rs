@@ -95,6 +95,10 @@ pub trait Stream {
         Ok(())
     }
 
+    /// Keeps the stream open while its peer reads nothing, as long as that peer's machine answers. Once this has been called, it
+    /// must be called again at least every minute.
+    fn bear_with_pause(&self) {}
+
     /// Whether the peer is known to have hung up, even if some of what it sent is still unread.
     fn peer_has_closed(&self) -> bool;
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ const PROBE_AFTER: Duration = Duration::from_secs(30);
 const PROBE_EVERY: Duration = Duration::from_secs(10);
 /// A connection ends once probes or data have gone unacknowledged for this long. Linux would take up to 15 minutes.
 const DEAD_AFTER: Duration = Duration::from_secs(90);
+/// Linux probes a closed window at least every two minutes, so a peer that is silent for this long has missed two probes.
+const DEAD_WHILE_PAUSED_AFTER: Duration = Duration::from_secs(250);
 
 /// `[::]` means every address of both families, whatever the system's default is, and also where IPv6 is off.
 pub fn listen(address: &str) -> io::Result<TcpListener> {
@@ -91,8 +94,38 @@ pub fn configure(stream: &TcpStream) -> io::Result<()> {
     Ok(sockopt::set_tcp_user_timeout(stream, DEAD_AFTER.as_millis() as u32)?)
 }
 
+/// Linux also ends a connection whose window has been closed for [`DEAD_AFTER`], although the peer answers every probe. So
+/// this lifts the limit if that is the case now, and otherwise restores it.
+pub fn bear_with_pause(socket: BorrowedFd<'_>) -> io::Result<()> {
+    // These are the places of words in `struct tcp_info`, whose later fields `libc` lacks.
+    const SEND_SEGMENT_BYTES: usize = 4;
+    const MILLIS_SINCE_ACKNOWLEDGEMENT: usize = 14;
+    const SEND_WINDOW_BYTES: usize = 57;
+    let mut info = [u32::MAX; SEND_WINDOW_BYTES + 1];
+    let mut bytes = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: both pointers are valid for the length of the call, and `bytes` is the size of what the first points at.
+    let outcome = unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            info.as_mut_ptr().cast(),
+            &mut bytes,
+        )
+    };
+    if outcome != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    let is_paused = info[SEND_WINDOW_BYTES] < info[SEND_SEGMENT_BYTES]
+        && Duration::from_millis(info[MILLIS_SINCE_ACKNOWLEDGEMENT].into()) < DEAD_WHILE_PAUSED_AFTER;
+    Ok(sockopt::set_tcp_user_timeout(socket, if is_paused { 0 } else { DEAD_AFTER.as_millis() as u32 })?)
+}
+
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::os::fd::AsFd;
+
     use super::*;
 
     /// Returns a port whose queue is full, so that the kernel drops what comes for it, as a firewall would.
@@ -124,6 +157,32 @@ mod tests {
             assert_eq!(listener.accept().await.unwrap().origin(), Some(Ipv4Addr::LOCALHOST.into()));
         };
         crate::run(scenario).unwrap();
+    }
+
+    #[test]
+    fn a_paused_peer_outlasts_the_limit_which_holds_again_afterwards() {
+        let listener = listen("127.0.0.1:0").unwrap();
+        let mut paused = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut sender, mut bytes) = (listener.accept().unwrap().0, 0);
+        sender.set_nonblocking(true).unwrap();
+        sockopt::set_tcp_user_timeout(&sender, 5000).unwrap();
+        for _ in 0..80 {
+            while let Ok(sent) = sender.write(&[7; 1 << 16]) {
+                bytes += sent;
+            }
+            if sockopt::tcp_user_timeout(&sender).unwrap() != 0 {
+                std::thread::sleep(Duration::from_millis(500));
+                bear_with_pause(sender.as_fd()).unwrap();
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        assert_eq!(sockopt::tcp_user_timeout(&sender).unwrap(), 0);
+        paused.read_exact(&mut vec![0; bytes]).unwrap();
+        // Its acknowledgement tells of the open window.
+        sender.write_all(&[7]).unwrap();
+        std::thread::sleep(Duration::from_millis(500));
+        bear_with_pause(sender.as_fd()).unwrap();
+        assert_eq!(u128::from(sockopt::tcp_user_timeout(&sender).unwrap()), DEAD_AFTER.as_millis());
     }
 
     #[test]

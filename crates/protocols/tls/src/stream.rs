@@ -147,6 +147,10 @@ impl Stream for TlsStream {
         self.check_peer(|peer| &peer.writer, cx)
     }
 
+    fn bear_with_pause(&self) {
+        self.below.bear_with_pause();
+    }
+
     fn peer_has_closed(&self) -> bool {
         self.peer.as_ref().is_some_and(|peer| peer.is_revoked()) || self.below.peer_has_closed()
     }

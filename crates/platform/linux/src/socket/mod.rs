@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileTypeExt;
 use std::pin::pin;
 use std::rc::Rc;
@@ -275,6 +275,14 @@ impl Stream for Socket {
 
     fn helper_to_write(&self, bytes: usize) -> Option<&dyn Helper> {
         (relief::hands_off(bytes) && !self.bulk_send.is_engaged()).then_some(&self.watched)
+    }
+
+    fn bear_with_pause(&self) {
+        if self.is_tcp
+            && let Err(error) = tcp::bear_with_pause(self.watched.fd.as_fd())
+        {
+            tracing::debug!(%error, "cannot tell whether a peer is paused");
+        }
     }
 
     fn peer_has_closed(&self) -> bool {

@@ -6,6 +6,7 @@ use std::io;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::future::{Either, select};
@@ -18,6 +19,8 @@ use crate::route::Client;
 /// A connection takes this many requests at a time, and then lets the others go first.
 const REQUESTS_PER_TURN: u32 = 128;
 const REQUESTS_PER_TURN_WHILE_BEHIND: u32 = 16;
+/// Only [`Reservation::unless_stalled`] decides whether a paused client is dropped.
+const LOOK_FOR_PAUSE_EVERY: Duration = Duration::from_secs(30);
 
 /// `Unread` is what its reader has taken from the stream, and not yet given to the session.
 pub struct Socket<Unread> {
@@ -39,6 +42,12 @@ impl<Unread> Socket<Unread> {
     pub async fn pump(&self, outbox: &Outbox) {
         let stream = self.stream.borrow().clone();
         if let Some(stream) = stream {
+            let (host, weak) = (self.session.host().clone(), Rc::downgrade(&stream));
+            let _patience = self.session.host().spawn_scoped(async move {
+                while weak.upgrade().map(|stream| stream.bear_with_pause()).is_some() {
+                    host.sleep(LOOK_FOR_PAUSE_EVERY).await;
+                }
+            });
             let _ = outbox.pump_warily(self.session.host(), &*stream).await;
         }
         self.session.peer.disconnect();
