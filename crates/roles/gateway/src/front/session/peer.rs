@@ -12,11 +12,14 @@ use super::{Admission, Join, Queue, Rights, Session};
 use crate::budget::Budget;
 use crate::route::{Client, Resume};
 use crate::volume::Caller;
+use crate::wait_queue::WaitQueue;
 
 pub struct Peer {
     pub admission: Admission,
     pub(super) rights: Cell<Rights>,
     pub budget: Budget,
+    /// Its queues wait for room in one line, or one with small requests would keep a larger one out.
+    pub(super) line_for_room: WaitQueue,
     /// This is raised when the session is paused, goes on or is disconnected, and when a queue parks.
     pub changed: Signal,
     pub(super) session: Weak<Session>,
@@ -27,11 +30,12 @@ pub struct Peer {
 
 impl Peer {
     pub(super) fn new(admission: Admission, session: Weak<Session>) -> Self {
-        let (budget, changed, queues, is_paused, is_disconnected) = Default::default();
+        let (budget, line_for_room, changed, queues, is_paused, is_disconnected) = Default::default();
         Self {
             rights: admission.rights.into(),
             admission,
             budget,
+            line_for_room,
             changed,
             session,
             queues,

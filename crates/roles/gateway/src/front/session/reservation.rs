@@ -32,7 +32,10 @@ impl Session {
 
 impl Reservation {
     pub fn at_once(session: &Rc<Session>, bytes: u64) -> Option<Self> {
-        (session.has_own_room(bytes) && session.gateway_has_room(bytes)).then(|| Self::take(session, bytes))
+        (session.peer.line_for_room.is_empty()
+            && session.has_own_room(bytes)
+            && session.gateway_has_room(bytes))
+        .then(|| Self::take(session, bytes))
     }
 
     /// Waits for room, or until the session is disconnected. A queue that is not read does not come to its end, so it
@@ -51,7 +54,7 @@ impl Reservation {
                 eased.until(|| gateway_has_room() || waits_for_itself() != is_own_fault).await;
             }
         };
-        if let Either::Right(_) = select(pin!(room), pin!(hang_up)).await {
+        if let Either::Right(_) = select(pin!(peer.line_for_room.go_through(room)), pin!(hang_up)).await {
             peer.disconnect();
         }
         Self::take(session, bytes)
