@@ -8,6 +8,6 @@ mod notes;
 mod renewal;
 mod turns;
 
-pub use locator::{CellLocator, Found};
+pub use locator::{CellLocator, Found, NotAttached};
 pub use membership::{Membership, SessionGuard};
 pub use turns::{Question, Turns, take_turn};

@@ -190,7 +190,7 @@ async fn find(
             let Some(id) = attachment else { return pending().await };
             loop {
                 front.host.sleep(BETWEEN_QUESTIONS).await;
-                if locator.name_of_attached(id, turns).await.is_some_and(|name| name != lookup.name) {
+                if locator.name_of_attached(id, turns).await.is_ok_and(|name| name != lookup.name) {
                     return None;
                 }
             }
@@ -203,7 +203,7 @@ async fn find(
     // The volume may be renamed again between the two questions.
     while let Some(id) = attachment
         && !found.as_ref().is_some_and(|(found, _)| found.volume.attachments.has(id))
-        && let Some(name) = locator.name_of_attached(id, turns).await
+        && let Ok(name) = locator.name_of_attached(id, turns).await
         && tried.replace(name.clone()).as_ref() != Some(&name)
     {
         found = look_up(&Lookup { name, ..lookup.clone() }).await.or(found);

@@ -71,7 +71,7 @@ impl Nvme {
         if let Some((_, controller)) = self.controllers.borrow().range(all).next() {
             return controller.key;
         }
-        let volume = self.front.locator.name_of_attached(attachment, Some(&self.strangers)).await?;
+        let volume = self.front.locator.name_of_attached(attachment, Some(&self.strangers)).await.ok()?;
         look_up(&self.front, &volume, attachment).await.ok()?.attachment?.nvme_key.get().copied()
     }
 }

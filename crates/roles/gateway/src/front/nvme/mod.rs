@@ -8,17 +8,20 @@ mod association;
 mod commands;
 mod controller;
 mod queue;
+mod refusal;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
 
 use access::Proof;
 use controller::Controller;
+use refusal::Refusal;
 use weir_host::net::{Listener, Stream};
+use weir_nvme::Broken;
 use weir_nvme::target::{self, Connect, Greeted, PathState, Replies};
-use weir_nvme::{Broken, Status};
 use weir_tls::Doorway;
 use weir_wire::writers::{Attachment, AttachmentId};
 
@@ -97,8 +100,7 @@ impl Nvme {
             let Some(greeted) = greeted else { return Ok::<_, Broken>(None) };
             let place = match greeted.dialect.queue {
                 0 => self.open(&greeted.connect, &proof).await.map(|path| Place::Admin(path.into())),
-                // The controller may just have ended. The attachment has not, as far as this shows.
-                _ => self.controller_for(&greeted, &proof).map(Place::Io).ok_or(Status::BUSY),
+                _ => self.controller_for(&greeted, &proof).map(Place::Io).ok_or(Refusal::NoController),
             };
             Ok(Some((stream, greeted, place)))
         });
@@ -109,33 +111,32 @@ impl Nvme {
             }
             Some(Ok(None)) | None => return,
         };
-        let status = match place {
+        let refusal = match place {
             Ok(Place::Admin(path)) => return controller::serve(&self, stream, greeted, *path).await,
             Ok(Place::Io(controller)) => return controller.add_queue(&self.front, stream, greeted),
-            Err(status) => status,
+            Err(refusal) => refusal,
         };
         let Greeted { dialect, connect, .. } = greeted;
         let replies = Replies::new(dialect);
-        connect.refuse(&replies, status);
+        connect.refuse(&replies, refusal.status());
+        let why = format!("NVMe host {:?}: {refusal}", connect.host);
+        self.doorway.note_failure(Some(origin), &io::Error::new(io::ErrorKind::PermissionDenied, why));
         self.front.within_handshake(stream.origin(), replies.flush(&*stream)).await;
     }
 
     /// Waits for as long as the attachment's cell is out of reach. Only an attachment that is known to have ended, or to be
     /// another gateway's, is refused for good.
-    async fn open(&self, connect: &Connect, proof: &Proof) -> Result<Path, Status> {
-        let (front, for_good) = (&*self.front, Status::INVALID_CONNECTION);
-        let attachment = AttachmentId::from_nqn(&connect.subsystem).ok_or(for_good)?;
-        let volume = front.locator.name_of_attached(attachment, None).await.ok_or(for_good)?;
-        let mut export = match look_up(front, &volume, attachment).await {
-            Ok(export) => export,
-            Err(OpenError::Attachment(_)) => return Err(for_good),
-            Err(_) => return Err(Status::BUSY),
-        };
+    async fn open(&self, connect: &Connect, proof: &Proof) -> Result<Path, Refusal> {
+        let front = &*self.front;
+        let attachment = AttachmentId::from_nqn(&connect.subsystem).ok_or(Refusal::NoSuchAttachment)?;
+        let volume = front.locator.name_of_attached(attachment, None).await?;
+        let mut export = look_up(front, &volume, attachment).await?;
         // One that was made while NVMe was off is for NBD, where its client may need credentials too.
         let made = export.attachment.as_ref().filter(|made| made.portals.get().is_some());
-        let rank = made.and_then(|made| made.rank_of(&front.locator.config.name)).ok_or(for_good)?;
+        let rank =
+            made.and_then(|made| made.rank_of(&front.locator.config.name)).ok_or(Refusal::NotServedHere)?;
         if !proof.allows(&connect.subsystem, made.and_then(|made| made.nvme_key.get())) {
-            return Err(Status::INVALID_HOST);
+            return Err(Refusal::WrongKey);
         }
         opening::open_for_writes(front, &mut export).await;
         Ok(Path { export, attachment, rank })
