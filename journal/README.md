@@ -311,6 +311,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-paused-client-is-dropped](bug-paused-client-is-dropped.md): a paused client lost its connection after 90 s
 - [bug-queue-starves-under-cap](bug-queue-starves-under-cap.md): under a cap, one NVMe queue kept another from its turn
 - [bug-new-cell-refuses-hosts](bug-new-cell-refuses-hosts.md): an attachment in a new cell was refused for good, and no refusal had a reason
+- [bug-gateway-without-nodes](bug-gateway-without-nodes.md): an NVMe host kept going back to a gateway that reached no node
 - [bug-evicted-host-writes-on](bug-evicted-host-writes-on.md): an evicted NVMe host stayed connected under a new number
 - [bug-old-size-without-a-lease](bug-old-size-without-a-lease.md): a gateway without a lease made Linux shrink a disk
 - [bug-old-tenants-guest](bug-old-tenants-guest.md): the old tenant's guest kept a volume after `set-tenant`

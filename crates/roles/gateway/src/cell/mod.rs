@@ -10,6 +10,7 @@ mod latency;
 mod lease;
 mod node;
 mod nodes;
+mod reach;
 mod reference_probe;
 mod rtt;
 mod shared;

@@ -22,6 +22,7 @@ use weir_wire::{Warning, warning};
 use super::Node;
 use super::hedge_budget::HedgeBudget;
 use super::late_nodes::LateNodes;
+use super::reach::Reach;
 use super::reference_probe::ReferenceProbe;
 use super::rtt::RttEstimator;
 
@@ -47,6 +48,7 @@ pub struct Nodes {
     /// This is raised when a node may have been ejected.
     ejections: Rc<Signal>,
     late_nodes: Rc<LateNodes>,
+    reach: Reach,
     pub hedges: HedgeBudget,
     pub immediate_hedges: HedgeBudget,
 }
@@ -62,6 +64,7 @@ impl Nodes {
             reference: Rc::default(),
             ejections: Rc::default(),
             late_nodes: Rc::default(),
+            reach: Reach::default(),
             hedges: HedgeBudget::new(HEDGE_SHARE),
             immediate_hedges: HedgeBudget::new(IMMEDIATE_HEDGE_SHARE),
         }
@@ -109,12 +112,34 @@ impl Nodes {
         self.host.timeout(IN_REACH_WITHIN, probes.any(|answer| ready(answer.is_ok()))).await.unwrap_or(false)
     }
 
+    /// Whether nothing has come from any node for seconds, although the controller says that they are up.
+    pub fn are_out_of_reach(&self) -> bool {
+        self.reach.is_cut_off()
+    }
+
+    /// Call this once a second.
+    pub fn review_reach(&self, is_view_fresh: bool) {
+        let known = self.known.borrow();
+        let up = || known.values().filter(|node| node.is_up());
+        let times_heard = known.values().map(|node| node.times_heard_on_both_links()).sum();
+        let is_any_overdue = up().any(|node| node.has_late_read_probe() || node.is_unresponsive());
+        if self.reach.review(times_heard, is_any_overdue, is_view_fresh) && is_view_fresh {
+            up().for_each(|node| drop(node.call(&Probe::Read, Bytes::new())));
+        }
+    }
+
     pub fn unreached(&self) -> Vec<NodeId> {
         self.known.borrow().values().filter(|node| node.is_unreached()).map(|node| node.id).collect()
     }
 
-    /// Returns a warning for status, if some nodes can be reached only through others.
+    /// Returns a warning for status, if some nodes can be reached only through others, or none at all.
     pub fn dead_link_warning(&self) -> Option<Warning> {
+        if self.are_out_of_reach() {
+            return Some(warning!(
+                GatewayWaits,
+                "reaches no node, so its clients wait or use other gateways. Mend its network."
+            ));
+        }
         let known = self.known.borrow();
         let mut names: Vec<String> =
             known.values().filter(|node| node.is_relayed()).map(|node| node.name()).collect();

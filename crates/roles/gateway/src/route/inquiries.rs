@@ -16,6 +16,8 @@ const CLAIMED_AFTER: Duration = Duration::from_secs(2);
 const OWNER_CHECKED_EVERY: Duration = Duration::from_secs(15);
 /// A gateway that has been turned away has heard of any other owner by then.
 const STILL_NAMED_AFTER: Duration = Duration::from_secs(1);
+/// The gateway that a volume has been given back for asks again several times meanwhile.
+const LEFT_TO_OTHERS_FOR: Duration = Duration::from_secs(1);
 
 impl Route {
     /// Whether other gateways go on forwarding under an epoch that we do not serve. They ask the controller after each refusal,
@@ -71,6 +73,27 @@ impl Route {
             }
         }
         false
+    }
+
+    /// Lets another gateway have the volume, if that one's requests wait here while no node is in reach. The writer of a volume
+    /// that is not shared does not lose its connection for a reader's sake.
+    pub fn give_back_if_cut_off(self: &Rc<Self>) {
+        if self.cell.nodes.are_out_of_reach()
+            && self.cell.is_controller_prompt()
+            && self.forwarded.try_write().is_err()
+            && self.claiming.try_lock().is_ok()
+            && (self.info.shared || self.writes_under_way.writers().is_empty())
+        {
+            tracing::warn!(
+                volume = self.info.name,
+                "giving a volume to another gateway, since no node is in reach"
+            );
+            let route = self.clone();
+            self.host.spawn(async move {
+                route.give_back().await;
+                route.ask_again_at.set(route.host.now() + LEFT_TO_OTHERS_FOR);
+            });
+        }
     }
 
     /// Sees to it that a volume whose clients rest has an owner, and that we know it. Their next request may find no

@@ -13,6 +13,7 @@ use crate::scheduler::Class;
 use crate::volume::Volume;
 
 const TICK: Duration = Duration::from_millis(250);
+const TICKS_PER_SECOND: u64 = 4;
 /// A checkpoint holds a second copy of its pages, so only one in this many is asked for in a tick.
 const CHANGED_PAGES_PER_STORED: usize = 4;
 /// A byte of a bitmap serves 64 times as many blocks as a byte of a page, so bitmaps may take up to a third of the cache.
@@ -39,6 +40,10 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
         }
         if tick % TICKS_PER_EXPIRY == 0 {
             routes.resources.read_cache.expire(host.now());
+        }
+        if tick % TICKS_PER_SECOND == 0 {
+            cells.iter().for_each(|cell| cell.nodes.review_reach(cell.is_controller_prompt()));
+            routes.all().iter().for_each(|route| route.give_back_if_cut_off());
         }
         shard.add_to_totals();
         let half_life = cells.iter().map(|cell| cell.settings().heat_half_life).min();

@@ -30,7 +30,7 @@ impl Node {
         self.times_heard_when_frozen.get().is_some_and(|times| times == self.times_heard_on_both_links())
     }
 
-    fn times_heard_on_both_links(&self) -> u64 {
+    pub fn times_heard_on_both_links(&self) -> u64 {
         self.times_heard() + self.links.borrow().bulk.times_heard()
     }
 

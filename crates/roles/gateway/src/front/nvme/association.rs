@@ -28,6 +28,8 @@ const LOOK_AT_LEASE_EVERY: Duration = Duration::from_secs(1);
 /// What the controller is told. It learns of the session's end when the channel closes.
 pub enum Event {
     Size(u64),
+    /// Whether the host should keep to its other paths, since no node is in reach.
+    CutOff(bool),
     Reopen(oneshot::Sender<Rights>),
 }
 
@@ -122,20 +124,23 @@ impl Association {
         }
     }
 
-    /// A gateway that is cut off from its cell still answers keep-alives, so its host would wait 30 s to try another. The last
-    /// path is kept, since the whole cell may be down.
+    /// A gateway that is cut off from its cell or its nodes still answers keep-alives, so its host would wait 30 s to try another,
+    /// and come back after 10. The last path is kept, since the whole cell may be down.
     async fn make_way(&self) {
-        let (Session { peer, volume, .. }, mut was_stuck) = (&*self.session, false);
+        let (Session { peer, volume, .. }, mut was_stuck, mut told) = (&*self.session, false, None);
+        let cell = &volume.route().cell;
         while self.has_standby && !peer.is_disconnected() {
-            self.session.host().sleep(LOOK_AT_LEASE_EVERY).await;
-            let is_stuck = !peer.budget.is_idle() && volume.route().cell.leased_session().is_none();
+            let is_cut_off = cell.nodes.are_out_of_reach();
+            if told.replace(is_cut_off) != Some(is_cut_off) {
+                self.tell(Event::CutOff(is_cut_off));
+            }
+            let is_stuck = !peer.budget.is_idle() && (is_cut_off || cell.leased_session().is_none());
             if std::mem::replace(&mut was_stuck, is_stuck) && is_stuck {
-                tracing::warn!(
-                    client = peer.name(),
-                    "sending an NVMe host to its other paths, since the lease has run out"
-                );
+                let why = if is_cut_off { "no node is in reach" } else { "the lease has run out" };
+                tracing::warn!(client = peer.name(), "sending an NVMe host to its other paths, since {why}");
                 peer.disconnect();
             }
+            self.session.host().sleep(LOOK_AT_LEASE_EVERY).await;
         }
     }
 

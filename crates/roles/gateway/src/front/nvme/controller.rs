@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt};
 use weir_core::NvmeKey;
 use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Signal};
-use weir_nvme::target::{Admin, Greeted, MAX_ADMIN_DATA_BYTES, PathState, Replies, Subsystem};
+use weir_nvme::target::{Admin, Greeted, MAX_ADMIN_DATA_BYTES, Replies, Subsystem};
 use weir_nvme::{Broken, Command, Kind, Violation};
 use weir_wire::control::VolumeInfo;
 use weir_wire::writers::AttachmentId;
@@ -39,6 +39,9 @@ const MAX_QUESTIONS_OF_SIZE: usize = 256;
 pub struct Controller {
     host: Host,
     id: u16,
+    /// This gateway's place among the attachment's.
+    rank: usize,
+    is_cut_off: Cell<bool>,
     host_name: String,
     /// An attachment's key never changes.
     pub key: Option<NvmeKey>,
@@ -72,7 +75,9 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let controller = Rc::new(Controller {
         host: front.host.clone(),
         id,
-        admin: Admin::new(id, subsystem, nvme.state_of(rank), &connect).into(),
+        rank,
+        is_cut_off: false.into(),
+        admin: Admin::new(id, subsystem, nvme.state_of(rank, false), &connect).into(),
         host_name: connect.host.clone(),
         key,
         commanded: Signal::default(),
@@ -86,7 +91,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     // Whichever ends first ends the controller. The pump comes last, so that it sends what the others have just queued.
     select_all([
         controller.take_commands(inbox).boxed_local(),
-        controller.follow_session(front, &volume, attachment, news).boxed_local(),
+        controller.follow_session(nvme, &volume, attachment, news).boxed_local(),
         controller.tell_size(front).boxed_local(),
         controller.replies.outbox.pump(&*stream).map(drop).boxed_local(),
     ])
@@ -100,7 +105,8 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
 }
 
 impl Controller {
-    pub fn set_path(&self, state: PathState) {
+    pub fn report_path(&self, nvme: &Nvme) {
+        let state = nvme.state_of(self.rank, self.is_cut_off.get());
         self.admin.borrow_mut().set_path(state, &self.replies);
     }
 
@@ -184,15 +190,21 @@ impl Controller {
 
     async fn follow_session(
         &self,
-        front: &Front,
+        nvme: &Nvme,
         volume: &VolumeInfo,
         attachment: AttachmentId,
         mut news: mpsc::UnboundedReceiver<Event>,
     ) {
+        let front = &*nvme.front;
         let follow = async {
             while let Some(event) = news.next().await {
                 match event {
                     Event::Size(bytes) => self.admin.borrow_mut().grow_to(bytes, &self.replies),
+                    Event::CutOff(is_cut_off) => {
+                        if self.is_cut_off.replace(is_cut_off) != is_cut_off {
+                            self.report_path(nvme);
+                        }
+                    }
                     // Without an answer the association disconnects the session.
                     Event::Reopen(answer) => {
                         _ = self.reopen(front, volume, attachment).await.map(|it| answer.send(it))

@@ -84,10 +84,7 @@ impl Nvme {
     /// Tells the hosts to use their other paths, since the gateway is about to stop.
     pub fn announce_leaving(&self) {
         self.is_leaving.set(true);
-        self.controllers
-            .borrow()
-            .values()
-            .for_each(|controller| controller.set_path(PathState::Inaccessible));
+        self.controllers.borrow().values().for_each(|controller| controller.report_path(self));
     }
 
     async fn serve_connection(self: Rc<Self>, stream: Rc<dyn Stream>, origin: IpAddr) {
@@ -165,9 +162,9 @@ impl Nvme {
     }
 
     /// With two optimized paths a host might use them in turn, and the volume's ownership would move at nearly every write.
-    fn state_of(&self, rank: usize) -> PathState {
+    fn state_of(&self, rank: usize, is_cut_off: bool) -> PathState {
         match rank {
-            _ if self.is_leaving.get() => PathState::Inaccessible,
+            _ if self.is_leaving.get() || is_cut_off => PathState::Inaccessible,
             0 => PathState::Optimized,
             _ => PathState::NonOptimized,
         }
