@@ -83,6 +83,8 @@ pub struct Options {
     pub keep_alive: Duration,
     /// With a key, every queue uses TLS.
     pub key: Option<NvmeKey>,
+    /// A host with multipath asks for its path's state when it connects, and sends a command again as often as it is told to.
+    pub has_multipath: bool,
 }
 
 impl Default for Options {
@@ -93,6 +95,7 @@ impl Default for Options {
             max_capsule_bytes: usize::MAX,
             keep_alive: Duration::from_secs(5),
             key: None,
+            has_multipath: true,
         }
     }
 }
@@ -148,6 +151,9 @@ impl Controller {
             _ => MAX_TRANSFER_BYTES.into(),
         };
         let capsule_bytes = (16 * page.u32_at(identify::IOCCSZ) as usize).saturating_sub(COMMAND_BYTES);
+        if options.has_multipath {
+            new.path_state().await?;
+        }
         let wanted = options.queues.max(1) - 1;
         let granted =
             shared.set_feature(feature::QUEUE_COUNT, u32::from(wanted) * 0x1_0001).await?.result as u16;

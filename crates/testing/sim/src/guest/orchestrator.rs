@@ -43,7 +43,15 @@ pub struct Orchestrator {
 impl Cluster {
     /// The volume must be in the first cell.
     pub fn orchestrator_of(&self, volume: &Rc<Volume>) -> Orchestrator {
-        Orchestrator { host: self.world.host(), controllers: self.cells[0].clone(), volume: volume.clone() }
+        self.orchestrator_in(0, volume)
+    }
+
+    pub fn orchestrator_in(&self, cell: usize, volume: &Rc<Volume>) -> Orchestrator {
+        Orchestrator {
+            host: self.world.host(),
+            controllers: self.cells[cell].clone(),
+            volume: volume.clone(),
+        }
     }
 }
 

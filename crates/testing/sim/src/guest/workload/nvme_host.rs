@@ -27,6 +27,7 @@ impl Vm {
             digests: Digests { header: rng.random(), data: rng.random() },
             max_capsule_bytes: rng.one_of([0, 8 << 10, usize::MAX]),
             keep_alive: Duration::from_secs(rng.one_of([5, 5, 60])),
+            has_multipath: rng.random_bool(0.7),
         };
         // Some hosts spread their requests over all paths, whatever they are told.
         let (strays, hold_ups) = (rng.one_of([0.0, 0.0, 0.3]), rng.one_of([0.0, 0.2, 0.5]));

@@ -9,11 +9,14 @@ use weir_core::CellId;
 use weir_core::compat::Gate;
 use weir_metastore::{MemoryStore, Overwrite, Replica};
 use weir_nbd::Client;
+use weir_nvme::host::HostError;
 use weir_sim::Machine::{self, Controller, Directory, Gateway};
 use weir_sim::{Cluster, Shape};
 use weir_wire::Controllers;
 use weir_wire::ErrorCode;
-use weir_wire::admin::{CreateVolumes, DeleteVolumes, DismissObjection, GetStatus, GrowVolume, ListVolumes};
+use weir_wire::admin::{
+    AttachMode, CreateVolumes, DeleteVolumes, DismissObjection, GetStatus, GrowVolume, ListVolumes,
+};
 use weir_wire::control::ListNames;
 use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList, MarkForDeletion, Marking};
 use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
@@ -21,6 +24,7 @@ use weir_wire::seen::FindBearers;
 use weir_wire::tenants::{ListQuotas, SetQuota, SetTenant, TenantQuota};
 use weir_world::Process;
 
+use crate::writers::nvme;
 use crate::{SECOND, copies};
 
 /// The directory's store comes after those of the cells.
@@ -594,6 +598,26 @@ fn a_gateway_finds_the_volumes_of_a_cell_that_was_added_while_the_directory_is_d
     cluster.world.run_for(600 * SECOND);
     cluster.process(Directory(0)).crash();
     assert_eq!(opens(&cluster, "db"), Some(true), "whether the volume is opened");
+}
+
+#[test]
+fn an_attachment_in_a_cell_that_has_just_been_added_is_not_refused_for_good() {
+    for is_directory_up in [true, false] {
+        let cluster = two_cells();
+        let volumes = (0..).map(|nth| cluster.create_volume(&format!("v{nth}"), 64, copies(2), false));
+        let volume = volumes.take(20).find(|it| cluster.report_on(it).info.id.cell == CellId(1)).unwrap();
+        let orchestrator = cluster.orchestrator_in(1, &volume);
+        let nqn = cluster
+            .wait("an attachment", orchestrator.attach_over_nvme(&[0], AttachMode::Exclusive))
+            .unwrap()[0]
+            .nqn();
+        start_gateway_while_the_cells_are(&cluster, &[0]);
+        if !is_directory_up {
+            cluster.process(Directory(0)).crash();
+        }
+        let refusal = nvme::unchecked(&cluster, 0, &nqn, nvme::patient()).err();
+        assert!(matches!(refusal, None | Some(HostError::Failed(weir_nvme::Status::BUSY))), "{refusal:?}");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod idleness;
 mod invariants;
+mod linux_hosts;
 mod memory;
 pub mod neighbours;
 mod stopping_gateways;

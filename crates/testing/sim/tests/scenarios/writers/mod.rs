@@ -4,7 +4,7 @@ mod abandoned_requests;
 mod ended_rights;
 mod fences;
 mod late_writes;
-mod nvme;
+pub mod nvme;
 mod one_writer;
 mod renamed_attachments;
 mod sharing;

@@ -20,24 +20,19 @@ const BLOCKS: u32 = 64;
 const BLOCK: u32 = 4096;
 
 /// Returns a volume, and the paths of an attachment through two of three gateways.
-pub(super) fn attached(seed: u64, shared: bool) -> (Cluster, Rc<Volume>, Vec<Uri>) {
+pub fn attached(seed: u64, shared: bool) -> (Cluster, Rc<Volume>, Vec<Uri>) {
     let cluster = Cluster::new(seed, Shape { gateways: 3, ..Shape::roomy(4) });
     let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), shared);
     let uris = attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive);
     (cluster, volume, uris)
 }
 
-pub(super) fn attach(
-    cluster: &Cluster,
-    volume: &Rc<Volume>,
-    gateways: &[usize],
-    mode: AttachMode,
-) -> Vec<Uri> {
+pub fn attach(cluster: &Cluster, volume: &Rc<Volume>, gateways: &[usize], mode: AttachMode) -> Vec<Uri> {
     cluster.wait("an attachment", cluster.orchestrator_of(volume).attach_over_nvme(gateways, mode)).unwrap()
 }
 
 /// Its keep-alives are so rare that no test here depends on them.
-pub(super) fn patient() -> Options {
+pub fn patient() -> Options {
     Options { keep_alive: 600 * SECOND, ..Options::default() }
 }
 
@@ -45,7 +40,7 @@ fn both<'a>(cluster: &'a Cluster, volume: &Rc<Volume>, uris: &[Uri]) -> [Guest<'
     [0, 1].map(|nth| cluster.connect_over_nvme(volume, &uris[nth], patient()).unwrap())
 }
 
-pub(super) fn unchecked(
+pub fn unchecked(
     cluster: &Cluster,
     gateway: usize,
     nqn: &str,
@@ -293,7 +288,7 @@ fn the_first_gateway_is_preferred_until_it_stops_and_each_has_its_own_numbers() 
     assert_eq!(changed, Some(Ok(PathState::Inaccessible)));
 }
 
-pub(super) fn grow(cluster: &Cluster, blocks: u32) {
+pub fn grow(cluster: &Cluster, blocks: u32) {
     let size_bytes = u64::from(blocks * BLOCK);
     cluster.ask(&GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() }).unwrap();
 }

@@ -1,0 +1,208 @@
+//! NVMe hosts with the defaults of Linux, which gives a command 30 s, and without multipath five more tries.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use rand::Rng;
+use weir_nvme::Status;
+use weir_nvme::host::{Controller, HostError, Options};
+use weir_nvme::target::PathState;
+use weir_sim::Machine::{self, Gateway};
+use weir_sim::{Cluster, Uri};
+use weir_wire::admin::{AttachMode, CapVolume};
+use weir_wire::usage::Caps;
+
+use crate::SECOND;
+use crate::writers::nvme::{attach, attached, unchecked};
+
+const KIB: u32 = 1024;
+
+fn connect(cluster: &Cluster, uri: &Uri, options: Options) -> Controller {
+    unchecked(cluster, uri.gateway, &uri.nqn(), options).unwrap()
+}
+
+fn filled(byte: u8, bytes: u32) -> Bytes {
+    vec![byte; bytes as usize].into()
+}
+
+fn cap(cluster: &Cluster, ops_per_second: u64) {
+    let caps = Caps { ops_per_second: ops_per_second.try_into().ok(), ..Caps::default() };
+    cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+}
+
+/// Sends a command until it succeeds. Returns its result, and how often it was sent back.
+async fn insist<T, F: Future<Output = Result<T, HostError>>>(
+    cluster: &Cluster,
+    send: impl Fn() -> F,
+) -> (T, usize) {
+    let mut retries = 0;
+    loop {
+        match cluster.world.host().timeout(30 * SECOND, send()).await.expect("Linux would tear the path down")
+        {
+            Err(HostError::Failed(Status::PATH_ERROR)) => retries += 1,
+            outcome => return (outcome.unwrap(), retries),
+        }
+    }
+}
+
+#[track_caller]
+fn within<T>(cluster: &Cluster, limit: Duration, work: impl Future<Output = T>) -> T {
+    cluster.world.try_block_on(limit, work).expect("there is no answer in time")
+}
+
+#[test]
+fn under_a_cap_a_large_read_gets_its_turn_beside_a_queue_of_small_ones() {
+    let (cluster, _, uris) = attached(0, false);
+    cap(&cluster, 200);
+    let path = connect(&cluster, &uris[0], Options { queues: 2, ..Options::default() });
+    let small_reads = |count| Vec::from_iter((0..count).map(|_| path.read(0, 64 * KIB)));
+    let (_before, large, _after) = (small_reads(101), path.read(0, 256 * KIB), small_reads(8000));
+    within(&cluster, 5 * SECOND, large).unwrap();
+}
+
+/// The second case has more than the session has room for.
+#[test]
+#[should_panic(expected = "tear the path down")]
+fn reads_go_on_without_controllers_however_long_writes_wait() {
+    for (seed, (writes, bytes)) in (0..).zip([(1, 4 * KIB), (500, 256 * KIB)]) {
+        let (cluster, _, uris) = attached(seed, false);
+        let path = connect(&cluster, &uris[0], Options { queues: 4, ..Options::default() });
+        let read = || within(&cluster, 40 * SECOND, insist(&cluster, || path.read(0, 4 * KIB))).0;
+        read();
+        cluster.world.run_for(10 * SECOND);
+        cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).crash());
+        let data = filled(7, bytes);
+        let mut written =
+            join_all((0..writes).map(|_| insist(&cluster, || path.write(0, data.clone())))).boxed_local();
+        let reads = async {
+            for _ in 0..100 {
+                cluster.world.host().sleep(SECOND).await;
+                insist(&cluster, || path.read(0, 4 * KIB)).await;
+            }
+        };
+        within(&cluster, 140 * SECOND, futures::future::select(reads.boxed_local(), &mut written));
+        cluster.heal();
+        within(&cluster, 60 * SECOND, written);
+        assert_eq!(read(), filled(7, 4 * KIB));
+    }
+}
+
+#[test]
+#[should_panic(expected = "tear the path down")]
+fn no_command_times_out_behind_a_backlog_that_a_cap_takes_minutes_to_serve() {
+    for max_capsule_bytes in [8 << 10, usize::MAX] {
+        let (cluster, _, uris) = attached(0, false);
+        cap(&cluster, 4);
+        let path =
+            connect(&cluster, &uris[0], Options { queues: 4, max_capsule_bytes, ..Options::default() });
+        let data = filled(7, 128 * KIB);
+        let writes = (0..500).map(|_| insist(&cluster, || path.write(0, data.clone())));
+        within(&cluster, 150 * SECOND, join_all(writes));
+    }
+}
+
+#[test]
+#[should_panic(expected = "tear the path down")]
+fn discards_of_many_ranges_end_one_after_another_under_a_cap() {
+    let (cluster, _, uris) = attached(0, false);
+    cap(&cluster, 100);
+    let path = connect(&cluster, &uris[0], Options::default());
+    let discards = (0..24).map(|_| insist(&cluster, || path.trim(&[(0, 4 * KIB); 255])));
+    within(&cluster, 80 * SECOND, join_all(discards));
+}
+
+#[test]
+#[should_panic(expected = "seed 0")]
+fn hosts_without_multipath_that_overwrite_each_others_blocks_use_up_no_retries() {
+    for seed in 0..4 {
+        let (cluster, volume, _) = attached(seed, true);
+        let options = Options { has_multipath: false, ..Options::default() };
+        let hosts = [0, 1].map(|it| {
+            connect(&cluster, &attach(&cluster, &volume, &[it], AttachMode::Exclusive)[0], options)
+        });
+        let job = async |path: &Controller| {
+            let mut rng = cluster.world.host().rng();
+            for nth in 0..40 {
+                let offset = u64::from(rng.random_range(0..64) * 4 * KIB);
+                let ((), retries) = match nth % 8 {
+                    0 => insist(&cluster, || path.trim(&[(offset, 4 * KIB)])).await,
+                    _ => insist(&cluster, || path.write(offset, filled(nth, 4 * KIB))).await,
+                };
+                assert_eq!(retries, 0, "seed {seed}");
+            }
+        };
+        cluster.wait("the writes", join_all(hosts.iter().cycle().take(32).map(job)));
+    }
+}
+
+fn keep_from_nodes(cluster: &Cluster, gateway: usize) {
+    (0..cluster.shape.nodes()).for_each(|node| cluster.partition(Gateway(gateway), Machine::Node(node)));
+}
+
+fn is_warned_of(cluster: &Cluster) -> bool {
+    format!("{:?}", cluster.status().warnings).contains("reaches no node")
+}
+
+#[test]
+fn a_gateway_that_reaches_no_node_sends_its_host_on_and_keeps_it_away_until_it_does() {
+    for (seed, shared) in (0..4).map(|seed| (seed, seed % 2 == 1)) {
+        let (cluster, _, uris) = attached(seed, shared);
+        let [first, second] = [0, 1].map(|nth| connect(&cluster, &uris[nth], Options::default()));
+        let write =
+            async |path: &Controller, byte| insist(&cluster, || path.write(0, filled(byte, 4 * KIB))).await;
+        cluster.wait("a write", write(&first, 1));
+        cluster.world.run_for(10 * SECOND);
+        keep_from_nodes(&cluster, 0);
+        within(&cluster, 10 * SECOND, async {
+            assert!(matches!(first.write(0, filled(2, 4 * KIB)).await, Err(HostError::Disconnected(_))));
+            write(&second, 3).await;
+        });
+
+        let first = connect(&cluster, &uris[0], Options::default());
+        let state = || cluster.wait("a log", first.path_state()).unwrap();
+        for _ in 0..40 {
+            assert_eq!(state(), PathState::Inaccessible);
+            within(&cluster, SECOND, write(&second, 3));
+            cluster.world.run_for(SECOND);
+        }
+        assert!(is_warned_of(&cluster));
+        cluster.heal();
+        cluster.wait_until("the path is back", || state() == PathState::Optimized && !is_warned_of(&cluster));
+        assert_eq!(cluster.wait("a read", first.read(0, 4 * KIB)), Ok(filled(3, 4 * KIB)));
+    }
+}
+
+/// The owner's own host is idle, so nothing is stuck there.
+#[test]
+fn an_owner_that_reaches_no_node_gives_a_shared_volume_to_a_gateway_that_does() {
+    for seed in 0..4 {
+        let (cluster, volume, _) = attached(seed, true);
+        let [idle, busy] = [0, 1].map(|it| {
+            connect(&cluster, &attach(&cluster, &volume, &[it], AttachMode::Exclusive)[0], Options::default())
+        });
+        let write = async |path: &Controller| insist(&cluster, || path.write(0, filled(1, 4 * KIB))).await;
+        [&idle, &busy].into_iter().for_each(|path| _ = cluster.wait("a write", write(path)));
+        cluster.world.run_for(10 * SECOND);
+        keep_from_nodes(&cluster, 0);
+        within(&cluster, 10 * SECOND, write(&busy));
+        within(&cluster, 10 * SECOND, join(write(&idle), write(&busy)));
+    }
+}
+
+#[test]
+fn no_path_is_given_up_while_the_nodes_are_down_for_everybody() {
+    let (cluster, _, uris) = attached(0, false);
+    let path = connect(&cluster, &uris[0], Options::default());
+    let write = || insist(&cluster, || path.write(0, filled(1, 4 * KIB)));
+    cluster.wait("a write", write());
+    cluster.world.run_for(10 * SECOND);
+    let nodes = Vec::from_iter((0..cluster.shape.nodes()).map(|it| cluster.process(Machine::Node(it))));
+    nodes.iter().for_each(|node| node.pause());
+    let mut written = write().boxed_local();
+    assert!(cluster.world.try_block_on(2 * SECOND, &mut written).is_none());
+    nodes.iter().for_each(|node| node.resume());
+    cluster.wait("the write", written);
+    assert_eq!(cluster.wait("a log", path.path_state()), Ok(PathState::Optimized));
+}
