@@ -533,6 +533,11 @@ It found **two checks that are weaker and two tests that are narrower.** Only th
 | Crowded seeds share the code of the other seeds | The others' draws, faults and checks are unchanged |
 | The corrected `one-writer` | Stricter. The review made the copy anew from [the text above](#the-outside-check-one-writer), and it passed all 12 cases on 4fa8aa29, c099771d and b4296b2e. The original fails only at the target's first write |
 
+## A deletion that was given up, and still held
+
+`a_forced_deletion_that_is_given_up_leaves_the_volume_to_its_clients` mended the network 50 ms before the leader let go of the deletion's last try. So the deletion succeeded if the gateway answered in that time,
+which it did once hosts took one more round trip to connect. The test now waits for that try to end. Its assertions are the same.
+
 ## Verdicts on the changes since 4c34823a
 
 Independent reviews read each change.

@@ -170,6 +170,8 @@ fn a_forced_deletion_that_is_given_up_leaves_the_volume_to_its_clients() {
     let call = deletion(true);
     assert!(cluster.wait("a while", cluster.world.host().timeout(SECOND, controllers.call(&call))).is_err());
     assert!(!can_write(&cluster, &paths[0]));
+    // The leader still holds the last try, which would rightly succeed if the gateway answered now.
+    cluster.world.run_for(SECOND / 2);
     cluster.heal();
     cluster.world.run_for(10 * SECOND);
     assert!([0, 1].into_iter().all(|gateway| can_write(&cluster, &connect(&cluster, gateway, &uris))));
