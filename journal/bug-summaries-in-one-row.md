@@ -17,9 +17,16 @@ The tests are in `redundancy/lost_rows.rs` among the scenarios.
 
 ## What it cost, and what remains
 
-Each such extent is rewritten once more. It is as fragile as before between its striping and that refit, which waits for repairs and for room. Status warns with `fragile_data` meanwhile.
+That first fix left each such extent fragile between its striping and its refit, which waits for a gateway, for repairs and for room. One that was full, or had had its one set of repeats, stayed so for good.
+Now encoding, conversion, narrowing, squeezing and refits all ask `sturdy` for their scheme, which answers with copies wherever only those are safe. The encoder leaves such an extent to a refit, which writes the repeats and the stripe in one go.
+The tests are `an_extent_that_goes_cold_while_no_gateway_runs_is_striped_only_once_it_has_its_repeats`, and those in `fragility.rs`.
 
-An extent's record has room for one set of repeats. So an extent that got its repeats as copies, or under a narrower stripe, gets no more, and nor does one that would outgrow 1 GiB. Its summary could still share a row. To mend that needs a new format.
+By arithmetic, under 4+2 that concerns under 1% of the extents that end in a summary of one slot. They stay as copies while the cell is short of room, and for good if they cannot take repeats.
+A squeeze is left out if its stripe would be fragile and its copies would be no smaller.
+
+- A checkpoint whose root is stored only after the encoding of its extent has begun is found afterwards, as before.
+- A lone summary of version 9 in a full extent is fragile as copies too. Its repeats would need numbers beyond 1 GiB, which the nodes of every release refuse to repair, or a second extent in its record. Either is a new format.
+  `a_summary_of_version_9_that_ends_a_full_extent_gets_repeats` is expected to fail.
 
 The fix changes the scene of the script that showed the bug, since no row is left with just three summaries. Its copy picks the same extent by its volume's length, flips a bit in the first summary of one piece, and kills two other nodes that have summaries.
 
@@ -27,4 +34,5 @@ The fix changes the scene of the script that showed the bug, since no row is lef
 
 - The gateway could pad the extent or add a repeat at the checkpoint. But it knows neither the extent's final length nor its later stripe, a squeeze moves the slots, and stored data would stay as it is.
 - To store 33 instances always, for the widest stripe, would make every checkpoint much larger.
-- To leave such an extent as copies would double up to 1 GiB for good.
+- To leave every such extent as copies would double up to 1 GiB for good.
+- Equal slots in one row add an equation, so parity could often give them back. It cannot where the instances lie in two neighbouring rows, and each salvage would have to be told which slots are equal, in a new format.

@@ -11,7 +11,7 @@ use weir_core::{ExtentId, Policy, Scheme};
 use weir_host::Instant;
 use weir_wire::status::NodeState;
 
-use super::fragility::may_lose_both_bitmaps;
+use super::fragility::{may_lose_both_bitmaps, root_for, sturdy};
 use super::jobs::NewJob;
 use super::{Jobs, Kind, Repairs, Resources, Rewrites};
 use crate::context::Context;
@@ -29,6 +29,8 @@ const RETRY_AFTER_NO_GAIN: Duration = Duration::from_secs(1);
 const MAX_FRUITLESS_TRIALS: usize = 16;
 const RETRY_AFTER_BAD_TARGET: Duration = Duration::from_secs(1);
 const RETRY_AFTER_BAD_SOURCE: Duration = Duration::from_secs(10);
+/// An extent whose stripe would be fragile may get repeats, or its summary may be replaced.
+const RETRY_AFTER_FRAGILITY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Queue {
@@ -104,8 +106,7 @@ impl Rewrites {
         let policy = versions.policy_of(volumes, id);
         let is_replicated = extent.layout.scheme() == Scheme::Copies(policy.copies());
         let gain_bytes = gain_bytes(policy, slots(extent));
-        let is_too_short =
-            |stripe| may_lose_both_bitmaps(Scheme::Stripe(stripe), extent.squeezed_from, slots(extent));
+        let is_too_short = |stripe| may_lose_both_bitmaps(Scheme::Stripe(stripe), extent);
         let is_worthwhile = slots(extent) >= min_striped_slots(&cx.config)
             && gain_bytes > 0
             && !policy.stripe().is_some_and(is_too_short);
@@ -178,6 +179,12 @@ impl Rewrites {
             if repairs.pending.contains_key(&id) || env.jobs.is_busy(id) {
                 self.withdraw_from_encoding(env.extents, id);
                 self.encoding.set_aside.insert(id);
+                continue;
+            }
+            if would_be_fragile(env, policy, id) {
+                self.withdraw_from_encoding(env.extents, id);
+                self.refits.prepare_for_stripe(env.cx, id, &env.extents[&id]);
+                self.encoding.backing_off.insert((env.cx.now + RETRY_AFTER_FRAGILITY, id, env.cx.now));
                 continue;
             }
             let must_pause = match self.start_encoding(env, repairs, policy, id) {
@@ -267,4 +274,9 @@ impl Rewrites {
     pub fn encoding_succeeded(&mut self) {
         self.encoding.is_failing = false;
     }
+}
+
+fn would_be_fragile(env: &Resources, policy: Policy, id: ExtentId) -> bool {
+    let root = root_for(env.volumes, env.versions, id);
+    policy.stripe().map(Scheme::Stripe).is_some_and(|it| sturdy(it, policy, &root, &env.extents[&id]) != it)
 }

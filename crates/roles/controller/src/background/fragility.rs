@@ -1,53 +1,85 @@
 //! Finds the summaries and bitmaps of which one bad sector, just beyond the policy, could take every instance.
 //!
-//! Their instances lie apart in an extent. But a stripe can put them at the same place of different pieces.
+//! Their instances lie apart in an extent. But a stripe can put them at the same place of different pieces, so every rewrite
+//! asks [`sturdy`] for its scheme.
 
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_core::{Geometry, Location, Root, Scheme, SlotBitmap};
+use weir_core::{ExtentId, Geometry, Location, Policy, Root, Scheme, SlotBitmap};
 use weir_wire::control::Extent;
 use weir_wire::refit::Repeats;
 
 use crate::extents::{original_slots, slots};
+use crate::ownership::Volumes;
+use crate::versions::Versions;
 
-/// Whether that goes for the bitmap and twin of an extent of these lengths. It takes a stripe of a few slots in each piece.
-pub fn may_lose_both_bitmaps(scheme: Scheme, squeezed_from: Option<u32>, slots: u32) -> bool {
-    let (Scheme::Stripe(stripe), Some(original_slots)) = (scheme, squeezed_from) else { return false };
+/// Returns the root of the extent's keeper. Any other version has the same summary, or one in later extents.
+pub fn root_for(volumes: &Volumes, versions: &Versions, id: ExtentId) -> Root {
+    Root::decode(&volumes[versions.keeper_of(id)].record.checkpoint).unwrap_or_default()
+}
+
+/// Returns the `wanted` scheme, or copies if only those keep the extent from being fragile.
+pub fn sturdy(wanted: Scheme, policy: Policy, root: &Root, extent: &Extent) -> Scheme {
+    let copies = Scheme::Copies(policy.copies());
+    let needs_copies = may_lose_both_bitmaps(wanted, extent)
+        || (may_lose_summary(wanted, root, extent) && !may_lose_summary(copies, root, extent));
+    if needs_copies { copies } else { wanted }
+}
+
+/// It takes a stripe of a few slots in each piece.
+pub fn may_lose_both_bitmaps(scheme: Scheme, extent: &Extent) -> bool {
+    let (Scheme::Stripe(stripe), Some(original_slots)) = (scheme, extent.squeezed_from) else { return false };
+    let slots = slots(extent);
     let Some(twin) = SlotBitmap::place_of_twin(original_slots, slots) else { return false };
     (twin..slots).any(|slot| Geometry::new(stripe, slots).may_lose_together([slot - twin, slot]))
 }
 
-/// Returns the repeats of the root's summary that the extent should be given.
-pub fn lacking_repeats(root: &Root, extent: &Extent) -> Option<Repeats> {
-    if extent.repeats.get().is_some() {
+pub fn may_lose_summary(scheme: Scheme, root: &Root, extent: &Extent) -> bool {
+    let repeats = extent.repeats.get();
+    let mut here = slots_in(extent, &root.summary);
+    if here.is_empty() || (root.repeats.get().is_none() && repeats.is_none()) {
+        return !here.is_empty();
+    }
+    let Scheme::Stripe(stripe) = scheme else { return false };
+    here.extend(repeats.into_iter().flat_map(|it| it.numbers()));
+    (0..root.summary_slots()).any(|nth| {
+        let instances = root.places_of(nth).map(|at| at.slot());
+        let repeated = instances.clone().flat_map(|slot| repeats.into_iter().flat_map(move |it| it.of(slot)));
+        let places: Option<Vec<u32>> =
+            instances.chain(repeated).map(|slot| place_of(extent, &here, slot)).collect();
+        root.places_of(nth).all(|at| at.extent() == extent.number)
+            && places.is_some_and(|places| Geometry::new(stripe, slots(extent)).may_lose_together(places))
+    })
+}
+
+/// Returns the repeats that the root's summary lacks under a scheme, if the extent can take them.
+pub fn lacking_repeats(scheme: Scheme, root: &Root, extent: &Extent) -> Option<Repeats> {
+    if extent.repeats.get().is_some() || !may_lose_summary(scheme, root, extent) {
         return None;
     }
-    let is_here = |at: &Location| at.extent() == extent.number;
-    let here = Vec::from_iter(root.summary.iter().copied().filter(is_here).map(|at| at.slot()));
-    let from = original_slots(extent);
     // They all get repeats, since a longer extent has other rows, and it gets repeats only once.
-    let parts = root.summary[..root.summary_slots()].iter().copied().filter(is_here);
-    let repeats = |times| Repeats { slots: parts.clone().map(|at| at.slot()).collect(), from, times };
-    let is_lone = root.repeats.get().is_none();
-    let for_rows = match extent.layout.scheme() {
+    let parts = slots_in(extent, &root.summary[..root.summary_slots()]);
+    let for_rows = match scheme {
         Scheme::Copies(_) => None,
-        Scheme::Stripe(stripe) => {
-            let is_fragile = |nth| {
-                let place = |at| place_of(extent, &here, Some(at).filter(is_here)?.slot());
-                let places: Option<Vec<u32>> = root.places_of(nth).map(place).collect();
-                places.is_some_and(|places| Geometry::new(stripe, slots(extent)).may_lose_together(places))
-            };
-            (is_lone || (0..root.summary_slots()).any(is_fragile)).then(|| repeats(stripe.safe_repeats()))
-        }
+        Scheme::Stripe(stripe) => Some(stripe.safe_repeats()),
     };
-    for_rows
-        .filter(|repeats| repeats.numbers().end <= MAX_EXTENT_SLOTS)
-        .or_else(|| is_lone.then(|| repeats(Root::repeats_for(here.len()) - 1)))
-        .filter(|repeats| !repeats.slots.is_empty())
+    let for_copies = root.repeats.get().is_none().then(|| Root::repeats_for(parts.len()) - 1);
+    (for_rows.into_iter().chain(for_copies))
+        .map(|times| Repeats { slots: parts.clone(), from: original_slots(extent), times })
+        .find(|repeats| repeats.numbers().end <= MAX_EXTENT_SLOTS)
+        .filter(|_| !parts.iter().any(|&slot| is_lost(extent, slot)))
+}
+
+fn slots_in(extent: &Extent, places: &[Location]) -> Vec<u32> {
+    places.iter().filter(|at| at.extent() == extent.number).map(|at| at.slot()).collect()
+}
+
+fn is_lost(extent: &Extent, slot: u32) -> bool {
+    extent.losses.get().is_some_and(|losses| losses.slots.contains(slot))
 }
 
 /// Returns where one of the `summary`'s slots is stored, unless it is lost.
 fn place_of(extent: &Extent, summary: &[u32], slot: u32) -> Option<u32> {
-    if extent.losses.get().is_some_and(|losses| losses.slots.contains(slot)) {
+    if is_lost(extent, slot) {
         return None;
     }
     let Some(original_slots) = extent.squeezed_from else { return (slot < slots(extent)).then_some(slot) };
@@ -55,4 +87,69 @@ fn place_of(extent: &Extent, summary: &[u32], slot: u32) -> Option<u32> {
     let twin_slots = extent.has_twin.get().map_or(0, |()| SlotBitmap::slots_needed(original_slots));
     let from_the_end = summary.len() - summary.binary_search(&slot).ok()?;
     slots(extent).checked_sub(twin_slots + from_the_end as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::compat::{Added, Gate};
+    use weir_core::{Layout, NodeId, Piece, PieceId, Stripe};
+    use weir_wire::control::{ExtentState, Origin};
+
+    use super::*;
+
+    /// Returns an extent that ends with so many instances of a summary.
+    fn ending_in_summary(slots: u32, summary_slots: u32, instances: u8) -> (Root, Extent) {
+        let number = Location::ORIGIN.extent();
+        let summary = slots - summary_slots * u32::from(instances)..slots;
+        let root = Root {
+            summary: summary.map(|slot| Location::new(number, slot)).collect(),
+            repeats: if instances > 1 { Added::new(Gate::early(), instances) } else { Added::default() },
+            ..Root::default()
+        };
+        let pieces = (0..3).map(|it| Piece { node: NodeId(it), id: PieceId(it.into()) });
+        let extent = Extent {
+            number,
+            origin: Origin::Log,
+            state: ExtentState::Sealed { slots },
+            version: 0,
+            layout: Layout::new(Scheme::Copies(3), pieces).unwrap(),
+            squeezed_from: None,
+            key: Added::default(),
+            bitmap_signature: Added::default(),
+            losses: Added::default(),
+            sealed_at: Added::default(),
+            has_twin: Added::default(),
+            repeats: Added::default(),
+        };
+        (root, extent)
+    }
+
+    fn assert_needs_copies(data_pieces: u8, root: &Root, extent: &Extent) {
+        let stripe = Stripe::new(data_pieces, 2).unwrap();
+        let (wanted, policy) = (Scheme::Stripe(stripe), Policy::new(3, Some(stripe)).unwrap());
+        assert_eq!(lacking_repeats(wanted, root, extent), None);
+        assert_eq!(sturdy(wanted, policy, root, extent), Scheme::Copies(3));
+    }
+
+    #[test]
+    fn a_full_extent_whose_summaries_would_share_rows_is_kept_as_copies() {
+        let (root, extent) = ending_in_summary(MAX_EXTENT_SLOTS, Geometry::UNIT_SLOTS, 2);
+        assert_needs_copies(4, &root, &extent);
+    }
+
+    #[test]
+    fn an_extent_whose_repeats_would_share_a_row_with_its_summary_is_kept_as_copies() {
+        let (root, mut extent) = ending_in_summary(1025, 1, 1);
+        let repeats = lacking_repeats(Scheme::Copies(3), &root, &extent).unwrap();
+        extent.state = ExtentState::Sealed { slots: repeats.numbers().end };
+        extent.repeats = Added::new(Gate::early(), Box::new(repeats));
+        assert_needs_copies(4, &root, &extent);
+    }
+
+    #[test]
+    #[should_panic(expected = "it stays in one place")]
+    fn a_summary_of_version_9_that_ends_a_full_extent_gets_repeats() {
+        let (root, extent) = ending_in_summary(MAX_EXTENT_SLOTS, 1, 1);
+        assert!(lacking_repeats(Scheme::Copies(3), &root, &extent).is_some(), "it stays in one place");
+    }
 }

@@ -17,7 +17,7 @@ use weir_host::Instant;
 use weir_placement::Narrowing;
 use weir_wire::control::Extent;
 
-use super::conversion::best_scheme;
+use super::conversion::{best_scheme, best_sturdy_scheme};
 use super::jobs::NewJob;
 use super::pending::{Failure, Rank};
 use super::repair::BACKOFF;
@@ -251,7 +251,7 @@ impl Repairs {
             self.wide.note_failure(env.cx.now, id, description);
             return Visit::Done;
         }
-        let scheme = best_scheme(env.cx, env.space, policy, slots(extent));
+        let scheme = best_sturdy_scheme(env, policy, id);
         assert!(!env.space.is_too_wide(scheme), "extent {id} would be narrowed without end");
         let Some(targets) = env.space.place_narrowed(env.cx, env.volumes, env.extents, id, scheme) else {
             return Visit::NoRoom;

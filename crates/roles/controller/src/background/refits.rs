@@ -8,16 +8,15 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
-use weir_core::slot::{self, MAX_EXTENT_SLOTS};
-use weir_core::{ExtentId, PieceId, Root, Scheme, SessionId, SlotBitmap, VolumeId};
+use weir_core::{ExtentId, PieceId, Root, Scheme, SessionId, SlotBitmap, VolumeId, slot};
 use weir_host::Instant;
-use weir_wire::control::{Extent, Notification};
+use weir_wire::control::{Extent, ExtentState, Notification};
 use weir_wire::refit::{Refit, Repeats};
 use weir_wire::{Warning, warning};
 
-use super::fragility::{lacking_repeats, may_lose_both_bitmaps};
+use super::fragility::{lacking_repeats, may_lose_both_bitmaps, may_lose_summary, root_for, sturdy};
 use super::{JobId, Repairs, Resources, Rewrites};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
@@ -40,9 +39,11 @@ pub struct Refits {
     /// The sealed extents that lack something.
     due: BTreeMap<ExtentId, Lack>,
     total: Lack,
-    /// The extents that could lose every instance of a part of a summary to one bad sector, with the volumes and snapshots that needed it.
-    fragile_summaries: BTreeMap<ExtentId, BTreeSet<VolumeId>>,
-    /// The keepers of the extents that have become stripes, or other stripes, since their summaries were looked at.
+    /// The extents that could lose every instance of a part of a summary to one bad sector.
+    fragile_summaries: BTreeSet<ExtentId>,
+    /// Those that could as stripes, and so are encoded by the refit that gives them repeats.
+    held_back: BTreeSet<ExtentId>,
+    /// The keepers of the extents whose summaries may have become fragile with a new layout, or ceased to be.
     restriped: BTreeSet<VolumeId>,
     orders: BTreeMap<SessionId, Order>,
     /// The extents take turns, so that one which cannot be signed holds up no others.
@@ -68,46 +69,55 @@ pub fn lacks_signatures(cx: &Context, extent: &Extent) -> bool {
     cx.secrets.is_some() && extent.key.get().is_none() && !is_open(extent)
 }
 
-fn root_of(volumes: &Volumes, id: VolumeId) -> Option<Root> {
-    Root::decode(&volumes.get(id)?.record.checkpoint)
+fn lacks_twin(extent: &Extent) -> bool {
+    extent.squeezed_from.is_some() && extent.has_twin.get().is_none()
 }
 
-/// Returns the extent's length after a refit, or `None` if it cannot have these repeats.
-fn slots_after_refit(extent: &Extent, repeats: Option<&Repeats>) -> Option<u32> {
-    let is_lost = |&slot: &u32| extent.losses.get().is_some_and(|losses| losses.slots.contains(slot));
-    if repeats.is_some_and(|it| it.numbers().end > MAX_EXTENT_SLOTS || it.slots.iter().any(is_lost)) {
-        return None;
-    }
+/// Returns the extent with the lengths that it has after a refit.
+fn lengthened(gate: Gate<10>, extent: &Extent, repeats: Option<&Repeats>) -> Option<Extent> {
     let added = repeats.map_or(0, |repeats| repeats.numbers().len() as u32);
-    let Some(original_slots) = extent.squeezed_from else { return Some(slots(extent) + added) };
-    let old_bitmaps = SlotBitmap::slots_needed(original_slots) * extent.has_twin.get().map_or(1, |()| 2);
-    let new_bitmaps = SlotBitmap::slots_needed(original_slots + added) * 2;
-    (slots(extent) + added + new_bitmaps).checked_sub(old_bitmaps)
+    let squeezed_from = extent.squeezed_from.map(|original_slots| original_slots + added);
+    let [old_bitmap, new_bitmap] =
+        [extent.squeezed_from, squeezed_from].map(|it| it.map_or(0, SlotBitmap::slots_needed));
+    let old_bitmaps = old_bitmap * extent.has_twin.get().map_or(1, |()| 2);
+    Some(Extent {
+        state: ExtentState::Sealed {
+            slots: (slots(extent) + added + 2 * new_bitmap).checked_sub(old_bitmaps)?,
+        },
+        squeezed_from,
+        has_twin: squeezed_from.map_or(extent.has_twin, |_| Added::new(gate, ())),
+        repeats: repeats.map_or(extent.repeats.clone(), |it| Added::new(gate, Box::new(it.clone()))),
+        ..extent.clone()
+    })
 }
 
 impl Refits {
     pub fn consider(&mut self, cx: &Context, id: ExtentId, extent: &Extent) {
         self.withdraw(id);
-        if extent.repeats.get().is_some() {
-            self.forget_summary_in(id);
-        }
-        let lacks_twin = extent.squeezed_from.is_some() && extent.has_twin.get().is_none();
-        let is_twin_too_near =
-            may_lose_both_bitmaps(extent.layout.scheme(), extent.squeezed_from, slots(extent));
+        let is_fragile = lacks_twin(extent)
+            || may_lose_both_bitmaps(extent.layout.scheme(), extent)
+            || self.fragile_summaries.contains(&id);
         let lack = Lack {
             unsigned_bytes: if lacks_signatures(cx, extent) { slot::bytes_of(slots(extent)) } else { 0 },
-            fragile_extents: (lacks_twin || is_twin_too_near || self.fragile_summaries.contains_key(&id))
-                .into(),
+            fragile_extents: is_fragile.into(),
         };
-        if lack != Lack::default() && !is_open(extent) {
+        if (lack != Lack::default() || self.held_back.contains(&id)) && !is_open(extent) {
             self.due.insert(id, lack);
             self.total.unsigned_bytes += lack.unsigned_bytes;
             self.total.fragile_extents += lack.fragile_extents;
         }
     }
 
-    pub(super) fn note_new_stripe_of(&mut self, keeper: VolumeId) {
-        self.restriped.insert(keeper);
+    /// Has the extent given the repeats that its stripe needs, if it can take them.
+    pub(super) fn prepare_for_stripe(&mut self, cx: &Context, id: ExtentId, extent: &Extent) {
+        self.held_back.insert(id);
+        self.consider(cx, id, extent);
+    }
+
+    pub(super) fn note_layout(&mut self, versions: &Versions, id: ExtentId, extent: &Extent) {
+        if extent.layout.scheme().data_pieces() > 1 || self.fragile_summaries.contains(&id) {
+            self.restriped.insert(versions.keeper_of(id));
+        }
     }
 
     pub(super) fn withdraw(&mut self, id: ExtentId) {
@@ -119,6 +129,7 @@ impl Refits {
     /// Call this when the extent is deleted.
     pub fn forget_summary_in(&mut self, id: ExtentId) {
         self.fragile_summaries.remove(&id);
+        self.held_back.remove(&id);
     }
 
     pub fn look_at_checkpoints(
@@ -131,29 +142,37 @@ impl Refits {
         volumes.with_unexamined_summary.append(&mut self.restriped);
         for _ in 0..CHECKPOINTS_PER_STEP {
             let Some(volume) = volumes.with_unexamined_summary.pop_first() else { return };
-            let Some(root) = root_of(volumes, volume) else { continue };
+            let Some(root) = volumes.get(volume).and_then(|it| Root::decode(&it.record.checkpoint)) else {
+                continue;
+            };
             let parts = root.summary.chunk_by(|one, next| one.extent() == next.extent());
             let lineage = versions.tree()[volume].lineage();
             for id in parts.filter_map(|part| lineage.id_of(part[0].extent())) {
-                let Some(extent) = extents.get(&id).filter(|it| lacking_repeats(&root, it).is_some()) else {
-                    continue;
-                };
-                self.fragile_summaries.entry(id).or_default().insert(volume);
-                self.consider(cx, id, extent);
+                if let Some(extent) = extents.get(&id) {
+                    self.look_at_summary(cx, &root, id, extent);
+                }
             }
+        }
+    }
+
+    fn look_at_summary(&mut self, cx: &Context, root: &Root, id: ExtentId, extent: &Extent) {
+        let has_changed = match may_lose_summary(extent.layout.scheme(), root, extent) {
+            true => self.fragile_summaries.insert(id),
+            false => self.fragile_summaries.remove(&id),
+        };
+        if has_changed {
+            self.consider(cx, id, extent);
         }
     }
 
     /// Returns the repeats that the extent needs. Its summary may have been replaced or deleted since it was found.
     fn repeats_for(&mut self, env: &Resources, id: ExtentId) -> Option<Repeats> {
-        let extent = &env.extents[&id];
-        let repeats = self
-            .fragile_summaries
-            .get(&id)?
-            .iter()
-            .find_map(|&volume| lacking_repeats(&root_of(env.volumes, volume)?, extent));
-        if repeats.is_none() {
-            self.forget_summary_in(id);
+        let (extent, root) = (&env.extents[&id], root_for(env.volumes, env.versions, id));
+        self.look_at_summary(env.cx, &root, id, extent);
+        let stripe =
+            env.versions.policy_of(env.volumes, id).stripe().filter(|_| self.held_back.contains(&id));
+        let repeats = lacking_repeats(stripe.map_or(extent.layout.scheme(), Scheme::Stripe), &root, extent);
+        if repeats.is_none() && self.held_back.remove(&id) {
             self.consider(env.cx, id, extent);
         }
         repeats
@@ -256,9 +275,14 @@ impl Rewrites {
         if is_kept || !policy.allows(scheme) || repairs.pending.contains_key(&id) || env.jobs.is_busy(id) {
             return None;
         }
-        let new_slots = slots_after_refit(extent, repeats.as_ref())?;
-        let needs_copies = may_lose_both_bitmaps(scheme, extent.squeezed_from, new_slots);
-        let scheme = if needs_copies { Scheme::Copies(policy.copies()) } else { scheme };
+        let (new, old_scheme) = (lengthened(gate, extent, repeats.as_ref())?, scheme);
+        let (root, new_slots) = (root_for(env.volumes, env.versions, id), slots(&new));
+        let stripe =
+            env.space.stripe_for(env.cx, policy, new_slots).filter(|_| self.refits.held_back.contains(&id));
+        let scheme = sturdy(stripe.unwrap_or(old_scheme), policy, &root, &new);
+        if scheme == old_scheme && new == *extent && !lacks_signatures(env.cx, extent) {
+            return None;
+        }
         let limits = env.space.conversion_limits(env.volumes, policy, true);
         let targets = env.space.place_rewrite(env.cx, env.extents, &limits, id, scheme, new_slots).ok()?;
         let key = extent.key.get().copied().or_else(|| env.cx.new_extent_key(env.cell.cluster_version()));

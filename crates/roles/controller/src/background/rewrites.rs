@@ -50,9 +50,7 @@ impl Rewrites {
         self.consider_for_encoding(cx, volumes, versions, extents, id, cx.now);
         self.consider_for_conversion(cx, volumes, versions, extents, space, id);
         self.refits.consider(cx, id, &extents[&id]);
-        if extents[&id].layout.scheme().data_pieces() > 1 {
-            self.refits.note_new_stripe_of(versions.keeper_of(id));
-        }
+        self.refits.note_layout(versions, id, &extents[&id]);
     }
 
     /// Moves extents whose policy has changed to the right queues.

@@ -10,11 +10,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use weir_core::{ExtentId, Scheme, SlotBitmap};
 use weir_host::Instant;
-use weir_wire::control::Refusal;
+use weir_wire::control::{Extent, ExtentState, Refusal};
 use weir_wire::node::Selection;
 use weir_wire::versions::{Squeeze, Squeezed};
 
-use super::fragility::may_lose_both_bitmaps;
+use super::fragility::{root_for, sturdy};
 use super::jobs::NewJob;
 use super::{Kind, Repairs, Resources, Rewrites};
 use crate::context::Context;
@@ -163,9 +163,13 @@ fn schemes_for_squeezing(
     let is_smaller = |&scheme: &Scheme| {
         new_slots < slots(extent) && raw_bytes(scheme, new_slots) < raw_bytes(present, slots(extent))
     };
-    let or_copies = |scheme| match may_lose_both_bitmaps(scheme, Some(live.original_slots()), new_slots) {
-        true => Scheme::Copies(policy.copies()),
-        false => scheme,
+    let squeezed = Extent {
+        state: ExtentState::Sealed { slots: new_slots },
+        squeezed_from: Some(live.original_slots()),
+        has_twin: live.twin(),
+        ..extent.clone()
     };
+    let root = root_for(volumes, versions, id);
+    let or_copies = |scheme| sturdy(scheme, policy, &root, &squeezed);
     stripe.into_iter().chain([present]).map(or_copies).filter(is_smaller).collect()
 }

@@ -2,7 +2,7 @@
 
 use weir_core::slot::SLOT_BYTES;
 use weir_core::{Policy, Stripe};
-use weir_sim::Machine::Node;
+use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
 
 use super::lost_slots::{NONE, shape};
@@ -56,4 +56,30 @@ fn a_squeezed_extent_of_few_slots_keeps_one_of_its_bitmaps() {
     let nodes = cluster.first_extent_nodes();
     lose_a_row(&cluster, [nodes[0], nodes[2], nodes[nodes.len() - 2]], &BITMAP_TAG);
     assert_eq!(snapshot.unreadable(), [0]);
+}
+
+/// Only a gateway can add repeats.
+#[test]
+fn an_extent_that_goes_cold_while_no_gateway_runs_is_striped_only_once_it_has_its_repeats() {
+    for loses_a_row in [true, false] {
+        let shape = Shape { max_extent_slots: 16, encode_after: 200 * SECOND, ..Shape::roomy(13) };
+        let cluster = Cluster::new(1, shape);
+        let snapshot = cold_snapshot(&cluster, Policy::new(3, Stripe::new(8, 2).ok()).unwrap(), 3, 3);
+        let gateways = || (0..cluster.shape.gateways).map(Gateway);
+        gateways().for_each(|it| cluster.process(it).crash());
+        cluster.world.run_for(200 * SECOND);
+        if loses_a_row {
+            let nodes = cluster.first_extent_nodes();
+            let ([first, second, third] | [.., first, second, third, _, _]) = nodes[..] else { panic!() };
+            // A piece of the stripe has one slot, but a deleted copy may lie just before it.
+            for drive in cluster.drives_of(first, "").iter().filter(|_| nodes.len() > 3) {
+                find_tags(drive, &SUMMARY_TAG).into_iter().for_each(|at| drive.spoil_sectors(at..at + 1));
+            }
+            lose_a_row(&cluster, [first, second, third], &SUMMARY_TAG);
+        }
+        gateways().for_each(|it| cluster.ensure_running(it));
+        assert_eq!(snapshot.unreadable(), NONE);
+        cluster.world.run_for(30 * SECOND);
+        assert!(loses_a_row || cluster.first_extent_nodes().len() == 10);
+    }
 }
