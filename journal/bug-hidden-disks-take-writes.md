@@ -29,4 +29,13 @@ A path that is away for some seconds also moves some pieces needlessly.
 ## What remains
 
 The paths are looked at every 5 s. What is written in between is moved with the rest, and does not count as degraded meanwhile.
-`weir up` still lets an emptied node of a local cluster rejoin unasked. If a mount comes only once that node has stopped, what it had stored lies beneath the mount.
+
+## `weir up` let such a node rejoin unasked
+
+The launcher now marks each node in whose directory it sees a mount or a link, at a start or at `weir down`. Only an operator lets a marked node rejoin.
+The test is `up_lets_no_node_rejoin_whose_directory_is_on_another_mount_than_it_was`.
+
+To ask in every case would break each script that empties a node's directory and gives `weir up`, as the guide of 0.3.0 allows. Comparing the mounts with those of the last start was rejected too:
+the node makes blank files beneath a late mount, and old disks may lie there, so nothing shows when the record may be renewed.
+
+A mount that is late the very first time that the launcher could have seen it still looks like an emptied directory.

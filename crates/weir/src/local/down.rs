@@ -30,6 +30,7 @@ pub async fn down(host: &Host, root: &Path, output: Output) -> Result<()> {
     let running: Vec<_> = running.collect();
     stop(host, &processes, &running).await?;
     processes.save(&manifest)?;
+    super::mounts::note(&manifest, &running)?;
     let names: Vec<_> = running.iter().map(Member::to_string).collect();
     output.show(&json!({ "stopped": names }), || match names.len() {
         0 => "Nothing was running.".into(),

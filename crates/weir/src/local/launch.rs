@@ -67,6 +67,7 @@ impl<'a> Launch<'a> {
     pub fn spawn_all(&mut self, members: &[Member], processes: &mut ProcessTable) -> Result<()> {
         self.manifest.draw_name_if_missing(self.host)?;
         files::create_directory(&self.manifest.root().join("logs"))?;
+        super::mounts::note(self.manifest, members)?;
         let (barrier, mut outcome) = (StartBarrier::new()?, Ok(()));
         for &member in members {
             outcome = outcome.and(

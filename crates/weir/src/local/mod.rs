@@ -5,6 +5,7 @@
 //! cluster.name     what tells it from another cluster at those addresses
 //! processes.json   who runs as which process
 //! n0/ c0/ e0/ ...  what each process stores
+//! mounted/n0 ...   marks the nodes that have had mounts of their own
 //! logs/n0.log ...
 //! tls/             with TLS, the authority and everyone's credentials
 //! run/             the gateways' Unix sockets and locks, long jobs, and the lock that one command holds at a time
@@ -20,6 +21,7 @@ mod launch;
 mod maintenance;
 mod manifest;
 mod member;
+mod mounts;
 mod name;
 mod process;
 mod process_table;

@@ -1,4 +1,4 @@
-//! Gives `weir node rejoin` for the nodes that `weir up` has started again, whatever has been done to their directories.
+//! Gives `weir node rejoin` for the nodes that `weir up` has started again, unless they have had [mounts](super::mounts).
 //!
 //! A controller may come only much later, so a [worker](super::job) does this. It never gives up last copies: such a
 //! node waits for the other nodes that have them, or for an operator.

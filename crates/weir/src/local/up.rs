@@ -13,7 +13,7 @@ use super::member::{Member, Role};
 use super::process::Liveness;
 use super::process_table::ProcessTable;
 use super::spec::Spec;
-use super::{down, job, rejoin};
+use super::{down, job, mounts, rejoin};
 use crate::signals;
 use crate::terminal::Output;
 use crate::terminal::phrase::{count, some_of};
@@ -58,8 +58,9 @@ impl Up {
         let mut interrupted = pin!(signals::stop_request()?);
         let mut launch = Launch::new(host, &manifest);
         let spawned = launch.spawn_all(&absent, &mut processes);
-        let returning =
-            absent.iter().filter(|member| member.role == Role::Node && !newcomers.contains(member));
+        let returning = absent.iter().filter(|&&it| {
+            it.role == Role::Node && !newcomers.contains(&it) && !mounts::has_had_any(&manifest, it)
+        });
         let returning =
             Vec::from_iter(returning.filter_map(|&it| Some((it.to_string(), processes.process(it)?))));
         let spawned = spawned.and(rejoin::start_worker(host, root, &returning));

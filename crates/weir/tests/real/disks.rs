@@ -88,6 +88,29 @@ fn up_lets_nodes_rejoin_whatever_has_been_removed_even_if_the_controller_comes_l
     cluster.verify("g0", "resting");
 }
 
+/// A link stands in for a mount, which would need privileges.
+#[test]
+fn up_lets_no_node_rejoin_whose_directory_is_on_another_mount_than_it_was() {
+    let cluster = Cluster::start(&spec("rebuild_after = \"1h\"", &[64; 4]));
+    let (home, other) = (cluster.directory("n0"), cluster.path("other"));
+    fs::create_dir(&other).unwrap();
+    cluster.kill(&["n0"]);
+    fs::rename(&home, cluster.path("hidden")).unwrap();
+    std::os::unix::fs::symlink(other, &home).unwrap();
+    // The second start finds the blank files that the first has made.
+    for _ in 0..2 {
+        cluster.run("up --detach");
+        cluster.await_status("n0 waits", |status| status.to_string().contains("weir node rejoin n0"));
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        assert!(cluster.json("status").to_string().contains("weir node rejoin n0"), "it has rejoined");
+        cluster.kill(&["n0"]);
+    }
+    fs::remove_file(&home).unwrap();
+    fs::rename(cluster.path("hidden"), &home).unwrap();
+    cluster.run("up --detach");
+    cluster.await_redundancy(&[]);
+}
+
 #[test]
 fn up_gives_up_no_last_copies() {
     let (cluster, names) = (Cluster::start(&spec("", &[64; 3])), ["n0", "n1", "n2"]);
