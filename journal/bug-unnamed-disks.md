@@ -35,4 +35,8 @@ After all of a node's flags have changed, as when its directory is renamed, a di
 ## What remains
 
 A list has no marks until this release has run on it at version 10. In that first run a single path that has left the flags is still followed. So are all paths if the flags lead to no member and a command has changed the list.
-A copy of a node that has nothing but added disks cannot be told from the node.
+
+## A node that has only added disks
+
+Its copy still used the original's disks, since only the mark of a named path counted as a sign that the flags had changed. The [mark of an added disk](bug-renamed-disks.md) has the checksum of the flags, and now counts too.
+The test is `a_copy_of_a_node_that_has_only_added_disks_leaves_them_alone`. The cost is that such a node stays out after any change of its paths, until they name one of its disks. Status says so.

@@ -40,7 +40,7 @@ pub struct Record {
     pub spans: Spans,
     /// Only version 9 uses this.
     pub provenance: Added<9, Provenance>,
-    /// The controller has sealed it, and that has cut off no slot.
+    /// The controller has sealed it, or it is unsealed and damaged, and that has cut off no slot.
     pub uncut: Added<9, ()>,
 }
 
@@ -126,6 +126,10 @@ impl Member {
     /// Whether the node has used it beside the flags with this checksum, which did not name it.
     pub fn was_used_beside(&self, flags: u32) -> bool {
         self.mount == Self::mark_beside(flags)
+    }
+
+    pub fn is_marked(&self) -> bool {
+        self.was_named() || self.mount.get().is_some_and(|mark| self.was_used_beside(mark.place))
     }
 
     /// Notes that flags name its path, or else their checksum. Version 9 would take the mark for another mount.

@@ -35,7 +35,7 @@ impl Flags {
             |member: &Member| found.iter().any(|disk| disk.id == member.device && self.name(&disk.path));
         let has_moved = !members.iter().any(|member| self.name(&member.path))
             && !members.iter().any(|member| member.was_used_beside(self.checksum()))
-            && members.iter().any(|member| member.was_named() || is_found(member));
+            && members.iter().any(|member| member.is_marked() || is_found(member));
         let unnamed = members.iter().filter(|member| !self.name(&member.path) && !is_found(member));
         unnamed.filter(|member| has_moved || member.was_named()).map(|member| member.device).collect()
     }

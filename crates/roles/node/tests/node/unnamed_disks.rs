@@ -13,6 +13,11 @@ const ADDED: &str = "slow/added";
 fn stopped_with_an_added_disk() -> Rig {
     let rig = Rig::small(1);
     add(&rig, ADDED, Tier::Slow, 8 << 20);
+    fill_and_stop(&rig);
+    rig
+}
+
+fn fill_and_stop(rig: &Rig) {
     (0..12).for_each(|piece| rig.put(piece, 10).unwrap());
     let heartbeat = rig.next_heartbeat();
     rig.controller.recorded.replace(Some(RecordedDisks {
@@ -22,7 +27,6 @@ fn stopped_with_an_added_disk() -> Rig {
         leave: None,
     }));
     rig.process.crash();
-    rig
 }
 
 fn first_images(rig: &Rig) -> Vec<DriveImage> {
@@ -104,4 +108,26 @@ fn resuming_a_withdrawn_disk_takes_it_back_and_formats_nothing_in_its_place() {
     rig.world.run_for(5 * SECOND);
     rig.restart();
     assert_eq!((state_of(&rig, SPINDLE), whole_pieces(&rig).len()), (DiskState::Active, 12));
+}
+
+#[test]
+fn a_copy_of_a_node_that_has_only_added_disks_leaves_them_alone() {
+    let mut rig = Rig::small(1);
+    add(&rig, ADDED, Tier::Slow, 8 << 20);
+    for disk in &rig.config.disks {
+        command(&rig, &disk.path, DiskAction::Drain).unwrap();
+        rig.world.run_for(SECOND);
+        command(&rig, &disk.path, DiskAction::Remove).unwrap();
+        rig.drives(&disk.path)[0].wipe();
+    }
+    fill_and_stop(&rig);
+    let (before, flags) = (first_images(&rig), rig.config.disks.clone());
+    move_flags(&mut rig);
+    rig.start();
+    rig.world.run_for(20 * SECOND);
+    assert!(first_images(&rig) == before, "the copy has written the original's disk");
+
+    rig.config.disks = flags;
+    rig.restart();
+    assert_eq!(whole_pieces(&rig).len(), 12);
 }
