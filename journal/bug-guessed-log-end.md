@@ -100,7 +100,7 @@ A volume that was written long after those replacements waited for `weir volume 
 - To go on when all copies answer and agree would serve older bytes when each has lost the same tail. That is L7 itself.
 
 **What was done.** The guide has such nodes restarted before the upgrade. With that, the tester's case passed in three runs of three, where it had failed in four of five.
-`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that` is expected to fail. It uses the few seconds for which this release leaves its disks in the same state.
+`giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards` is expected to fail. It uses the few seconds for which this release leaves its disks in the same state.
 
 ## A power cut just after a missing spindle was given up
 
@@ -113,4 +113,8 @@ That is within the tolerance of 3 copies, and the third copy was whole. Yet the 
 **The fix.** A spindle that has not been read since the start has nothing that the running incarnation has taken. So that incarnation now stays intact, unless an open piece has gone with the spindle.
 The test is `giving_up_a_spindle_that_was_missing_at_the_start_casts_doubt_only_on_copies_from_before_that`. It cost nothing.
 
-**What is left.** The gap remains after the removal of a journal, of a spindle that was in use since the start, or of one with open pieces. The expected failure above shows it.
+The same now goes for a spindle that was in use. Before a journal is given up, the tables are told which pieces will be shortened, and the running incarnation then stays intact too.
+The tests are `a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that` and `giving_up_a_journal_casts_no_doubt_on_a_copy_that_is_written_just_afterwards`.
+
+**What is left.** The gap remains for a spindle with a piece that the controller has yet to seal or delete, and for a journal whose losses a table could not take. The expected failure above shows it.
+An empty, damaged record of that piece on another spindle would close it. But a removed spindle may be added again with its pieces, and that record would then hide what may be the last copy. A list of such pieces in the membership is a new format.

@@ -24,7 +24,15 @@ The tests are in `takeovers/failing_copies.rs` among the scenarios. At first the
 ## What it cost
 
 A replay of over a second fences its open extents again if a copy is short. A death still costs a wait of `rebuild_after`, as one before the fence does.
-A node that already knows of its bad sector no longer counts as intact. If another node is then dead too, only one copy vouches for the end, and the volume waits for that node or for `weir node forget`, as status says.
+
+## A bad sector that was already known
+
+Such a copy did not count as intact, so with another node dead the volume waited for `weir node forget`. Yet it knew its length as well as before somebody had read that sector.
+A node now tells damage that shortens a piece from damage that does not. The record of an unsealed piece keeps that in `uncut`, which earlier releases ignore until the seal.
+The test is `a_copy_whose_node_knows_of_a_bad_sector_still_says_where_the_log_ends`.
+
+A slot that rots in the journal still ends its piece at the next start, and that copy then proves nothing. If an earlier release makes that start, it leaves the field set.
+So a node that goes back and forward again while that extent stays open could vouch for the short copy, like one whose disk has gone back unnoticed.
 
 ## What was rejected
 

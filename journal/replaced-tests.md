@@ -553,3 +553,8 @@ Independent reviews read each change.
 | The outside script of a lost row takes the refitted extent | The same verdict and damage. It does not check that the extent belongs to the volume that it reads, so its pass proves less |
 | `a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound` has nodes of 4352 MiB in place of 4096, since its drain took the room for overwrites | As strict. The load and the assertion are unchanged |
 | The outside script of an unread log restarts the controller, and reads both runs' logs | Slightly weaker, since a line may appear only after the restart |
+
+## A damaged copy that knows its length
+
+`a_copy_that_is_damaged_in_the_journal_is_not_authoritative_and_comes_back_short` required [the bug](bug-unreadable-log-end.md#a-bad-sector-that-was-already-known). Its successor requires the whole length while the node runs,
+and also that the copy vouches for nothing once it has come back short, over two starts.

@@ -211,11 +211,24 @@ impl Catalog {
         self.unsaved.unlogged = unlogged;
     }
 
+    fn pieces_in_journal(&self) -> Vec<PieceId> {
+        let pieces = self.pieces_after(None).filter(|(_, it)| it.has_record() && it.destaged < it.length);
+        pieces.map(|(id, _)| id).collect()
+    }
+
+    /// Has the records say what giving up the journal will cost.
+    pub fn foresee_loss_of_journal(&mut self) {
+        self.pieces_in_journal().into_iter().for_each(|id| self.mark_shortened(id));
+    }
+
+    /// Whether a piece would lose slots with the journal, and its record does not say so.
+    pub fn has_unmarked_slots_in_journal(&self) -> bool {
+        self.pieces_in_journal().into_iter().any(|id| self.has_lost_nothing(id))
+    }
+
     /// Gives up the journal, with any slots that are only there, and starts an empty one if there is a device for it.
     pub fn replace_journal(&mut self, segments: Option<Segments>, deferred_frees: &mut DeferredFrees) {
-        let short =
-            self.pieces_after(None).filter(|(_, piece)| piece.has_record() && piece.destaged < piece.length);
-        for id in short.map(|(id, _)| id).collect::<Vec<_>>() {
+        for id in self.pieces_in_journal() {
             self.lose_tail(id, self.pieces[&id].destaged, deferred_frees);
         }
         self.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::nominal_slots));
@@ -233,7 +246,7 @@ impl Catalog {
 
     /// Shortens a piece whose last slots are gone for good.
     pub(super) fn lose_tail(&mut self, id: PieceId, length: u32, deferred_frees: &mut DeferredFrees) {
-        self.mark_damaged(id, length);
+        self.mark_shortened(id);
         self.fence(id);
         let piece = self.pieces.get_mut(&id).expect("only a piece that is here loses its tail");
         if piece.state != State::Sealed {

@@ -118,13 +118,15 @@ impl Catalog {
         &self.damaged
     }
 
-    /// Whether the piece has everything that this incarnation has given it.
+    /// Whether the piece is as long as this incarnation has made it. It may have slots that cannot be read, as any copy may.
     pub fn has_lost_nothing(&self, id: PieceId) -> bool {
         // A takeover may cut off acknowledged slots once it has written them elsewhere. Only a store that has gone back
         // asks about such a piece, and it may not know of that other place.
-        let may_be_cut =
-            self.pieces.get(&id).is_some_and(|piece| piece.state == State::Sealed && piece.uncut.is_none());
-        !may_be_cut && !self.damaged.contains(&id) && !self.deleted.has(id) && !self.lost.contains(&id)
+        let may_be_cut = self.pieces.get(&id).is_some_and(|piece| match piece.state {
+            State::Sealed => piece.uncut.is_none() || self.damaged.contains(&id),
+            _ => piece.uncut.is_none() && self.damaged.contains(&id),
+        });
+        !may_be_cut && !self.deleted.has(id) && !self.lost.contains(&id)
     }
 
     /// Whether a piece has been lost of which no record is left, and which a takeover may still ask about.
@@ -284,9 +286,21 @@ impl Catalog {
         let has_slot = self.pieces.get(&id).is_some_and(|piece| index < piece.length);
         if has_slot && !self.is_on_unloaded_spindle(&self.pieces[&id]) && self.damaged.insert(id) {
             tracing::warn!(piece = %id, index, "a slot is damaged");
+            if let Some(piece) = self.pieces.get_mut(&id).filter(|piece| piece.state != State::Sealed) {
+                piece.uncut = Some(Added::always(()));
+            }
             self.record(id);
         }
         has_slot
+    }
+
+    /// Marks a piece as damaged in a way that costs its last slots, so that its length proves nothing any more.
+    fn mark_shortened(&mut self, id: PieceId) {
+        let was_uncut = self.pieces.get_mut(&id).and_then(|piece| piece.uncut.take()).is_some();
+        if !self.is_on_unloaded_spindle(&self.pieces[&id]) && (self.damaged.insert(id) || was_uncut) {
+            tracing::warn!(piece = %id, "a piece's last slots are damaged");
+            self.record(id);
+        }
     }
 
     /// Returns the change that brings the journal, or the table of `spindle`, up to date about a piece.

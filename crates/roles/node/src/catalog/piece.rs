@@ -43,7 +43,7 @@ pub struct Piece {
     pub capacity: u32,
     /// How many slots the writer has said to be durable on every copy.
     pub acknowledged: u32,
-    /// If its seal is known to have cut off no slot, this is what its record can say of that.
+    /// If its seal, or until then its damage, is known to have cut off no slot, this is what its record can say of that.
     pub uncut: Option<Added<9, ()>>,
 }
 

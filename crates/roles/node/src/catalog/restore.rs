@@ -279,14 +279,8 @@ impl Catalog {
 
     fn note_rot(&mut self, id: PieceId, rot: &Rot) {
         let piece = &self.pieces[&id];
-        let is_loaded = !self.is_on_unloaded_spindle(piece);
-        if piece.state != State::Sealed
-            && is_loaded
-            && rot.has_shortened(id, piece.length)
-            && self.damaged.insert(id)
-        {
-            tracing::warn!(piece = %id, "a piece's last slots are damaged");
-            self.record(id);
+        if piece.state != State::Sealed && rot.has_shortened(id, piece.length) {
+            self.mark_shortened(id);
         }
     }
 

@@ -215,9 +215,9 @@ impl Store {
         } else {
             let pieces = self.catalog.borrow_mut().remove_spindle(disk.id);
             if was_unknown || !pieces.is_empty() {
-                // A spindle that has not been read since the start has nothing that this incarnation has taken.
-                let is_only_older = was_unknown && !self.catalog.borrow().has_lost_open_pieces();
-                self.note_loss(is_only_older.then_some(self.incarnation));
+                // A takeover asks only about open pieces.
+                let is_past_asking = !self.catalog.borrow().has_lost_open_pieces();
+                self.note_loss(is_past_asking.then_some(self.incarnation));
             }
             pieces.into_iter().for_each(|piece| self.forget_piece(piece));
         }

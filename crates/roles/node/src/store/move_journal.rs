@@ -60,10 +60,12 @@ impl Store {
         if self.membership.borrow().journal != Some(device) {
             return;
         }
-        self.save_records_to_tables().await;
+        self.catalog.borrow_mut().foresee_loss_of_journal();
+        let is_on_record =
+            self.save_records_to_tables().await && !self.catalog.borrow().has_unmarked_slots_in_journal();
         if self.catalog.borrow().backlog.slots() > 0 || self.lacks_journal() {
             tracing::warn!("the journal is given up, with the slots that had not been destaged");
-            self.note_loss(None);
+            self.note_loss(is_on_record.then_some(self.incarnation));
         }
         self.replace_journal().await;
     }

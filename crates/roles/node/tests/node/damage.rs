@@ -61,14 +61,18 @@ fn no_damage_to_a_table_outlives_a_scrub() {
 }
 
 #[test]
-fn a_copy_that_is_damaged_in_the_journal_is_not_authoritative_and_comes_back_short() {
+fn a_copy_that_is_damaged_in_the_journal_vouches_for_its_length_until_it_comes_back_short() {
     let mut rig = Rig::small(1);
     rig.append(1, 20, 0..10).unwrap();
     rig.flip("flash", 1, 4);
     assert_eq!(rig.read(1, 0..10), Err(NodeError::Damaged { at: 4 }));
-    assert!(!rig.fence(1, rig.incarnation()).unwrap().is_authoritative);
-    rig.restart();
-    assert_eq!(rig.piece_list(), [(1, 4, 20)]);
+    let opened = rig.incarnation();
+    assert!(rig.fence(1, opened).is_ok_and(|copy| copy.is_authoritative && copy.slots == 10));
+    for _ in 0..2 {
+        rig.restart();
+        assert_eq!(rig.piece_list(), [(1, 4, 20)]);
+        assert!(rig.fence(1, opened).is_ok_and(|copy| !copy.is_authoritative && !copy.intact));
+    }
 }
 
 #[test]

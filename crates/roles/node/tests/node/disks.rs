@@ -229,9 +229,7 @@ fn giving_up_a_spindle_that_was_missing_at_the_start_casts_doubt_only_on_copies_
     assert!((0..9).all(|piece| !rig.fence(piece, earlier).unwrap().intact));
 }
 
-// P16: a node leaves its disks like this for a few seconds.
 #[test]
-#[should_panic(expected = "a copy that has lost nothing is not intact")]
 fn a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that() {
     let mut rig = with_nine_pieces(Rig::small(1));
     let opened = rig.incarnation();
@@ -245,6 +243,37 @@ fn a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_n
     let copy = rig.fence(10, opened).unwrap();
     assert_eq!(copy.slots, 10);
     assert!(copy.intact, "a copy that has lost nothing is not intact");
+}
+
+/// Piece 1 is open, and loses its slots with the disk that has them.
+fn lose_power_after_giving_up_an_open_piece(prefix: &str, tier: Tier) {
+    let mut rig = Rig::small(1);
+    let opened = rig.incarnation();
+    rig.append(1, 20, 0..10).unwrap();
+    rig.drives(prefix).iter().for_each(|drive| drive.fail());
+    rig.world.run_for(12 * SECOND);
+    add(&rig, "added", tier, 16 << 20);
+    for disk in rig.config.disks.iter().filter(|disk| disk.tier == tier) {
+        command(&rig, &disk.path, DiskAction::Remove).unwrap();
+    }
+    rig.append(2, 20, 0..10).unwrap();
+    rig.process.lose_power();
+    rig.restart();
+    let [harmed, whole] = [1, 2].map(|piece| rig.fence(piece, opened).unwrap());
+    assert_eq!((harmed.slots, harmed.intact, whole.slots), (0, false, 10));
+    assert!(whole.intact, "a copy that has lost nothing is not intact");
+}
+
+#[test]
+fn giving_up_a_journal_casts_no_doubt_on_a_copy_that_is_written_just_afterwards() {
+    lose_power_after_giving_up_an_open_piece(FLASH, Tier::Flash);
+}
+
+// P16: this lasts until the controller has sealed or deleted that piece.
+#[test]
+#[should_panic(expected = "a copy that has lost nothing is not intact")]
+fn giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards() {
+    lose_power_after_giving_up_an_open_piece("slow", Tier::Slow);
 }
 
 fn lose_power_after_a_drain_of_flash(rig: &Rig) {

@@ -2,6 +2,7 @@
 
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
+use weir_wire::admin::StartScrub;
 use weir_world::{Drive, Rot};
 
 use crate::{MILLISECOND, SECOND, copies};
@@ -42,7 +43,10 @@ fn black_out_during_a_write(cluster: &Cluster, count: u8) -> (Ledger<'_>, Vec<us
 }
 
 fn spoil_last_write(cluster: &Cluster, node: usize) {
-    let drives = cluster.drives_of(node, "");
+    spoil_last_write_on(&cluster.drives_of(node, ""));
+}
+
+fn spoil_last_write_on(drives: &[Drive]) {
     let places = drives.iter().flat_map(|it| it.find(&UNACKNOWLEDGED).into_iter().map(move |at| (it, at)));
     assert_ne!(places.inspect(|(drive, at)| drive.rot(at + 2048, Rot::DeadSector)).count(), 0);
 }
@@ -59,6 +63,24 @@ fn a_bad_sector_in_a_write_that_only_one_copy_has_stops_nothing_even_if_another_
             let (disk, nodes) = black_out_during_a_write(cluster, 3);
             spoil_last_write(cluster, nodes[0]);
             nodes[1..][..dead].iter().for_each(|&node| cluster.process(Node(node)).crash());
+            start_gateway(cluster);
+            assert!(disk.unreadable().is_empty());
+        });
+    }
+}
+
+#[test]
+fn a_copy_whose_node_knows_of_a_bad_sector_still_says_where_the_log_ends() {
+    for restarts in [false, true] {
+        with_and_without_checks(|cluster| {
+            let (disk, nodes) = black_out_during_a_write(cluster, 3);
+            spoil_last_write_on(&cluster.drives_of(nodes[0], if restarts { "slow" } else { "" }));
+            cluster.process(Node(nodes[1])).crash();
+            cluster.ask(&StartScrub);
+            cluster.world.run_for(2 * SECOND);
+            if restarts {
+                cluster.restart(Node(nodes[0]));
+            }
             start_gateway(cluster);
             assert!(disk.unreadable().is_empty());
         });
