@@ -32,4 +32,13 @@ Each disk gets one read of 8 KiB every 5 s. After a failure, reads wait for thre
 
 ## What remains
 
-A disk that goes back without any error is found only by checksums, as lost writes are. Flash with the right label passes if its landmark lies on a bad sector. A disk that is exchanged with no error can be written for up to 5 s.
+A disk that goes back without any error is found only by checksums, as lost writes are. Flash with the right label passes if its landmark lies on a bad sector.
+
+## A disk that is exchanged with no error
+
+It could be written to until the label's next turn, for up to 5 s. A write now waits for a look at the label if the last was over a second ago (`device/label_guard`).
+The test is `a_disk_that_is_exchanged_without_an_error_is_not_written_to`. It costs at most one read of a page a second, which one write waits for.
+
+On a spindle each look is a seek, and with one a second `hundreds_of_trickling_pieces_leave_the_spindles_mostly_to_readers` had them 33.2% busy, where 33% are allowed. So a spindle is looked at only if it has also paused for 250 ms, as it must while a drive or a mapping is exchanged.
+
+No check can close the gap, since a block device has no write that depends on what another sector holds. Contents that change in an instant are still written to for a second, or for 5 s on a spindle that never pauses.

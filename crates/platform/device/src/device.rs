@@ -149,6 +149,7 @@ impl Device {
         if self.config().tier == Tier::Flash
             && (1..=MAX_DIRECT_WRITE_BYTES).contains(&bytes)
             && !self.must_wait()
+            && !self.is_label_due()
         {
             self.pages(offset, bytes)?;
             let start =
@@ -343,6 +344,9 @@ impl Device {
 
     async fn change(&self, op: Op, who: Priority, range: Range<u64>, parts: Vec<Bytes>) -> io::Result<()> {
         self.examined().await;
+        if op != Op::Sync && self.is_label_due() {
+            Box::pin(self.check_label()).await?;
+        }
         match self.0.dispatcher.request(op, who, range, 0..0, parts).await {
             Outcome::Done(_) => Ok(()),
             Outcome::Failed(error) => Err(error),

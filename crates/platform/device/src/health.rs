@@ -8,6 +8,7 @@ use std::ops::Range;
 use weir_host::Signal;
 
 use crate::ErrorCounts;
+use crate::label_guard::LabelGuard;
 
 #[derive(Default)]
 pub struct Health {
@@ -21,6 +22,7 @@ pub struct Health {
     pub bad_sectors: RefCell<BTreeSet<u64>>,
     /// Which of the pages that probes read has last answered.
     pub answering_probe: Cell<u64>,
+    pub label_guard: LabelGuard,
     /// This is raised when the device fails or is tried again, and when a read fails.
     pub changed: Signal,
 }

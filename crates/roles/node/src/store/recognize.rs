@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::PieceId;
-use weir_device::{Device, PAGE_BYTES, Tier};
+use weir_device::{Device, NO_LABEL, PAGE_BYTES, Tier};
 use weir_wire::node::Class;
 
 use super::Store;
@@ -17,10 +17,9 @@ use super::recover::{read_label, read_table, read_what_is_left};
 use crate::catalog::records_in;
 use crate::format::{Frames, Label, SpindleGeometry};
 
-/// A disk can also be exchanged or erased between two requests, with no error.
+/// A disk can also be exchanged or erased between two requests, with no error. Writes [look](Device::expect_label) sooner.
 const LABEL_READ_EVERY: Duration = Duration::from_secs(5);
 const READS_AT_ONCE: usize = 8;
-pub const NO_LABEL: &str = "it no longer has its label, so it has been erased or is another disk";
 
 /// How far a device that is the disk may be used.
 #[derive(PartialEq, Eq)]

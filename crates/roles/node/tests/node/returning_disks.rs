@@ -151,3 +151,16 @@ fn many_bad_pages_behind_a_table_cost_no_piece() {
     rig.restart();
     assert_eq!(whole_pieces(&rig).len(), 9);
 }
+
+#[test]
+fn a_disk_that_is_exchanged_without_an_error_is_not_written_to() {
+    for (path, idle_for) in [SPINDLE, FLASH].into_iter().flat_map(|path| (20..25).map(move |it| (path, it))) {
+        let (rig, other) = (Rig::small(1), Rig::small(2).drives(path)[0].image());
+        rig.world.run_for(idle_for * SECOND);
+        rig.drives(path)[0].revive_with(&other);
+        (0..9).for_each(|piece| _ = rig.put(piece, 10));
+        rig.world.run_for(12 * SECOND);
+        assert!(rig.drives(path)[0].image() == other, "{path} has been written");
+        assert!(state_of(&rig, path).is_lost());
+    }
+}

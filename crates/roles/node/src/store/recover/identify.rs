@@ -200,6 +200,7 @@ pub async fn write_label(device: &Device, label: Label) -> Result<(), DiskError>
 pub async fn format(host: &Host, node: DiskId, device: Device) -> Result<Disk, DiskError> {
     let (tier, size_bytes) = (device.config().tier, device.size_bytes());
     let label = Label { node, device: DeviceId(host.random()), tier, size_bytes, secret: None };
+    device.expect_no_label();
     // A start opens an added file with the size that it has.
     device.take_full_size().await.map_err(|error| DiskError::io(&device, &error))?;
     write_label(&device, label).await?;
