@@ -8,6 +8,7 @@ mod cleaners;
 mod disks;
 mod fault;
 mod outages;
+mod returning_disks;
 mod stores;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -427,6 +428,7 @@ impl<'a> Nemesis<'a> {
             Fault::LateDisks => return self.start_without_disks(),
             Fault::SwappedDisks => return self.swap_disks(),
             Fault::DiskOutage => return self.interrupt_disks(),
+            Fault::ReturningDisks => self.bring_back_other_disks(),
             Fault::DiskDrain => {
                 let node = self.any_node();
                 let (path, _) = self.any_drive(node);

@@ -81,7 +81,7 @@ pub fn run_crowded(seed: u64) -> Report {
     run_seed(seed, seed % 2 == 1, Credentials::Never, Some(Twist::Crowded))
 }
 
-/// Runs a cluster in which about a quarter of the faults are sectors that give read errors. Odd seeds use snapshots, and
+/// Runs a cluster in which a fifth of the faults are bad sectors, and as many are returning disks. Odd seeds use snapshots, and
 /// every other pair of seeds has credentials.
 pub fn run_with_bad_sectors(seed: u64) -> Report {
     let credentials = if seed % 4 >= 2 { Credentials::Always } else { Credentials::Never };
@@ -143,7 +143,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         faults.extend(crowded::INTERRUPTIONS);
     }
     if twist == Some(Twist::BadSectors) {
-        faults.extend(vec![Fault::BadSectors; faults.len() / 3 + 1]);
+        faults.extend([Fault::BadSectors, Fault::ReturningDisks].repeat(faults.len() / 3 + 1));
     }
     if twist == Some(Twist::Commands) {
         faults.extend(vec![Fault::LostStore; faults.len() + 1]);

@@ -89,6 +89,7 @@ impl Nemesis<'_> {
                 drives.iter().for_each(|drive| drive.set_faults(faults));
                 return Heal::Disks(node);
             }
+            Fault::BadSectors if self.rng.random() => self.spoil_next_writes(&drives),
             Fault::FlippedBits | Fault::BadSectors => {
                 let rot = match fault {
                     Fault::FlippedBits => Rot::FlippedBit,
@@ -102,11 +103,7 @@ impl Nemesis<'_> {
                     .for_each(|drive| drive.rot_at_random(rot))
             }
             _ => {
-                // Two rollbacks that nobody can notice, with the third copy's node lost, would be three faults.
-                // So two are dealt only by `set_back_disks`.
-                let domain = self.cluster.shape.domain_of(node);
-                let rolls_back =
-                    fault == Fault::Rollback && *self.rolled_back.get_or_insert(domain) == domain;
+                let rolls_back = fault == Fault::Rollback && self.may_roll_back(node);
                 let old = self.old_images.get(&node).filter(|_| rolls_back);
                 let old = old.cloned().unwrap_or_default();
                 let spared = if self.rng.random_bool(0.3) { drives } else { Vec::new() };
@@ -116,6 +113,25 @@ impl Nemesis<'_> {
             }
         }
         Heal::EnsureRunning(Machine::Node(node))
+    }
+
+    /// Two rollbacks that nobody can notice, with the third copy's node lost, would be three faults. So two are dealt only by
+    /// [`Self::set_back_disks`].
+    pub(super) fn may_roll_back(&mut self, node: usize) -> bool {
+        let domain = self.cluster.shape.domain_of(node);
+        *self.rolled_back.get_or_insert(domain) == domain
+    }
+
+    /// Sectors go bad in what is written next, which is the journal, the tables, open extents and the latest checkpoints.
+    fn spoil_next_writes(&mut self, drives: &[Drive]) {
+        let images = Vec::from_iter(drives.iter().map(Drive::image));
+        self.watch_absences();
+        self.run_until_an_acknowledgement();
+        self.cluster.world.run_for(Duration::from_secs(self.rng.one_of([0, 1, 6])));
+        let (rot, count) = (self.rng.one_of([Rot::BadSector, Rot::DeadSector]), self.rng.one_of([1, 5, 30]));
+        for (drive, image) in drives.iter().zip(&images) {
+            (0..count).for_each(|_| drive.rot_at_random_since(image, rot));
+        }
     }
 
     /// Rolls back as many failure domains as may be, unnoticed, while one more node is away for less time than it takes

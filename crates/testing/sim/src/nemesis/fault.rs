@@ -71,6 +71,8 @@ pub enum Fault {
     FlippedBits,
     /// Sectors give read errors, for good or until they are written. Only [`crate::run_with_bad_sectors`] deals this.
     BadSectors,
+    /// Disks come back empty, old or as somebody else's under a running node, with or without errors in between.
+    ReturningDisks,
     Wipe,
     Rollback,
     /// All power fails just as a write is acknowledged, and as many nodes as may be are destroyed.

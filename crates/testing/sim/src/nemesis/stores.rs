@@ -33,8 +33,10 @@ impl Nemesis<'_> {
     /// Has the store recovered first, if this fault could keep it from that.
     pub(super) fn keep_losses_apart(&mut self, fault: Fault) {
         use Fault::*;
-        let is_harmful =
-            matches!(fault, DeadDisk | FailingDisk | FlippedBits | BadSectors | Wipe | Rollback | Blackout);
+        let is_harmful = matches!(
+            fault,
+            DeadDisk | FailingDisk | FlippedBits | BadSectors | ReturningDisks | Wipe | Rollback | Blackout
+        );
         if is_harmful && self.store_loss.is_some_and(|loss| !self.may_overlap_with_harm(loss)) {
             self.heal_and_settle();
             self.start_requests();

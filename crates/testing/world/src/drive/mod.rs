@@ -302,7 +302,19 @@ impl Drive {
 
     /// Rots one place of what has been written, if anything has.
     pub fn rot_at_random(&self, rot: Rot) {
-        let pages: Vec<u64> = self.contents().borrow().pages().keys().copied().collect();
+        self.rot_at_random_since(&DriveImage::default(), rot);
+    }
+
+    /// Rots one place of what has changed since the image was taken, if anything has.
+    pub fn rot_at_random_since(&self, image: &DriveImage, rot: Rot) {
+        let pages: Vec<u64> = self
+            .contents()
+            .borrow()
+            .pages()
+            .iter()
+            .filter(|&(number, page)| image.0.get(number) != Some(page))
+            .map(|(&number, _)| number)
+            .collect();
         if !pages.is_empty() {
             let number = pages[self.0.kernel.pick(0..pages.len())];
             let offset = number * PAGE_BYTES as u64 + self.0.kernel.pick(0..PAGE_BYTES as u64);

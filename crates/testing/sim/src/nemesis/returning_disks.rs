@@ -1,0 +1,66 @@
+//! Disks that fail under a running node, and then answer with other contents.
+
+use std::time::Duration;
+
+use rand::Rng;
+use weir_world::{Drive, DriveImage};
+
+use super::{Heal, Nemesis};
+use crate::Machine;
+use crate::random_choices::RandomChoices;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Contents {
+    Empty,
+    Old,
+    /// The disk is a copy of another node's.
+    Foreign,
+}
+
+impl Nemesis<'_> {
+    pub(super) fn bring_back_other_disks(&mut self) -> Heal {
+        let (cluster, node) = (self.cluster, self.expendable_node());
+        let contents = match self.rng.one_of([Contents::Empty, Contents::Old, Contents::Foreign]) {
+            Contents::Old if !self.may_roll_back(node) => Contents::Empty,
+            contents => contents,
+        };
+        let prefix = self.rng.one_of(["flash", "slow", "slow/spindle-0", ""]);
+        let mut drives = cluster.disks[node].all();
+        drives.retain(|(path, drive)| path.starts_with(prefix) && drive.is_present());
+        let image_for = |(path, drive): &(String, Drive)| match contents {
+            Contents::Empty => DriveImage::default(),
+            Contents::Old => drive.image(),
+            Contents::Foreign => {
+                let other = cluster.disks[(node + 1) % cluster.shape.nodes()].get(path);
+                other.map(|it| it.image()).unwrap_or_default()
+            }
+        };
+        let images = Vec::from_iter(drives.iter().map(image_for));
+        self.watch_absences();
+        self.run_until_an_acknowledgement();
+        cluster.world.run_for(Duration::from_secs(self.rng.one_of([0, 0, 2, 8])));
+
+        let away_for = Duration::from_millis(self.rng.one_of([0, 300, 6000]));
+        tracing::info!("'{prefix}' of n{node} is away for {away_for:?}, and returns {contents:?}");
+        drives.iter().for_each(|(_, drive)| drive.fail());
+        self.burst();
+        cluster.world.run_for(away_for);
+        for ((_, drive), image) in drives.iter().zip(&images) {
+            drive.revive_with(image);
+            if contents == Contents::Foreign {
+                give_to_a_stranger(drive, self.rng.random());
+            }
+        }
+        Heal::EnsureRunning(Machine::Node(node))
+    }
+}
+
+/// Puts the identity of a node outside the cluster into the drive's label, if it has one.
+fn give_to_a_stranger(drive: &Drive, node: u64) {
+    let mut label = drive.read(0, 508);
+    if label.starts_with(b"WEIRNODE") {
+        label[12..20].copy_from_slice(&node.to_le_bytes());
+        label.extend(weir_core::checksum(&label).to_le_bytes());
+        drive.overwrite(0, &label.repeat(16));
+    }
+}
