@@ -111,3 +111,17 @@ fn the_conversion_of_a_deleted_templates_stripes_leaves_reserved_room() {
     cluster.world.run_for(60 * SECOND);
     cluster.attach(&volume, 0).write(0..BLOCKS);
 }
+
+#[test]
+fn no_new_blocks_are_admitted_against_the_pieces_that_a_draining_node_has_yet_to_delete() {
+    for delay in [0, 50, 100, 200, 400].map(|count| count * crate::MILLISECOND) {
+        let sizes = Shape::of_mebibytes(&[16; 7]);
+        let cluster = Cluster::new(1, Shape { max_extent_slots: 32, throttle: false, ..sizes });
+        let volume = reserved(&cluster, "a", copies(3));
+        fill_but_for(&cluster, 1800);
+        assert!(cluster.drain(0));
+        cluster.world.run_for(delay);
+        fill(&cluster, "late", copies(3));
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+    }
+}
