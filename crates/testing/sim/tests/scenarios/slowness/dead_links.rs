@@ -349,3 +349,15 @@ fn a_volume_is_opened_although_the_leader_s_large_packets_do_not_reach_its_gatew
     let read = cluster.world.try_block_on(60 * SECOND, cluster.attach(&volume, 1).begin_read(0..1));
     assert_eq!(read, Some(Outcome::Done), "the volume is not opened");
 }
+
+#[test]
+fn a_store_is_recovered_after_a_blackout_although_each_controller_has_a_dead_link_to_a_recorder() {
+    let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(3) });
+    let volume = replicated(&cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.black_out();
+    cluster.stores[0].replace(Default::default());
+    (0..3).for_each(|number| cluster.kill_link(DeadLink::BothWays(Controller(number), Node(number))));
+    cluster.heal();
+    cluster.read_back(&volume, 0);
+}
