@@ -94,6 +94,7 @@ impl Client {
                 own
             }
             None => {
+                let must_run = address.is_none() && self.nbd_address_of(gateway).is_none();
                 let address = match address {
                     Some(address) => address,
                     None => self.address_of(cell, gateway).await?,
@@ -101,7 +102,7 @@ impl Client {
                 let mut new =
                     Attachment::at(AttachmentId(base), gateway.clone(), address, accepts_late_writes);
                 new.made_for = made_for;
-                self.add_paths(cell, &mut new, &gateways[1..], nvme_tls).await?;
+                self.add_paths(cell, &mut new, &gateways[1..], nvme_tls, must_run).await?;
                 if mode == AttachMode::Migrate
                     && is_current
                     && let Some(old) = migration::in_the_way(cell, &volume).await?

@@ -60,12 +60,14 @@ impl Client {
     }
 
     /// Gives a new attachment in `cell` its `standbys` and its portals. It gets a key if it `wants_tls`, or if a gateway needs that.
+    /// Unless they `must_run`, a gateway that has no session counts as serving no NVMe/TCP.
     pub(super) async fn add_paths(
         &self,
         cell: &Client,
         new: &mut Attachment,
         standbys: &[String],
         mut wants_tls: bool,
+        must_run: bool,
     ) -> Result<()> {
         let gate = match cell.gate().await {
             Err(why) if why.code == ErrorCode::NeedsUpgrade && standbys.is_empty() && !wants_tls => {
@@ -82,7 +84,7 @@ impl Client {
         }
         let (mut portals, mut without) = (Vec::new(), None);
         for gateway in new.gateways() {
-            match self.portal_of(cell, &FindPortal { gate, gateway: gateway.clone() }).await? {
+            match self.portal_of(cell, &FindPortal { gate, gateway: gateway.clone() }, must_run).await? {
                 Portal::At { address, needs_tls } => {
                     portals.push(address);
                     wants_tls |= needs_tls;
@@ -140,23 +142,23 @@ impl Client {
             None => self.ask_of_gateway(cell, &FindGateway { name: gateway.into() }).await?,
             known => known,
         };
-        address.ok_or_else(|| {
-            refusal!(
-                NoSuchGateway,
-                "no gateway '{gateway}' is running. If it is yet to start, give its --address"
-            )
-            .gateway(gateway)
-        })
+        address.ok_or_else(|| not_running(gateway))
     }
 
-    async fn portal_of(&self, cell: &Client, find: &FindPortal) -> Result<Portal> {
+    async fn portal_of(&self, cell: &Client, find: &FindPortal, must_run: bool) -> Result<Portal> {
         let deadline = self.host().now() + REPORTED_WITHIN;
         loop {
             match self.ask_of_gateway(cell, find).await? {
                 Some(Portal::Unreported) if self.host().now() < deadline => {}
+                None if must_run => return Err(not_running(&find.gateway)),
                 known => return Ok(known.unwrap_or(Portal::Off)),
             }
             self.host().sleep(BETWEEN_TRIES).await;
         }
     }
+}
+
+fn not_running(gateway: &str) -> weir_wire::AdminError {
+    refusal!(NoSuchGateway, "no gateway '{gateway}' is running. If it is yet to start, give its --address")
+        .gateway(gateway)
 }

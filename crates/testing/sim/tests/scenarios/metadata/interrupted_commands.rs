@@ -65,6 +65,8 @@ fn no_attachment_is_made_without_nvme_because_a_new_leader_has_not_heard_its_gat
     cluster.process(Gateway(0)).pause();
     cluster.restart(Controller(0));
     assert!(attach().unwrap_err().class.is_worth_retrying());
+    // The gateway's session ends during one of these.
+    while attach().unwrap_err().code != weir_wire::ErrorCode::NoSuchGateway {}
     cluster.heal();
     cluster.world.run_for(10 * SECOND);
     assert!(attach().unwrap().nvme.is_some());
