@@ -370,6 +370,9 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-identifier-given-twice](bug-identifier-given-twice.md): after a recovery, a client reached another tenant's volume or snapshot
 - [bug-erased-store-denies-by-identifier](bug-erased-store-denies-by-identifier.md): an erased store said that a volume had been deleted
 - [bug-attachment-without-nvme](bug-attachment-without-nvme.md): after a failover, an attachment was made without NVMe
+- [bug-drain-frees-no-room](bug-drain-frees-no-room.md): new data took reserved room while a node was draining
+- [bug-moves-before-an-outage](bug-moves-before-an-outage.md): moves between threads stopped readers in an outage
+- [bug-dead-link-stops-a-recovery](bug-dead-link-stops-a-recovery.md): one dead link kept a store from being recovered
 - [bug-guarded-rename-refused](bug-guarded-rename-refused.md): a guarded rename was refused although it had worked
 - [bug-refusal-confirms-unsaved-change](bug-refusal-confirms-unsaved-change.md): refusals, lists and `node forget` confirmed changes that a recovery undid
 - [bug-drain-believes-an-old-store](bug-drain-believes-an-old-store.md): a drain said to erase a node that had data

@@ -188,9 +188,31 @@ impl Disk {
         verb: &str,
         command: impl AsyncFn(&Client, &Named) -> weir_admin::Result<T>,
     ) -> T {
-        let revisions = Revisions { settings: Some(self.seen.settings_revision), ..Revisions::default() };
-        let named = Named { revisions, ..Named::with_id(&self.volume.name, self.expected.lasting_id) };
+        let named = Named::with_id(&self.volume.name, self.expected.lasting_id);
         self.operator.insist(&format!("{verb} {}", named.name), async |it| command(it, &named).await).await
+    }
+
+    /// The guard keeps a late try from undoing a later command. A try that was lost with the store may have used up its revision.
+    async fn insist_with_guard<T>(
+        &mut self,
+        verb: &str,
+        command: impl AsyncFn(&Client, &Named) -> weir_admin::Result<T>,
+    ) {
+        loop {
+            let revisions = Revisions { settings: Some(self.seen.settings_revision), ..Revisions::default() };
+            let is_done =
+                async |it: &Client, named: &Named| match command(it, &Named { revisions, ..named.clone() })
+                    .await
+                {
+                    Err(why) if why.code == ErrorCode::VolumeChanged => Ok(false),
+                    outcome => outcome.and(Ok(true)),
+                };
+            if self.insist(verb, is_done).await {
+                return;
+            }
+            self.check().await;
+            assert_ne!(Some(self.seen.settings_revision), revisions.settings, "a true guard was refused");
+        }
     }
 
     async fn check(&mut self) {
@@ -221,21 +243,21 @@ impl Disk {
 
     async fn cap(&mut self) {
         let change = random_caps(&mut self.rng);
-        self.insist("cap", async |it, named| it.cap_volume(named, change).await).await;
+        self.insist_with_guard("cap", async |it, named| it.cap_volume(named, change).await).await;
         self.expected.caps =
             change.applied_to(self.expected.caps, Ok(Gate::early())).expect("they are sound");
     }
 
     async fn reserve(&mut self) {
         let bytes = bytes_of_blocks(self.rng.random_range(0..=FIRST_BLOCKS));
-        self.insist("reserve for", async |it, named| it.reserve_space(named, bytes).await).await;
+        self.insist_with_guard("reserve for", async |it, named| it.reserve_space(named, bytes).await).await;
         self.expected.reserved_bytes = bytes;
     }
 
     async fn change_policy(&mut self) {
         let copies = self.rng.random_range(self.volume.policy.copies()..=3);
         let policy = random_policy(copies, self.operator.domains, &mut self.rng);
-        self.insist("convert", async |it, named| change_policy(it, named, policy).await).await;
+        self.insist_with_guard("convert", async |it, named| change_policy(it, named, policy).await).await;
         self.expected.policy = policy;
     }
 
@@ -247,7 +269,8 @@ impl Disk {
 
     async fn give_away(&mut self) {
         let tenant = Some(self.operator.new_name("tenant-"));
-        self.insist("give away", async |it, named| it.set_tenant(named, tenant.clone()).await).await;
+        self.insist_with_guard("give away", async |it, named| it.set_tenant(named, tenant.clone()).await)
+            .await;
         self.expected.tenant = tenant;
     }
 
@@ -295,7 +318,8 @@ impl Disk {
 
     async fn rename(&mut self) {
         let (request, to) = (self.operator.client.new_request(), self.expect_new_name());
-        self.insist("rename", async |it, named| it.rename_volume(&request, named, &to.name).await).await;
+        self.insist_with_guard("rename", async |it, named| it.rename_volume(&request, named, &to.name).await)
+            .await;
         (self.volume, self.guest) = (to, None);
     }
 

@@ -18,6 +18,8 @@ pub(super) enum Limit {
     /// Any gateway's share may change with the nodes, with the policies, and with how many volumes the others own.
     CreditIsBeingReplaced,
     RecordersAreChanging,
+    /// It is on its way between two threads of its owner.
+    VolumeIsMoving,
     /// The client has had no answer since this volume may have changed hands, and its gateway has not asked yet.
     OwnerIsUnknown(String),
 }
@@ -26,7 +28,7 @@ impl Limit {
     /// An outage that begins later than this after the cause is not covered.
     fn window(&self) -> Duration {
         Duration::from_secs(match self {
-            Self::WriteMustClaim => 0,
+            Self::WriteMustClaim | Self::VolumeIsMoving => 0,
             Self::CreditIsBeingReplaced => 4,
             Self::RecordersAreChanging => 3,
             Self::OwnerIsUnknown(_) => 18,
@@ -83,7 +85,7 @@ impl Limits {
         }
         let applies = |limit: &Limit, cause| match limit {
             Limit::WriteMustClaim | Limit::CreditIsBeingReplaced => is_write,
-            Limit::RecordersAreChanging => true,
+            Limit::RecordersAreChanging | Limit::VolumeIsMoving => true,
             Limit::OwnerIsUnknown(name) => {
                 *name == client.volume().name && client.last_answered(request) <= Some(cause)
             }

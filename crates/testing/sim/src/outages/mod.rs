@@ -12,7 +12,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_admin::Named;
 use weir_core::size::MIB;
-use weir_host::Task;
+use weir_gateway::Threads;
+use weir_host::{Instant, Task};
+use weir_wire::ErrorCode;
 
 use self::clients::{Connected, Request};
 use self::limits::{Limit, Limits};
@@ -121,6 +123,7 @@ fn shape(rng: &mut SmallRng) -> Shape {
         gateways: rng.random_range(1..=6),
         read_cache_bytes: rng.one_of([0, 16 * MIB]),
         map_cache_bytes: rng.one_of([64 << 10, MIB]),
+        gateway_threads: rng.one_of(["1", "1", "2", "1-3"]).parse().expect("these are valid"),
         rebuild_after: 600 * SECOND,
         ..Shape::random(rng, false)
     }
@@ -168,7 +171,12 @@ impl Life<'_> {
             }
             (Event::NewPolicy, Some(volume)) => {
                 let policy = self.any_policy();
-                self.begin("convert", &volume, async move |it, named| change_policy(it, named, policy).await);
+                self.begin("convert", &volume, async move |it, named| {
+                    match change_policy(it, named, policy).await {
+                        Err(why) if why.code == ErrorCode::Overtaken => Ok(()),
+                        outcome => outcome,
+                    }
+                });
                 self.limits.note(Limit::CreditIsBeingReplaced);
             }
             (Event::Drain, _) => {
@@ -244,6 +252,15 @@ impl Life<'_> {
         self.commands.push(self.operator.host.spawn_scoped(work));
     }
 
+    /// A move shows only in that the volume has answered nobody since the outage `began`.
+    fn was_moving(&self, volume: &Volume, began: Instant) -> bool {
+        let clients = self.clients.iter().filter(|it| it.uses(volume));
+        let last =
+            clients.flat_map(|it| it.kinds_of_request().filter_map(|kind| it.last_answered(kind))).max();
+        Threads::between(1, 1).is_ok_and(|one| one != self.cluster.shape.gateway_threads)
+            && last < Some(began + SECOND / 2)
+    }
+
     fn lose_the_controllers(&mut self) {
         let cluster @ Cluster { shape, world, .. } = self.cluster;
         let (began, kind) = (world.host().now(), self.rng.random_range(0..4));
@@ -266,12 +283,15 @@ impl Life<'_> {
             }
             self.clients.iter().for_each(Connected::wake);
             world.run_for(SECOND);
-            let is_overdue =
-                |sent: weir_host::Instant| world.host().now() - sent.max(began) > ANSWERED_WITHIN;
+            let is_overdue = |sent: Instant| world.host().now() - sent.max(began) > ANSWERED_WITHIN;
             for (client, kind, limit) in
                 watched.extract_if(.., |(it, kind, _)| it.waiting_since(*kind).is_some_and(is_overdue))
             {
-                let what = format!("a {kind:?} of {} at g{}", client.volume().name, client.gateway());
+                let (name, gateway, sent) =
+                    (&client.volume().name, client.gateway(), client.waiting_since(kind));
+                let what = format!("a {kind:?} of {name} at g{gateway} from {sent:?}");
+                let limit = limit
+                    .or_else(|| self.was_moving(client.volume(), began).then_some(Limit::VolumeIsMoving));
                 assert!(limit.is_some(), "{what} waits for the controllers, which were lost at {began:?}");
                 tracing::info!("{what} waits: {limit:?}");
                 self.tally.waited_within_limits += 1;

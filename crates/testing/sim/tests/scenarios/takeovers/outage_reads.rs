@@ -83,3 +83,41 @@ fn a_resting_reader_can_read_although_the_owner_that_it_knew_has_stopped() {
     kill_controllers(&cluster);
     assert!(reads(&cluster, &reader, 0..BLOCKS));
 }
+
+fn cell_with_two_threads(seed: u64) -> Cluster {
+    Cluster::new(seed, Shape { gateway_threads: "2".parse().unwrap(), ..shape(5) })
+}
+
+/// Each gateway then moves a volume to its other thread about twice a second.
+fn let_volumes_move(cluster: &Cluster, may_move: bool) {
+    cluster.world.adjust(|conditions| conditions.buggify_rate = if may_move { 0.9 } else { 0.0 });
+}
+
+#[test]
+fn a_resting_reader_can_read_although_the_volume_has_just_moved_between_the_threads_of_either_gateway() {
+    for seed in 0..4 {
+        let cluster = cell_with_two_threads(seed);
+        let volume = crate::replicated(&cluster, 3, BLOCKS);
+        let (_writer, reader) = (super::credit::writer(&cluster, &volume), cluster.attach(&volume, 1));
+        reader.verify(0..8);
+        let_volumes_move(&cluster, true);
+        cluster.world.run_for(3 * SECOND);
+        let_volumes_move(&cluster, false);
+        cluster.world.run_for(SECOND);
+        kill_controllers(&cluster);
+        assert!(reads(&cluster, &reader, 0..BLOCKS), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_volume_begins_to_move_between_threads_in_the_first_second_of_an_outage() {
+    for seed in 0..4 {
+        let cluster = cell_with_two_threads(seed);
+        let guest = super::credit::writer(&cluster, &crate::replicated(&cluster, 3, BLOCKS));
+        cluster.world.run_for(120 * SECOND);
+        kill_controllers(&cluster);
+        let_volumes_move(&cluster, true);
+        cluster.world.run_for(3 * SECOND);
+        assert!(reads(&cluster, &guest, 0..BLOCKS), "seed {seed}");
+    }
+}
