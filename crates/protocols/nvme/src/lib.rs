@@ -14,7 +14,7 @@ pub mod target;
 
 pub use command::Command;
 pub use identity::KeyIdentity;
-pub use pdu::{Broken, Digests, Kind, Parsed, Pdu, Violation};
+pub use pdu::{Broken, Digests, Kind, Parsed, Pdu, Violation, id_of_capsule};
 pub use status::Status;
 
 /// With any other size, OpenStack's connector waits 10 s to see that a volume has grown.

@@ -121,6 +121,11 @@ pub struct Digests {
     pub data: bool,
 }
 
+/// Returns the identifier of the command at the front of `buffer`, whose header has been [parsed](Parsed::NeedsData).
+pub fn id_of_capsule(buffer: &[u8]) -> u16 {
+    buffer.u16_at(COMMON_BYTES + 2)
+}
+
 impl Digests {
     pub(crate) fn from_wire(bits: u8) -> Self {
         Self { header: bits & HAS_HEADER_DIGEST != 0, data: bits & HAS_DATA_DIGEST != 0 }

@@ -61,6 +61,7 @@ pub fn room_for(operation: Operation, bytes: u32) -> u64 {
 #[derive(Default)]
 pub struct Budget {
     bytes: Cell<u64>,
+    bytes_set_aside: Cell<u64>,
     pub eased: Signal,
 }
 
@@ -71,10 +72,25 @@ impl Budget {
 
     /// Whether this connection's own share has room.
     pub fn admits(&self, bytes: u64, is_capped: impl FnOnce() -> bool) -> bool {
-        let all = self.bytes.get() + bytes;
-        self.is_idle()
+        let all = self.counted_bytes() + bytes;
+        self.counted_bytes() < LEAST_REQUEST_BYTES
             || all <= MAX_BYTES_PER_CAPPED_CONNECTION
             || (all <= MAX_BYTES_PER_CONNECTION && !is_capped())
+    }
+
+    fn counted_bytes(&self) -> u64 {
+        self.bytes.get() - self.bytes_set_aside.get()
+    }
+
+    /// Lets reads use the room of a write that is stuck. The caller takes no more writes until that is
+    /// [counted again](Self::count_again), so the connection's share is at most doubled.
+    pub fn set_aside(&self, bytes: u64) {
+        self.bytes_set_aside.update(|all| all + bytes);
+        self.eased.raise();
+    }
+
+    pub fn count_again(&self, bytes: u64) {
+        self.bytes_set_aside.update(|all| all - bytes);
     }
 
     pub fn take(&self, bytes: u64) {
@@ -132,7 +148,7 @@ impl SharedBudget {
         connection: &Budget,
         bytes: u64,
     ) -> bool {
-        connection.bytes.get() + bytes <= ASSURED_BYTES
+        connection.counted_bytes() + bytes <= ASSURED_BYTES
             || !self.is_short_for(principal)
             || cell.is_used_lightly()
                 && (self.bytes.load(SeqCst) < MAX_BYTES_WITH_LIGHT_USERS

@@ -34,6 +34,7 @@ pub struct Admin {
     has_stopped: bool,
     path: PathState,
     path_changes: u64,
+    has_multipath: bool,
     /// Whether the namespace has changed since the host last read the log of that.
     has_grown: bool,
     /// These two hold the bits of notices.
@@ -70,6 +71,7 @@ impl Admin {
             has_stopped: false,
             path,
             path_changes: 0,
+            has_multipath: false,
             has_grown: false,
             enabled_notices: 0,
             due_notices: 0,
@@ -90,6 +92,11 @@ impl Admin {
     /// Whether the host has reset the controller, or shut it down. It must then connect again.
     pub fn has_stopped(&self) -> bool {
         self.has_stopped
+    }
+
+    /// Whether the host has asked for its path's state. Linux does that before it adds I/O queues, if it has multipath.
+    pub fn has_multipath(&self) -> bool {
+        self.has_multipath
     }
 
     pub fn grow_to(&mut self, size_bytes: u64, replies: &Replies) {
@@ -230,6 +237,7 @@ impl Admin {
         if bytes > MAX_LOG_BYTES || offset > MAX_LOG_BYTES {
             return Err(Status::INVALID_FIELD);
         }
+        self.has_multipath |= flags as u8 == log::PATHS;
         let paths = || pages::paths(self.path, self.path_changes);
         let page = match flags as u8 {
             log::ERRORS | log::HEALTH | log::FIRMWARE => Vec::new(),

@@ -3,8 +3,9 @@
 //! The only errors that a client may get are ENOSPC for a request that needs space, or EPERM if it has no right to write.
 //! Few trims do: see [`Volume::may_refuse_trim_of`].
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use weir_host::Host;
@@ -20,6 +21,9 @@ use super::volume::{Lifetime, Volume};
 use super::{Lag, Uri};
 use crate::Machine;
 use crate::check::history::{Moment, NEVER};
+
+/// No read is sent back to an NVMe host until one has waited this long.
+const OVERDUE_AFTER: Duration = Duration::from_secs(12);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -38,7 +42,7 @@ pub enum Outcome {
     /// The volume was opened read-only, since it is attached.
     NotPermitted,
     Disconnected,
-    /// An NVMe host is to send the write again. This attempt counts as given up.
+    /// An NVMe host is to send the request again. This attempt counts as given up.
     SentBack,
 }
 
@@ -52,6 +56,7 @@ pub struct Connection {
     volume: Rc<Volume>,
     lifetime: Rc<Lifetime>,
     lags: Vec<Rc<Lag>>,
+    was_read_overdue: Rc<Cell<bool>>,
 }
 
 impl Connection {
@@ -76,8 +81,13 @@ impl Connection {
                     established: volume.now(),
                     closed: None.into(),
                 });
-                let connection =
-                    Self { client: Client::Nbd(client), volume: volume.clone(), lifetime, lags: Vec::new() };
+                let connection = Self {
+                    client: Client::Nbd(client),
+                    volume: volume.clone(),
+                    lifetime,
+                    lags: Vec::new(),
+                    was_read_overdue: Rc::default(),
+                };
                 connection.check_size(grown_to);
                 Some(connection)
             }
@@ -118,7 +128,13 @@ impl Connection {
             established: Moment { serial: NEVER.serial - 1, ..NEVER },
             closed: None.into(),
         });
-        let connection = Self { client, volume: volume.clone(), lifetime, lags: lags.take() };
+        let connection = Self {
+            client,
+            volume: volume.clone(),
+            lifetime,
+            was_read_overdue: Rc::default(),
+            lags: lags.take(),
+        };
         connection.check_size(grown_to);
         Ok(Some(connection))
     }
@@ -168,6 +184,7 @@ impl Connection {
 
     pub fn read(&self, registers: Registers) -> impl Future<Output = Outcome> + use<> {
         let (volume, sent, gateway) = (self.volume.clone(), self.volume.now(), self.lifetime.gateway);
+        let was_overdue = self.was_read_overdue.clone();
         let answer = self.client.read(registers::offset_of(registers.start), registers::bytes_in(&registers));
         answer.map(move |answer| match answer {
             Ok(data) => {
@@ -177,7 +194,11 @@ impl Connection {
                 Outcome::Done
             }
             Err(AsInNbd(ClientError::Disconnected(_))) => Outcome::Disconnected,
-            Err(SentBack) => panic!("g{gateway} sent a read back"),
+            Err(SentBack) => {
+                was_overdue.update(|was| was || volume.now().time - sent.time >= OVERDUE_AFTER);
+                assert!(was_overdue.get(), "g{gateway} sent a read back");
+                Outcome::SentBack
+            }
             Err(AsInNbd(error)) => failed(&volume, &error, "read", &registers),
         })
     }

@@ -2,28 +2,24 @@
 //!
 //! Where an NBD client would be disconnected at a write, it has the session reopened instead. Meanwhile it holds that write
 //! and all that follow, without their data. Then it has the host send them again, over whichever path it prefers by then.
-//! To carry them out here would take the volume from a gateway that the host has just gone back to.
+//! To carry them out here would take the volume from a gateway that the host has just gone back to. The
+//! [`Ledger`] keeps track of all that, and of the exception for hosts without multipath.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
-use futures::future::{Either, LocalBoxFuture, join3, ready, select};
-use weir_host::Signal;
-use weir_nvme::target::Replies;
-use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status};
+use futures::future::{Either, LocalBoxFuture, join4, ready, select};
 
+use super::ledger::Ledger;
 use crate::front::session::{Join, Queue, Rights, Session, Ticket};
 use crate::route::Client;
 use crate::volume::{IoError, Reply};
+use crate::wait_queue::WaitQueue;
 
-/// A host that keeps to its queues' sizes has no more commands outstanding.
-const MAX_HELD: usize = MAX_IO_QUEUES as usize * MAX_QUEUE_ENTRIES as usize;
-/// The session has this much in flight while writes are held, so that it does not move to another thread without them.
-const HOLDING_BYTES: u64 = 1;
-const LOOK_AT_LEASE_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// What the controller is told. It learns of the session's end when the channel closes.
 pub enum Event {
@@ -39,31 +35,32 @@ pub struct Association {
     /// Whether the attachment names another gateway after this one.
     has_standby: bool,
     host_name: String,
-    writes_under_way: Cell<usize>,
-    /// Each command is kept with the replies of its queue.
-    held: RefCell<Vec<(Rc<Replies>, u16)>>,
-    may_reopen: Signal,
+    pub ledger: Ledger,
+    /// Under a cap, discards of many ranges go one after another. If they took turns, none might end in time.
+    pub discards: WaitQueue,
 }
 
 /// This must join before the controller's I/O queues.
 pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool, host_name: String) -> Join {
     Box::new(move |session| {
         session.volume.reopen_in_place(&host_name);
-        let (writes_under_way, held, may_reopen) = Default::default();
         let association = Rc::new(Association {
             session: session.clone(),
             events: Some(events).into(),
             has_standby,
             host_name,
-            writes_under_way,
-            held,
-            may_reopen,
+            ledger: Ledger::new(session.clone()),
+            discards: WaitQueue::default(),
         });
         session.add(association.clone());
         session.host().spawn(async move {
             let peer = &association.session.peer;
-            let serve =
-                join3(association.report_size(), association.reopen_when_needed(), association.make_way());
+            let serve = join4(
+                association.report_size(),
+                association.reopen_when_needed(),
+                association.make_way(),
+                association.answer_in_time(),
+            );
             select(pin!(peer.changed.until(|| peer.is_disconnected())), pin!(serve)).await;
         });
     })
@@ -85,33 +82,6 @@ pub fn ask_for_size(answer: oneshot::Sender<u64>) -> Join {
 }
 
 impl Association {
-    pub fn is_holding(&self) -> bool {
-        !self.held.borrow().is_empty()
-    }
-
-    pub fn hold(&self, replies: &Rc<Replies>, command: u16) {
-        let (peer, count) = (&self.session.peer, self.held.borrow().len());
-        if count >= MAX_HELD || peer.is_disconnected() {
-            return peer.disconnect();
-        }
-        if count == 0 {
-            peer.budget.take(HOLDING_BYTES);
-        }
-        self.held.borrow_mut().push((replies.clone(), command));
-    }
-
-    pub fn begin_write(&self) {
-        self.writes_under_way.update(|count| count + 1);
-    }
-
-    /// If the write is to be held, that comes first.
-    pub fn end_write(&self) {
-        self.writes_under_way.update(|count| count - 1);
-        if self.is_holding() {
-            self.may_reopen.raise();
-        }
-    }
-
     fn tell(&self, event: Event) {
         self.events.borrow().as_ref().map(|events| events.unbounded_send(event));
     }
@@ -140,28 +110,32 @@ impl Association {
                 tracing::warn!(client = peer.name(), "sending an NVMe host to its other paths, since {why}");
                 peer.disconnect();
             }
-            self.session.host().sleep(LOOK_AT_LEASE_EVERY).await;
+            self.session.host().sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// A path that has timed out takes all its other commands along, and cannot be connected again without a controller. It is
+    /// left to do so only if the fault may be this gateway's, and the host has a standby to try.
+    async fn answer_in_time(&self) {
+        let route = self.session.volume.route();
+        loop {
+            self.session.host().sleep(LOOK_EVERY).await;
+            let may_do_better =
+                self.has_standby && !route.cell.are_controllers_away() && !route.limits.is_capped();
+            if self.ledger.may_send_back() && !may_do_better {
+                self.ledger.send_back_overdue();
+            }
         }
     }
 
     async fn reopen_when_needed(&self) {
         loop {
-            // So each write begins and ends under one fencing token.
-            self.may_reopen.until(|| self.is_holding() && self.writes_under_way.get() == 0).await;
+            self.ledger.until_reopening_is_due().await;
             let (answer, answered) = oneshot::channel();
             self.tell(Event::Reopen(answer));
             let Ok(rights) = answered.await else { return self.session.peer.disconnect() };
-            assert_eq!(self.writes_under_way.get(), 0, "no write begins while others are held");
             self.session.reopen(rights);
-            self.send_back_held();
-        }
-    }
-
-    fn send_back_held(&self) {
-        let held = self.held.take();
-        held.iter().for_each(|(replies, command)| replies.complete(*command, Status::PATH_ERROR));
-        if !held.is_empty() {
-            self.session.peer.budget.give_back(HOLDING_BYTES);
+            self.ledger.note_reopened();
         }
     }
 }
@@ -179,12 +153,9 @@ impl Queue for Association {
         Box::pin(ready(()))
     }
 
-    /// A held write that was sent back now could be repeated under the old fencing token, so none is.
     fn close(&self) {
         self.events.take();
-        if !self.held.take().is_empty() {
-            self.session.peer.budget.give_back(HOLDING_BYTES);
-        }
+        self.ledger.close();
     }
 
     fn is_parked(&self) -> bool {

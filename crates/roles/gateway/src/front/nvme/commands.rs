@@ -1,23 +1,28 @@
 //! Reads an I/O queue's commands, and gives them to its session in batches.
 //!
 //! While a command lacks room the connection is not read, unless data has been asked for. That data has room, and may lie
-//! behind more commands. Those then wait in a backlog, which the size of the queue bounds.
+//! behind more commands. Those then wait in a backlog, which the size of the queue bounds. A queue that stays
+//! [behind](Arrears) for so long that its commands might time out is read to its end, and they are all sent back.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
+use futures::future::{Either, select};
 use weir_nvme::target::{Action, Io, Transfers};
-use weir_nvme::{Kind, MAX_TRANSFER_BYTES, Parsed, Status, Violation};
+use weir_nvme::{Kind, MAX_TRANSFER_BYTES, Parsed, Status, Violation, id_of_capsule};
 use weir_wire::forward::Operation;
 
-use super::queue::{self, IoQueue, Unread, WRITES};
+use super::arrears::Arrears;
+use super::ledger::{Effect, Owed};
+use super::queue::{self, IoQueue, Unread};
 use crate::blocks::cut_at_multiples;
 use crate::budget::{LEAST_REQUEST_BYTES, room_for};
-use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket};
+use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket, with_own_data};
 use crate::route::Client;
 use crate::volume::{IoError, Reply, Request};
 
@@ -59,6 +64,7 @@ pub async fn serve(queue: &Rc<IoQueue>, unread: Unread) {
             transfers,
             reserved,
             reserved_for_capsule,
+            arrears: None,
         };
         let Err(stop) = reader.take_commands().await;
         let left = reader.into_unread();
@@ -83,6 +89,7 @@ struct Reader<'a> {
     reserved: Option<Reservation>,
     /// The room for the large capsule at the front of the inbox.
     reserved_for_capsule: Option<Reservation>,
+    arrears: Option<Arrears>,
 }
 
 /// What ends a batch.
@@ -94,7 +101,8 @@ enum Lack {
 }
 
 impl Reader<'_> {
-    fn into_unread(self) -> Unread {
+    fn into_unread(mut self) -> Unread {
+        self.end_arrears();
         Unread { bytes: self.intake.inbox.into_buffer(), backlog: self.backlog }
     }
 
@@ -102,10 +110,17 @@ impl Reader<'_> {
         loop {
             let (lack, has_transfers) = (self.take_batch()?, self.transfers.count() > 0);
             match lack {
+                Lack::Bytes(_)
+                    if self.arrears.is_some()
+                        && self.backlog.is_empty()
+                        && self.intake.inbox.buffer.is_empty() =>
+                {
+                    Box::pin(self.listen_for_silence()).await?
+                }
                 Lack::Bytes(bytes) if has_transfers => Box::pin(self.fill_for_transfers(bytes)).await?,
                 Lack::Bytes(bytes) => self.intake.fill(bytes).await?,
                 Lack::Capsule { bytes, data_bytes } => Box::pin(self.read_capsule(bytes, data_bytes)).await?,
-                Lack::Room(bytes) => self.reserved = Some(Box::pin(self.reserve(bytes)).await?),
+                Lack::Room(bytes) => self.reserved = Box::pin(self.reserve(bytes)).await?,
                 Lack::Turn => match Box::pin(self.intake.wait_for_turn()).await {
                     Err(Halt::Paused) if has_transfers => {}
                     turn => turn?,
@@ -123,6 +138,9 @@ impl Reader<'_> {
             self.intake.check_open()?;
             if let Some(lack) = self.start_backlog(&batch, size_bytes)? {
                 return Ok(lack);
+            }
+            if self.backlog.is_empty() && self.arrears.as_ref().is_some_and(Arrears::is_over) {
+                self.end_arrears();
             }
             if self.reserved_for_capsule.is_none() && self.intake.has_had_its_turn() {
                 return Ok(Lack::Turn);
@@ -145,7 +163,7 @@ impl Reader<'_> {
             self.intake.taken += 1;
             let (io, room) = match pdu.kind {
                 Kind::Command if self.backlog.len() + self.transfers.count() < dialect.entries.into() => {
-                    replies.note_command();
+                    self.note_command();
                     (Io::of(pdu), self.reserved_for_capsule.take())
                 }
                 Kind::HostData => match self.transfers.add(pdu)? {
@@ -168,9 +186,16 @@ impl Reader<'_> {
         while let Some(io) = self.backlog.pop_front() {
             let held_back = match self.reserved.take() {
                 None if self.queue.session.peer.is_paused() => (io, Err(Halt::Paused)),
+                None if self.is_shedding() => {
+                    self.queue.association.ledger.hold(self.owed(io.command.id()));
+                    continue;
+                }
                 reserved => match self.start(batch, io, size_bytes, reserved) {
                     Ok(()) => continue,
-                    Err((io, room)) => (io, Ok(Some(Lack::Room(room)))),
+                    Err((io, room)) => {
+                        self.fall_behind();
+                        (io, Ok(Some(Lack::Room(room))))
+                    }
                 },
             };
             self.backlog.push_front(held_back.0);
@@ -188,15 +213,19 @@ impl Reader<'_> {
         size_bytes: u64,
         reserved: Option<Reservation>,
     ) -> Result<(), (Io, u64)> {
-        let (IoQueue { session, association, replies, .. }, id) = (&**self.queue, io.command.id());
-        let (operation, offset, bytes) = match io.decode(size_bytes) {
-            Action::Read { offset, bytes } => (Operation::Read, offset, bytes),
-            Action::Write { .. } | Action::Zero { .. } | Action::Deallocate(_)
-                if association.is_holding() =>
-            {
-                association.hold(replies, id);
+        let (session, ledger) = (&self.queue.session, &self.queue.association.ledger);
+        let (action, owed) = (io.decode(size_bytes), self.owed(io.command.id()));
+        let is_held = match action {
+            Action::Read { offset, .. } => ledger.holds_read_at(offset),
+            Action::Complete(_) => false,
+            _ => ledger.holds_writes(),
+        };
+        let (operation, offset, bytes) = match action {
+            _ if is_held => {
+                ledger.hold(owed);
                 return Ok(());
             }
+            Action::Read { offset, bytes } => (Operation::Read, offset, bytes),
             Action::Write { offset, bytes } => (Operation::Write, offset, bytes),
             Action::Zero { offset, bytes, may_deallocate: true } => (Operation::Trim, offset, bytes),
             Action::Zero { offset, bytes, may_deallocate: false } => (Operation::Zero, offset, bytes),
@@ -214,14 +243,23 @@ impl Reader<'_> {
             }
         };
         let request = Request { operation, offset, bytes, data: std::mem::take(&mut io.data) };
-        match batch.take(u64::from(id) | if operation.writes() { WRITES } else { 0 }, &request, reserved) {
-            // No write is answered within its batch.
-            Ok(()) if operation.writes() => association.begin_write(),
-            Ok(()) => {}
-            Err(room) => {
-                io.data = request.data;
-                return Err((io, room));
-            }
+        let room_bytes = room_for(operation, bytes);
+        let tag = ledger.begin(
+            owed,
+            if operation.writes() { Effect::Writes { room_bytes } } else { Effect::Reads { offset } },
+        );
+        let taken = if operation.writes() && ledger.keeps_writes() {
+            let room = reserved.or_else(|| Reservation::at_once(session, room_bytes)).ok_or(room_bytes);
+            room.map(|room| {
+                session.host().spawn(write_kept(self.queue.clone(), tag, with_own_data(&request), room))
+            })
+        } else {
+            batch.take(tag, &request, reserved)
+        };
+        if let Err(room) = taken {
+            ledger.end(tag, None);
+            io.data = request.data;
+            return Err((io, room));
         }
         Ok(())
     }
@@ -238,10 +276,13 @@ impl Reader<'_> {
                 room.hold_until_sent(queue);
             }
             Action::Deallocate(ranges) => {
-                queue.association.begin_write();
+                let tag = queue
+                    .association
+                    .ledger
+                    .begin(self.owed(id), Effect::Writes { room_bytes: LEAST_REQUEST_BYTES });
                 self.queue.session.host().spawn(async move {
-                    let outcome = deallocate(&queue, ranges).await;
-                    queue.answer(Ticket { tag: u64::from(id) | WRITES, offset: 0 }, outcome);
+                    let outcome = deallocate(&queue, tag, ranges).await;
+                    queue.answer(Ticket { tag, offset: 0 }, outcome);
                     room.hold_until_sent(queue);
                 });
             }
@@ -251,9 +292,20 @@ impl Reader<'_> {
         }
     }
 
-    /// A hang-up ends the wait although there is no room.
-    async fn reserve(&self, bytes: u64) -> Result<Reservation, Halt> {
-        let (IoQueue { session, socket, .. }, host) = (&**self.queue, self.queue.session.host());
+    /// A hang-up ends the wait although there is no room. Returns `None` once the commands that wait are to be sent back.
+    async fn reserve(&mut self, bytes: u64) -> Result<Option<Reservation>, Halt> {
+        let (IoQueue { session, socket, association, replies }, host) =
+            (&**self.queue, self.queue.session.host());
+        if let Some(room) = Reservation::at_once(session, bytes) {
+            return Ok(Some(room));
+        }
+        let overdue_at = self.fall_behind().overdue_at();
+        let overdue = async {
+            host.sleep_until(overdue_at).await;
+            while !association.ledger.may_send_back() {
+                host.sleep(LOOK_FOR_HANG_UP_EVERY).await;
+            }
+        };
         let give_up_at = (self.transfers.count() > 0).then(|| host.now() + ROOM_BESIDE_TRANSFERS_WITHIN);
         let hang_up = async {
             while !socket.peer_has_closed()
@@ -263,20 +315,83 @@ impl Reader<'_> {
                 host.sleep(LOOK_FOR_HANG_UP_EVERY).await;
             }
         };
-        let room = Reservation::wait_for(session, bytes, hang_up).await;
+        let room = match select(pin!(Reservation::wait_for(session, bytes, hang_up)), pin!(overdue)).await {
+            Either::Left((room, _)) => Some(room),
+            Either::Right(_) => {
+                self.fall_behind().begin_shedding(replies.dialect().entries);
+                None
+            }
+        };
         self.intake.check_open().map(|()| room)
     }
 
     async fn read_capsule(&mut self, bytes: usize, data_bytes: u64) -> Result<(), Halt> {
         let room = match Reservation::resume(&self.queue.session, data_bytes) {
-            Some(room) => room,
+            _ if self.drops_writes() => None,
+            Some(room) => Some(room),
             None => self.reserve(data_bytes).await?,
         };
+        let Some(room) = room else { return self.skip_capsule(bytes).await };
         self.reserved_for_capsule = Some(match self.transfers.count() {
             0 => self.intake.fill_reserved(bytes, room).await?,
             _ => self.fill_for_transfers(bytes).await.map(|()| room)?,
         });
         Ok(())
+    }
+
+    /// Holds the command at the front of the inbox. That needs no room, since its data is dropped as it comes.
+    async fn skip_capsule(&mut self, mut bytes: usize) -> Result<(), Halt> {
+        let owed = self.owed(id_of_capsule(&self.intake.inbox.buffer));
+        let (inbox, ledger) = (&mut self.intake.inbox, &self.queue.association.ledger);
+        while bytes > 0 {
+            inbox.fill(1).await?;
+            let dropped = bytes.min(inbox.buffer.len());
+            inbox.buffer.advance(dropped);
+            bytes -= dropped;
+        }
+        self.note_command();
+        ledger.hold(owed);
+        if !self.drops_writes() {
+            ledger.send_back_held();
+        }
+        Ok(())
+    }
+
+    fn drops_writes(&self) -> bool {
+        self.is_shedding() || self.queue.association.ledger.holds_writes()
+    }
+
+    fn note_command(&mut self) {
+        self.queue.replies.note_command();
+        self.arrears.iter_mut().for_each(Arrears::note_command);
+    }
+
+    fn owed(&self, id: u16) -> Owed {
+        let since = self.arrears.as_ref().map_or_else(|| self.queue.session.host().recently(), |it| it.since);
+        Owed { replies: self.queue.replies.clone(), id, since }
+    }
+
+    fn fall_behind(&mut self) -> &mut Arrears {
+        let IoQueue { session, replies, .. } = &**self.queue;
+        self.arrears.get_or_insert_with(|| Arrears::new(session.host().now(), replies.dialect().entries))
+    }
+
+    fn is_shedding(&self) -> bool {
+        self.arrears.as_ref().is_some_and(|it| it.is_shedding)
+    }
+
+    fn end_arrears(&mut self) {
+        if self.arrears.take().is_some_and(|it| it.is_shedding) {
+            self.queue.association.ledger.send_back_held();
+        }
+    }
+
+    async fn listen_for_silence(&mut self) -> Result<(), Halt> {
+        let (host, Some(arrears)) = (self.queue.session.host(), &mut self.arrears) else { return Ok(()) };
+        let began = host.now();
+        let heard = host.timeout(arrears.silence_left(), self.intake.inbox.fill(1)).await;
+        arrears.note_silence(if heard.is_ok() { host.now() - began } else { Duration::MAX });
+        Ok(heard.unwrap_or(Ok(()))?)
     }
 
     async fn fill_for_transfers(&mut self, bytes: usize) -> Result<(), Halt> {
@@ -285,13 +400,32 @@ impl Reader<'_> {
     }
 }
 
-async fn deallocate(queue: &IoQueue, ranges: Vec<Range<u64>>) -> Result<Reply, IoError> {
-    for Range { start: offset, end } in
-        ranges.into_iter().flat_map(|it| cut_at_multiples(it, TRIMMED_AT_ONCE_BYTES))
-    {
-        let trim =
-            Request { operation: Operation::Trim, offset, bytes: (end - offset) as u32, data: Bytes::new() };
-        queue.session.volume.execute(&trim).await?;
+async fn write_kept(queue: Rc<IoQueue>, tag: u64, request: Request, room: Reservation) {
+    let (session, route, now) = (&queue.session, queue.session.volume.route(), queue.session.host().now());
+    route.busy_poll.note_request(&route.host, now);
+    let timed_from = (!route.limits.is_capped()).then_some(now);
+    let outcome = queue.association.ledger.write(&request).await;
+    session.answer(&*queue, Ticket { tag, offset: request.offset }, (request.operation, timed_from), outcome);
+    room.hold_until_sent(queue);
+}
+
+async fn deallocate(queue: &IoQueue, tag: u64, ranges: Vec<Range<u64>>) -> Result<Reply, IoError> {
+    let (ledger, is_long) = (&queue.association.ledger, ranges.len() > 1);
+    let trims = async {
+        let parts = ranges.into_iter().flat_map(|it| cut_at_multiples(it, TRIMMED_AT_ONCE_BYTES));
+        for Range { start: offset, end } in parts.take_while(|_| ledger.is_owed(tag)) {
+            let trim = Request {
+                operation: Operation::Trim,
+                offset,
+                bytes: (end - offset) as u32,
+                data: Bytes::new(),
+            };
+            ledger.write(&trim).await?;
+        }
+        Ok(Reply::Done)
+    };
+    match is_long && queue.session.volume.route().limits.is_capped() {
+        true => queue.association.discards.go_through(trims).await,
+        false => trims.await,
     }
-    Ok(Reply::Done)
 }

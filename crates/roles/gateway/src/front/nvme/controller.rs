@@ -120,9 +120,16 @@ impl Controller {
         let Greeted { inbox, dialect, connect } = greeted;
         let unread = queue::Unread { bytes: inbox.into_buffer(), backlog: Default::default() };
         match (stream.detach(), &mut *self.admitted.borrow_mut()) {
-            (Ok(stream), Some(admitted)) => {
-                admitted.add_queue(front, queue::join(stream, unread, dialect, Some((connect, self.id))))
-            }
+            (Ok(stream), Some(admitted)) => admitted.add_queue(
+                front,
+                queue::join(
+                    stream,
+                    unread,
+                    dialect,
+                    self.admin.borrow().has_multipath(),
+                    Some((connect, self.id)),
+                ),
+            ),
             (Err(error), _) => tracing::warn!(%error, "dropping a queue that cannot be handed to its thread"),
             (_, None) => {}
         }

@@ -4,9 +4,11 @@
 //! are served on the volume's shard, where an [`association`] stands for the controller.
 
 mod access;
+mod arrears;
 mod association;
 mod commands;
 mod controller;
+mod ledger;
 mod queue;
 mod refusal;
 

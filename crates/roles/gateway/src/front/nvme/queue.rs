@@ -17,8 +17,6 @@ use crate::front::session::{Join, Queue, Session, Socket, Ticket};
 use crate::route::Client;
 use crate::volume::{IoError, Reply};
 
-/// A ticket's tag is its command's identifier, with this bit if the command writes.
-pub const WRITES: u64 = 1 << 16;
 const TERMINATED_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct IoQueue {
@@ -35,13 +33,20 @@ pub struct Unread {
 }
 
 /// Returns a queue that is on its way to its volume's thread. A new one has yet to be accepted, for a controller.
-pub fn join(stream: Detached, unread: Unread, dialect: Dialect, new: Option<(Connect, u16)>) -> Join {
+pub fn join(
+    stream: Detached,
+    unread: Unread,
+    dialect: Dialect,
+    has_multipath: bool,
+    new: Option<(Connect, u16)>,
+) -> Join {
     Box::new(move |session| {
         let Some((association, socket)) =
             session.queue::<Association>().zip(Socket::attach(&session, stream))
         else {
             return session.peer.disconnect();
         };
+        association.ledger.has_multipath.get_or_init(|| has_multipath);
         let replies = Rc::new(Replies::new(dialect));
         new.inspect(|(connect, controller)| connect.accept(&replies, *controller));
         let queue = Rc::new(IoQueue { session: session.clone(), association, socket, replies });
@@ -66,7 +71,8 @@ impl Queue for IoQueue {
     /// Any other error that a host is sent reaches its guest after five retries with no pause. So there is none for passing
     /// trouble.
     fn answer(&self, Ticket { tag, .. }: Ticket, outcome: Result<Reply, IoError>) {
-        let (replies, command, writes) = (&self.replies, tag as u16, tag & WRITES != 0);
+        let (replies, ledger) = (&self.replies, &self.association.ledger);
+        let Some(command) = ledger.end(tag, outcome.as_ref().err().copied()) else { return };
         match outcome {
             Ok(Reply::Done) => replies.complete(command, Status::SUCCESS),
             Ok(Reply::Data(parts)) => replies.data(command, parts),
@@ -74,15 +80,9 @@ impl Queue for IoQueue {
             Err(IoError::NoSpace) => replies.complete(command, Status::CAPACITY_EXCEEDED),
             Err(IoError::Unreadable) => replies.complete(command, Status::UNREADABLE),
             Err(IoError::InDoubt) => replies.complete(command, Status::INTERNAL_ERROR),
-            Err(IoError::Closed | IoError::Cancelled | IoError::ClaimAgain) if writes => {
-                self.association.hold(replies, command)
-            }
             Err(IoError::Closed | IoError::Cancelled | IoError::ClaimAgain | IoError::Fenced) => {
                 self.session.peer.disconnect()
             }
-        }
-        if writes {
-            self.association.end_write();
         }
     }
 
@@ -107,7 +107,9 @@ impl Queue for IoQueue {
     fn detach(&self) -> LocalBoxFuture<'_, Option<Join>> {
         let leaving = self.socket.detach();
         Box::pin(async {
-            leaving.await.map(|(stream, unread)| join(stream, unread, self.replies.dialect(), None))
+            leaving.await.map(|(stream, unread)| {
+                join(stream, unread, self.replies.dialect(), self.association.ledger.has_multipath(), None)
+            })
         })
     }
 }

@@ -78,17 +78,19 @@ impl<'a> Batch<'a> {
                 route.count_work(request);
                 session.group_write(volume, request, now, unanswered);
             }
-            _ => {
-                // The request may wait for long, and must keep no more memory than has been reserved for it.
-                let data = match request.data.len() {
-                    ..=SHARING_WRITE_BYTES => Bytes::copy_from_slice(&request.data),
-                    _ => request.data.clone(),
-                };
-                route.host.spawn(unanswered.execute(Request { data, ..*request }));
-            }
+            _ => route.host.spawn(unanswered.execute(with_own_data(request))),
         }
         Ok(())
     }
+}
+
+/// A request that may wait for long must keep no more memory than has been reserved for it.
+pub fn with_own_data(request: &Request) -> Request {
+    let data = match request.data.len() {
+        ..=SHARING_WRITE_BYTES => Bytes::copy_from_slice(&request.data),
+        _ => request.data.clone(),
+    };
+    Request { data, ..*request }
 }
 
 impl Unanswered {
@@ -125,7 +127,7 @@ impl Unanswered {
 }
 
 impl Session {
-    fn answer(
+    pub fn answer(
         &self,
         queue: &dyn Queue,
         ticket: Ticket,

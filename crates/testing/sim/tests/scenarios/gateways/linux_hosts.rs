@@ -64,7 +64,6 @@ fn under_a_cap_a_large_read_gets_its_turn_beside_a_queue_of_small_ones() {
 
 /// The second case has more than the session has room for.
 #[test]
-#[should_panic(expected = "tear the path down")]
 fn reads_go_on_without_controllers_however_long_writes_wait() {
     for (seed, (writes, bytes)) in (0..).zip([(1, 4 * KIB), (500, 256 * KIB)]) {
         let (cluster, _, uris) = attached(seed, false);
@@ -89,8 +88,45 @@ fn reads_go_on_without_controllers_however_long_writes_wait() {
     }
 }
 
+// P64: each time that it was sent back would use up one of its five retries.
 #[test]
-#[should_panic(expected = "tear the path down")]
+#[should_panic(expected = "Linux would tear the path down")]
+fn a_waiting_write_does_not_cost_a_host_without_multipath_its_path() {
+    let (cluster, _, uris) = attached(0, false);
+    let path = connect(&cluster, &uris[0], Options { has_multipath: false, ..Options::default() });
+    cluster.world.run_for(10 * SECOND);
+    cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).crash());
+    cluster.wait("a write", insist(&cluster, || path.write(0, filled(7, 4 * KIB))));
+}
+
+#[test]
+fn a_write_that_has_been_sent_back_does_not_land_on_later_ones_of_either_path() {
+    for (seed, nth) in (0..8).map(|seed| (seed, seed as usize % 2)) {
+        let (cluster, _, uris) = attached(seed, seed >= 4);
+        let paths = [0, 1].map(|nth| connect(&cluster, &uris[nth], Options::default()));
+        cluster.wait("a read", paths[0].read(0, 4 * KIB)).unwrap();
+        cluster.world.run_for(10 * SECOND);
+        crate::cut_off(&cluster, Gateway(0));
+        cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).pause());
+        let first = within(&cluster, 30 * SECOND, paths[0].write(0, filled(1, 4 * KIB)));
+        assert_eq!(first, Err(HostError::Failed(Status::PATH_ERROR)));
+        let later = async {
+            for byte in [1, 2] {
+                insist(&cluster, || paths[nth].write(0, filled(byte, 4 * KIB))).await;
+            }
+        };
+        match nth {
+            0 => cluster.heal(),
+            _ => cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).resume()),
+        }
+        cluster.wait("later writes", later);
+        cluster.heal();
+        cluster.world.run_for(20 * SECOND);
+        assert_eq!(cluster.wait("a read", paths[nth].read(0, 4 * KIB)), Ok(filled(2, 4 * KIB)));
+    }
+}
+
+#[test]
 fn no_command_times_out_behind_a_backlog_that_a_cap_takes_minutes_to_serve() {
     for max_capsule_bytes in [8 << 10, usize::MAX] {
         let (cluster, _, uris) = attached(0, false);
@@ -104,7 +140,6 @@ fn no_command_times_out_behind_a_backlog_that_a_cap_takes_minutes_to_serve() {
 }
 
 #[test]
-#[should_panic(expected = "tear the path down")]
 fn discards_of_many_ranges_end_one_after_another_under_a_cap() {
     let (cluster, _, uris) = attached(0, false);
     cap(&cluster, 100);
@@ -114,7 +149,6 @@ fn discards_of_many_ranges_end_one_after_another_under_a_cap() {
 }
 
 #[test]
-#[should_panic(expected = "seed 0")]
 fn hosts_without_multipath_that_overwrite_each_others_blocks_use_up_no_retries() {
     for seed in 0..4 {
         let (cluster, volume, _) = attached(seed, true);

@@ -1,0 +1,27 @@
+# One waiting write ended a Linux host's reads
+
+An independent test of the protocols found this at 4c34823a. With the controller away, a first write waited, as it must. After 30 s Linux tore the path down, 30 s later the standby too, and it could not connect again.
+A backlog under a cap, or 24 discards of 255 ranges, reached that time-out with no fault.
+
+**Cause.** A gateway let a command wait without limit.
+
+**What Linux does,** by the sources of 6.1. `nvme_tcp_timeout` ends the whole controller. With multipath, `nvme_failover_req` makes a new request of one that got a path error, with new time and new retries. Only such a host reads the log of path states, which is how a gateway knows it.
+
+**Fix.** `front/nvme/ledger.rs` has every command that is owed, and sends it back before it is 30 s old:
+
+| The command | What happens |
+|---|---|
+| Has begun, and is 25 s old | It is sent back, and goes on as an orphan. No write begins on that path until the orphaned writes have ended, and reads may use their room. The repeat of an orphaned read is held |
+| Is held | It is sent back after 25 s, or when what it was held for is over |
+| Lies in a socket, behind one that lacks room | Once a queue has been behind for 12 s, it is read to its end, its data is dropped, and all is sent back |
+
+Under a cap, discards of several ranges also go one after another. A command that has begun is left to time out if the volume has no cap, a controller answers and there is a standby, since that is how a host escapes a fault that its gateway has not noticed.
+
+**Rejected.** To cancel a write that has begun needs every wait to notice that, and a reopening afterwards, which needs a controller. To raise `nvme_core.io_timeout` leaves the defaults wrong. To call the path inaccessible stops its reads.
+
+**Cost.** Each command has an entry in a map. A backlog of over 12 s crosses the network again every 12 s. A single command that always needs 25 to 30 s, under a tiny cap, used to end and now never does, like a longer one. Linux does not repeat a read-ahead that is sent back, and logs it.
+
+**What is left.** A host without multipath counts each path error as one of five retries, so it would get EIO after 150 s. It is left to time out, and its reads stop until it can connect again.
+
+**Tests,** in the simulator's `gateways::linux_hosts`: `reads_go_on_without_controllers_however_long_writes_wait`, `no_command_times_out_behind_a_backlog_that_a_cap_takes_minutes_to_serve`,
+`discards_of_many_ranges_end_one_after_another_under_a_cap` and `a_write_that_has_been_sent_back_does_not_land_on_later_ones_of_either_path`. `a_waiting_write_does_not_cost_a_host_without_multipath_its_path` is expected to fail.
