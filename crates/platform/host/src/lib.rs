@@ -102,6 +102,9 @@ pub trait Platform: net::Network {
     /// Says that a message is expected by `until`, so that polling for it is better than sleeping.
     fn stay_awake_until(&self, _until: Instant) {}
 
+    /// A number that changes whenever the executor takes up a task, and never while one runs.
+    fn step(&self) -> u64;
+
     /// Wakes a task that has more to do, but only once the messages and timers that are waiting have been seen to.
     fn yield_to_io(&self, task: &Waker) {
         task.wake_by_ref();
@@ -208,12 +211,25 @@ impl Host {
 
     /// Lets the messages and timers that are waiting go first. Long background work calls it between its steps.
     pub async fn yield_now(&self) {
-        wait_once(|task| self.yield_to_io(task)).await
+        self.wait_once(|task| self.yield_to_io(task)).await
     }
 
     /// Waits until this thread has time for new work, or until something else wakes the task.
     pub async fn caught_up(&self) {
-        wait_once(|task| self.wake_when_caught_up(task)).await
+        self.wait_once(|task| self.wake_when_caught_up(task)).await
+    }
+
+    /// Returns to the executor, however often it is polled before that. `arrange` must see to it that the task is woken.
+    async fn wait_once(&self, arrange: impl Fn(&Waker)) {
+        let began = self.step();
+        poll_fn(|cx| {
+            if self.step() != began {
+                return Poll::Ready(());
+            }
+            arrange(cx.waker());
+            Poll::Pending
+        })
+        .await
     }
 
     /// Waits for a device on behalf of many requests. Meanwhile the thread takes no long pause, which would delay them all.
@@ -242,17 +258,4 @@ impl Deref for Host {
     fn deref(&self) -> &Self::Target {
         &*self.platform
     }
-}
-
-/// Returns to the executor once, after calling `arrange`, which must see to it that the task is woken.
-async fn wait_once(arrange: impl FnOnce(&Waker)) {
-    let mut arrange = Some(arrange);
-    poll_fn(|cx| match arrange.take() {
-        Some(arrange) => {
-            arrange(cx.waker());
-            Poll::Pending
-        }
-        None => Poll::Ready(()),
-    })
-    .await
 }

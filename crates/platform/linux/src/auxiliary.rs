@@ -1,5 +1,5 @@
 //! Runs Tokio on a thread beside the event loops, for all that is seldom done: connecting, accepting, signals and the
-//! etcd client. Its blocking pool lends threads to the loops' [crews](crate::crew).
+//! etcd client. Its [pool](crate::pool) lends threads to the loops' [crews](crate::crew).
 
 use std::io;
 
@@ -21,6 +21,7 @@ pub fn with_runtime<T>(work: impl FnOnce() -> T) -> io::Result<T> {
             .name("auxiliary".into())
             .spawn_scoped(scope, || runtime.block_on(stopped))?;
         let _entered = runtime.enter();
+        let _kept_alive = crate::pool::keep_alive();
         Ok(work())
     })
 }

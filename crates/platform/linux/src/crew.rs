@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use crate::clock;
+use crate::{clock, pool};
 
 /// A thread goes back to the pool after it has slept for this long.
 const KEPT_FOR: Duration = Duration::from_millis(50);
@@ -64,7 +64,7 @@ impl Crew {
             Some(sleeper) => sleeper.unpark(),
             None => {
                 let crew = self.clone();
-                tokio::task::spawn_blocking(move || crew.work());
+                pool::run(move || crew.work());
             }
         }
     }
@@ -110,6 +110,9 @@ impl Crew {
                 return Some(job);
             }
             state.looking -= 1;
+            if pool::is_short_of_threads() {
+                return None;
+            }
             let me = thread::current();
             state.asleep.push(me.clone());
             drop(state);

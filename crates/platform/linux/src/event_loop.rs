@@ -51,6 +51,8 @@ pub struct EventLoop {
     pub awake_until: Cell<Instant>,
     /// The total time that all turns have taken, by the wall clock.
     pub working_time: Cell<Duration>,
+    /// How often a task has been taken up.
+    pub step: Cell<u64>,
 }
 
 /// Lets the calling thread's loop give up [preemption](crate::preemption) while it serves many streams, and
@@ -79,6 +81,7 @@ impl EventLoop {
             polling: RefCell::default(),
             awake_until,
             working_time,
+            step: Cell::new(0),
         });
         CURRENT.set(Rc::downgrade(&events));
         Ok(events)
@@ -108,6 +111,7 @@ impl EventLoop {
         let (mut reviewed_at, mut relief) = (Instant::default(), Relief::default());
         loop {
             for (task, polls) in std::iter::from_fn(wake::next_ready).zip(1..) {
+                self.step.update(|step| step + 1);
                 let waker = wake::waker(self.mailbox.owner, task);
                 let cx = &mut Context::from_waker(&waker);
                 if task != main_id {

@@ -102,6 +102,10 @@ impl Platform for Secured {
         self.plain.stay_awake_until(until);
     }
 
+    fn step(&self) -> u64 {
+        self.plain.step()
+    }
+
     fn yield_to_io(&self, task: &Waker) {
         self.plain.yield_to_io(task);
     }

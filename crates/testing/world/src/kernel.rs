@@ -47,6 +47,8 @@ pub struct Kernel {
     /// Every group that is running and has a task ready, once.
     runnable: RefCell<Vec<Rc<Group>>>,
     polling: RefCell<Option<Rc<Group>>>,
+    /// How often a task has been taken up.
+    pub step: Cell<u64>,
     ended: Cell<bool>,
 }
 
@@ -131,6 +133,7 @@ impl Kernel {
             woken: Arc::default(),
             runnable: RefCell::default(),
             polling: RefCell::default(),
+            step: Cell::new(0),
             ended: Cell::default(),
         }
     }
@@ -221,6 +224,7 @@ impl Kernel {
         loop {
             let mut is_busy = true;
             for _ in 0..POLLS_PER_TICK {
+                self.step.update(|step| step + 1);
                 if task_waker.is_woken.load(Relaxed)
                     && task_waker.is_woken.swap(false, Relaxed)
                     && let Poll::Ready(done) = work.as_mut().poll(&mut Context::from_waker(&waker))

@@ -158,6 +158,10 @@ impl Platform for Thread {
         Ok(())
     }
 
+    fn step(&self) -> u64 {
+        self.process.kernel.step.get()
+    }
+
     fn cores(&self) -> usize {
         self.process.kernel.conditions.borrow().cores
     }

@@ -215,6 +215,6 @@ impl BlockDevice for RealDevice {
 fn in_pool<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> impl Future<Output = io::Result<T>> {
-    let running = tokio::task::spawn_blocking(work);
+    let running = crate::pool::run(work);
     async { running.await? }
 }

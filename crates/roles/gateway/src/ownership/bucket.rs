@@ -19,6 +19,11 @@ impl Bucket {
         Self { full_at: now + LEAST_DEPTH + burst.saturating_sub(saved) }
     }
 
+    /// Keeps what has been used of a `burst`, and drops the debt beyond it, which was reckoned at another rate.
+    pub fn without_debt(self, now: Instant, burst: Duration) -> Self {
+        Self { full_at: self.full_at.min(Self::holding(now, burst, Duration::ZERO).full_at) }
+    }
+
     /// Returns how long it is until the bucket has any tokens.
     pub fn pause(self, now: Instant, burst: Duration) -> Duration {
         (self.full_at - now).saturating_sub(LEAST_DEPTH + burst)

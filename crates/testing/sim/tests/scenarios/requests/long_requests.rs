@@ -1,11 +1,12 @@
 //! One request for a large range must not hold up its volume or its gateway. Times are virtual.
 
 use std::cell::Cell;
-use std::num::NonZeroU64;
+use std::num::{NonZero, NonZeroU64};
 use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::size::MIB;
 use weir_host::Host;
 use weir_nbd::Client;
@@ -295,4 +296,49 @@ fn a_takeover_does_not_replay_many_gibibytes_of_trims_in_one_step() {
         let trims = longest_step_of_a_takeover(seed) / 4;
         assert!(trims < 128, "about {trims} trims are replayed in one step");
     }
+}
+
+#[test]
+fn a_change_of_a_cap_does_not_refill_its_burst() {
+    let cluster = Cluster::new(1, Shape { throttle: false, ..Shape::roomy(4) });
+    replicated(&cluster, 2, 8);
+    let client = plain_client(&cluster, 0, "disk");
+    let answered_under = |ops| {
+        let caps = Caps {
+            burst_seconds: Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, NonZero::new(10).unwrap()),
+            ..Caps::new(NonZero::new(ops), None)
+        };
+        cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+        let (began, mut answered) = (cluster.world.elapsed(), 0);
+        while cluster.world.elapsed() < began + 2 * SECOND {
+            cluster.wait("a read", client.read(0, 4096)).unwrap();
+            answered += 1;
+        }
+        answered
+    };
+    answered_under(50);
+    cluster.world.run_for(10 * SECOND);
+    assert!(answered_under(50) > 500, "the burst is there after a rest");
+    let answered = answered_under(40);
+    assert!((70..=110).contains(&answered), "a cap of 40 lets through {answered} reads in 2 s");
+}
+
+#[test]
+fn a_long_trim_of_holes_lets_other_tasks_run_after_each_gibibyte() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    replicated(&cluster, 2, 8);
+    cluster.ask(&GrowVolume { name: "disk".into(), size_bytes: 4 << 30, seen: Default::default() }).unwrap();
+    let (client, polls) = (plain_client(&cluster, 0, "disk"), Rc::new(Cell::new(0)));
+    let (counted, gateway) = (polls.clone(), Gateway(0).to_string());
+    cluster.world.after_each_poll(move |process| counted.update(|it| it + u32::from(process == gateway)));
+    let fewest_polls = |bytes| {
+        let trim = |_| {
+            polls.set(0);
+            cluster.wait("a trim", client.trim(0, bytes)).unwrap();
+            polls.get()
+        };
+        (0..20).map(trim).min().unwrap()
+    };
+    let (short, long) = (fewest_polls(1 << 30), fewest_polls(3 << 30));
+    assert!(long >= short + 2, "3 GiB take {long} steps, and 1 GiB takes {short}");
 }
