@@ -397,3 +397,8 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-credit-strands-space](bug-credit-strands-space.md): writes on credit took twice their size of the free space
 - [bug-maintenance-of-recorders](bug-maintenance-of-recorders.md): maintenance was accepted for nodes without which nothing could be saved
 - [cost-of-the-fixes](cost-of-the-fixes.md): the main job on 0.3.0 and on the fixes since, in turn
+- [bug-yield-that-did-not](bug-yield-that-did-not.md): one huge discard stopped every volume of its thread
+- [bug-trims-slow-a-takeover](bug-trims-slow-a-takeover.md): after scattered trims, a takeover took up to 20 s
+- [bug-thread-limit](bug-thread-limit.md): a gateway that could not start a thread panicked
+- [bug-arranging-stops-writes](bug-arranging-stops-writes.md): a round of arranging kept checkpoints, and so writes, waiting
+- [bug-cap-refills-burst](bug-cap-refills-burst.md): a change of a cap refilled its burst

@@ -136,7 +136,7 @@ impl Cleaner {
     }
 
     async fn arrange(&self, leaves: &[(u64, Spread)]) -> Result<(), Stop> {
-        let _permit = self.wait_for_permit(RUN_SLOTS).await?.ok_or(Stop::Failed)?;
+        let _permit = self.wait_for_permit(RUN_SLOTS).await?;
         let leaves = Vec::from_iter(leaves.iter().map(|&(leaf, _)| leaf));
         let mut movable = self.unless_cut(self.movable_blocks_of(&leaves)).await??;
         movable.retain(|blocks| spread_of(blocks).is_some());

@@ -3,13 +3,14 @@
 //! Until the commit, the last checkpoint is the one that counts, and all that it needs is still there.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::future::{Either, select};
-use futures::{StreamExt, stream};
+use futures::future::{Either, join, select};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Mutex, MutexGuard};
 use weir_core::compat::Added;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
@@ -33,6 +34,8 @@ use crate::wakeup::Wakeup;
 
 /// This bounds what the next owner has to replay, at 64 MiB.
 const MAX_UNSAVED_RECORDS: u32 = 16384;
+/// A replayed trim needs its leaf, whose read counts as this many records. A thousand of them take about a second.
+const RECORDS_PER_TRIMMED_LEAF: u32 = 16;
 /// A volume may always have this many changed pages, or a checkpoint would be for a handful of writes.
 pub const FREE_CHANGED_PAGES: usize = 128;
 /// Pages are stored this many at a time, which is up to 1 MiB. Clients' writes go into the log in between.
@@ -80,6 +83,8 @@ pub struct Checkpointer {
     /// How many checkpoints have begun and not been committed. One that fails or is cancelled counts for good.
     unfinished: Cell<u32>,
     unsaved_records: Cell<u32>,
+    /// The leaves in which the unsaved trims begin.
+    trimmed_leaves: RefCell<BTreeSet<u64>>,
 }
 
 impl Checkpointer {
@@ -114,6 +119,7 @@ impl Checkpointer {
             is_requested: Cell::new(false),
             unfinished: Cell::new(0),
             unsaved_records: Cell::new(0),
+            trimmed_leaves: RefCell::default(),
         }
     }
 
@@ -154,6 +160,14 @@ impl Checkpointer {
         }
     }
 
+    /// Counts the seek that the next owner would need for a trim that begins at this block.
+    pub fn note_trim(&self, first_block: u64) {
+        if !self.replay_would_be_long() && self.trimmed_leaves.borrow_mut().insert(first_block / page::FANOUT)
+        {
+            self.note_records(RECORDS_PER_TRIMMED_LEAF);
+        }
+    }
+
     pub fn has_unsaved_records(&self) -> bool {
         self.unsaved_records.get() > 0
     }
@@ -173,7 +187,7 @@ impl Checkpointer {
 
     /// Whether a checkpoint is due. On a large volume, each block that the cleaner moves changes another page, so
     /// their number counts too.
-    pub(super) fn is_due(&self) -> bool {
+    fn is_due(&self) -> bool {
         let changed = self.map.borrow().changed_pages();
         let was_requested = self.is_requested.get() && changed > 0 && !self.puts_off_requests();
         was_requested || self.replay_would_be_long() || self.would_be_long()
@@ -184,7 +198,29 @@ impl Checkpointer {
     }
 
     pub(super) async fn checkpoint_if_due(&self) -> Result<(), IoError> {
-        if self.is_due() { self.checkpoint().await } else { Ok(()) }
+        if !self.is_due() {
+            return Ok(());
+        }
+        let _lock = self.lock().await;
+        if self.is_due() { self.checkpoint_under_lock().await } else { Ok(()) }
+    }
+
+    /// Takes the checkpoints that become due during `work`, whatever that is waiting for. Writes wait for them.
+    pub(super) async fn keep_up_during<T>(
+        &self,
+        work: impl Future<Output = Result<T, IoError>>,
+    ) -> Result<T, IoError> {
+        let ended = Wakeup::default();
+        let checkpoints = async {
+            while let Either::Right(_) =
+                select(pin!(ended.woken()), pin!(self.wakeup.until(|| self.is_due()))).await
+            {
+                Box::pin(self.checkpoint_if_due()).await?;
+            }
+            Ok(())
+        };
+        let (outcome, kept_up) = join(work.inspect(|_| ended.wake()), checkpoints).await;
+        kept_up.and(outcome)
     }
 
     /// Takes a checkpoint. If this is cancelled the volume must be closed, because its map then treats pages as
@@ -276,6 +312,7 @@ impl Checkpointer {
         self.unfinished.update(|count| count + 1);
         let (image, keeping) = (self.map.borrow_mut().image(), self.ownership.limits.keeping());
         self.scatter.borrow_mut().note_checkpoint(self.unsaved_records.take().into());
+        self.trimmed_leaves.take();
         self.is_requested.set(false);
         self.scheduler.eased.raise();
         Begun { image, replay_from, keeping, deletable: self.deletable_before(replay_from) }

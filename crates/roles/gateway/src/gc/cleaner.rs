@@ -6,12 +6,11 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, join_all, select};
+use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use weir_core::compat::Added;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
@@ -192,7 +191,7 @@ impl Cleaner {
 
     async fn fill_extent(&self, victims: &[Candidate], most_slots: u32) -> Result<Filled, IoError> {
         let slots_to_come: u32 = victims.iter().map(Candidate::live_slots).sum();
-        let Some(_permit) = self.wait_for_permit(slots_to_come).await? else { return Ok(Filled::Nothing) };
+        let Ok(_permit) = self.wait_for_permit(slots_to_come).await else { return Ok(Filled::Nothing) };
         let age = victims
             .iter()
             .map(|victim| victim.age.mul_f64(f64::from(victim.live_slots()) / f64::from(slots_to_come)))
@@ -339,19 +338,10 @@ impl Cleaner {
         self.checkpointer.cut_priority.unless_cut(work).await.ok_or(Stop::Failed)
     }
 
-    /// Waits for the scheduler's permit to move so many slots. Returns `None` if a cut is waiting.
-    pub(super) async fn wait_for_permit(&self, slots: u32) -> Result<Option<Permit<'_>>, IoError> {
-        let checkpointer = &self.checkpointer;
+    /// Waits for the scheduler's permit to move so many slots.
+    pub(super) async fn wait_for_permit(&self, slots: u32) -> Result<Permit<'_>, Stop> {
         let cost = cost_of_output(slots);
-        let mut permit = pin!(self.scheduler.admit(scheduler::Class::Cleaning, cost, self.urgency()));
-        loop {
-            let is_due = pin!(checkpointer.wakeup.until(|| checkpointer.is_due()));
-            match self.unless_cut(select(&mut permit, is_due)).await {
-                Ok(Either::Left((permit, _))) => return Ok(Some(permit)),
-                Ok(Either::Right(_)) => checkpointer.checkpoint_if_due().await?,
-                Err(_) => return Ok(None),
-            }
-        }
+        self.unless_cut(self.scheduler.admit(scheduler::Class::Cleaning, cost, self.urgency())).await
     }
 
     async fn give_up_reading(&self, victim: ExtentNumber) -> Stop {

@@ -278,6 +278,11 @@ impl Collector {
         if self.is_review_wanted.take() {
             self.accounting.review().await?;
         }
+        self.checkpointer.keep_up_during(Box::pin(self.do_what_is_due())).await
+    }
+
+    /// The caller holds the lock for cleaning.
+    async fn do_what_is_due(&self) -> Result<Step, IoError> {
         if self.is_flattening_next.take()
             && self.ownership.limits.is_flattening()
             && matches!(Box::pin(self.copy_out(self.most_slots())).await?, Step::Done | Step::DoneOptional)

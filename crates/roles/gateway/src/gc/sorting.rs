@@ -51,7 +51,7 @@ impl Collector {
             let blocks = self.cleaner.unless_cut(self.blocks_to_sort()).await??;
             if !blocks.is_empty() {
                 tracing::debug!(volume = self.ownership.info.name, blocks = blocks.len(), "sorting");
-                let _permit = self.cleaner.wait_for_permit(RUN_SLOTS).await?.ok_or(Stop::Failed)?;
+                let _permit = self.cleaner.wait_for_permit(RUN_SLOTS).await?;
                 self.cleaner.move_in_order(&blocks, Cleaner::may_sort).await?;
             }
             Ok(!blocks.is_empty())

@@ -274,6 +274,7 @@ impl Volume {
     pub(super) fn unmap(&self, blocks: &Range<u64>) {
         self.map.borrow_mut().partial_mut().forget(blocks);
         let mapped = self.map.borrow().mapped_among(blocks);
+        self.checkpointer.note_trim(blocks.start);
         self.checkpointer.note_records((mapped.len() / TRIMMED_BLOCKS_PER_RECORD) as u32);
         for block in mapped {
             let old = self.map.borrow_mut().set(block, None);

@@ -1,13 +1,17 @@
 //! Blocks that overwrites have scattered are put back in order, whatever happens meanwhile.
 
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures::future::abortable;
+use futures::{FutureExt, StreamExt, stream};
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Guest, Shape, Snapshot, Volume};
+use weir_wire::admin::GrowVolume;
 
-use crate::{MILLISECOND, SECOND};
+use crate::{MILLISECOND, SECOND, plain_client, replicated};
 
 const BLOCKS: u32 = 20 * 256;
 const VOLUME_BYTES: u64 = BLOCKS as u64 * BLOCK_BYTES as u64;
@@ -25,6 +29,15 @@ fn cluster_with_a_filled_volume(seed: u64, max_extent_slots: u32) -> (Cluster, R
 fn scatter(guest: &Guest, one_in: u32) {
     let firsts = (0..BLOCKS / 4 / one_in).map(|turn| turn * 499 % (BLOCKS / 4) * 4);
     firsts.for_each(|first| guest.write(first..first + 4));
+}
+
+fn wait_for_arranging(cluster: &Cluster) {
+    let opened = cluster.status().counters.extents_opened;
+    let has_begun = |_| {
+        cluster.world.run_for(10 * MILLISECOND);
+        cluster.status().counters.extents_opened > opened
+    };
+    assert!((0..1000).any(has_begun));
 }
 
 fn runs_per_mib(cluster: &Cluster, volume: &Volume) -> u64 {
@@ -84,12 +97,7 @@ fn writes_trims_snapshots_and_crashes_at_any_step_of_arranging_lose_and_revive_n
         scatter(&guest, 1);
         cluster.delete_snapshot(&cluster.snapshot(&volume, "for-its-checkpoint"));
         cluster.world.run_for(9 * SECOND);
-        let opened = cluster.status().counters.extents_opened;
-        let has_begun = |_| {
-            cluster.world.run_for(10 * MILLISECOND);
-            cluster.status().counters.extents_opened > opened
-        };
-        assert!((0..1000).any(has_begun));
+        wait_for_arranging(&cluster);
         cluster.world.run_for(step * 50 * MILLISECOND);
         interrupted += u32::from(runs_per_mib(&cluster, &volume) > 1);
         for first in (0..BLOCKS).step_by(500) {
@@ -106,6 +114,42 @@ fn writes_trims_snapshots_and_crashes_at_any_step_of_arranging_lose_and_revive_n
         cluster.attach(&volume, 1).verify(0..BLOCKS);
     }
     assert!(interrupted >= 3, "only {interrupted} steps fell within the round");
+}
+
+#[test]
+fn writes_that_need_a_checkpoint_do_not_wait_for_the_reads_of_arranging() {
+    let shape = Shape {
+        max_extent_slots: 8192,
+        flash_bytes: 32 << 20,
+        gateways: 1,
+        ..Shape::of_mebibytes(&[2048; 4])
+    };
+    let (cluster, blocks) = (Cluster::new(1, shape), 1 << 15);
+    replicated(&cluster, 2, 8);
+    cluster.ask(&GrowVolume { name: "disk".into(), size_bytes: 64 << 30, seen: Default::default() }).unwrap();
+    let (client, host) = (Rc::new(plain_client(&cluster, 0, "disk")), cluster.world.host());
+    let write = |block: u64| client.write(block * 4096, vec![1; 4096].into());
+    let scattered = stream::iter(0..blocks).map(|nth| write(nth * 7919 % blocks));
+    cluster.world.block_on(scattered.buffer_unordered(64).for_each(async |done| done.unwrap()));
+    cluster.world.run_for(5 * SECOND);
+    wait_for_arranging(&cluster);
+
+    // Reads leave background work little of the spindles.
+    let reader = client.clone();
+    let reads = stream::iter(0..).map(move |nth| reader.read(nth * 4001 % blocks * 4096, 4096));
+    let (reads, reading) = abortable(reads.buffer_unordered(8).for_each(async |read| drop(read.unwrap())));
+    host.spawn(reads.map(drop));
+    let mut longest = Duration::ZERO;
+    for leaf in 1000..3000 {
+        let began = host.now();
+        cluster.wait("a write", write(leaf * 256)).unwrap();
+        longest = longest.max(host.now() - began);
+    }
+    assert!(longest < SECOND, "a write has waited for {longest:?}");
+    assert_eq!(cluster.status().counters.cleaned_bytes, 0, "the round ended too soon to show anything");
+    reading.abort();
+    cluster.world.run_for(120 * SECOND);
+    assert!(cluster.status().counters.cleaned_bytes >= blocks * 4096 / 2);
 }
 
 const ZONE_BLOCKS: u32 = 8192;

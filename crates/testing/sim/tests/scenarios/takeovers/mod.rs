@@ -12,4 +12,5 @@ mod outage_reads;
 mod outage_writes;
 mod ownership;
 mod restarts;
+mod short_tails;
 mod waits;
