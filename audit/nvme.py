@@ -98,7 +98,7 @@ class Path(Connection):
     ) -> None:
         self.queues: list[Queue] = []
         self.tasks: list[asyncio.Task[None]] = []
-        host, controller = uuid.uuid4(), 0xFFFF
+        host, controller = uuid.uuid5(uuid.NAMESPACE_URL, export), 0xFFFF
         names = f"nqn.2027-01.weir:{export.rpartition('/')[2]}", f"nqn.2014-08.org.nvmexpress:uuid:{host}"
         for number, (entries, keep_alive_ms) in enumerate([(32, 15_000), (128, 0)]):
             queue = Queue(*await asyncio.open_connection(*address, local_addr=(source, 0), limit=1 << 20))

@@ -4,10 +4,16 @@ An independent test of the known issues showed this at 4c34823a. Two hosts on on
 
 **Cause.** Status counts the clients that are disconnected for trying to write. An NVMe session is reopened in place instead, which is also what one host's change of path causes, so that was not counted.
 
-**Fix.** A gateway remembers the NQN of the host that last became each attachment's writer. It counts turns once a session that has written takes the writing back from another host. A single change is a VM that has moved.
+**A first fix only warned,** and only of hosts at one gateway. It has been removed.
 
-**What is left.** Hosts that write through different gateways, or that have the same NQN, look like one host with two paths. To tell the former apart, a claim would have to carry the NQN, which is a new format.
+**Fix.** Before an NVMe session claims under a new fencing token, its gateway calls `FindRivalHost`. The controller asks the attachment's gateways who has the token of the last claim, which is durable. If that is a host with another NQN, the session's writes fail with a reservation conflict for as long as it lasts.
+A claim between the question and the session's own makes the latter fail, as it always did, so the rules of claims and their model are unchanged. The NQN travels in the client's name, since a list of clients has no other room for it.
 
-**Cost.** A claim copies the host's name.
+Three other rules were rejected. To let the newer host win would take a running guest's disk. To hold the second host's writes until the first has gone would apply them to a file system that has changed since it was read.
+To bind an attachment to its first host for good is the only complete rule, but the record has no room for the NQN in version 10.
 
-**Test.** `writers::fences::status_warns_of_nvme_hosts_that_take_turns_and_not_of_one_that_follows_another`, in the simulator.
+**What is left.** A second host gets in while the first is between connections, or while its gateway takes over 0.9 s to answer. The first is then the one that is refused. Hosts with the same NQN are one host, as NVMe defines it. Under a leader of an earlier release nothing is refused.
+
+**Cost.** A change of path takes one call and one poll more, or up to 0.9 s if one of the attachment's gateways has just died. A migration whose two hosts share an attachment no longer works.
+
+**Test.** `writers::fences::a_second_nvme_host_on_an_attachment_writes_only_if_it_comes_after_the_first_has_gone`, in the simulator. The test after it shows what is left, and is expected to fail.

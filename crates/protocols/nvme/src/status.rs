@@ -37,6 +37,7 @@ statuses! {
     DAMAGED_IN_TRANSIT = 0x22, "the data does not match its digest";
     OUT_OF_RANGE = DO_NOT_RETRY | 0x80, "the command reaches past the end of the namespace";
     CAPACITY_EXCEEDED = DO_NOT_RETRY | 0x81, "there is no space";
+    RESERVATION_CONFLICT = DO_NOT_RETRY | 0x83, "another host is writing";
     TOO_MANY_EVENT_REQUESTS = DO_NOT_RETRY | 0x105, "another request for an event is outstanding";
     INVALID_LOG = DO_NOT_RETRY | 0x109, "there is no such log";
     UNSUPPORTED_FORMAT = DO_NOT_RETRY | 0x180, "the format of the Connect command is unknown";

@@ -51,6 +51,8 @@ pub struct Controllers {
     preferred: Cell<usize>,
     quiet_until: Cell<Instant>,
     outage: Outage,
+    /// A controller that lacks a call closes the connection, so recent calls have connections of their own.
+    for_recent_calls: RefCell<Option<Rc<Controllers>>>,
 }
 
 struct Controller {
@@ -68,6 +70,10 @@ struct Miss {
 }
 
 impl Controller {
+    fn new(link: Link) -> Self {
+        Self { link, last_miss: Cell::default(), last_error: RefCell::default() }
+    }
+
     fn is_slow(&self) -> bool {
         // A new connection counts from zero.
         self.last_miss.get().is_some_and(|miss| ![0, miss.times_heard].contains(&self.link.times_heard()))
@@ -99,9 +105,12 @@ impl Controller {
 
 impl Controllers {
     pub fn new(host: &Host, addresses: &[String]) -> Self {
-        let controllers = RefCell::new(Self::link_to(host, addresses));
-        let (preferred, quiet_until, outage) = Default::default();
-        Self { host: host.clone(), controllers, preferred, quiet_until, outage }
+        Self::of(host, Self::link_to(host, addresses))
+    }
+
+    fn of(host: &Host, all: Rc<[Controller]>) -> Self {
+        let (preferred, quiet_until, outage, for_recent_calls) = Default::default();
+        Self { host: host.clone(), controllers: all.into(), preferred, quiet_until, outage, for_recent_calls }
     }
 
     /// Returns what each address has said, if the last call has failed.
@@ -125,6 +134,7 @@ impl Controllers {
     /// Sends all further attempts, including those of calls that are under way, to other addresses. They may have any store.
     pub fn readdress(&self, addresses: &[String]) {
         self.controllers.replace(Self::link_to(&self.host, addresses));
+        self.for_recent_calls.take();
     }
 
     pub fn addresses(&self) -> Vec<String> {
@@ -141,8 +151,7 @@ impl Controllers {
         let relays = Relays::new(Role::Controller, move || all.clone());
         let controller = |address: &String| {
             let link = Link::new(host, address);
-            let link = if addresses.len() > 1 { link.with_relays(relays.clone()) } else { link };
-            Controller { link, last_miss: Cell::default(), last_error: RefCell::default() }
+            Controller::new(if addresses.len() > 1 { link.with_relays(relays.clone()) } else { link })
         };
         addresses.iter().map(controller).collect()
     }
@@ -150,6 +159,7 @@ impl Controllers {
     /// From now on, a controller of any other store answers as one that is not active.
     pub fn keep_to_cell_of(&self, store: StoreId) {
         self.all().iter().for_each(|controller| controller.link.keep_to_cell_of(store));
+        self.for_recent_calls.borrow().iter().for_each(|apart| apart.keep_to_cell_of(store));
     }
 
     /// Has the next call go to another controller. The one that has just refused the caller's store may belong to
@@ -161,6 +171,7 @@ impl Controllers {
     /// See [`Link::close_if_idle`].
     pub fn close_idle_links(&self) {
         self.all().iter().for_each(|controller| controller.link.close_if_idle());
+        self.for_recent_calls.borrow().iter().for_each(|apart| apart.close_idle_links());
     }
 
     /// Asks until a controller answers, however long that takes. The call may take effect more than once.
@@ -171,6 +182,30 @@ impl Controllers {
                 Err(unreachable) if unreachable.is_mismatch => self.host.sleep(PAUSE_AFTER_MISMATCH).await,
                 Err(_) => self.host.sleep(PAUSE_BETWEEN_ROUNDS).await,
             }
+        }
+    }
+
+    /// Works like [`Self::call`] for a call that an earlier release lacks. Returns `None` if the leader may be of one.
+    pub async fn call_if_known<C: Call<Reply = Result<T, NotActive>>, T>(&self, call: &C) -> Option<T> {
+        loop {
+            let copy = || self.all().iter().map(|it| Controller::new(it.link.another())).collect();
+            let apart = self
+                .for_recent_calls
+                .borrow_mut()
+                .get_or_insert_with(|| Self::of(&self.host, copy()).into())
+                .clone();
+            apart.preferred.set(self.preferred.get());
+            let mut is_lacked = false;
+            for _ in apart.all().iter() {
+                match apart.try_once(call, ATTEMPT).await {
+                    Ok(reply) => return Some(reply),
+                    Err(why) => is_lacked |= why.lacks_call,
+                }
+            }
+            if is_lacked {
+                return None;
+            }
+            self.host.sleep(PAUSE_BETWEEN_ROUNDS).await;
         }
     }
 
@@ -251,7 +286,7 @@ impl Controllers {
             }
         };
         self.note_failure(&all, asked, &why);
-        if (is_mismatch || is_rejected) && self.host.now() >= self.quiet_until.get() {
+        if (is_mismatch || is_rejected && !lacks_call) && self.host.now() >= self.quiet_until.get() {
             self.quiet_until.set(self.host.now() + MISMATCH_LOGGED_EVERY);
             tracing::error!(
                 controller = link.address(),

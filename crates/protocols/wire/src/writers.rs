@@ -280,6 +280,9 @@ pub enum WriteRefusal {
 }
 
 impl WriteRefusal {
+    /// An NVMe host is reported with this only if another host is writing through its attachment.
+    pub const OF_SECOND_HOST: Self = Self::Overwrites(Gate::ALWAYS);
+
     /// The reason of [`Self::Overwrites`], which also has to be given before that variant can be sent.
     pub const OVERWRITES: &str = "another connection may have written the same bytes since this one was opened. If clients \
         are meant to overwrite each other's blocks, give each a `reconnect-delay`, and a URI of its own with `weir volume attach`";
@@ -318,6 +321,17 @@ pub struct OpenClient {
     pub open_for: Option<Duration>,
     /// The attachment that it has opened, or `None` for the plain URI.
     pub attachment: Added<10, Option<AttachmentId>>,
+}
+
+const NVME_HOST: &str = "the NVMe host ";
+
+/// The name of a client that is an NVMe host begins with this.
+pub fn name_of_nvme_host(nqn: &str) -> String {
+    format!("{NVME_HOST}{nqn:?}")
+}
+
+pub fn is_nvme_host(client_name: &str) -> bool {
+    client_name.starts_with(NVME_HOST)
 }
 
 /// Which clients are to be disconnected.

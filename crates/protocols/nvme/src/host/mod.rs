@@ -85,6 +85,8 @@ pub struct Options {
     pub key: Option<NvmeKey>,
     /// A host with multipath asks for its path's state when it connects, and sends a command again as often as it is told to.
     pub has_multipath: bool,
+    /// Controllers with the same one are paths of one host.
+    pub host_nqn: &'static str,
 }
 
 impl Default for Options {
@@ -96,6 +98,7 @@ impl Default for Options {
             keep_alive: Duration::from_secs(5),
             key: None,
             has_multipath: true,
+            host_nqn: "nqn.2027-01.weir:host",
         }
     }
 }
@@ -132,8 +135,8 @@ impl Controller {
         let (shared, commands_sent, tasks) = Default::default();
         let mut new =
             Self { shared, id: connect::ANY_CONTROLLER, max_transfer_bytes: 0, commands_sent, tasks };
-        let (name, identity) = identity(host, nqn)?;
-        let key = options.key.map(|configured| host_key(&configured, &name, nqn));
+        let identity = identity(host, options.host_nqn, nqn)?;
+        let key = options.key.map(|configured| host_key(&configured, options.host_nqn, nqn));
         let dial = async || match &key {
             Some(key) => weir_tls::psk::call(dial().await?, key).await,
             None => dial().await,
@@ -342,17 +345,16 @@ impl Shared {
     }
 }
 
-/// Makes a name up for the host. Returns that, and the data of a Connect command.
-fn identity(host: &Host, nqn: &str) -> Result<(String, Vec<u8>), HostError> {
+/// Returns the data of a Connect command.
+fn identity(host: &Host, host_nqn: &str, nqn: &str) -> Result<Vec<u8>, HostError> {
     if nqn.len() >= connect::NQN_BYTES {
         return Err(HostError::Failed(Status::INVALID_CONNECTION));
     }
     let (id, mut data) = (uuid::Uuid::from_u64_pair(host.random(), host.random()), vec![0; connect::BYTES]);
     data.set(connect::HOST_ID, id);
     data.set(connect::SUBSYSTEM_NQN, nqn);
-    let name = format!("nqn.2014-08.org.nvmexpress:uuid:{id}");
-    data.set(connect::HOST_NQN, &name);
-    Ok((name, data))
+    data.set(connect::HOST_NQN, host_nqn);
+    Ok(data)
 }
 
 fn sectors_in(bytes: u64) -> u64 {

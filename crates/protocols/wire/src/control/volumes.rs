@@ -118,6 +118,15 @@ pub struct FindEndedAttachments {
     pub among: Vec<(VolumeId, AttachmentId)>,
 }
 
+/// Asks whether an attachment's last writer is another NVMe host, which is still connected. The reply names it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindRivalHost {
+    pub gate: Gate<10>,
+    pub volume: VolumeId,
+    pub attachment: AttachmentId,
+    pub host_nqn: String,
+}
+
 /// Lists a volume's snapshots as `VOLUME@NAME`, from oldest to newest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSnapshotNames {

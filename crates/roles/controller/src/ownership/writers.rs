@@ -127,6 +127,11 @@ impl Writers {
         self.last_claims.get().into_iter().flatten().copied()
     }
 
+    /// Returns the connection that has last claimed, among those that the attachment's connections take over from.
+    pub fn last_writer_for(&self, attachment: AttachmentId) -> Option<FencingToken> {
+        Some(self.last_claims().find(|claim| claim.sharer.is_none_or(|id| id == attachment))?.writer)
+    }
+
     /// Whether a connection may be the writer of a volume that is not shared.
     pub fn may_have_writer(&self) -> bool {
         self.lowest_fencing_token != FencingToken::default()

@@ -16,6 +16,7 @@ use weir_wire::rpc::{Call, Responder};
 use weir_wire::versions::{Meet, Met};
 
 use super::leader::Leader;
+use super::rival_hosts::find_rival_host;
 use super::{Dispatcher, authorization};
 use crate::ownership::Priority;
 use crate::state::{ControllerState, WriteTicket};
@@ -193,6 +194,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
                 move |leader| meet(leader, call),
             )
         }),
+        ControlCall::FindRivalHost(call, to) => dispatcher.answer(to, |leader| find_rival_host(leader, call)),
         ControlCall::FindAttachment(call, to) => answer_with_denials(dispatcher, to, move |state| {
             state.volumes().name_of_attached(call.attachment)
         }),

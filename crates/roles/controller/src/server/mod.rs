@@ -15,6 +15,7 @@ mod policies;
 mod reach;
 mod recorders;
 mod recovery;
+mod rival_hosts;
 mod scope;
 
 use std::cell::RefCell;

@@ -5,12 +5,13 @@
 use std::collections::BTreeSet;
 
 use weir_core::compat::ClusterVersion;
-use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
+use weir_core::{Epoch, ExtentId, FencingToken, NodeId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::admin::{CapVolume, ChangeAttachments, EvictClients, ExtentReport, GrowVolume};
 use weir_wire::control::{
-    AskForHandOver, Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients, ReportExpiries,
+    AskForHandOver, Cursor, FindRivalHost, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients,
+    ReportExpiries,
 };
 use weir_wire::names::{DeletedVolume, UndeleteVolume};
 use weir_wire::snapshots::{CreateSnapshots, Creation, SnapshotReport};
@@ -157,6 +158,10 @@ impl ControllerState {
         self.volumes.begin_client_poll(&mut self.cx, &mut self.sessions, volumes)
     }
 
+    pub fn begin_poll_for_writer(&mut self, call: &FindRivalHost) -> Option<(PollId, FencingToken)> {
+        self.volumes.begin_poll_for_writer(&mut self.cx, &mut self.sessions, call.volume, call.attachment)
+    }
+
     pub fn begin_eviction(&mut self, volumes: Vec<VolumeId>, whom: Whom) -> PollId {
         self.volumes.begin_eviction(&mut self.cx, &mut self.sessions, volumes, whom)
     }
@@ -165,7 +170,7 @@ impl ControllerState {
         self.volumes.note_clients(&mut self.cx, &self.sessions, call)
     }
 
-    pub(super) fn end_client_poll(&mut self, id: PollId) -> ClientList {
+    pub fn end_client_poll(&mut self, id: PollId) -> ClientList {
         self.volumes.end_client_poll(&self.sessions, id)
     }
 

@@ -8,7 +8,7 @@ use weir_core::FencingToken;
 use weir_host::Instant;
 use weir_wire::writers::{AttachmentId, ConnectionId};
 
-use super::Route;
+use super::{NvmeHost, Route};
 use crate::volume::Caller;
 
 /// Serves a client that has been taken off one thread, given its volume's route on another.
@@ -32,6 +32,10 @@ pub trait Client: Caller + Any {
     }
 
     fn attachment(&self) -> Option<AttachmentId> {
+        None
+    }
+
+    fn nvme_host(&self) -> Option<&NvmeHost> {
         None
     }
 

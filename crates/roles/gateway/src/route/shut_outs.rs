@@ -19,8 +19,6 @@ pub struct ShutOutLog {
     /// For each attachment that had to connect again, the offset of a write that it has not repeated yet. That it connects is
     /// no good sign by itself, since a QEMU with no `reconnect-delay` does so too, after it has failed the write.
     awaited: BTreeMap<AttachmentId, (u64, ShutOut)>,
-    /// For each attachment, the NVMe host that has last become its writer, and when.
-    last_hosts: BTreeMap<AttachmentId, (String, Instant)>,
 }
 
 type ShutOut = (Instant, String, WriteRefusal);
@@ -33,17 +31,6 @@ impl ShutOutLog {
     pub fn note_write(&mut self, by: AttachmentId, offset: u64) {
         if self.awaited.get(&by).is_some_and(|&(awaited, _)| awaited == offset) {
             self.awaited.remove(&by);
-        }
-    }
-
-    /// An NVMe host has become the attachment's writer. It is never disconnected for another's writes, so it shows only here.
-    /// One change of host may be a VM that has moved, so turns count from when a host `takes_back` the writing.
-    pub fn note_host(&mut self, now: Instant, attachment: AttachmentId, host: &str, takes_back: bool) {
-        let last = self.last_hosts.insert(attachment, (host.into(), now));
-        if let Some((other, _)) = last.filter(|(other, _)| takes_back && other != host) {
-            for _ in 0..if self.superseded_at.is_empty() { 2 } else { 1 } {
-                self.note(now, format!("the NVMe host {other:?}"), WriteRefusal::Superseded);
-            }
         }
     }
 
@@ -71,7 +58,6 @@ impl ShutOutLog {
         }
         let is_old = |at: Instant| now - at > ShutOuts::REMEMBERED_FOR;
         while self.superseded_at.pop_front_if(|at| is_old(*at)).is_some() {}
-        self.last_hosts.retain(|_, (_, at)| !is_old(*at));
         self.last.take_if(|(at, ..)| is_old(*at));
         let (at, last_client, last_reason) = self.last.clone()?;
         let superseded = self.superseded_at.len() as u32;

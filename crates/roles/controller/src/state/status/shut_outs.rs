@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::VolumeId;
-use weir_wire::writers::ShutOuts;
+use weir_wire::writers::{ShutOuts, WriteRefusal, is_nvme_host};
 use weir_wire::{Warning, warning};
 
 use crate::state::ControllerState;
@@ -43,10 +43,14 @@ fn warning(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<Warning> {
             reports.iter().map(who).collect::<Vec<_>>().join(", "),
         ).volume(volume));
     }
+    let why = match is_nvme_host(&latest.1.last_client) && *reason == WriteRefusal::OF_SECOND_HOST {
+        true => "since another host was writing through its attachment. Disconnect it, and give each host an attachment of its own".into(),
+        false => format!("and the client disconnected: {reason}"),
+    };
     (age < SINGLE_SHOWN_FOR).then(|| {
         warning!(
             WriteRefused,
-            "A write to volume {volume} by {} was refused {} s ago, and the client disconnected: {reason}.",
+            "A write to volume {volume} by {} was refused {} s ago, {why}.",
             who(latest),
             age.as_secs()
         )

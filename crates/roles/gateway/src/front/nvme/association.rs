@@ -15,7 +15,7 @@ use futures::future::{Either, LocalBoxFuture, join4, ready, select};
 
 use super::ledger::Ledger;
 use crate::front::session::{Join, Queue, Rights, Session, Ticket};
-use crate::route::Client;
+use crate::route::{Client, NvmeHost};
 use crate::volume::{IoError, Reply};
 use crate::wait_queue::WaitQueue;
 
@@ -34,21 +34,19 @@ pub struct Association {
     events: RefCell<Option<mpsc::UnboundedSender<Event>>>,
     /// Whether the attachment names another gateway after this one.
     has_standby: bool,
-    host_name: String,
     pub ledger: Ledger,
     /// Under a cap, discards of many ranges go one after another. If they took turns, none might end in time.
     pub discards: WaitQueue,
 }
 
 /// This must join before the controller's I/O queues.
-pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool, host_name: String) -> Join {
+pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool, host: NvmeHost) -> Join {
     Box::new(move |session| {
-        session.volume.reopen_in_place(&host_name);
+        session.peer.nvme_host.get_or_init(|| host);
         let association = Rc::new(Association {
             session: session.clone(),
             events: Some(events).into(),
             has_standby,
-            host_name,
             ledger: Ledger::new(session.clone()),
             discards: WaitQueue::default(),
         });
@@ -163,8 +161,7 @@ impl Queue for Association {
     }
 
     fn detach(&self) -> LocalBoxFuture<'_, Option<Join>> {
-        Box::pin(ready(
-            self.events.take().map(|events| join(events, self.has_standby, self.host_name.clone())),
-        ))
+        let carried = self.events.take().zip(self.session.peer.nvme_host().cloned());
+        Box::pin(ready(carried.map(|(events, host)| join(events, self.has_standby, host))))
     }
 }

@@ -25,7 +25,7 @@ use super::association::{self, Event};
 use super::{Nvme, Path, look_up, queue};
 use crate::front::session::{self, Admitted, Rights};
 use crate::front::{Front, opening};
-use crate::route::Client;
+use crate::route::{Client, NvmeHost};
 
 /// A host gets this long beyond its own keep-alive timeout. To drop it frees memory, and no safety rests on it.
 const KEEP_ALIVE_GRACE: Duration = Duration::from_secs(10);
@@ -67,7 +67,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
         return;
     };
-    admitted.add_queue(front, association::join(events, has_standby, connect.host.clone()));
+    admitted.add_queue(front, association::join(events, has_standby, NvmeHost::new(connect.host.clone())));
 
     let id = nvme.free_id(attachment, rank);
     let subsystem =

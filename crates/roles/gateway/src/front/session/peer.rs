@@ -1,16 +1,16 @@
 //! A session's client as its volume's route sees it: all of its queues together.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 
 use futures::future::{LocalBoxFuture, join_all};
 use weir_core::{FencingToken, Role};
 use weir_host::{Instant, Signal};
-use weir_wire::writers::{AttachmentId, ConnectionId};
+use weir_wire::writers::{AttachmentId, ConnectionId, name_of_nvme_host};
 
 use super::{Admission, Join, Queue, Rights, Session};
 use crate::budget::Budget;
-use crate::route::{Client, Resume};
+use crate::route::{Client, NvmeHost, Resume};
 use crate::volume::Caller;
 use crate::wait_queue::WaitQueue;
 
@@ -20,6 +20,7 @@ pub struct Peer {
     pub budget: Budget,
     /// Its queues wait for room in one line, or one with small requests would keep a larger one out.
     pub(super) line_for_room: WaitQueue,
+    pub nvme_host: OnceCell<NvmeHost>,
     /// This is raised when the session is paused, goes on or is disconnected, and when a queue parks.
     pub changed: Signal,
     pub(super) session: Weak<Session>,
@@ -36,6 +37,7 @@ impl Peer {
             admission,
             budget,
             line_for_room,
+            nvme_host: OnceCell::new(),
             changed,
             session,
             queues,
@@ -69,12 +71,18 @@ impl Caller for Peer {
 
 impl Client for Peer {
     fn name(&self) -> String {
-        match (&self.admission.identity, self.admission.origin.filter(|address| !address.is_loopback())) {
+        let identity = self.admission.identity.as_ref().map(ToString::to_string);
+        let identity = self.nvme_host().map(|host| name_of_nvme_host(&host.nqn)).or(identity);
+        match (identity, self.admission.origin.filter(|address| !address.is_loopback())) {
             (Some(identity), Some(address)) => format!("{identity} from {address}"),
-            (Some(identity), None) => identity.to_string(),
+            (Some(identity), None) => identity,
             (None, Some(address)) => format!("a client from {address}"),
             (None, None) => "a local client".into(),
         }
+    }
+
+    fn nvme_host(&self) -> Option<&NvmeHost> {
+        self.nvme_host.get()
     }
 
     fn attachment(&self) -> Option<AttachmentId> {

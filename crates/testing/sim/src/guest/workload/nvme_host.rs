@@ -22,12 +22,12 @@ impl Vm {
     pub(super) async fn run_over_nvme(self: &Rc<Self>, orchestrator: &Orchestrator) {
         let (rng, unanswered, mut own) = (&mut self.host.rng(), &mut Vec::new(), None::<Vec<Uri>>);
         let options = Options {
-            key: None,
             queues: rng.one_of([1, 2, 4]),
             digests: Digests { header: rng.random(), data: rng.random() },
             max_capsule_bytes: rng.one_of([0, 8 << 10, usize::MAX]),
             keep_alive: Duration::from_secs(rng.one_of([5, 5, 60])),
             has_multipath: rng.random_bool(0.7),
+            ..Options::default()
         };
         // Some hosts spread their requests over all paths, whatever they are told.
         let (strays, hold_ups) = (rng.one_of([0.0, 0.0, 0.3]), rng.one_of([0.0, 0.2, 0.5]));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_core::compat::Gate;
 use weir_nvme::Status;
-use weir_nvme::host::{Controller as Path, HostError};
+use weir_nvme::host::{Controller as Path, HostError, Options};
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Uri};
 use weir_wire::ErrorCode;
@@ -255,15 +255,38 @@ fn no_two_volumes_get_attachments_with_one_token() {
 }
 
 #[test]
-fn status_warns_of_nvme_hosts_that_take_turns_and_not_of_one_that_follows_another() {
-    for shared in [false, true] {
+fn a_second_nvme_host_on_an_attachment_writes_only_if_it_comes_after_the_first_has_gone() {
+    for (shared, gateway) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
         let (cluster, _, uris) = attached(0, shared);
-        let warns = || {
-            cluster.world.run_for(3 * SECOND);
-            cluster.status().warnings.iter().any(|warning| warning.to_string().contains("take turns"))
-        };
-        let [first, second] = [(); 2].map(|()| connect(&cluster, 0, &uris));
-        assert!(can_write(&cluster, &first) && can_write(&cluster, &second) && !warns());
-        assert!(can_write(&cluster, &first) && warns());
+        let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
+        let connect_other = || unchecked(&cluster, gateway, &uris[0].nqn(), other).unwrap();
+        let (first, early) = ([0, 1].map(|gateway| connect(&cluster, gateway, &uris)), connect_other());
+        assert!(can_write(&cluster, &first[0]));
+        assert!(!can_write(&cluster, &early), "both have written");
+        cluster.restart(Controller(0));
+        let late = connect_other();
+        assert!(!can_write(&cluster, &late), "both have written after a failover");
+        let refusal = cluster.wait("a write", late.write(0, vec![2; BLOCK as usize].into()));
+        assert_eq!(refusal, Err(HostError::Failed(Status::RESERVATION_CONFLICT)));
+        assert!(first.iter().all(|path| can_write(&cluster, path)));
+        cluster.world.run_for(3 * SECOND);
+        assert!(cluster.status().warnings.iter().any(|it| it.to_string().contains(other.host_nqn)));
+
+        drop(first);
+        cluster.world.run_for(SECOND);
+        assert!(!can_write(&cluster, &early), "what it has read is out of date");
+        assert!(can_write(&cluster, &connect_other()));
     }
+}
+
+#[test]
+#[should_panic(expected = "the first host has lost its disk")]
+fn an_nvme_host_keeps_its_attachment_while_it_is_between_connections() {
+    let (cluster, _, uris) = attached(0, false);
+    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+    cluster.world.run_for(SECOND);
+    let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
+    let second = unchecked(&cluster, 1, &uris[0].nqn(), other).unwrap();
+    can_write(&cluster, &second);
+    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)), "the first host has lost its disk");
 }
