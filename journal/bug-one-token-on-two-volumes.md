@@ -7,8 +7,17 @@ The gateway looks the token up once for TLS and again for Connect, and remembere
 
 **Fix.** The gateway keeps the key that was shown, and compares it with that of the attachment which it opens. A cell also refuses a token that another of its volumes has.
 
-**What is left.** No cell knows another's tokens. With several cells, whoever knows an NQN can still make a namesake that its host may reach instead. A host with a key is then refused, and one without is not.
-
 **Cost.** An attach looks at each volume of the cell, as the connection of an NVMe host does already.
 
 **Tests.** `writers::fences::no_two_volumes_get_attachments_with_one_token`, and a unit test in `front/nvme/access.rs`.
+
+## In two cells
+
+No cell knows another's tokens, so that fix left a host without a key open to a namesake in another cell.
+
+**Fix.** A token is now a hash of a seed, the volume and the revision. In a cell that has a directory, a tenant's admin must send the seed with `AttachWithSeed`, and the controller checks the hash. Operators and platforms may still choose tokens, since they may attach any volume anyway.
+To have the gateway hear every cell before it serves a host was rejected, since one dead cell would then stop all connections. To put the cell into the token would have protected no existing attachment, and shortened the secret.
+
+**Cost.** With several cells, a tenant's admin cannot attach through an API server of 0.3.0 once the leader has this release.
+
+**Test.** `real::api::roles::a_tenant_s_admin_cannot_give_its_volume_the_token_of_an_attachment_in_another_cell`.

@@ -13,7 +13,8 @@ use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_pla
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
 use crate::guarded::{
-    DetachIfUnused, DetachOthers, IfUnchanged, RemoveFromCell, RemoveVolumes, RollBackIfUnchanged,
+    AttachWithSeed, DetachIfUnused, DetachOthers, IfUnchanged, RemoveFromCell, RemoveVolumes,
+    RollBackIfUnchanged,
 };
 use crate::loss::AcceptLoss;
 use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
@@ -85,6 +86,7 @@ crate::service! {
         1301: IfUnchanged by Operator | Platform => Outcome<()>,
         1302: RollBackIfUnchanged by Operator | Platform | TenantAdmin => Outcome<()>,
         1303: DetachIfUnused by Operator | Platform | TenantAdmin => Outcome<Fence>,
+        1501: AttachWithSeed by Operator | Platform | TenantAdmin => Outcome<Fence>,
         1304: DetachOthers by Operator | Platform | TenantAdmin => Outcome<Fence>,
         1305: AdjustQuota by Operator | Platform => Outcome<TenantQuota>,
         1306: GetClusterVersion by Operator | Platform | TenantAdmin => Answer<ClusterVersion>,

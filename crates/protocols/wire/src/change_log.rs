@@ -123,6 +123,8 @@ impl AdminCall {
             Self::AdjustQuota(call, _) => adjustment(call),
             Self::DetachIfUnused(it, _) => Change::of([name_of(it.call.volume)], attaching(&it.call.change))
                 .logged_as(ChangeAttachments::NAME),
+            Self::AttachWithSeed(it, _) => Change::of([name_of(it.call.volume)], attaching(&it.call.change))
+                .logged_as(ChangeAttachments::NAME),
             Self::DetachOthers(call, _) => {
                 Change::of([name_of(call.volume)], "detach all but one").logged_as(ChangeAttachments::NAME)
             }

@@ -100,6 +100,15 @@ pub struct DetachIfUnused {
     pub call: ChangeAttachments,
 }
 
+/// Works like [`ChangeAttachments`], and shows that a new token is [derived](AttachmentId::derived) and not chosen. No cell knows
+/// another's tokens, so a tenant's admin could otherwise give its volume the token of somebody else's NVMe host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttachWithSeed {
+    pub gate: Gate<10>,
+    pub call: ChangeAttachments,
+    pub seed: u64,
+}
+
 /// Makes an attachment the volume's only one. It is refused if that has ended, and is repeated like [`ChangeAttachments`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DetachOthers {

@@ -23,6 +23,13 @@ impl AttachmentId {
     pub const HIDDEN: Self = Self(0);
     const NQN_PREFIX: &str = "nqn.2027-01.weir:";
 
+    /// Returns the token of an attachment that is made at this `revision`. No `seed` can be found that gives a chosen one.
+    pub fn derived(seed: u64, volume: VolumeId, revision: u64) -> Self {
+        let numbers = [seed, volume.cell.0.into(), volume.serial.into(), revision].map(u64::to_le_bytes);
+        let hash = digest(&SHA256, numbers.as_flattened());
+        Self(u64::from_le_bytes(*hash.as_ref().first_chunk().expect("the hash has 32 bytes")))
+    }
+
     /// Names the attachment's NVMe subsystem. It holds the token, so no controller of an earlier attachment can join it.
     pub fn nqn(self) -> String {
         format!("{}{self}", Self::NQN_PREFIX)

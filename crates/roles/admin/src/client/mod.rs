@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::future::{join_all, select_all, select_ok};
 use tokio::sync::OnceCell;
 use weir_core::compat::Gate;
-use weir_core::{CellId, Role};
+use weir_core::{CellId, Identity, Role};
 use weir_host::Host;
 use weir_wire::admin::{DescribeVolume, GetClusterVersion, GetStatus, Outcome};
 use weir_wire::control::Answer;
@@ -131,7 +131,7 @@ impl Client {
     /// Fails if the caller gives commands, but not this one. A server would refuse it too, by closing the connection that
     /// the caller's other commands share.
     pub fn check_may<C: Call>(&self) -> Result<()> {
-        match self.host.principal().or(self.host.tls().map(|tls| tls.identity())) {
+        match self.caller() {
             Some(caller)
                 if caller.role() != Role::Operator
                     && caller.role().gives_commands()
@@ -141,6 +141,10 @@ impl Client {
             }
             _ => Ok(()),
         }
+    }
+
+    pub(crate) fn caller(&self) -> Option<&Identity> {
+        self.host.principal().or(self.host.tls().map(|tls| tls.identity()))
     }
 
     pub fn host(&self) -> &Host {

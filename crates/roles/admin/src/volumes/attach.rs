@@ -5,10 +5,11 @@ use std::time::Duration;
 use serde::Serialize;
 use weir_core::compat::{Added, Gate};
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, Fence, Outcome, VolumeReport};
-use weir_wire::guarded::DetachIfUnused;
+use weir_wire::guarded::{AttachWithSeed, DetachIfUnused};
 use weir_wire::rpc::Call;
+use weir_wire::scope::Scope;
 use weir_wire::writers::{Attachment, AttachmentId, MadeFor};
-use weir_wire::{AdminError, refusal};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::{NvmeTarget, migration};
 use crate::{Client, Named, RequestId, Result};
@@ -16,6 +17,8 @@ use crate::{Client, Named, RequestId, Result};
 /// This is far longer than it takes to wait out the lease of a gateway that does not answer, with a failover on top.
 const FENCED_WITHIN: Duration = Duration::from_secs(60);
 const BETWEEN_TRIES: Duration = Duration::from_millis(50);
+/// A repeat finds its attachment unless there have been this many changes since.
+const REVISIONS_SEARCHED: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub struct Attach {
@@ -79,18 +82,22 @@ impl Client {
         let gateway =
             gateways.first().ok_or_else(|| refusal!(InvalidRequest, "an attachment needs a gateway"))?;
         let (cell, mut volume) = self.describe(&volume).await?;
-        // An attachment's identifier is this plus the revision at which it is made. So a repeat finds its own, and once
+        // An attachment's identifier comes from this and the revision at which it is made. So a repeat finds its own, and once
         // that has ended, gets another: the URI of an attachment that has ended must never write again.
-        let base = request
+        let seed = request
             .number("attach", (volume.info.id, &gateways, &address, mode, accepts_late_writes, nvme_tls));
-        let is_own = |it: &&Attachment| it.id.0.wrapping_sub(base) <= volume.attachments.revision;
-        let own = volume.attachments.all().find(is_own).cloned();
+        let id = volume.info.id;
+        let token_at = |revision| AttachmentId::derived(seed, id, revision);
+        let own = (0..=volume.attachments.revision).rev().take(REVISIONS_SEARCHED).find_map(|made_at| {
+            let token = token_at(made_at);
+            Some((volume.attachments.all().find(|it| it.id == token)?.clone(), made_at))
+        });
         let is_current = revision.is_none_or(|seen| seen == volume.attachments.revision);
         volume.attachments.revision = revision.unwrap_or(volume.attachments.revision);
         let attachment = match own {
-            Some(own) => {
+            Some((own, made_at)) => {
                 // Another's first write may end it now, and leave the revision. It must not be made again then.
-                volume.attachments.revision = own.id.0.wrapping_sub(base);
+                volume.attachments.revision = made_at;
                 own
             }
             None => {
@@ -100,7 +107,7 @@ impl Client {
                     None => self.address_of(cell, gateway).await?,
                 };
                 let mut new =
-                    Attachment::at(AttachmentId(base), gateway.clone(), address, accepts_late_writes);
+                    Attachment::at(AttachmentId::HIDDEN, gateway.clone(), address, accepts_late_writes);
                 new.made_for = made_for;
                 self.add_paths(cell, &mut new, &gateways[1..], nvme_tls, must_run).await?;
                 if mode == AttachMode::Migrate
@@ -110,10 +117,10 @@ impl Client {
                     change(cell, &volume, AttachmentChange::DetachOne(Gate::ALWAYS, old)).await?;
                     volume.attachments.revision += 1;
                 }
-                Attachment { id: AttachmentId(base.wrapping_add(volume.attachments.revision)), ..new }
+                Attachment { id: token_at(volume.attachments.revision), ..new }
             }
         };
-        change(cell, &volume, AttachmentChange::Attach(attachment.clone(), mode)).await?;
+        make(cell, &volume, AttachmentChange::Attach(attachment.clone(), mode), seed).await?;
         let export = attachment.export_name(&volume.info.name);
         let uri = self.nbd_uri(&attachment.address, &export);
         let (standbys, nvme) =
@@ -151,6 +158,20 @@ impl Client {
         end(cell, &volume, how, if_unused).await?;
         Ok(Detached { name: volume.info.name, detached_from })
     }
+}
+
+/// A tenant's admin must show the token's `seed`, unless the leader is of an earlier release.
+async fn make(cell: &Client, volume: &VolumeReport, change: AttachmentChange, seed: u64) -> Result<()> {
+    let call = ChangeAttachments { volume: volume.info.id, revision: volume.attachments.revision, change };
+    if Scope::of(cell.caller()).tenant().is_some() {
+        match until_fenced(cell, volume, AttachWithSeed { gate: Gate::early(), call: call.clone(), seed })
+            .await
+        {
+            Err(why) if why.code == ErrorCode::NeedsUpgrade => {}
+            outcome => return outcome,
+        }
+    }
+    until_fenced(cell, volume, call).await
 }
 
 /// Returns once no attachment that has ended can write any more, and its host cannot read.

@@ -4,12 +4,13 @@
 //! identifiers is left only those that exist now, since the next ones can be guessed.
 
 use weir_core::VolumeId;
-use weir_wire::admin::{AdminCall, Outcome};
+use weir_wire::admin::{AdminCall, AttachmentChange, ChangeAttachments, Outcome};
 use weir_wire::control::{NotActive, VolumeInfo};
 use weir_wire::guarded::RemoveVolumes;
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::scope::Scope;
 use weir_wire::snapshots::{RollBack, volume_name_of};
+use weir_wire::writers::AttachmentId;
 use weir_wire::{AdminError, refusal};
 
 use super::commands::Commands;
@@ -69,7 +70,11 @@ pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
         AdminCall::DetachOthers(call, to) => {
             check(commands, to, |it| it.check_id(call.volume)).map(|to| AdminCall::DetachOthers(call, to))
         }
-        AdminCall::ChangeAttachments(call, to) => check(commands, to, |it| it.check_id(call.volume))
+        AdminCall::AttachWithSeed(attach, to) => {
+            check(commands, to, |it| it.check_attaching(&attach.call, Some(attach.seed)))
+                .map(|to| AdminCall::AttachWithSeed(attach, to))
+        }
+        AdminCall::ChangeAttachments(call, to) => check(commands, to, |it| it.check_attaching(&call, None))
             .map(|to| AdminCall::ChangeAttachments(call, to)),
         AdminCall::AnnounceVolume(call, to) => {
             check(commands, to, |it| it.check_id(call.volume)).map(|to| AdminCall::AnnounceVolume(call, to))
@@ -109,6 +114,21 @@ impl Sight<'_> {
         self.visible(id)
             .map(drop)
             .ok_or_else(|| refusal!(VolumeChanged, "the volume or snapshot has been deleted"))
+    }
+
+    fn check_attaching(&self, call: &ChangeAttachments, seed: Option<u64>) -> Result<(), AdminError> {
+        self.check_id(call.volume)?;
+        let AttachmentChange::Attach(new, _) = &call.change else { return Ok(()) };
+        let is_derived =
+            seed.is_some_and(|seed| new.id == AttachmentId::derived(seed, call.volume, call.revision));
+        // A cell that stands alone knows every token, and refuses one that is taken.
+        match is_derived || self.state.check_stands_alone().is_ok() {
+            true => Ok(()),
+            false => Err(refusal!(
+                Forbidden,
+                "these credentials may not choose an attachment's token. Upgrade the API server or the command line"
+            )),
+        }
     }
 
     fn check_removal(&self, call: &RemoveVolumes) -> Result<(), AdminError> {

@@ -4,13 +4,16 @@ use std::fs;
 use std::io::Write;
 use std::process::Stdio;
 
+use weir_core::compat::Gate;
 use weir_core::{CellId, Identity, Role, VolumeId};
 use weir_host::Host;
 use weir_wire::admin::{
-    AttachmentChange, ChangeAttachments, DeleteVolumes, DrainNode, GrowVolume, ListVolumes,
+    AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, DrainNode, GrowVolume, ListVolumes,
 };
+use weir_wire::guarded::AttachWithSeed;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::snapshots::{CloneSnapshot, DeleteSnapshots, RollBack, RollbackTarget};
+use weir_wire::writers::Attachment;
 
 use super::{User, export_of, start};
 use crate::support::{Cluster, eventually, holding, items, refuse, succeed};
@@ -291,4 +294,25 @@ fn no_controller_sends_a_reader_an_attachment_s_key_for_nvme() {
         let key = reports[0].attachments.holder.as_ref().unwrap().nvme_key;
         assert_eq!(key.get() == Some(&weir_core::NvmeKey::HIDDEN), is_hidden, "{role}");
     }
+}
+
+#[test]
+fn a_tenant_s_admin_cannot_give_its_volume_the_token_of_an_attachment_in_another_cell() {
+    let cluster = start(2, "");
+    let [red, blue] = ["red", "blue"].map(|name| User::new(&cluster, "tenant-admin", name));
+    red.create("red", r#", "cell": 0"#);
+    let volume = call(&red, None, "c0", &ListVolumes).unwrap().unwrap()[0].info.id;
+    blue.create("blue", r#", "cell": 1"#);
+    let export = export_of(&blue.expect(201, r#"PUT volumes/blue/attachments/h1 {"gateways": ["g0"]}"#));
+    let namesake =
+        Attachment::at(export["blue/".len()..].parse().unwrap(), "g0".into(), String::new(), false);
+    let attach = ChangeAttachments {
+        volume,
+        revision: 0,
+        change: AttachmentChange::Attach(namesake, AttachMode::Exclusive),
+    };
+    assert!(call(&red, None, "c0", &attach).unwrap().unwrap().is_err());
+    let with_seed = AttachWithSeed { gate: Gate::early(), call: attach, seed: 1 };
+    assert!(call(&red, None, "c0", &with_seed).unwrap().unwrap().is_err());
+    red.expect(201, r#"PUT volumes/red/attachments/h1 {"gateways": ["g0"]}"#);
 }
