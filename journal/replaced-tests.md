@@ -559,3 +559,4 @@ Independent reviews read each change.
 `a_copy_that_is_damaged_in_the_journal_is_not_authoritative_and_comes_back_short` required [the bug](bug-unreadable-log-end.md#a-bad-sector-that-was-already-known). Its successor requires the whole length while the node runs,
 and also that the copy vouches for nothing once it has come back short, over two starts.
 | `status_warns_of_nvme_hosts_that_take_turns_and_not_of_one_that_follows_another` demanded that both hosts write. Its successor demands that the second is refused and named, and that one which follows writes. The tests' and the audit's hosts now have one NQN for all their paths | Not yet reviewed |
+| The two tests of a forced deletion that is refused halfway attached the volume meanwhile, which is now refused. They have a failover first, and a new test demands that refusal | Not yet reviewed |

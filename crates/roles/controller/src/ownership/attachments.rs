@@ -17,6 +17,7 @@ impl Volumes {
         call: &ChangeAttachments,
     ) -> Result<(), AdminError> {
         cell.check_store(cx.now)?;
+        self.check_is_staying(call.volume)?;
         if let AttachmentChange::Attach(new, _) = &call.change {
             new.check()?;
             // An NVMe host names only the token, so it would reach whichever of the volumes was found first.
@@ -35,9 +36,6 @@ impl Volumes {
         let record =
             &mut self.all.get_mut(&id).ok_or(refusal!(VolumeChanged, "the volume has been deleted"))?.record;
         let name = &record.info.name;
-        if record.is_marked_for_deletion || record.purged_at.is_some() {
-            return Err(refusal!(Busy, "volume '{name}' is being deleted").volume(name));
-        }
         if record.info.is_snapshot {
             return Err(refusal!(
                 InvalidRequest,

@@ -20,6 +20,7 @@ impl ControllerState {
             return Ok(());
         }
         self.volumes.check_keeps_tenant(&call.name)?;
+        self.volumes.check_is_not_vacated(id)?;
         let record = &self.volumes[id].record;
         let info = &record.info;
         if info.tenant == call.tenant {
@@ -88,6 +89,7 @@ impl ControllerState {
             return Ok(true);
         }
         self.cell.check_store(self.cx.now)?;
+        ids.iter().for_each(|&id| self.versions.cancel_snapshots_of(&mut self.cx, id));
         self.volumes.vacate(&mut self.cx, &mut self.sessions, ids);
         ids.iter().try_for_each(|&id| self.volumes.check_vacating(self.cx.now, &self.sessions, id))?;
         Ok(self.are_vacated(ids))

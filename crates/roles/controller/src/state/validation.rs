@@ -96,7 +96,7 @@ impl ControllerState {
             && self.cell.is_settled(&self.cx, volume_name_of(&call.name))
             && volume.is_none_or(|volume| self.is_volume_saved(volume))
             // Nobody knows yet whether a volume that is marked will be deleted.
-            && volume.is_none_or(|volume| self.volumes[volume].check_is_staying().is_ok())
+            && volume.is_none_or(|volume| !self.volumes[volume].record.is_marked_for_deletion)
     }
 
     /// Clients must not act on a change to a volume before it is saved, since their writes would be lost with it.

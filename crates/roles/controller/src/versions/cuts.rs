@@ -104,7 +104,7 @@ impl Versions {
         snapshot: &str,
     ) -> Result<VolumeId, AdminError> {
         let head = volumes.find(volume_name_of(snapshot))?;
-        volumes[head].check_is_staying()?;
+        volumes.check_is_staying(head)?;
         // The snapshot would keep all that has been copied, so regular snapshots would have it copied again without end.
         if let info @ VolumeInfo { is_flattening: true, .. } = &volumes[head].record.info {
             return Err(refusal!(

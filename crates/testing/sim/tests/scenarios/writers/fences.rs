@@ -1,7 +1,6 @@
 //! A client whose right has ended neither reads nor writes, and a gateway without a lease vouches for nothing.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use weir_core::compat::Gate;
 use weir_nvme::Status;
@@ -10,11 +9,13 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Uri};
 use weir_wire::ErrorCode;
 use weir_wire::admin::{
-    AnnounceVolume, AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, EvictClients,
-    ListClients, ListExtents,
+    AnnounceVolume, AttachMode, AttachmentChange, ChangeAttachments, ChangePolicy, DeleteVolumes,
+    EvictClients, GrowVolume, ListClients, ListExtents,
 };
-use weir_wire::guarded::RemoveVolumes;
-use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots};
+use weir_wire::guarded::{RemoveVolumes, Revisions};
+use weir_wire::names::RenameVolume;
+use weir_wire::snapshots::{CreateSnapshots, DeleteSnapshots, FindSnapshots};
+use weir_wire::tenants::SetTenant;
 use weir_wire::writers::Whom;
 
 use super::nvme::{attach, attached, grow, patient, unchecked};
@@ -208,19 +209,58 @@ fn the_end_of_a_migration_does_not_give_up_a_guest_of_the_plain_uri_that_waits_f
     assert_eq!(cluster.ask(&deletion(false)).map_err(|why| why.code), Err(ErrorCode::VolumeInUse));
 }
 
-/// Returns whether the guest's first connection still writes.
-fn refuse_a_forced_deletion_halfway(paused_for: Duration) -> bool {
+#[test]
+fn nothing_calls_off_a_forced_deletion_that_has_begun_to_disconnect_the_guest() {
+    // The other commands come during the try that began the deletion, or between two later ones.
+    for wait in [SECOND / 10, SECOND] {
+        let (cluster, volume, uris) = attached(0, false);
+        let (_paths, report) =
+            ([0, 1].map(|gateway| connect(&cluster, gateway, &uris)), cluster.report_on(&volume));
+        let (revision, name, seen) = (report.attachments.revision, || "disk".to_owned(), Default::default);
+        let revisions = Revisions { attachments: Some(revision), settings: Some(report.info.revision) };
+        let call = RemoveVolumes { revisions, ..deletion(true).into() };
+        cluster.process(Gateway(1)).pause();
+        let controllers =
+            weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
+        let mut outcome = pin!(controllers.call(&call));
+        assert!(cluster.world.try_block_on(wait, &mut outcome).is_none());
+
+        let names = vec!["disk@now".into()];
+        let others = [
+            cluster
+                .ask(&ChangeAttachments {
+                    volume: report.info.id,
+                    revision,
+                    change: AttachmentChange::AbortMigration,
+                })
+                .err(),
+            cluster
+                .ask(&CreateSnapshots { request: 1, names, together: false, unix_seconds: 0, seen: seen() })
+                .err(),
+            cluster.ask(&GrowVolume { name: name(), size_bytes: 1 << 20, seen: seen() }).err(),
+            cluster.ask(&ChangePolicy { name: name(), policy: copies(2), seen: seen() }).err(),
+            cluster.ask(&RenameVolume { request: 2, from: name(), to: "other".into(), seen: seen() }).err(),
+            cluster.ask(&SetTenant { name: name(), tenant: Some("blue".into()), seen: seen() }).err(),
+        ];
+        cluster.process(Gateway(1)).resume();
+        assert_eq!(cluster.wait("the deletion", outcome), Ok(()));
+        assert_eq!(others.map(|why| Some(why?.code)), [Some(ErrorCode::Busy); 6]);
+    }
+}
+
+/// A new leader does not know that the deletion has begun. Returns whether the guest's first connection still writes.
+fn refuse_a_forced_deletion_after_a_failover() -> bool {
     let (cluster, volume, uris) = attached(0, false);
     let paths = [0, 1].map(|gateway| connect(&cluster, gateway, &uris));
     let mut call = RemoveVolumes::from(deletion(true));
     call.revisions.attachments = Some(cluster.report_on(&volume).attachments.revision);
     cluster.process(Gateway(1)).pause();
     let controllers = weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
-    let mut outcome = pin!(controllers.call(&call));
+    let mut outcome = pin!(controllers.order(&call));
     assert!(cluster.world.try_block_on(SECOND / 10, &mut outcome).is_none());
-    attach(&cluster, &volume, &[2], AttachMode::Migrate);
-    cluster.world.run_for(paused_for);
+    cluster.restart(Controller(0));
     cluster.process(Gateway(1)).resume();
+    attach(&cluster, &volume, &[2], AttachMode::Migrate);
     assert!(cluster.wait("the refusal", outcome).unwrap_err().class.may_have_changed());
     let is_kept = can_write(&cluster, &paths[0]);
     assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
@@ -229,17 +269,14 @@ fn refuse_a_forced_deletion_halfway(paused_for: Duration) -> bool {
 }
 
 #[test]
-fn a_forced_deletion_that_is_refused_halfway_says_so_and_lets_the_guest_back_at_once() {
-    // The refusal comes in the try that began the deletion, or in a later one.
-    for paused_for in [SECOND / 20, SECOND] {
-        refuse_a_forced_deletion_halfway(paused_for);
-    }
+fn a_forced_deletion_that_is_refused_after_a_failover_says_so_and_lets_the_guest_back_at_once() {
+    refuse_a_forced_deletion_after_a_failover();
 }
 
 #[test]
 #[should_panic(expected = "the guest has been disconnected")]
-fn a_forced_deletion_that_is_refused_halfway_disconnects_nobody() {
-    assert!(refuse_a_forced_deletion_halfway(SECOND), "the guest has been disconnected");
+fn a_forced_deletion_that_is_refused_after_a_failover_has_disconnected_nobody() {
+    assert!(refuse_a_forced_deletion_after_a_failover(), "the guest has been disconnected");
 }
 
 #[test]
