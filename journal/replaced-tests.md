@@ -560,3 +560,4 @@ Independent reviews read each change.
 and also that the copy vouches for nothing once it has come back short, over two starts.
 | `status_warns_of_nvme_hosts_that_take_turns_and_not_of_one_that_follows_another` demanded that both hosts write. Its successor demands that the second is refused and named, and that one which follows writes. The tests' and the audit's hosts now have one NQN for all their paths | Not yet reviewed |
 | The two tests of a forced deletion that is refused halfway attached the volume meanwhile, which is now refused. They have a failover first, and a new test demands that refusal | Not yet reviewed |
+| `a_migration_whose_target_has_gone_is_aborted_without_being_named` demanded the unsafe abort. It expects a refusal, and gives the command that is advised. `a_migration_that_writes_just_before_it_is_aborted_is_not_reported_as_detached` names its target | Not yet reviewed |

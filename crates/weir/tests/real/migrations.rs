@@ -84,11 +84,13 @@ fn a_migration_that_is_aborted_leaves_the_source_writing() {
 }
 
 #[test]
-fn a_migration_whose_target_has_gone_is_aborted_without_being_named() {
+fn a_migration_whose_target_is_between_connections_is_aborted_only_if_it_is_named() {
     let (cluster, mut source) = with_a_vm();
     let target = Vm::start(&cluster, "disk", "g1", "--migrate");
     target.hang_up(&cluster, 1);
-    assert_eq!(cluster.json("volume detach disk --abort-migration")["detached_from"], json!(["g1"]));
+    let refusal = refuse(&mut cluster.command("volume detach disk --abort-migration"));
+    let advised = refusal.split('`').nth(1).and_then(|line| line.strip_prefix("weir ")).unwrap();
+    assert_eq!(cluster.json(advised)["detached_from"], json!(["g1"]));
     assert!(!target.writes_on_a_new_connection(&cluster));
     assert!(source.write());
 }

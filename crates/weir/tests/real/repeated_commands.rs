@@ -56,8 +56,10 @@ fn a_migration_that_writes_just_before_it_is_aborted_is_not_reported_as_detached
     let attachment = u64::from_str_radix(&export[3..], 16).unwrap();
     let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let line =
-        format!("volume detach db --abort-migration --tcp-only --cluster {}", listener.local_addr().unwrap());
+    let line = format!(
+        "volume detach db --abort-migration --attachment {export} --tcp-only --cluster {}",
+        listener.local_addr().unwrap()
+    );
     let mut weir = cluster.named();
     let aborting = thread::spawn(move || weir.args(line.split(' ')).output().unwrap());
 

@@ -49,13 +49,13 @@ pub async fn to_abort(
         target.gateway,
         target.id).volume(name));
     }
-    // After an abort, the latest migration is the one before, which may have succeeded while its source lingers.
-    let is_unheard = target.gateways().any(|it| clients.silent_gateways.contains(it));
-    if named.is_none() && (clients.is_any_on(target) || is_unheard) {
+    // The latest migration need not be the one that is meant. It may have succeeded while its source lingers, and its guest
+    // may be between connections.
+    if named.is_none() {
         let (gateway, id) = (&target.gateway, target.id);
         let why = refusal!(
             MigrationUnclear,
-            "the migration of '{name}' to {gateway} is not aborted: its target may be connected too, so the guest may \
+            "the migration of '{name}' to {gateway} is not aborted: it has not been named, and the guest may \
              be running there. If it is not, run `weir volume detach {name} --abort-migration --attachment {id}`"
         );
         return Err(why.volume(name));

@@ -63,7 +63,7 @@ impl ControllerState {
             warning!(
                 MigrationGatewayMissing,
                 "Gateway {gateways} is not running or has no lease, and is one end of a migration of {volumes}. The other \
-                 end has a client. If the guest runs at the source, give `weir volume detach --abort-migration`, and if it \
+                 end has a client. If the guest runs at the source, give `weir volume detach --abort-migration --attachment URI`, and if it \
                  runs at the target, `--complete-migration`."
             )
         });
