@@ -8,4 +8,4 @@
 
 **The manual left out that nothing is attached while the directory is down.** It now says so.
 
-**A repeated clone gets `name_taken` once its source has been renamed. This stays.** The clone's origin follows the rename, and nothing records the old name. To accept any source that does not exist would confirm a clone of a mistyped one.
+**A repeated clone gets `name_taken` once its source has been renamed. This stays.** The clone's origin follows the rename, and nothing records the old name. To accept any source that does not exist would confirm a clone of a mistyped one. To derive the clone's request number from its source would be worse: the directory tells namesakes apart by that number, so a late deletion would take a clone that had been made again. `a_clone_can_be_repeated_after_its_source_has_been_renamed` is expected to fail.

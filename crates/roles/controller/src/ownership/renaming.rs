@@ -20,17 +20,18 @@ impl Volumes {
         let record = &mut self.volume_mut(id).record;
         (record.request, record.named_by) = (*request, Default::default());
 
+        if from != to {
+            self.disown_clones(cx, to, |_, _| false);
+        }
+
         // Hidden snapshots and clones' origins are renamed too, since they say which volume a version came from.
         let prefix = format!("{from}@");
         let renamed = |name: &str| name.strip_prefix(&prefix).map(|own| format!("{to}@{own}"));
-        // The clones of a volume that once had the new name must not seem to come from this one.
-        let taken = format!("{to}@");
-        let displaced = |origin: &str| origin.starts_with(&taken).then(|| format!("former {origin}"));
         let mut names = vec![(id, to.clone())];
         let mut origins = Vec::new();
         for (&id, volume) in &self.all {
             names.extend(renamed(&volume.record.info.name).map(|name| (id, name)));
-            let origin = volume.record.origin.as_deref().and_then(|it| renamed(it).or_else(|| displaced(it)));
+            let origin = volume.record.origin.as_deref().and_then(renamed);
             origins.extend(origin.map(|origin| (id, origin)));
         }
         for (id, origin) in origins {
@@ -38,6 +39,17 @@ impl Volumes {
             self.save_volume(cx, id);
         }
         names.into_iter().for_each(|(id, name)| self.give_name(cx, sessions, id, name));
+    }
+
+    /// The clones of a volume that once had the `name` must not seem to come from the one that gets it now.
+    pub fn disown_clones(&mut self, cx: &mut Context, name: &str, is_own: impl Fn(&Self, VolumeId) -> bool) {
+        let prefix = format!("{name}@");
+        let origins = self.iter().filter_map(|(id, volume)| Some((id, volume.record.origin.as_ref()?)));
+        let foreign = origins.filter(|&(id, origin)| origin.starts_with(&prefix) && !is_own(self, id));
+        for (id, origin) in Vec::from_iter(foreign.map(|(id, origin)| (id, format!("former {origin}")))) {
+            self.volume_mut(id).record.origin = Some(origin);
+            self.save_volume(cx, id);
+        }
     }
 
     /// Takes off a deletion's mark, and gives the name a number for which no deletion has been recorded.

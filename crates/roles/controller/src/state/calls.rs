@@ -272,6 +272,8 @@ impl ControllerState {
         )?;
         if was_deleted {
             self.readmit_reservation(call.volume);
+            let is_own = |volumes: &Volumes, clone| self.versions.is_clone_of(volumes, clone, call.volume);
+            self.volumes.disown_clones(&mut self.cx, &call.name, is_own);
         }
         Ok(())
     }

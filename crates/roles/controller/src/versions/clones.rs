@@ -57,6 +57,18 @@ impl Versions {
         self.consider_for_review(volumes, id);
     }
 
+    /// Whether the tree shows that `clone` comes from a snapshot of `source`. Such a snapshot is an ancestor of both, and is
+    /// younger than the source.
+    pub fn is_clone_of(&self, volumes: &Volumes, clone: VolumeId, source: VolumeId) -> bool {
+        let ancestry = |id| std::iter::successors(Some(id), |&id| self.tree.get(id)?.parent());
+        let is_origin =
+            |&id: &VolumeId| Some(&volumes[id].record.info.name) == volumes[clone].record.origin.as_ref();
+        let first_id = volumes[source].record.first_id.get().copied().unwrap_or(source);
+        ancestry(clone)
+            .find(is_origin)
+            .is_some_and(|origin| origin > first_id && ancestry(source).any(|id| id == origin))
+    }
+
     /// Makes a flattened head the root of its own tree. Returns a version that has inherited extents of another policy.
     #[must_use]
     pub fn detach(

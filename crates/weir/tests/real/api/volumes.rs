@@ -183,6 +183,33 @@ fn a_clone_is_not_taken_for_one_of_another_source_that_has_got_the_same_name() {
 }
 
 #[test]
+fn a_clone_is_not_taken_for_one_of_an_older_volume_that_is_brought_back_under_its_source_s_name() {
+    let cluster = start(1, "keep_deleted = \"24h\"");
+    let user = User::new(&cluster, "platform", "cloud");
+    let clones = ["older", "newer"].map(|name| format!(r#"PUT volumes/{name} {{"source": "disk"}}"#));
+    let sources = clones.each_ref().map(|line| {
+        let source = user.create("disk", "");
+        user.expect(201, line);
+        user.expect(204, "DELETE volumes/disk");
+        source["id"].as_str().unwrap().to_owned()
+    });
+    cluster.run(&format!("volume undelete disk --id {}", sources[0]));
+    user.expect(200, &clones[0]);
+    user.is_refused(409, "name_taken", &clones[1]);
+}
+
+#[test]
+#[should_panic(expected = "name_taken")]
+fn a_clone_can_be_repeated_after_its_source_has_been_renamed() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("disk", "");
+    user.expect(201, r#"PUT volumes/copy {"source": "disk"}"#);
+    cluster.run("volume rename disk other");
+    user.expect(200, r#"PUT volumes/copy {"source": "disk"}"#);
+}
+
+#[test]
 fn capacity_counts_what_a_snapshot_keeps_and_shows_the_cell_that_fills_first() {
     let cluster = start(2, "");
     let user = User::new(&cluster, "platform", "cloud");
