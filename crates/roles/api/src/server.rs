@@ -79,7 +79,7 @@ impl Server {
         let idle_since = Cell::new(Some(self.host.now()));
         let service = service_fn(|request| async {
             idle_since.set(None);
-            let response = self.answer(&caller, request).await;
+            let response = self.answer(&caller, &*stream, request).await;
             idle_since.set(Some(self.host.now()));
             Ok::<_, Infallible>(response)
         });
@@ -93,13 +93,13 @@ impl Server {
         let exchange = http
             .max_buf_size(MAX_HEAD_BYTES)
             .half_close(true)
-            .serve_connection(Transport::new(stream), service);
+            .serve_connection(Transport::new(stream.clone()), service);
         select(pin!(exchange), pin!(idle)).await;
     }
 
-    async fn answer(&self, caller: &Identity, request: Request<Incoming>) -> Response {
+    async fn answer(&self, caller: &Identity, stream: &dyn Stream, request: Request<Incoming>) -> Response {
         let (method, path) = (request.method().clone(), request.uri().path().to_owned());
-        let response = self.pass_on(caller, request).await.into_response();
+        let response = self.pass_on(caller, stream, request).await.into_response();
         // The cluster logs the changes. It never hears of most that are forbidden.
         if response.status() == StatusCode::FORBIDDEN {
             tracing::warn!(target: "weir::changes", caller = caller.to_string(), %method, path, "request forbidden");
@@ -107,7 +107,12 @@ impl Server {
         response
     }
 
-    async fn pass_on(&self, caller: &Identity, request: Request<Incoming>) -> Result<Response, Failure> {
+    async fn pass_on(
+        &self,
+        caller: &Identity,
+        stream: &dyn Stream,
+        request: Request<Incoming>,
+    ) -> Result<Response, Failure> {
         let (mut head, body) = request.into_parts();
         let Ok(Ok(body)) = self.host.timeout(BODY_WITHIN, to_bytes(Body::new(body), MAX_BODY_BYTES)).await
         else {
@@ -118,6 +123,11 @@ impl Server {
             return Err(why.into());
         };
         head.extensions.insert(self.callers.admit(caller).await?);
+        // The caller may have repeated the request elsewhere, and gone on to later ones.
+        if !head.method.is_safe() && stream.peer_has_closed() {
+            tracing::warn!(%caller, method = %head.method, path = head.uri.path(), "dropping a request whose caller has hung up");
+            return Err(refusal!(InvalidRequest, "keep the connection open until the answer has come").into());
+        }
         let Ok(response) = self.router.call(Request::from_parts(head, Body::from(body))).await;
         Ok(response)
     }

@@ -49,7 +49,8 @@ pub struct LossAccepted {
 
 impl Client {
     /// Makes the change that `plan` derives from the volume's settings, and returns its cell with the settings as `plan`
-    /// has left them. A change that `keeps_some` of what it has read is planned again if that has changed meanwhile.
+    /// has left them. The call names the revision that was read, so that it cannot undo a later change if it is held up. A
+    /// leader of an earlier release cannot check that, and is not asked for a change that `keeps_some` of what was read.
     pub(crate) async fn change_settings(
         &self,
         volume: &Named,
@@ -65,12 +66,17 @@ impl Client {
                 // A repeat finds its own work done, which has raised the revision.
                 let settings = match volume.revisions.settings {
                     Some(seen) if info != report.info => Some(seen),
-                    seen => (keeps_some || seen.is_some()).then_some(info.revision),
+                    _ => Some(info.revision),
                 };
                 let revisions = Revisions { settings, ..volume.revisions };
                 revisions.check(&report.info, &report.attachments)?;
-                match self.order_change(cell, info.id, revisions, change).await {
-                    Err(why) if why.code == ErrorCode::VolumeChanged && settings.is_some() => {
+                let needs_guard = keeps_some || volume.revisions != Revisions::default();
+                match self.order_change(cell, info.id, revisions, change.clone()).await {
+                    Err(why) if why.code == ErrorCode::NeedsUpgrade && !needs_guard => {
+                        let unguarded = self.order_change(cell, info.id, Revisions::default(), change);
+                        return unguarded.await.map(|()| (cell, info));
+                    }
+                    Err(why) if why.code == ErrorCode::VolumeChanged => {
                         may_have_changed |= why.class.may_have_changed();
                         report = cell.describe_again(&info).await?
                     }

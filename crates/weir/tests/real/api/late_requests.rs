@@ -1,5 +1,8 @@
 //! A request that has been called off does no harm, wherever it has waited.
 
+use std::io::Read;
+use std::process::{Command, Stdio};
+
 use serde_json::Value;
 
 use super::{User, start};
@@ -138,4 +141,51 @@ fn a_refusal_after_an_earlier_try_admits_that_something_may_have_changed() {
     });
     cluster.thaw("g1");
     eventually("the change is made", || user.get("volumes/renamed")["tenant"] == "other");
+}
+
+#[test]
+fn a_request_without_guards_is_dropped_if_its_caller_has_hung_up_while_the_server_stood_still() {
+    const CALLER: &str = r#"
+import http.client, ssl, sys
+context = ssl.create_default_context(cafile="ca-cert.pem")
+context.load_cert_chain("client-cert.pem", "client-key.pem")
+connection = http.client.HTTPSConnection(sys.argv[1], context=context)
+connection.request("GET", "/v1/volumes/disk")
+print(len(connection.getresponse().read()), flush=True)
+sys.stdin.read()
+connection.request("DELETE", "/v1/volumes/disk")
+"#;
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("disk", "");
+    let mut python = Command::new("python3");
+    python
+        .args(["-c", CALLER, cluster.process("a1")["address"].as_str().unwrap()])
+        .current_dir(&user.credentials);
+    let mut caller = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    caller.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    cluster.freeze("a1");
+    assert!(caller.wait().unwrap().success());
+
+    user.expect(204, "DELETE volumes/disk");
+    user.create("disk", "");
+    cluster.thaw("a1");
+    let log = cluster.path("cluster/logs/a1.log");
+    eventually("the request is dropped", || {
+        user.get("volumes/disk");
+        std::fs::read_to_string(&log).unwrap().contains("has hung up")
+    });
+    user.get("volumes/disk");
+}
+
+#[test]
+#[should_panic(expected = "ambiguous")]
+fn a_purge_without_an_id_can_be_repeated_while_an_older_namesake_is_kept() {
+    let cluster = start(1, "keep_deleted = \"24h\"");
+    let user = User::new(&cluster, "platform", "cloud");
+    for line in ["DELETE volumes/disk", "DELETE volumes/disk?purge=true"] {
+        user.create("disk", "");
+        assert_eq!(user.settle(line).0, 204);
+        user.expect(204, line);
+    }
 }
