@@ -17,7 +17,7 @@ use tokio::sync::OnceCell;
 use weir_core::compat::Gate;
 use weir_core::{CellId, Identity, Role};
 use weir_host::Host;
-use weir_wire::admin::{DescribeVolume, GetClusterVersion, GetStatus, Outcome};
+use weir_wire::admin::{DescribeVolume, GetClusterVersion, GetStatus, ListCells, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::directory::ListCellStores;
 use weir_wire::rpc::{Call, Link, LinkError};
@@ -33,6 +33,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// If no controller even listens, there is no failover to wait for, so a command gives up sooner.
 const TIMEOUT_IF_NONE_LISTENS: Duration = Duration::from_secs(3);
 const EXPLAINED_WITHIN: Duration = Duration::from_secs(1);
+/// Some changes must go ahead while no question is answered.
+const LEADER_FOUND_WITHIN: Duration = Duration::from_secs(1);
 const STANDING_BY: &str = "standing by";
 const PAUSE: Duration = Duration::from_millis(50);
 /// How often a command that waits for a long job looks at status.
@@ -188,8 +190,18 @@ impl Client {
 
     /// Makes a call that changes something, unless the controller refuses it.
     pub async fn order<C: Call<Reply = Outcome<T>>, T>(&self, call: &C) -> Result<T> {
+        if self.controllers.len() > 1 && self.leader.get().is_none() {
+            let _unless_none_answers = self.host.timeout(LEADER_FOUND_WITHIN, self.find_leader()).await;
+        }
         let (outcome, was_tried_before) = self.call(call, true).await?;
         outcome.map_err(|why| if was_tried_before { why.in_part() } else { why })
+    }
+
+    async fn find_leader(&self) -> Result<()> {
+        match std::ptr::eq(self.cells().await?[0], self) {
+            true => self.ask(&DescribeVolume { name: String::new() }).await.map(drop),
+            false => self.ask(&ListCellStores { gate: Gate::ALWAYS }).await.map(drop),
+        }
     }
 
     /// Makes a call that changes nothing.
@@ -207,7 +219,10 @@ impl Client {
         self.check_may::<C>()?;
         let tries = Tries::new(self.controllers.len(), self.leader.get());
         let outcome = self.pester(call, is_change, &tries).await.map(|(reply, leader)| {
-            self.leader.set(Some(leader));
+            // A cell's standbys answer that call too.
+            if C::METHOD != ListCells::METHOD {
+                self.leader.set(Some(leader));
+            }
             (reply, tries.may_another_have_acted(leader))
         });
         outcome.map_err(|mut why| {

@@ -1,7 +1,7 @@
 //! What the tries of one call may have done. A refusal speaks only for the try that gets it.
 //!
 //! A leader that has begun a change, or has been deposed during one, answers as a standby does. Standbys are asked with
-//! every call, so such an answer counts only from one that has led just before the call or at its end.
+//! every call, so their answers are ignored, but only if one controller has led both just before the call and at its end.
 
 use std::cell::Cell;
 
@@ -39,10 +39,10 @@ impl Tries {
 
     /// Whether a try may have acted besides the one that the `leader` has answered.
     pub fn may_another_have_acted(&self, leader: usize) -> bool {
-        let deposed = self.former_leader.filter(|&former| former != leader);
+        let has_asked_others = self.sent.iter().enumerate().any(|(at, sent)| at != leader && sent.get() > 0);
         self.has_lost_an_answer.get()
             || self.sent[leader].get() > 1
-            || deposed.is_some_and(|at| self.sent[at].get() > 0)
+            || (self.former_leader != Some(leader) && has_asked_others)
     }
 }
 
@@ -62,8 +62,10 @@ mod tests {
         assert!(tried(&[0, 1, 2, 0]).may_another_have_acted(0));
         assert!(tried(&[0, 1, 2]).may_another_have_acted(1));
 
-        let beside_a_dead_leader = tried(&[0, 1, 2]);
+        let beside_a_dead_leader = tried(&[0, 1]);
         beside_a_dead_leader.note_failure(0, &LinkError::NoHandshake);
         assert!(!beside_a_dead_leader.may_another_have_acted(1));
+        beside_a_dead_leader.note_begun(2);
+        assert!(beside_a_dead_leader.may_another_have_acted(1), "the third may have led in between");
     }
 }
