@@ -163,3 +163,13 @@ pub struct FlattenVolume {
     pub cancel: bool,
     pub seen: Seen,
 }
+
+/// A volume is cloned by way of a passing snapshot. Its own name is this, and two numbers of 16 hexadecimal digits.
+pub const PASSING_PREFIX: &str = "cloning-";
+
+pub fn is_passing(snapshot: &str) -> bool {
+    let is_number = |text: &str| text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let numbers =
+        snapshot.split_once('@').and_then(|(_, own)| own.strip_prefix(PASSING_PREFIX)?.split_once('-'));
+    numbers.is_some_and(|(clone, attempt)| is_number(clone) && is_number(attempt))
+}

@@ -8,7 +8,7 @@ use weir_core::size::Size;
 use weir_wire::admin::{AnnounceVolume, CreateVolumes, check_names, check_size, check_tenant};
 use weir_wire::codes::Code;
 use weir_wire::control::VolumeInfo;
-use weir_wire::snapshots::CloneSnapshot;
+use weir_wire::snapshots::{CloneSnapshot, PASSING_PREFIX};
 use weir_wire::{AdminError, ErrorClass, ErrorCode, Subject, refusal};
 
 use super::{Create, MakeClones, Volume};
@@ -43,7 +43,7 @@ impl WantedClone {
     /// A volume is cloned by way of a snapshot whose own name begins with this. The rest is random, since one that an
     /// interrupted try has left shows the volume as it was then.
     fn passing_prefix(&self) -> String {
-        format!("cloning-{:016x}-", RequestId(self.name.clone()).number("clone", ()))
+        format!("{PASSING_PREFIX}{:016x}-", RequestId(self.name.clone()).number("clone", ()))
     }
 
     fn is_met_by(&self, volume: &Volume) -> bool {

@@ -153,7 +153,7 @@ impl Sessions {
         }
     }
 
-    pub(super) fn users_of(&self, volume: VolumeId) -> impl Iterator<Item = SessionId> {
+    pub fn users_of(&self, volume: VolumeId) -> impl Iterator<Item = SessionId> {
         self.uses.iter().filter(move |(_, uses)| uses.volumes.contains_key(&volume)).map(|(&id, _)| id)
     }
 

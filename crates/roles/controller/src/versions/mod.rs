@@ -11,6 +11,7 @@
 mod clones;
 mod cuts;
 mod deletion;
+mod leftovers;
 mod policies;
 mod readers;
 mod reports;
@@ -20,6 +21,7 @@ mod tree;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use leftovers::Leftovers;
 use policies::SharedPolicies;
 use requests::Requests;
 use weir_core::{ExtentId, Policy, SessionId, VolumeId};
@@ -38,6 +40,7 @@ pub struct Versions {
     tree: VersionTree,
     policies: SharedPolicies,
     requests: Requests,
+    pub leftovers: Leftovers,
     /// Snapshots that are about to be deleted. They have lost their names, or were taken for a request which is gone.
     unwanted: VecDeque<VolumeId>,
     /// The versions that may need a review, each with the time at which its owner is to be told next.
@@ -59,6 +62,7 @@ impl Versions {
             tree,
             policies: SharedPolicies::default(),
             requests: Requests::default(),
+            leftovers: Leftovers::default(),
             readers: BTreeMap::new(),
         }
     }
