@@ -342,6 +342,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-revisions-that-stood-still](bug-revisions-that-stood-still.md): a rollback, or a setting that was put back, let a late request through
 - [bug-late-unguarded-requests](bug-late-unguarded-requests.md): a late request without guards undid later ones
 - [bug-snapshot-of-an-unfinished-clone](bug-snapshot-of-an-unfinished-clone.md): an unfinished clone left its snapshot for ever
+- [bug-two-commands-at-once](bug-two-commands-at-once.md): two commands at once ended as neither order would
 - [bug-late-purge](bug-late-purge.md): a purge that had been called off destroyed a kept volume
 - [bug-guards-checked-too-early](bug-guards-checked-too-early.md): the directory checked a guard long before the cell acted
 - [bug-refused-and-carried-out](bug-refused-and-carried-out.md): a change of tenant was refused, and carried out

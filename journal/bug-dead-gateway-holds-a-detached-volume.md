@@ -9,6 +9,6 @@ Recording the attachment with the use would be exact, but needs a new format, in
 
 **Cost.** A client that only reads the plain URI, and waits for the same dead gateway, is given up too.
 
-**What is left.** A shared volume keeps the use, because its plain URI may have writers, and still needs `weir volume evict --all`.
+**What is left.** A shared volume keeps the use, because its plain URI may have writers, and still needs `weir volume evict --all`. Neither a lookup nor the stored use says which URI a client has, so in version 10 a gateway with such a writer looks just like one without. To give both up would let a volume be deleted under a guest that waits. The test after the one below shows this, and is expected to fail.
 
 **Test.** `writers::fences::a_gateway_that_is_gone_holds_up_no_deletion_once_its_attachment_has_ended`, in the simulator.

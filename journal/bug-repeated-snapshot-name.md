@@ -7,4 +7,4 @@ One command named a template of 2,000 clones 99,000 times, and took 22 s of the 
 
 **Fix.** It makes one report for each snapshot, and copies that. Dropping the repeats was rejected, since callers match the reports to their names by position.
 
-**Test.** The project has none, since only the time differs.
+**Test.** A unit test in `controller/versions/reports.rs` counts the reports that are made.

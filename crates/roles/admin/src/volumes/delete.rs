@@ -67,7 +67,7 @@ impl Client {
         };
         let is_missed =
             |why: &AdminError| matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged);
-        let (volume, with_snapshots) = match self.describe(volume).await {
+        let (volume, takes_snapshots) = match self.describe(volume).await {
             Ok((_, found)) => (
                 Named { id: Some(found.lasting_id()), ..volume.clone() },
                 with_snapshots && found.snapshots > 0,
@@ -75,7 +75,14 @@ impl Client {
             Err(why) if is_missed(&why) => (volume.clone(), false),
             Err(why) => return Err(why),
         };
-        match delete(&volume, with_snapshots).await {
+        let outcome = match delete(&volume, takes_snapshots).await {
+            // One has been taken meanwhile.
+            Err(why) if why.code == ErrorCode::VolumeHasSnapshots && with_snapshots => {
+                delete(&volume, true).await
+            }
+            outcome => outcome,
+        };
+        match outcome {
             // Another try may have deleted it meanwhile.
             Err(why) if is_missed(&why) => match self.describe(&volume).await {
                 Err(why) if is_missed(&why) => delete(&volume, with_snapshots).await,

@@ -135,7 +135,7 @@ impl Client {
             made => made?,
         };
         let mut it = self.just_made(&wanted.name, is_new).await?;
-        if !wanted.is_met_by(&it) || (!is_new && self.has_another_source(&wanted, &it).await?) {
+        if !is_new && (!wanted.is_met_by(&it) || self.has_another_source(&wanted, &it).await?) {
             return Err(another_has(&wanted.name));
         }
         tidied.map_err(AdminError::in_part)?;

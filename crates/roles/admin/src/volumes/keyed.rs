@@ -19,7 +19,10 @@ impl Client {
         let key = made_for.key.ok_or_else(|| refusal!(InvalidRequest, "the attachment needs a key"))?;
         let (name, mut is_new, mut outdated) = (&attach.volume.name, false, None);
         for _ in 0..MAX_TRIES {
-            let (cell, volume) = self.describe(&attach.volume).await?;
+            let (cell, volume) = self
+                .describe(&attach.volume)
+                .await
+                .map_err(|why| if is_new { why.in_part() } else { why })?;
             if let Some(found) = volume.attachments.all().find(|it| it.key() == Some(&key)) {
                 let hypervisor = made_for.hypervisor.as_ref().or(attach.gateways.first());
                 if !found.gateways().eq(&attach.gateways)

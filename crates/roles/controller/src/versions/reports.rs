@@ -42,13 +42,9 @@ impl Versions {
         names: &[String],
     ) -> Result<Vec<SnapshotReport>, AdminError> {
         // A report walks the snapshot's clones, so a name that is repeated must not get a new one.
-        let mut made = BTreeMap::new();
-        let report = |name: &String| {
-            parse_snapshot_name(name)?;
-            let id = volumes.find_snapshot(name)?;
-            Ok(made.entry(id).or_insert_with(|| self.report_on_snapshot(volumes, id)).clone())
-        };
-        names.iter().map(report).collect()
+        let find = |name: &String| parse_snapshot_name(name).and_then(|_| volumes.find_snapshot(name));
+        let ids = names.iter().map(find).collect::<Result<_, _>>()?;
+        Ok(once_for_each(ids, |id| self.report_on_snapshot(volumes, id)))
     }
 
     pub fn report_on_snapshot(&self, volumes: &Volumes, id: VolumeId) -> SnapshotReport {
@@ -110,4 +106,20 @@ impl Versions {
 fn held_bytes(volumes: &Volumes, id: VolumeId) -> u64 {
     let volume = &volumes[id];
     volume.record.holding.kept_bytes.min(volume.kept.slots * BLOCK_BYTES as u64)
+}
+
+/// Maps the `keys`, and copies the value of one that is repeated.
+fn once_for_each<K: Copy + Ord, V: Clone>(keys: Vec<K>, mut make: impl FnMut(K) -> V) -> Vec<V> {
+    let mut made = BTreeMap::new();
+    keys.into_iter().map(|key| made.entry(key).or_insert_with(|| make(key)).clone()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_repeated_name_keeps_its_place_and_costs_no_second_report() {
+        let mut reports = 0..;
+        assert_eq!(super::once_for_each(vec!['b', 'a', 'b', 'b'], |_| reports.next().unwrap()), [0, 1, 0, 0]);
+        assert_eq!(reports.next(), Some(2));
+    }
 }

@@ -1,6 +1,7 @@
 //! Operators' commands on volumes that are in use.
 
 mod deleted_volumes;
+mod interruptions;
 mod new_policy;
 mod policies;
 mod repeated_commands;

@@ -196,6 +196,17 @@ fn a_gateway_that_is_gone_holds_up_no_deletion_once_its_attachment_has_ended() {
 }
 
 #[test]
+#[should_panic(expected = "may have clients that are waiting for g0")]
+fn a_gateway_that_is_gone_holds_up_no_deletion_of_a_shared_volume_that_it_served_only_for_an_attachment() {
+    let (cluster, volume, uris) = attached(0, true);
+    let path = connect(&cluster, 0, &uris);
+    assert!(can_write(&cluster, &path));
+    cluster.process(Gateway(0)).pause();
+    cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap();
+    cluster.ask(&deletion(false)).unwrap();
+}
+
+#[test]
 fn the_end_of_a_migration_does_not_give_up_a_guest_of_the_plain_uri_that_waits_for_the_same_gateway() {
     let cluster = Cluster::new(0, Shape { gateways: 2, ..Shape::roomy(4) });
     let volume = cluster.create_volume("disk", 64, copies(3), false);

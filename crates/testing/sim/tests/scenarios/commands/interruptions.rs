@@ -1,0 +1,367 @@
+//! Whole commands, as the command line and the API give them: interrupted at each of their waits, held up, and two at once.
+
+use std::future::poll_fn;
+use std::num::NonZeroU64;
+use std::pin::pin;
+use std::task::Poll;
+
+use futures::future::join;
+use weir_admin::volumes::{Attach, Create, Delete, WantedClone};
+use weir_admin::{Client, Named};
+use weir_core::CellId;
+use weir_core::compat::{Added, Gate};
+use weir_sim::{Cluster, Machine, Shape};
+use weir_wire::admin::{AttachMode, DeleteVolumes, DescribeVolume};
+use weir_wire::rpc::Link;
+use weir_wire::tenants::CapsChange;
+use weir_wire::writers::MadeFor;
+use weir_wire::{AdminError, ErrorCode};
+
+use crate::{MILLISECOND, SECOND, copies};
+
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Command {
+    Create,
+    Clone,
+    Snapshot,
+    Grow,
+    CapOperations,
+    CapBandwidth,
+    Policy,
+    Reserve,
+    Tenant,
+    Rename,
+    Migrate,
+    ForceAttach,
+    Detach,
+    Delete,
+    Purge,
+}
+
+const COMMANDS: [Command; 15] = {
+    use Command::*;
+    [
+        Create,
+        Clone,
+        Snapshot,
+        Grow,
+        CapOperations,
+        CapBandwidth,
+        Policy,
+        Reserve,
+        Tenant,
+        Rename,
+        Migrate,
+        ForceAttach,
+        Detach,
+        Delete,
+        Purge,
+    ]
+};
+
+fn creation(name: String, cell: Option<CellId>) -> Create {
+    Create { names: vec![name], size_bytes: MIB, policy: copies(3), shared: false, tenant: None, cell }
+}
+
+fn attaching(volume: &Named, key: &str, mode: AttachMode) -> Attach {
+    Attach {
+        volume: volume.clone(),
+        gateways: vec!["g0".into()],
+        address: Some(Machine::Gateway(0).nbd_address()),
+        mode,
+        accepts_late_writes: false,
+        nvme_tls: false,
+        made_for: Added::new(Gate::early(), MadeFor { key: Some(key.into()), hypervisor: None }),
+        revision: None,
+    }
+}
+
+impl Command {
+    /// Whatever it makes has a name that begins with the volume's.
+    async fn give(self, client: &Client, volume: &Named) -> Result<(), AdminError> {
+        let (name, seven) = (&volume.name, Some(NonZeroU64::new(7 * MIB)));
+        let cap = async |change| client.cap_volume(volume, change).await.map(drop);
+        let attach = async |key, mode| client.ensure_attachment(attaching(volume, key, mode)).await.map(drop);
+        match self {
+            Self::Create => client.ensure_volume(creation(format!("{name}-new"), None)).await.map(drop),
+            Self::Clone => {
+                let (name, source) = (format!("{name}-clone"), name.clone());
+                let wanted =
+                    WantedClone { name, source, size_bytes: Some(4 * MIB), shared: false, tenant: None };
+                client.ensure_clone(wanted, 0).await.map(drop)
+            }
+            Self::Snapshot => client.ensure_snapshot(volume, "now", 0).await.map(drop),
+            Self::Grow => client.grow_volume(volume, 2 * MIB).await.map(drop),
+            Self::CapOperations => cap(CapsChange { ops_per_second: seven, ..Default::default() }).await,
+            Self::CapBandwidth => cap(CapsChange { bytes_per_second: seven, ..Default::default() }).await,
+            Self::Policy => client.change_policy(volume, Some(2), Some("none"), None).await.map(drop),
+            Self::Reserve => client.reserve_space(volume, 4096).await.map(drop),
+            Self::Tenant => client.set_tenant(volume, Some("blue".into())).await.map(drop),
+            Self::Rename => {
+                let request = weir_admin::RequestId(name.clone());
+                client.rename_volume(&request, volume, &format!("{name}-renamed")).await.map(drop)
+            }
+            Self::Migrate => attach("target", AttachMode::Migrate).await,
+            Self::ForceAttach => attach("forced", AttachMode::Force).await,
+            Self::Detach => client.end_attachment(volume, "first", None, false).await,
+            Self::Delete | Self::Purge => {
+                client.ensure_deleted(volume, true, true, self == Self::Purge).await
+            }
+        }
+    }
+
+    /// Repeats it for as long as the answer says so, as every caller must.
+    async fn settle(self, client: &Client, volume: &Named) -> Result<(), AdminError> {
+        let mut may_have_changed = false;
+        loop {
+            match self.give(client, volume).await {
+                Err(why) if why.class.is_worth_retrying() => may_have_changed |= why.class.may_have_changed(),
+                outcome => return outcome.map_err(|why| if may_have_changed { why.in_part() } else { why }),
+            }
+            client.host().sleep(100 * MILLISECOND).await;
+        }
+    }
+}
+
+struct Desk {
+    cluster: Cluster,
+    client: Client,
+}
+
+impl Desk {
+    fn new(cells: usize) -> Self {
+        let cluster =
+            Cluster::new(0, Shape { cells, keep_deleted: 3600 * SECOND, ..Shape::roomy(4 * cells) });
+        Self { client: Client::at(&cluster.world.host(), &cluster.shape.front_addresses()), cluster }
+    }
+
+    /// Makes a volume that has an attachment.
+    fn new_volume(&self) -> Named {
+        let name = format!("v{}", self.client.new_request().0);
+        let made = self.cluster.wait("a volume", self.client.ensure_volume(creation(name, None))).unwrap();
+        let attach = attaching(&made.it.named(), "first", AttachMode::Exclusive);
+        self.cluster.wait("an attachment", self.client.ensure_attachment(attach)).unwrap();
+        made.it.named()
+    }
+
+    fn settle(&self, command: Command, volume: &Named) -> Result<(), AdminError> {
+        self.cluster.wait("a command", command.settle(&self.client, volume))
+    }
+
+    /// Drops a command when it begins to wait for the `nth` time, just as its call has left. Returns whether it came that far.
+    fn interrupt(&self, nth: usize, command: impl Future) -> bool {
+        let (mut command, mut waits) = (pin!(command), 0..nth);
+        let until_then = poll_fn(|cx| match command.as_mut().poll(cx) {
+            Poll::Pending if waits.next().is_some() => Poll::Pending,
+            outcome => Poll::Ready(outcome.is_pending()),
+        });
+        self.cluster.wait("a part of a command", until_then)
+    }
+
+    /// Describes all that has become of a volume, in words that are the same for any other. Then it clears that away.
+    fn take_result(&self, Named { name, .. }: &Named) -> Vec<String> {
+        let look = async {
+            let (client, mut lines) = (&self.client, Vec::new());
+            let snapshots = client.list_snapshots(&[], 0).await?.items;
+            lines.extend(snapshots.iter().map(|it| format!("{} of {:?}", it.name, it.tenant)));
+            let kept = client.list_deleted(&[]).await?.items;
+            lines.extend(kept.iter().map(|it| format!("{} is kept", it.name)));
+            client.purge_volumes(&kept).await?;
+            for it in client.list_volumes().await?.items {
+                let keys = Vec::from_iter(it.attachments().map(|it| &it.key));
+                let settings = (it.size_bytes, it.copies, it.caps, it.reserved_bytes, &it.tenant);
+                lines.push(format!("{} {settings:?} {keys:?}", it.name));
+                Command::Purge.settle(client, &it.named()).await?;
+            }
+            Ok::<_, AdminError>(lines)
+        };
+        self.cluster.wait("the lists", look).unwrap().iter().map(|line| line.replace(name, "disk")).collect()
+    }
+
+    fn in_turn(&self, commands: &[Command]) -> (Vec<bool>, Vec<String>) {
+        let volume = self.new_volume();
+        (commands.iter().map(|&it| self.settle(it, &volume).is_ok()).collect(), self.take_result(&volume))
+    }
+}
+
+#[test]
+fn a_command_that_is_interrupted_at_any_of_its_calls_is_finished_by_its_repeat() {
+    let mut wrong = Vec::new();
+    for (cells, command) in [1, 2].into_iter().flat_map(|cells| COMMANDS.map(|it| (cells, it))) {
+        let desk = Desk::new(cells);
+        let (_, expected) = desk.in_turn(&[command]);
+        for nth in 0.. {
+            let volume = desk.new_volume();
+            let was_interrupted = desk.interrupt(nth, command.give(&desk.client, &volume));
+            let outcome = desk.settle(command, &volume);
+            desk.cluster.world.run_for(SECOND);
+            let result = desk.take_result(&volume);
+            if outcome.is_err() || result != expected {
+                wrong.push(format!("{command:?} in {cells} cells, at wait {nth}: {outcome:?} {result:?}"));
+            }
+            if !was_interrupted {
+                assert!(nth > 1);
+                break;
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn two_commands_at_once_end_as_they_would_in_one_order_or_the_other() {
+    let mut wrong = Vec::new();
+    for desk in [1, 2].map(Desk::new) {
+        for (one, other) in
+            (0..COMMANDS.len()).flat_map(|nth| COMMANDS[..nth].iter().map(move |&it| (it, COMMANDS[nth])))
+        {
+            let (forwards, mut backwards) = (desk.in_turn(&[one, other]), desk.in_turn(&[other, one]));
+            backwards.0.reverse();
+            let volume = desk.new_volume();
+            let both = join(one.settle(&desk.client, &volume), other.settle(&desk.client, &volume));
+            let outcomes = desk.cluster.wait("two commands", both);
+            let mut result = desk.take_result(&volume);
+            // The controller deletes this later.
+            result.retain(|line| !line.contains("-renamed@cloning-"));
+            let explains = |(were_done, expected): (Vec<bool>, Vec<String>)| {
+                let is_told = |(outcome, was_done): (&Result<(), AdminError>, bool)| {
+                    outcome
+                        .as_ref()
+                        .map_or_else(|why| !was_done || why.class.may_have_changed(), |()| was_done)
+                };
+                result == expected && [&outcomes.0, &outcomes.1].into_iter().zip(were_done).all(is_told)
+            };
+            if !explains(forwards) && !explains(backwards) {
+                wrong.push(format!(
+                    "{one:?} and {other:?} in {} cells: {outcomes:?} {result:?}",
+                    desk.cluster.shape.cells
+                ));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+#[should_panic(expected = "it has stopped halfway")]
+fn a_deletion_with_a_purge_in_several_cells_does_all_or_nothing() {
+    let desk = Desk::new(2);
+    for nth in 0.. {
+        let create = |cell| desk.client.ensure_volume(creation(format!("v{cell}"), Some(CellId(cell))));
+        let volumes = [0, 1].map(|cell| desk.cluster.wait("a volume", create(cell)).unwrap().it.named());
+        let delete = Delete { volumes: volumes.to_vec(), force: false, purge: true };
+        if !desk.interrupt(nth, desk.client.delete_volumes(delete)) {
+            break;
+        }
+        desk.cluster.world.run_for(SECOND);
+        assert!(!desk.take_result(&volumes[0]).concat().contains("is kept"), "it has stopped halfway");
+    }
+}
+
+/// Another client gives the `late` command, and the network holds up one of its calls until it has given up and the `later` work
+/// is done. Returns the waits at which that changes the result.
+fn harm_done_by(late: Command, later: impl Fn(&Desk, &Named)) -> Vec<usize> {
+    let (desk, mut harmful) = (Desk::new(1), Vec::new());
+    let (world, volume) = (&desk.cluster.world, desk.new_volume());
+    later(&desk, &volume);
+    let (expected, far) = (desk.take_result(&volume), world.start("far"));
+    for nth in 0.. {
+        let (volume, client) =
+            (desk.new_volume(), Client::at(&far.host(), &desk.cluster.shape.front_addresses()));
+        let mut command = Box::pin(late.give(&client, &volume));
+        if !desk.interrupt(nth, &mut command) {
+            break;
+        }
+        world.partition_one_way("far", "c0");
+        world.try_block_on(SECOND / 10, command);
+        later(&desk, &volume);
+        world.heal();
+        world.run_for(5 * SECOND);
+        harmful.extend((desk.take_result(&volume) != expected).then_some(nth));
+    }
+    harmful
+}
+
+#[test]
+fn a_change_of_a_setting_that_is_held_up_undoes_no_later_one() {
+    let put_back = |Desk { cluster, client }: &Desk, volume: &Named| {
+        cluster.wait("a policy", client.change_policy(volume, Some(3), Some("none"), None)).unwrap();
+        cluster.wait("a reservation", client.reserve_space(volume, 0)).unwrap();
+        cluster.wait("a tenant", client.set_tenant(volume, None)).unwrap();
+    };
+    let detach_and_put_back = |desk: &Desk, volume: &Named| {
+        desk.settle(Command::Detach, volume).unwrap();
+        put_back(desk, volume);
+    };
+    let harm = [Command::Policy, Command::Reserve, Command::Tenant]
+        .map(|late| harm_done_by(late, detach_and_put_back));
+    assert!(harm.iter().all(Vec::is_empty), "{harm:?}");
+}
+
+#[test]
+#[should_panic(expected = "it has landed")]
+fn a_forced_deletion_without_a_revision_that_is_held_up_spares_a_volume_that_has_been_attached_since() {
+    let attach = |desk: &Desk, volume: &Named| {
+        if desk.settle(Command::ForceAttach, volume).is_ok() {
+            desk.cluster.world.heal();
+            desk.cluster.world.run_for(5 * SECOND);
+            assert!(!desk.cluster.volumes().is_empty(), "it has landed");
+        }
+    };
+    harm_done_by(Command::Delete, attach);
+}
+
+#[test]
+fn the_snapshot_of_a_clone_that_nobody_finishes_goes_by_itself() {
+    let desk = Desk::new(1);
+    let volume = desk.new_volume();
+    let names = || {
+        let listed = desk.cluster.wait("a list", desk.client.list_snapshots(&[], 0)).unwrap();
+        Vec::from_iter(listed.items.into_iter().map(|it| it.name))
+    };
+    desk.cluster.wait("a snapshot", desk.client.ensure_snapshot(&volume, "cloning-by-hand", 0)).unwrap();
+    let own = names();
+    for nth in (0..).take_while(|_| names() == own) {
+        assert!(desk.interrupt(nth, Command::Clone.give(&desk.client, &volume)));
+        desk.cluster.world.run_for(5 * SECOND);
+    }
+    desk.cluster.world.run_for(300 * SECOND);
+    assert_ne!(names(), own);
+    desk.cluster.world.run_for(900 * SECOND);
+    assert_eq!(names(), own);
+}
+
+#[test]
+fn a_client_s_first_call_admits_that_a_deposed_leader_may_have_acted() {
+    let cluster = Cluster::new(0, Shape { controllers: 2, ..Shape::roomy(4) });
+    let host = cluster.world.host();
+    cluster.create_volume("disk", 64, copies(3), false);
+    let (addresses, call) = (cluster.shape.front_addresses(), DescribeVolume { name: "disk".into() });
+    let leads =
+        |address: &String| cluster.wait("an answer", Link::new(&host, address).call(&call)).unwrap().is_ok();
+    let leader = Machine::Controller(addresses.iter().position(leads).unwrap());
+    let deletion = DeleteVolumes { names: vec!["none".into()], force: false, seen: Default::default() };
+    let order = async || Client::at(&host, &addresses).order(&deletion).await.unwrap_err();
+    assert!(!cluster.wait("a refusal", order()).class.may_have_changed());
+
+    // A client cannot tell this standby from a leader that has acted, and has been deposed before it could answer.
+    cluster.world.partition("test", &leader.to_string());
+    let mut refusal = pin!(order());
+    assert!(cluster.world.try_block_on(3 * SECOND / 2, &mut refusal).is_none());
+    cluster.heal();
+    assert!(cluster.wait("a refusal", refusal).class.may_have_changed());
+}
+
+#[test]
+fn a_size_that_needs_the_upgrade_is_refused_without_taking_its_name() {
+    let cluster = Cluster::before_upgrade(0, Shape { cells: 2, ..Shape::roomy(8) });
+    let client = Client::at(&cluster.world.host(), &cluster.shape.front_addresses());
+    let create = |size_bytes| {
+        let (request, create) =
+            (client.new_request(), Create { size_bytes, ..creation("disk".into(), None) });
+        cluster.wait("a volume", client.create_volumes(&request, create)).map(drop).map_err(|why| why.code)
+    };
+    assert_eq!([MIB + 512, MIB].map(create), [Err(ErrorCode::NeedsUpgrade), Ok(())]);
+}
