@@ -9,3 +9,19 @@ An independent test of the operator's tools at 4c34823a found three cases. The f
 **A whole backup was doubted because a node had missed its last term.** Any other term counted as a later one. It now counts as earlier if most nodes have come further in the backup's term, since a later term would have needed one of those. Comparing revisions alone is wrong, as a store that goes back repeats them. An exact answer needs the history of terms in the backup, which is a new format.
 
 **Tests.** [`last_release.rs`](../crates/roles/controller/src/state/tests/last_release.rs), and `a_backup_that_lacks_nothing_is_not_doubted_for_a_node_that_missed_its_last_term` in [`histories.rs`](../crates/testing/sim/tests/scenarios/metadata/histories.rs).
+
+## When 0.2.0 leads first
+
+The objection was recorded only by a leader of this release. One of 0.2.0 that came first served the backup's older bytes, which we then showed on real processes.
+
+| Option | Verdict |
+|---|---|
+| The command records the objection | A cell of 0.2.0 could then not be moved with this release's command, although nothing is lost. It is done only for the backup of a store that had doubts or objections itself |
+| **The command writes a history that 0.2.0 reads more strictly** | Built |
+
+0.2.0 trusts every version below `trusted_below`, and looks any other up among the terms, from the last one back. So for a backup of version 9 that bound now ends with the backup, and a further entry gives the
+revisions from there to the restore a term that nobody has seen. A node that has seen more than the backup then objects, as after any rollback, and 0.2.0 waits for enough nodes to hear of that. This release takes the bound from the
+restore's own entry. It drops the recorded objections while every volume is still in doubt. No format has changed.
+
+The cost is that 0.3.0 stops for such a backup too. The command of 0.2.0 still restores as it did.
+The tests are in `last_release.rs`, and `only_an_earlier_release_refuses_what_was_seen_between_a_backup_and_its_restore`.

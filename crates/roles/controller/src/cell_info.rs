@@ -286,6 +286,15 @@ impl CellInfo {
         self.save(cx);
     }
 
+    /// Whoever knows of a state that this store does not follow will object again.
+    pub fn drop_objections(&mut self, cx: &mut Context) {
+        if self.record.rolled_back.is_some() {
+            (self.record.rolled_back, self.record.other_objectors) = Default::default();
+            self.stops_older_leaders = true;
+            self.save(cx);
+        }
+    }
+
     pub fn objectors(&self) -> impl Iterator<Item = &String> {
         self.record.objectors()
     }

@@ -25,6 +25,14 @@ impl TermHistory {
         Self { trusted_below: first.revision, terms }
     }
 
+    /// Has earlier releases take on trust only what the backup has. They go by `trusted_below`, and otherwise by the last entry
+    /// that has begun. This release reads the restore from the first two entries, and trusts all that came before it.
+    pub fn after_exposing_losses(restoration: Restoration) -> Self {
+        let (Restoration { backup, first }, Self { mut terms, .. }) = (restoration, Self::after(restoration));
+        terms.push_back((first.term_nonce, backup.revision + 1));
+        Self { trusted_below: backup.revision + 1, terms }
+    }
+
     /// Returns the last restore, unless it is forgotten or was made by version 8.
     pub fn restoration(&self, store: StoreId) -> Option<Restoration> {
         let version = |&(term_nonce, revision)| MetadataVersion { store, revision, term_nonce };
@@ -36,19 +44,54 @@ impl TermHistory {
         if self.terms.len() >= MAX_TERMS {
             self.terms.pop_front();
             self.trusted_below = self.terms[0].1;
+            self.terms.retain(|&(_, first)| first >= self.trusted_below);
         }
         self.terms.push_back((first.term_nonce, first.revision));
     }
 
     pub fn takes_on_trust(&self, seen: MetadataVersion) -> bool {
-        seen.revision < self.trusted_below
+        seen.revision < self.restoration(seen.store).map_or(self.trusted_below, |it| it.first.revision)
     }
 
     /// Whether the history that has come to `now` passed through `seen`.
     pub fn includes(&self, now: MetadataVersion, seen: MetadataVersion) -> bool {
+        now.follows(seen) && (self.takes_on_trust(seen) || self.has_term_of(seen))
+    }
+
+    fn has_term_of(&self, seen: MetadataVersion) -> bool {
         let current_then = self.terms.iter().rev().find(|(_, first)| *first <= seen.revision);
-        now.follows(seen)
-            && (self.takes_on_trust(seen)
-                || current_then.is_some_and(|(term_nonce, _)| *term_nonce == seen.term_nonce))
+        current_then.is_some_and(|(term_nonce, _)| *term_nonce == seen.term_nonce)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_earlier_release_refuses_what_was_seen_between_a_backup_and_its_restore() {
+        let version =
+            |term, revision| MetadataVersion { store: StoreId(1), revision, term_nonce: TermNonce(term) };
+        let restoration = Restoration { backup: version(2, 20), first: version(7, 1000) };
+        let mut history = TermHistory::after_exposing_losses(restoration);
+        history.begin(version(8, 1001));
+        assert_eq!(history.restoration(StoreId(1)), Some(restoration));
+
+        let seen = [
+            version(1, 5),
+            version(2, 20),
+            version(2, 21),
+            version(3, 30),
+            version(7, 1000),
+            version(8, 1002),
+        ];
+        let by_earlier_release =
+            |it: MetadataVersion| it.revision < history.trusted_below || history.has_term_of(it);
+        assert_eq!(seen.map(by_earlier_release), [true, true, false, false, true, true]);
+        for term in 2000..2010 + MAX_TERMS as u64 {
+            assert!(seen.iter().all(|&it| history.includes(version(term, term), it)));
+            assert!(history.restoration(StoreId(1)).is_none_or(|it| it == restoration));
+            history.begin(version(term, term));
+        }
     }
 }

@@ -316,7 +316,7 @@ impl ControllerState {
         self.follow_verdict(None, heard)
     }
 
-    fn facts_of_store(&self) -> StoreFacts {
+    pub(super) fn facts_of_store(&self) -> StoreFacts {
         let was_chosen = self.recording().supersedes_copies();
         let restore = self.recovery.restoration.filter(|_| self.cell.kept_below() > PieceId(0));
         let mut records = self.volumes.iter().map(|(_, volume)| &volume.record);

@@ -82,8 +82,8 @@ impl ControllerState {
         }
     }
 
-    /// A controller of 0.2.0 that is the first to lead after a restore takes that as the operator's word, and serves
-    /// the volumes with their marks. What guests have gone on from cannot be doubted afterwards.
+    /// A controller of 0.2.0 that is the first to lead after a restore serves the volumes with their marks, unless
+    /// somebody objects. What guests have gone on from cannot be doubted afterwards.
     pub(super) fn end_doubts_that_were_passed_over(&mut self) {
         if self.recorders_gate().is_some() {
             return;
@@ -95,6 +95,10 @@ impl ControllerState {
         let was_finished = self.cell.kept_below() == PieceId(0) && self.volumes.doubted().any(was_served);
         let are_all_over = self.cell.take_dismissal_of_doubts(&mut self.cx) || was_finished;
         self.volumes.end_doubts(&mut self.cx, Added::default(), |record| are_all_over || was_served(record));
+        // Nodes that have seen more than the backup have stopped it instead. The doubts stand for their objections.
+        if self.cell.kept_below() > PieceId(0) && self.facts_of_store().doubts_everything {
+            self.cell.drop_objections(&mut self.cx);
+        }
     }
 
     pub fn accept_loss(&mut self, call: AcceptLoss) -> Result<(), AdminError> {

@@ -202,8 +202,15 @@ impl Cluster {
         self.wait("a restore", async {
             let backup = weir_metastore::backup(&host, store.clone()).await.expect("the store answers");
             let Some(mut backup) = backup else { return };
-            weir_controller::restore(&mut backup).expect("the records are sound");
-            let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
+            let older_leaders = weir_controller::restore(&mut backup).expect("the records are sound");
+            let restored = weir_metastore::restore(
+                &host,
+                store,
+                backup,
+                Overwrite::Anything,
+                older_leaders,
+                Duration::ZERO,
+            );
             restored.await.expect("the store answers");
         });
         scratch.image()
@@ -215,9 +222,16 @@ impl Cluster {
         self.wait("a backup and a restore", async {
             let backup = weir_metastore::backup(&host, store.clone()).await;
             let mut backup = backup.expect("the store answers").expect("the store is not empty");
-            weir_controller::restore(&mut backup).expect("the records are sound");
+            let older_leaders = weir_controller::restore(&mut backup).expect("the records are sound");
             weir_controller::give_up_copies(&mut backup.records);
-            let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
+            let restored = weir_metastore::restore(
+                &host,
+                store,
+                backup,
+                Overwrite::Anything,
+                older_leaders,
+                Duration::ZERO,
+            );
             restored.await.expect("the store answers");
         });
     }

@@ -64,6 +64,25 @@ fn it_is_stopped_for_as_long_as_it_could_undelete_a_doubted_volume() {
 }
 
 #[test]
+fn the_objections_that_have_stopped_it_give_way_to_the_doubts() {
+    let (mut rig, volumes) = restored();
+    edit(&mut rig, Key::Cell, |cell: &mut CellRecord| {
+        *cell = cell.with_objections(vec!["n0".into(), "n1".into()])
+    });
+    assert_eq!(doubts_of_next_term(&mut rig, volumes), [true, true]);
+    assert!(stops_last_release(&rig));
+}
+
+#[test]
+fn it_is_stopped_from_the_start_by_the_backup_of_a_store_that_had_been_restored_itself() {
+    let (mut rig, volumes) = restored();
+    assert!(!stops_last_release(&rig));
+    rig.restore(rig.store.records.clone());
+    assert!(stops_last_release(&rig));
+    assert_eq!(doubts_of_next_term(&mut rig, volumes), [true, true]);
+}
+
+#[test]
 fn a_dismissal_that_it_has_been_given_ends_the_doubts() {
     let (mut rig, volumes) = restored();
     edit(&mut rig, Key::Cell, |cell: &mut CellRecord| cell.dismissed = Added::always(vec![DOUBTS.into()]));
