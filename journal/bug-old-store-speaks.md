@@ -31,6 +31,4 @@ A leader whose store is not validated now first asks the node what it has. If th
 
 The test is `an_old_store_is_recovered_from_nodes_whose_disks_have_been_replaced_since`. Its first form replaced three nodes of seven, and passed without the fix.
 
-## What is left
-
-- A node that has closed its disks still leaves the recorder's calls unanswered for 10 s.
+A node that has closed its disks now refuses the recorder's calls at once too, where it left them unanswered for 10 s. The test is `a_node_that_has_closed_its_disks_says_at_once_that_it_can_show_no_copy`.

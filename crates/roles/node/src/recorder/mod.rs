@@ -41,22 +41,29 @@ impl RecorderQueue {
         Self { calls: RefCell::default(), more: Signal::default(), holder }
     }
 
-    pub fn push(&self, now: Instant, call: RecorderCall, payload: BytesMut) {
+    pub fn push(&self, now: Instant, has_disks: bool, call: RecorderCall, payload: BytesMut) {
         match call {
             // A lease waits for no disk.
             RecorderCall::Extend(call, responder) => {
                 responder.reply(self.holder.borrow_mut().extend(now, &call))
             }
-            call if self.calls.borrow().len() < MAX_QUEUED_CALLS => {
+            call if has_disks && self.calls.borrow().len() < MAX_QUEUED_CALLS => {
                 self.calls.borrow_mut().push_back((call, payload));
                 self.more.raise();
             }
-            RecorderCall::Canvass(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
-            RecorderCall::Record(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
-            RecorderCall::FetchCopy(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
-            RecorderCall::RecallAll(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
-            RecorderCall::Delegate(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+            call => refuse(call),
         }
+    }
+}
+
+fn refuse(call: RecorderCall) {
+    match call {
+        RecorderCall::Canvass(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+        RecorderCall::Record(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+        RecorderCall::FetchCopy(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+        RecorderCall::RecallAll(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+        RecorderCall::Delegate(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+        RecorderCall::Extend(..) => unreachable!("it is answered at once"),
     }
 }
 
@@ -84,6 +91,7 @@ pub async fn serve(node: Rc<Node>) {
             select(select(pin!(called), pin!(changed)), pin!(host.sleep_until(next_check))).await;
         }
     }
+    queue.calls.take().into_iter().for_each(|(call, _)| refuse(call));
 }
 
 struct Keeper<'a> {

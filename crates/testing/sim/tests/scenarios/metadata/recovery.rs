@@ -12,7 +12,7 @@ use weir_wire::admin::{CreateVolumes, DismissObjection, EvictClients, ListClient
 use weir_wire::control::{FindAttachment, ListNames};
 use weir_wire::loss::AcceptLoss;
 use weir_wire::names::PurgeVolumes;
-use weir_wire::recorder::{Canvass, Label, RecoverMetadata, Recovery};
+use weir_wire::recorder::{Canvass, Label, RecorderError, RecoverMetadata, Recovery};
 use weir_wire::rpc::{Addressee, Link};
 use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots, ListSnapshots};
 use weir_wire::status::NodeState;
@@ -50,7 +50,7 @@ pub fn label_on(cluster: &Cluster, node: usize) -> Option<Label> {
 }
 
 /// Returns the nodes whose copies are up to date, in a cell that is at rest.
-fn recorders(cluster: &Cluster) -> Vec<usize> {
+pub fn recorders(cluster: &Cluster) -> Vec<usize> {
     let ranks = Vec::from_iter((0..cluster.shape.nodes()).map(|node| Some(label_on(cluster, node)?.rank())));
     (0..ranks.len())
         .filter(|&node| ranks[node].is_some() && Some(&ranks[node]) == ranks.iter().max())
@@ -724,4 +724,18 @@ fn a_gateway_whose_client_waits_through_the_recovery_does_not_keep_to_the_store_
         cluster.heal();
         assert!(is_read_within(&cluster, &volume, 0, 60 * SECOND), "after {delay} delays");
     }
+}
+
+#[test]
+fn a_node_that_has_closed_its_disks_says_at_once_that_it_can_show_no_copy() {
+    let (cluster, _) = with_blank_nodes_on_an_erased_store();
+    (2..8).for_each(|node| cluster.ensure_running(Node(node)));
+    let link =
+        Link::new(&cluster.world.host(), &Node(0).address()).meant_for(Addressee::node_of_any_cell("n0"));
+    let answers = Vec::from_iter((0..100).map(|_| {
+        cluster.world.run_for(100 * MILLISECOND);
+        let canvass = link.call(&Canvass { gate: gate(), mandate: None });
+        cluster.world.try_block_on(SECOND / 2, canvass).expect("it answers").unwrap().err()
+    }));
+    assert!(answers.contains(&Some(RecorderError::NoDisk)));
 }
