@@ -105,7 +105,8 @@ impl Client {
                 Recovery::WaitingFor(names) if !names.is_empty() => {
                     let why = refusal!(
                         RecoveryWaits,
-                        "still {last}: start them, or name those that are gone for good with --without"
+                        "still {last}. Start those that are stopped. One that runs has lost its copy, or cannot be reached. \
+                         Name those whose copies are gone for good with --without"
                     );
                     return Err(names.iter().fold(why, |why, name| why.node(name)));
                 }
