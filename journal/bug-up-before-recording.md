@@ -40,7 +40,7 @@ Now a node that held no pieces when it came up or was resumed degrades nothing. 
 Showing it as up would have brought the bug back for a replaced node, and giving it no pieces is the third option above.
 
 **What is left.** Two failures before the record of both sets is saved stop writes until one node returns or is forgotten. That takes some milliseconds, and status does not invite them.
-A node that keeps failing to take a copy is shown as up without being a recorder.
+A node that keeps failing to take a copy is shown as up, since it serves. A warning names it after 20 s (`status_names_a_node_that_is_up_and_keeps_failing_to_take_a_copy`).
 
 **The tests** are in `changing_recorders.rs` among the simulator's scenarios.
 

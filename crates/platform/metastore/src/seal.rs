@@ -25,6 +25,9 @@ pub trait Seal {
     /// Says that every recorder's copy is of this edition, so that earlier secrets can be retired.
     fn note_resealed(&self, _edition: u64) {}
 
+    /// Has copies without a seal believed soon, until all are sealed.
+    fn admit_unsealed(&self) {}
+
     /// Waits until the seal may be used.
     fn until_ready(&self) -> LocalBoxFuture<'_, ()> {
         Box::pin(async {})

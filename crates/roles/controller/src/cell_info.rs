@@ -175,6 +175,10 @@ impl CellInfo {
         self.versions_shown.iter().filter(move |(_, seen)| is_later(seen)).map(|(name, _)| name)
     }
 
+    pub fn has_been_shown_term_after(&self, version: MetadataVersion) -> bool {
+        self.callers_beyond(version).any(|name| self.versions_shown[name].term_nonce != version.term_nonce)
+    }
+
     pub fn is_sole_store(&self) -> bool {
         self.record.is_sole_store()
     }

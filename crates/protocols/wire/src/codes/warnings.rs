@@ -86,6 +86,8 @@ codes! {
         NoRoomToRebuild = "no_room_to_rebuild",
         /// A new controller has not yet checked what some nodes hold.
         NodesUnchecked = "nodes_unchecked",
+        /// Nodes that are up and are needed as recorders keep failing to take a copy of the metadata.
+        NodesNotRecording = "nodes_not_recording",
         /// Many nodes vanished at once, so only the most urgent repairs are made for a while.
         RepairHeldOff = "repair_held_off",
         /// Open extents cannot be repaired or converted until a gateway runs.

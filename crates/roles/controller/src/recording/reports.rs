@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::{Hearing, StoreId};
+use weir_core::{Hearing, MetadataVersion, StoreId};
 use weir_host::Instant;
 use weir_wire::recorder::{Ballot, Label, Standing};
 
@@ -15,6 +15,8 @@ use crate::ownership::LONGEST_LEASE;
 const CALLER_COUNTS_FOR: Duration = Duration::from_secs(5);
 /// A node that has failed to take a copy is not made a recorder for this long.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(5);
+/// A node that is needed as a recorder has been tried again by then, even if its disk hangs.
+const TRIED_AGAIN_WITHIN: Duration = Duration::from_secs(20);
 /// A leader that has not called for this long has stopped giving leases, and no standby of its own has taken over.
 const LED_FOR: Duration = Duration::from_secs(5);
 
@@ -35,7 +37,7 @@ struct Report {
 pub enum Unverified {
     OtherSecret,
     /// It was written before the cell had credentials, and any node could forge the like.
-    Unsealed,
+    Unsealed(MetadataVersion),
 }
 
 struct Caller {
@@ -44,7 +46,8 @@ struct Caller {
     address: String,
     called_at: Instant,
     has_been_asked: bool,
-    failed_at: Option<Instant>,
+    /// When it first and last failed to take a copy, since it last took one.
+    failures: Option<(Instant, Instant)>,
 }
 
 #[derive(Default)]
@@ -76,7 +79,7 @@ impl Reports {
             address: address.into(),
             called_at: now,
             has_been_asked: false,
-            failed_at: None,
+            failures: None,
         };
         self.callers.len() < MAX_NODES && self.callers.insert(name.into(), caller).is_none()
     }
@@ -121,7 +124,7 @@ impl Reports {
     }
 
     pub fn could_record(&self, now: Instant, name: &str) -> bool {
-        self.callers.get(name).is_some_and(|it| it.failed_at.is_none_or(|at| now - at > PASSED_OVER_FOR))
+        self.callers.get(name).is_some_and(|it| it.failures.is_none_or(|(_, at)| now - at > PASSED_OVER_FOR))
     }
 
     /// Drops what is known of the nodes that no longer call, or are no longer called.
@@ -159,6 +162,9 @@ impl Reports {
 
     pub fn note_shipped(&mut self, name: &str, errand: Errand, label: Label) {
         self.note_answer(name, errand, Some(label));
+        if let Some((first, last)) = self.callers.get_mut(name).and_then(|it| it.failures.as_mut()) {
+            *first = *last;
+        }
     }
 
     pub fn note_ballot(&mut self, ballot: Ballot) {
@@ -174,12 +180,22 @@ impl Reports {
     }
 
     pub fn note_failure_to_record(&mut self, now: Instant, name: &str) {
-        self.callers.get_mut(name).into_iter().for_each(|caller| caller.failed_at = Some(now));
+        let first = self.failing_since(now, name).unwrap_or(now);
+        self.callers.get_mut(name).into_iter().for_each(|caller| caller.failures = Some((first, now)));
+    }
+
+    fn failing_since(&self, now: Instant, name: &str) -> Option<Instant> {
+        let (first, last) = self.callers.get(name)?.failures?;
+        (now - last < TRIED_AGAIN_WITHIN).then_some(first)
+    }
+
+    pub fn keeps_failing_to_record(&self, now: Instant, name: &str) -> bool {
+        self.failing_since(now, name).is_some_and(|first| now - first > TRIED_AGAIN_WITHIN)
     }
 
     /// A node that has been away failed for that reason, and its seat may be needed at once.
     pub fn note_return(&mut self, name: &str) {
-        self.callers.get_mut(name).into_iter().for_each(|caller| caller.failed_at = None);
+        self.callers.get_mut(name).into_iter().for_each(|caller| caller.failures = None);
     }
 
     pub fn note_false_label(&mut self, name: &str, label: Label) {

@@ -25,13 +25,14 @@ pub struct CellSeal {
     has_credentials: bool,
     pooled: RefCell<Keyring>,
     resealed: Cell<Option<u64>>,
+    is_to_admit_unsealed: Cell<bool>,
     refreshed: Signal,
 }
 
 impl CellSeal {
     pub fn new(has_credentials: bool) -> Self {
-        let (pooled, resealed, refreshed) = Default::default();
-        Self { has_credentials, pooled, resealed, refreshed }
+        let (pooled, resealed, is_to_admit_unsealed, refreshed) = Default::default();
+        Self { has_credentials, pooled, resealed, is_to_admit_unsealed, refreshed }
     }
 
     /// Pools this controller's `own` secrets with those of the others, and returns them all. Call it every second or so.
@@ -41,9 +42,10 @@ impl CellSeal {
         store: Rc<dyn Store>,
         own: &Keyring,
     ) -> Result<Keyring, ReadError> {
+        let is_to_admit_unsealed = self.is_to_admit_unsealed.take();
         let change = |all: &mut Keyring| match self.has_credentials {
             true if self.resealed.get().is_some_and(|it| Some(it) == all.edition()) => all.retire_earlier(),
-            true => {}
+            true => all.admits_unsealed |= is_to_admit_unsealed,
             false => all.admits_unsealed = true,
         };
         let all = own.pool(host, store, change).await?;
@@ -83,6 +85,10 @@ impl Seal for CellSeal {
 
     fn note_resealed(&self, edition: u64) {
         self.resealed.set(Some(edition));
+    }
+
+    fn admit_unsealed(&self) {
+        self.is_to_admit_unsealed.set(true);
     }
 
     fn until_ready(&self) -> LocalBoxFuture<'_, ()> {

@@ -161,7 +161,7 @@ impl RecorderLink {
         let unverified = standing.kept.label.take_if(|label| CopyEnd::at(label, &self.name, seal).is_none());
         self.note(RecorderEvent::Verified(unverified.map(|label| {
             CopyEnd::at(&label, &self.name, &Unsealed)
-                .map_or(Unverified::OtherSecret, |_| Unverified::Unsealed)
+                .map_or(Unverified::OtherSecret, |_| Unverified::Unsealed(label.version))
         })));
         let label = standing.kept.label.clone();
         self.note(RecorderEvent::Answered(errand, standing));

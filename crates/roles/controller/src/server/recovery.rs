@@ -55,6 +55,9 @@ pub async fn recover_when_needed(leader: Rc<Leader>) {
 async fn recover(leader: &Rc<Leader>) -> Result<(), RecoveryError> {
     let mut fetched = None::<Fetched>;
     while !leader.look(ControllerState::is_validated) {
+        if leader.look(ControllerState::has_never_sealed_copies) {
+            leader.seal.admit_unsealed();
+        }
         let best =
             leader.look(|state| state.better_copy().map(|(name, label)| (name.clone(), label.clone())));
         let replacement = match best {

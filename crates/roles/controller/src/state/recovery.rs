@@ -21,6 +21,8 @@ use crate::verdict::{self, CopyFacts, Heard, OpenRestore, Replacement, StoreFact
 const LEFT_OUT_FOR: Duration = Duration::from_secs(5);
 /// Every node that runs has called by then, so none with a better copy is passed over for being a moment late.
 const ALL_CALL_WITHIN: Duration = Duration::from_secs(1);
+/// This is one more than any policy survives.
+const WITNESSES_OF_NO_SEAL: usize = 3;
 
 pub struct RecoveryState {
     /// Says whether the store holds all that a version stands for, without taking any on trust after a restore.
@@ -73,6 +75,21 @@ impl ControllerState {
         self.explain_unverified_copies(awaited).map_or(recovery, Recovery::Impossible)
     }
 
+    /// Whether the cell has only now got its credentials. Any node could forge a copy without a seal, so it takes several. And
+    /// one node that has a sealed copy, or has seen a later term than theirs, outweighs them all.
+    pub fn has_never_sealed_copies(&self) -> bool {
+        let reports = &self.recording().reports;
+        let is_current = |why: &&Unverified| match **why {
+            Unverified::Unsealed(version) => !self.cell.has_been_shown_term_after(version),
+            Unverified::OtherSecret => false,
+        };
+        self.have_all_nodes_called()
+            && reports.callers().all(|name| reports.has_answered(name))
+            && reports.labels().next().is_none()
+            && !reports.unverified().values().any(|&why| why == Unverified::OtherSecret)
+            && reports.unverified().values().filter(is_current).count() >= WITNESSES_OF_NO_SEAL
+    }
+
     /// Starting such a node again would not help. If no node in particular is `awaited`, all are.
     pub(super) fn explain_unverified_copies(&self, awaited: &[String]) -> Option<String> {
         let all = self.recording().reports.unverified().iter().filter(|_| !self.is_validated());
@@ -86,9 +103,9 @@ impl ControllerState {
                  the cell has had before"
             }
             false => {
-                "are from before the cell had credentials, and only a store that has been used without any believes such \
-                 copies. Start the controllers on the former store, with their credentials, and move once status is healthy. \
-                 If that store is gone, first run the cell without credentials on an empty one"
+                "are from before the cell had credentials. A new store believes such copies only if three nodes have current \
+                 ones, and none has a sealed one. Start the other nodes, or start the controllers on the former store. \
+                 If both are gone, first run the cell without credentials on an empty store"
             }
         };
         (!names.is_empty()).then(|| format!("the copies on {} {why}", names.join(", ")))

@@ -127,3 +127,19 @@ fn with_credentials_of_the_last_release_any_one_controller_recovers_the_cell_and
     renew(&cluster, "c0");
     controllers.iter().for_each(|name| await_only_newest_secret(&cluster, name));
 }
+
+#[test]
+fn a_cell_that_gets_credentials_together_with_an_empty_store_is_recovered_and_then_believes_no_unsealed_copy()
+{
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    cluster.store("disk", 2, "--copies 2");
+    cluster.run("down");
+    cluster.erase_stores();
+    let manifest = cluster.path("cluster/cluster.json");
+    fs::write(&manifest, fs::read_to_string(&manifest).unwrap().replace("\"tls\": false", "\"tls\": true"))
+        .unwrap();
+    cluster.ensure_running();
+    cluster.run("metadata recover");
+    cluster.verify("g0", "disk");
+    await_only_newest_secret(&cluster, "c0");
+}

@@ -12,6 +12,18 @@ impl ControllerState {
         if self.is_validated() { self.stall_warning() } else { self.canvass_warning() }
     }
 
+    pub(super) fn failing_recorders_warning(&self) -> Option<Warning> {
+        let up = self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(_, node)| node.name());
+        let failing =
+            list(up.filter(|name| self.recording().reports.keeps_failing_to_record(self.cx.now, name)));
+        let warning = warning!(
+            NodesNotRecording,
+            "The metadata cannot be copied to {failing}, so fewer failures than usual can stop all writes. \
+             The controller's log says why. Mend the disks or the network there, or add a node."
+        );
+        (!failing.is_empty()).then(|| warning.nodes(failing.iter()))
+    }
+
     fn stall_warning(&self) -> Option<Warning> {
         let (now, recording) = (self.cx.now, self.recording());
         (recording.is_stalled() || !self.nodes.has_witnesses_at_hand(now)).then_some(())?;

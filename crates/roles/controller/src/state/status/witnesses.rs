@@ -13,6 +13,7 @@ impl ControllerState {
         }
         .into_iter()
         .collect();
+        warnings.extend(self.failing_recorders_warning());
         warnings.extend(self.explain_unverified_copies(&[]).map(|why| {
             warning!(
                 StoreUnvalidated,

@@ -127,9 +127,49 @@ fn a_session_that_a_rollback_has_lost_is_not_given_out_again() {
 fn unsealed_copies_are_named_as_such_and_nobody_is_told_to_give_them_up() {
     let (mut rig, ..) = mature(3);
     rig.fail_over();
-    rig.cell.note_recorder("n0", RecorderEvent::Verified(Some(Unverified::Unsealed)));
+    rig.cell
+        .note_recorder("n0", RecorderEvent::Verified(Some(Unverified::Unsealed(rig.store.metadata_version))));
     let call = RecoverMetadata { gate: Gate::early(), without: Vec::new() };
     let words = "the copies on n0 are from before the cell had credentials";
     assert!(rig.cell.recover_metadata(call).to_string().contains(words));
     assert!(rig.warns(words) && !rig.warns("dismiss"));
+}
+
+#[test]
+fn unsealed_copies_are_believed_only_if_three_nodes_have_current_ones_and_none_has_a_sealed_one() {
+    let (mut rig, ..) = mature(5);
+    let old = rig.store.metadata_version;
+    rig.fail_over();
+    rig.run(2.0);
+    rig.create("later", copies(2)).unwrap();
+    rig.run(1.0);
+    let last = rig.store.metadata_version;
+    let [old, current] = [old, last].map(Unverified::Unsealed);
+    rig.fail_over();
+    rig.cell.cell.validate_store(&mut rig.cell.cx, "n2", Some(last)).unwrap();
+    rig.run(2.0);
+    let shown =
+        [("n0", current), ("n1", current), ("n2", old), ("n3", current), ("n4", Unverified::OtherSecret)];
+    let believed = shown.map(|(name, why)| {
+        rig.cell.note_recorder(name, RecorderEvent::Verified(Some(why)));
+        rig.cell.has_never_sealed_copies()
+    });
+    assert_eq!(believed, [false, false, false, true, false]);
+}
+
+#[test]
+fn status_names_a_node_that_is_up_and_keeps_failing_to_take_a_copy() {
+    let (mut rig, ..) = mature(5);
+    let warned =
+        [true, false, false, false, false, true, true, true, true, false, false, false].map(|fails| {
+            for second in 0..6 {
+                rig.cell.nodes.recording.reports.note_caller(rig.cell.cx.now, "n0", "n0:1", false);
+                if fails && second == 0 {
+                    rig.cell.note_recorder("n0", RecorderEvent::FailedToRecord);
+                }
+                rig.run(1.0);
+            }
+            rig.warns("cannot be copied to n0")
+        });
+    assert_eq!(Vec::from_iter((0..warned.len()).filter(|&nth| warned[nth])), [8, 9, 10]);
 }
