@@ -180,6 +180,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-lost-grant](bug-lost-grant.md): a gateway went on reading a volume whose grant had been lost with the store
 - [bug-old-store-speaks](bug-old-store-speaks.md): an erased store confirmed deletions, and a restored one turned away its recorders
 - [bug-confirmed-changes-undone](bug-confirmed-changes-undone.md) (M2): a small rollback undid confirmed commands
+- [bug-look-alikes](bug-look-alikes.md): wrong answers and waits that cannot be told from runs in which they are right
 - [bug-late-witnesses](bug-late-witnesses.md) (M3): old data was served when the nodes that knew better were late
 - [bug-old-directory-store](bug-old-directory-store.md) (M4): a directory with an old store, or with two
 - [bug-restore-serves-old-bytes](bug-restore-serves-old-bytes.md) (M5): after a restore, writes from before the backup read as older bytes

@@ -11,7 +11,9 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P15 | One node of three [is a third of them](bug-wrong-mtu.md). | [`a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover_in_a_cell_of_three_nodes`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
 | P16 | For a few seconds after a spindle with an open piece is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards`](../crates/roles/node/tests/node/disks.rs) |
 | H1 | What is left of it: the start of a term visits every extent, and the space map is copied in one step. See [the rest](bug-long-steps.md#grants-and-policies). | [`a_term_takes_up_the_extents_of_a_large_cell_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
-| Few recorders | A new leader [needs both sets of recorders](bug-up-before-recording.md#the-long-window) while they are being changed. | [`a_new_leader_finishes_a_change_of_recorders_although_the_former_ones_can_no_longer_save`](../crates/testing/sim/tests/scenarios/metadata/changing_recorders.rs) |
+| Look-alikes | Four runs beyond the tolerance [cannot be told from others](bug-look-alikes.md#wrong-answers) in which the cell must serve. | [`look_alikes.rs`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs) |
+| Unsigned | A read [believes the piece that it gets](bug-look-alikes.md#what-has-no-twin) until the data has been rewritten. | [`a_false_piece_of_data_that_was_written_unsigned_is_read_around_before_that_has_been_rewritten`](../crates/testing/sim/tests/scenarios/redundancy/unsigned_data.rs) |
+| Few recorders | A new leader [needs both sets of recorders](bug-up-before-recording.md#the-long-window) while they are being changed, and [four of five](bug-look-alikes.md#the-same-choice-made-the-other-way) after a blackout. | [`five_nodes_serve_three_copies_unaided_after_a_blackout_that_destroys_two`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs), [`a_new_leader_finishes_a_change_of_recorders_although_the_former_ones_can_no_longer_save`](../crates/testing/sim/tests/scenarios/metadata/changing_recorders.rs) |
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.

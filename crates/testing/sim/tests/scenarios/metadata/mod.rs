@@ -11,6 +11,7 @@ mod giving_way;
 mod histories;
 mod interrupted_commands;
 mod late_witnesses;
+mod look_alikes;
 mod recovery;
 mod restored_leaves;
 mod restores;

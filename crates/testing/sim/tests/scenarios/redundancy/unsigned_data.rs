@@ -50,6 +50,13 @@ fn a_false_piece_of_data_that_was_written_unsigned_is_read_around_once_that_has_
     }
 }
 
+/// Unsigned
+#[test]
+#[should_panic(expected = "false bytes were read")]
+fn a_false_piece_of_data_that_was_written_unsigned_is_read_around_before_that_has_been_rewritten() {
+    assert_every_liar_is_read_around(&written_unsigned(4, copies(3)));
+}
+
 #[test]
 fn a_piece_that_was_falsified_before_the_rewrite_is_outvoted() {
     for (nodes, policy, pieces) in [(4, copies(3), 3), (7, striped(), 6)] {
