@@ -5,11 +5,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::{Epoch, ExtentId, ExtentNumber};
+use weir_host::Host;
 use weir_wire::control::Describe;
+use weir_wire::rpc::Link;
 use weir_wire::writers::ConnectionId;
 
-use super::{BETWEEN_INQUIRIES, Owner, Route};
+use super::{Owner, Route};
+use crate::volume::IoError;
 
+/// While an owner elsewhere is silent, the controller is asked this often whether it still is the owner.
+const BETWEEN_INQUIRIES: Duration = Duration::from_millis(200);
 /// A guest that is starting sends its first request sooner, so the volume goes to its gateway and not to a standby.
 const CLAIMED_AFTER: Duration = Duration::from_secs(2);
 /// Each standby of an NVMe host asks this often.
@@ -20,6 +25,38 @@ const STILL_NAMED_AFTER: Duration = Duration::from_secs(1);
 const LEFT_TO_OTHERS_FOR: Duration = Duration::from_secs(1);
 
 impl Route {
+    /// Waits for an answer from the owner. Returns `None` if the owner has been replaced while it was silent. A link
+    /// takes up to 6 s to give up on a dead peer, and may begin that count just before the lease ends.
+    pub(super) async fn while_owner<T>(
+        &self,
+        link: &Link,
+        epoch: Epoch,
+        answer: impl Future<Output = T>,
+    ) -> Result<Option<T>, IoError> {
+        let (host, mut answer) = (self.routes()?.host.clone(), pin!(answer));
+        loop {
+            let times_heard = link.times_heard();
+            match host.timeout(BETWEEN_INQUIRIES, &mut answer).await {
+                Ok(answer) => return Ok(Some(answer)),
+                Err(_) if link.times_heard() != times_heard => {}
+                Err(_) if self.has_owner_other_than(epoch) => return Ok(None),
+                Err(_) => self.inquire(&host)?,
+            }
+        }
+    }
+
+    /// Asks the controller who the owner is. That runs in a task of its own, since a grant must not be dropped with
+    /// the request that led to it.
+    fn inquire(&self, host: &Host) -> Result<(), IoError> {
+        if let Some(route) = self.routes()?.get(self.info.id)
+            && host.now() >= self.inquire_again_at.get()
+        {
+            self.inquire_again_at.set(host.now() + BETWEEN_INQUIRIES / 2);
+            host.spawn(async move { route.adopt().await });
+        }
+        Ok(())
+    }
+
     /// Whether other gateways go on forwarding under an epoch that we do not serve. They ask the controller after each refusal,
     /// so any later epoch that we know of has probably been lost with the store.
     pub(super) fn is_still_named_for(&self, epoch: Epoch) -> bool {

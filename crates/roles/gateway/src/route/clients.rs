@@ -1,0 +1,122 @@
+//! Lists a volume's clients at this gateway, and disconnects those that must go.
+
+use std::any::Any;
+use std::rc::Rc;
+
+use weir_core::compat::Added;
+use weir_core::{FencingToken, VolumeId};
+use weir_host::Instant;
+use weir_wire::control::PollId;
+use weir_wire::writers::{OpenClient, ShutOuts, Whom};
+
+use super::{Client, Route};
+
+impl Route {
+    pub fn find_client<T>(&self, look: impl Fn(&dyn Any) -> Option<T>) -> Option<T> {
+        self.clients.borrow().iter().find_map(|client| look(&**client))
+    }
+
+    pub(super) fn has_clients(&self) -> bool {
+        self.clients.borrow().iter().any(|client| !client.is_disconnected())
+    }
+
+    /// Returns the volume if it has clients here.
+    pub fn in_use(&self) -> Option<VolumeId> {
+        self.has_clients().then_some(self.info.id)
+    }
+
+    pub fn open_clients(&self) -> Vec<OpenClient> {
+        let clients = self.clients.borrow();
+        clients.iter().filter(|client| !client.has_hung_up()).map(|client| self.describe(client)).collect()
+    }
+
+    fn describe(&self, client: &Rc<dyn Client>) -> OpenClient {
+        OpenClient {
+            volume: self.info.id,
+            name: client.name(),
+            is_writer: self.permits.is_held_by(client.fencing_token()),
+            fencing_token: Some(client.fencing_token()),
+            tenant: client.tenant(),
+            open_for: client.opened_at().map(|at| self.host.now() - at),
+            attachment: Added::if_switched_on(self.cell.settings().cluster_version, client.attachment()),
+        }
+    }
+
+    /// Lists the clients, of any gateway, that have gone while a write of theirs may still land. Once the volume has closed
+    /// its owner has none, since the next recovery settles every write before anything is read.
+    ///
+    /// Another gateway lists those whose writes may be on their way, unless they are among the `evicted`, whom the owner refuses.
+    pub fn lingering_writers(&self, evicted: &Whom) -> Vec<OpenClient> {
+        let describe = |fencing_token| OpenClient {
+            volume: self.info.id,
+            name: "a client that has gone".into(),
+            is_writer: true,
+            fencing_token: Some(fencing_token),
+            tenant: None,
+            open_for: None,
+            attachment: Added::default(),
+        };
+        let mut writers = self.writes_under_way.abandoned_by();
+        match (self.owned(), evicted) {
+            // A gateway that has stopped names no client, and its link may not have been seen to close yet.
+            (Some(_), Whom::Connections(none)) if self.info.shared && none.is_empty() => {
+                writers = self.writes_under_way.writers()
+            }
+            (Some(_), _) => {}
+            (None, Whom::Connections(barred)) if self.info.shared => {
+                writers.extend(self.astray_writes.borrow().writers(self.host.now()));
+                writers.retain(|writer| !barred.contains(writer));
+            }
+            (None, _) => writers.clear(),
+        }
+        let as_evicted = |writer| match (self.evicted_as.borrow().get(&writer), evicted) {
+            (Some(former), Whom::Connections(named)) if named.contains(former) => *former,
+            _ => writer,
+        };
+        writers.into_iter().map(as_evicted).map(describe).collect()
+    }
+
+    /// Disconnects some clients. What they have queued is dropped, as if they had hung up. What has been offered to the
+    /// nodes [lingers](Self::lingering_writers).
+    pub fn evict(&self, poll: PollId, whom: &Whom) {
+        // That is how an eviction of all begins. A gateway that has stopped since cannot name the clients that it had.
+        if self.info.shared && *whom == Whom::Connections(Vec::new()) {
+            self.last_writers.borrow_mut().refuse_all(FencingToken(poll.0));
+        }
+        let clients = self.clients.borrow();
+        let what = match whom {
+            Whom::FormerHosts(..) => "disconnecting a client whose attachment has ended",
+            _ => "an operator has evicted a client",
+        };
+        let (mut evicted_as, mut writers) = (self.evicted_as.take(), self.writes_under_way.writers());
+        writers.extend(self.astray_writes.borrow().writers(self.host.now()));
+        evicted_as.retain(|writer, _| writers.contains(writer));
+        let named = if let Whom::Connections(named) = whom { &named[..] } else { &[] };
+        for client in clients.iter() {
+            if let Some(&former) = named.iter().find(|&&token| client.was_known_as(token)) {
+                evicted_as.insert(client.fencing_token(), former);
+            } else if !whom.includes(&self.describe(client), client.as_host()) {
+                continue;
+            }
+            tracing::warn!(volume = self.info.name, client = client.name(), "{what}");
+            client.disconnect();
+        }
+        self.evicted_as.replace(evicted_as);
+    }
+
+    /// A deleted volume that is still kept gets an owner for its background work. That gateway may have had a client of
+    /// it, or may get one that looked the volume up before the deletion.
+    pub fn disconnect_clients_if_deleted(&self) {
+        if self.limits.is_deleted() {
+            self.clients.borrow().iter().for_each(|client| client.disconnect());
+        }
+    }
+
+    pub fn shut_outs(&self, now: Instant) -> Option<ShutOuts> {
+        self.shut_outs.borrow_mut().report(self.info.id, now)
+    }
+
+    pub(super) fn disconnect_clients(&self) {
+        self.clients.borrow().iter().for_each(|client| client.disconnect());
+    }
+}
