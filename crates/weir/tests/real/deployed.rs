@@ -313,3 +313,25 @@ fn a_cluster_on_block_devices_has_a_disk_fail_and_replaced_under_load() {
     site.kill("s3", "node");
     site.cluster.verify("g0", "resting");
 }
+
+#[test]
+fn the_runbook_s_steps_bring_in_the_node_of_a_machine_that_has_been_replaced() {
+    const RUNBOOK: &str = include_str!("../../../../docs/guide/runbook.md");
+    let mut site = Site::build();
+    site.cluster.store("resting", 8, "--copies 3 --stripe none");
+    site.kill("s5", "node");
+    fs::remove_dir_all(site.cluster.path("s5/var/lib/weir-node")).unwrap();
+    site.disks.insert("s5", [96, 96, 16].map(|mib| LoopDevice::attach(&site.cluster, mib, 512)));
+    site.start("s5", "node");
+    site.cluster.await_status("the node waits", |status| status.to_string().contains("weir node rejoin"));
+
+    let row = RUNBOOK.lines().find(|line| line.starts_with("| The machine is replaced")).unwrap();
+    for command in row.split('`').filter_map(|part| part.strip_prefix("weir ")) {
+        site.cluster.run(&command.replace("NAME", &site.address("s5")));
+    }
+    site.cluster.await_status("the node is up on its new disks", |status| {
+        let node = node(status, &site.address("s5"));
+        node["state"] == "up" && node["capacity_bytes"] == 2 * 96 * MIB
+    });
+    site.cluster.verify("g0", "resting");
+}
