@@ -21,7 +21,7 @@ const MAX_CONTEXT_BYTES: usize = 255;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeyIdentity {
-    host: String,
+    pub host: String,
     pub subsystem: String,
     /// Version 0 has none.
     digest: Option<String>,

@@ -167,6 +167,9 @@ impl Controller {
         }
         shared.set_feature(feature::EVENTS, NAMESPACE_CHANGED.bit | PATH_CHANGED.bit).await?;
         shared.learn_size().await?;
+        if new.size_bytes() == 0 {
+            return Err(HostError::Failed(Status::INVALID_NAMESPACE));
+        }
         new.run(host, shared.clone().follow_events());
         new.run(host, shared.keep_alive(host.clone(), options.keep_alive));
         Ok(new)

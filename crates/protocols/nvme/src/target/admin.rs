@@ -214,6 +214,11 @@ impl Admin {
         let is_other_command_set = command.word(11) >> 24 != 0;
         Ok(match (command.word(10) as u8, command.namespace()) {
             (identify::CONTROLLER, _) => pages::controller(&self.subsystem, self.id),
+            (identify::NAMESPACE, THE_NAMESPACE) | (identify::ACTIVE_NAMESPACES, _)
+                if self.subsystem.size_bytes == 0 =>
+            {
+                Vec::new()
+            }
             (identify::ACTIVE_NAMESPACES, 0) => THE_NAMESPACE.to_le_bytes().into(),
             (identify::ACTIVE_NAMESPACES, _) => Vec::new(),
             (identify::NAMESPACE, THE_NAMESPACE) => pages::namespace(&self.subsystem),

@@ -17,7 +17,7 @@ const THE_GROUP: u32 = 1;
 #[derive(Clone, Debug)]
 pub struct Subsystem {
     pub nqn: String,
-    /// These describe its only namespace.
+    /// These describe its only namespace. It has none if the size is zero.
     pub uuid: Uuid,
     pub size_bytes: u64,
 }

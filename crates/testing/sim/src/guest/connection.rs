@@ -115,7 +115,9 @@ impl Connection {
         let client = match Controller::connect_over(host, dial, &uri.nqn(), options).await {
             Ok(controller) => Client::Nvme(controller),
             Err(HostError::Disconnected(_) | HostError::Failed(Status::BUSY)) => return Ok(None),
-            Err(HostError::Failed(Status::INVALID_CONNECTION)) => return Err(RefusedForGood),
+            Err(HostError::Failed(Status::INVALID_CONNECTION | Status::INVALID_NAMESPACE)) => {
+                return Err(RefusedForGood);
+            }
             Err(error) => panic!("g{gateway} would not make a controller for {}: {error}", volume.name),
         };
         let lifetime = Rc::new(Lifetime {

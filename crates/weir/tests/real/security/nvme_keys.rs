@@ -76,6 +76,22 @@ fn every_queue_needs_the_key_of_the_attachment_that_it_connects_to() {
 }
 
 #[test]
+fn a_host_with_a_key_is_told_that_its_attachment_has_ended() {
+    let cluster = start();
+    let target = Target::attach(&cluster, "disk", "--nvme-tls");
+    let options = Options { key: target.at("/tls_key").parse().ok(), ..Options::default() };
+    on_host(async |host| {
+        let connect = || Controller::connect(host, target.at("/portals/0"), target.at("/nqn"), options);
+        drop(connect().await.unwrap());
+        cluster.run("volume detach disk");
+        assert_eq!(connect().await.err(), Some(HostError::Failed(Status::INVALID_CONNECTION)));
+    });
+    eventually("the log says why", || {
+        fs::read_to_string(cluster.at("g0", "log")).unwrap().contains("there is no such attachment")
+    });
+}
+
+#[test]
 fn the_benchmark_moves_to_another_path_with_its_key_which_is_in_no_log_and_ends_with_the_attachment() {
     let cluster = start();
     let [own, other] = ["own", "other"].map(|volume| Target::attach(&cluster, volume, "--nvme-tls"));

@@ -59,7 +59,8 @@ impl Nvme {
             .find_map(|identity| Some((AttachmentId::from_nqn(&identity.subsystem)?, identity)))
             .ok_or_else(|| denied("the NVMe host has offered no attachment's key"))?;
         self.doorway.wait_for_turn(&self.front.host).await;
-        let key = self.key_of(attachment).await;
+        let key =
+            self.key_of(attachment).await.or_else(|| self.former_hosts.key_of(attachment, &identity.host));
         let stream = offer.answer(&key.map(|key| identity.keys(&key)).unwrap_or_default()).await?;
         let key = key.ok_or_else(|| denied("the attachment has no key"))?;
         Ok((stream, BytesMut::new(), Proof::KeyOf(attachment, key)))

@@ -97,6 +97,10 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     ])
     .await;
     nvme.controllers.borrow_mut().remove(&(attachment, id));
+    match controller.admin.borrow().has_stopped() {
+        true => nvme.former_hosts.forget(attachment, &connect.host),
+        false => nvme.former_hosts.note(attachment, &connect.host, id, key, front.host.now()),
+    }
     drop(stream);
     if let Some(mut admitted) = controller.admitted.take() {
         admitted.add_queue(front, Box::new(|session| session.peer.disconnect()));

@@ -8,6 +8,7 @@ mod arrears;
 mod association;
 mod commands;
 mod controller;
+mod former_hosts;
 mod ledger;
 mod queue;
 mod refusal;
@@ -20,6 +21,7 @@ use std::rc::Rc;
 
 use access::Proof;
 use controller::Controller;
+use former_hosts::{FormerHosts, SHOWN_EMPTY_FOR};
 use refusal::Refusal;
 use weir_host::net::{Listener, Stream};
 use weir_nvme::Broken;
@@ -41,6 +43,7 @@ pub struct Nvme {
     front: Rc<Front>,
     config: NvmeConfig,
     controllers: RefCell<BTreeMap<(AttachmentId, u16), Rc<Controller>>>,
+    former_hosts: FormerHosts,
     is_leaving: Cell<bool>,
     doorway: Doorway,
     /// The hosts that have yet to prove a key take turns to have it looked up, as the clients of one tenant would.
@@ -67,6 +70,7 @@ impl Nvme {
             front: front.clone(),
             config,
             controllers: Default::default(),
+            former_hosts: FormerHosts::default(),
             is_leaving: false.into(),
             doorway: Doorway::default(),
             strangers: Turns::default(),
@@ -101,9 +105,9 @@ impl Nvme {
                 0 => self.open(&greeted.connect, &proof).await.map(|path| Place::Admin(path.into())),
                 _ => self.controller_for(&greeted, &proof).map(Place::Io).ok_or(Refusal::NoController),
             };
-            Ok(Some((stream, greeted, place)))
+            Ok(Some((stream, greeted, place, proof)))
         });
-        let (stream, greeted, place) = match self.front.within_handshake(over_ip, handshake).await {
+        let (stream, greeted, place, proof) = match self.front.within_handshake(over_ip, handshake).await {
             Some(Ok(Some(done))) => done,
             Some(Err(error)) => {
                 return tracing::debug!(%error, "an NVMe connection ended before it had a queue");
@@ -115,6 +119,12 @@ impl Nvme {
             Ok(Place::Io(controller)) => return controller.add_queue(&self.front, stream, greeted),
             Err(refusal) => refusal,
         };
+        if matches!(refusal, Refusal::NoSuchAttachment | Refusal::NoController)
+            && let Some(empty) = self.former_hosts.let_in(&greeted, &proof)
+        {
+            let _ = self.front.host.timeout(SHOWN_EMPTY_FOR, Box::pin(empty.serve(&*stream, greeted))).await;
+            return;
+        }
         let Greeted { dialect, connect, .. } = greeted;
         let replies = Replies::new(dialect);
         connect.refuse(&replies, refusal.status());

@@ -171,6 +171,23 @@ fn hosts_without_multipath_that_overwrite_each_others_blocks_use_up_no_retries()
     }
 }
 
+#[test]
+fn a_former_host_that_comes_back_after_its_refusal_is_shown_once_that_its_disk_is_gone() {
+    let (cluster, volume, uris) = attached(0, false);
+    let _path = connect(&cluster, &uris[0], Options::default());
+    cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap();
+    let (refused, empty) = (Status::INVALID_CONNECTION, Status::INVALID_NAMESPACE);
+    for status in [refused, empty, refused] {
+        cluster.world.run_for(10 * SECOND);
+        let answer = |options| unchecked(&cluster, 0, &uris[0].nqn(), options).err();
+        assert_eq!(answer(Options::default()), Some(HostError::Failed(status)));
+        assert_eq!(
+            answer(Options { host_nqn: "nqn.stranger", ..Options::default() }),
+            Some(HostError::Failed(refused))
+        );
+    }
+}
+
 fn keep_from_nodes(cluster: &Cluster, gateway: usize) {
     (0..cluster.shape.nodes()).for_each(|node| cluster.partition(Gateway(gateway), Machine::Node(node)));
 }

@@ -1,0 +1,114 @@
+//! Remembers the hosts that have lost a path without shutting it down, so that they can be told if its attachment has ended.
+//!
+//! A host with TLS can hear that only under the key that has gone with the attachment. And Linux 6.1 ignores it, keeps the disk,
+//! and lets its requests wait for ever. So a host that comes back after it has been told is let in once more, to a subsystem
+//! that has no namespace.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use weir_core::NvmeKey;
+use weir_host::Instant;
+use weir_host::net::Stream;
+use weir_nvme::target::{Admin, Connect, Greeted, MAX_ADMIN_DATA_BYTES, PathState, Replies, Subsystem};
+use weir_nvme::{Broken, Command, Kind, MAX_TRANSFER_BYTES, Status, Violation};
+use weir_wire::writers::AttachmentId;
+
+use super::access::Proof;
+
+const MAX_REMEMBERED: usize = 4096;
+/// The host scans for namespaces as soon as it has connected.
+pub const SHOWN_EMPTY_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct FormerHosts(RefCell<BTreeMap<(AttachmentId, String), FormerHost>>);
+
+struct FormerHost {
+    controller: u16,
+    key: Option<NvmeKey>,
+    left_at: Instant,
+    was_told: bool,
+    /// There is a bit for each queue that has been let in since.
+    queues: u32,
+}
+
+impl FormerHosts {
+    pub fn note(
+        &self,
+        attachment: AttachmentId,
+        host: &str,
+        controller: u16,
+        key: Option<NvmeKey>,
+        now: Instant,
+    ) {
+        let mut all = self.0.borrow_mut();
+        all.insert(
+            (attachment, host.into()),
+            FormerHost { controller, key, left_at: now, was_told: false, queues: 0 },
+        );
+        if all.len() > MAX_REMEMBERED {
+            let oldest = all.iter().min_by_key(|(_, former)| former.left_at).map(|(name, _)| name.clone());
+            all.remove(&oldest.expect("there are many"));
+        }
+    }
+
+    pub fn forget(&self, attachment: AttachmentId, host: &str) {
+        self.0.borrow_mut().remove(&(attachment, host.into()));
+    }
+
+    pub fn key_of(&self, attachment: AttachmentId, host: &str) -> Option<NvmeKey> {
+        self.0.borrow().get(&(attachment, host.into()))?.key
+    }
+
+    /// Call this for an admin queue whose attachment has ended, or an I/O queue without a controller. Returns `None` if it is to
+    /// be refused.
+    pub fn let_in(&self, Greeted { connect, dialect, .. }: &Greeted, proof: &Proof) -> Option<Empty> {
+        let (attachment, mut all) = (AttachmentId::from_nqn(&connect.subsystem)?, self.0.borrow_mut());
+        let former = all.get_mut(&(attachment, connect.host.clone()))?;
+        let is_due = proof.allows(&connect.subsystem, former.key.as_ref())
+            && match dialect.queue {
+                0 => std::mem::replace(&mut former.was_told, true),
+                _ => former.queues != 0 && connect.controller == former.controller,
+            };
+        (is_due && former.queues & 1 << dialect.queue == 0).then(|| {
+            former.queues |= 1 << dialect.queue;
+            Empty { attachment, controller: former.controller }
+        })
+    }
+}
+
+/// A controller that has no namespace.
+pub struct Empty {
+    attachment: AttachmentId,
+    controller: u16,
+}
+
+impl Empty {
+    pub async fn serve(self, stream: &dyn Stream, greeted: Greeted) -> Result<Infallible, Broken> {
+        let Greeted { mut inbox, dialect, connect } = greeted;
+        let (replies, mut admin) =
+            (Replies::new(dialect), (dialect.queue == 0).then(|| self.admin(&connect)));
+        let most_bytes = if admin.is_some() { MAX_ADMIN_DATA_BYTES } else { MAX_TRANSFER_BYTES as usize };
+        connect.accept(&replies, self.controller);
+        loop {
+            replies.flush(stream).await;
+            let pdu = dialect.digests.receive(&mut inbox, most_bytes).await?;
+            match (pdu.kind, &mut admin) {
+                (Kind::Command, Some(admin)) => admin.execute(&Command(pdu.header), &replies),
+                (Kind::Command, None) => {
+                    replies.note_command();
+                    replies.complete(Command(pdu.header).id(), Status::INVALID_NAMESPACE);
+                }
+                (other, _) => return Err(Violation::OutOfSequence(other).into()),
+            }
+        }
+    }
+
+    fn admin(&self, connect: &Connect) -> Admin {
+        let subsystem =
+            Subsystem { nqn: self.attachment.nqn(), uuid: self.attachment.namespace_uuid(), size_bytes: 0 };
+        Admin::new(self.controller, subsystem, PathState::Inaccessible, connect)
+    }
+}

@@ -1,0 +1,16 @@
+# A host kept the disk of an attachment that had ended
+
+An independent test of the protocols found this at 4c34823a. After a detach, Linux 6.1 kept its disk, and a read hung until `nvme disconnect`. [The entry on TLS](nvme-tls.md) had admitted the same for every host with a key.
+
+**Cause.** Linux 6.1 does not look at "do not retry" when it connects again. A host with TLS never heard that answer, since the key had gone with the attachment.
+
+**Fix.** A gateway remembers the last 4,096 hosts that have lost a path without shutting it down, each with its key. Such a host can finish its handshake, and is then refused for good. If it comes back all the same, it is let in once, for 10 s,
+to a subsystem without a namespace. Its scan then deletes the disk, and requests fail. No volume is opened for that.
+
+To show any unknown subsystem as empty would need no memory. That was rejected, since `nvme connect` with a mistyped name would succeed.
+
+**Cost.** An ended attachment's key stays in the gateway's memory, where it opens nothing.
+
+**What is left.** A gateway that has restarted knows no former host, and the attachment's record has gone. A key that is inserted twice is revoked by the host's own library, where no gateway can act. The group `ffdhe3072` would need another library for TLS.
+
+**Tests.** `gateways::linux_hosts::a_former_host_that_comes_back_after_its_refusal_is_shown_once_that_its_disk_is_gone` in the simulator, and `a_host_with_a_key_is_told_that_its_attachment_has_ended` with real processes.
