@@ -34,4 +34,4 @@ The controller's rescue sends the same fences, so the model of takeovers is unch
 - A deletion does not wait for silent nodes, since a volume whose nodes are gone must be deletable. Through the directory it waits for only 0.5 s, and the fence follows by itself. An undeletion waits for it.
 - A leader does not know which extents an owner has inherited that an earlier leader has granted. An eviction during that owner's recovery therefore relies on the owner's own fences, and does not wait for them.
 
-**Tests.** `writers::ended_rights::a_write_that_is_on_its_way_to_the_nodes_lands_after_no_end` failed in 22 of its 25 cases without the fix. `writers::fences` has the silent node.
+**Tests.** `writers::ended_rights::a_write_that_is_on_its_way_to_the_nodes_lands_after_no_end` failed in 22 of its 25 cases without the fix. `writers::fences` has the silent node, and a deletion beside silent nodes, which is expected to fail.

@@ -13,7 +13,7 @@ use weir_wire::admin::{
     EvictClients, GrowVolume, ListClients, ListExtents,
 };
 use weir_wire::guarded::{RemoveVolumes, Revisions};
-use weir_wire::names::RenameVolume;
+use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::snapshots::{CreateSnapshots, DeleteSnapshots, FindSnapshots};
 use weir_wire::tenants::SetTenant;
 use weir_wire::writers::Whom;
@@ -159,6 +159,30 @@ fn a_volume_that_the_directory_has_deleted_by_force_is_read_no_more() {
         // A repeat of the call finds its work done.
         assert!(matches!(outcome, Ok(()) | Err(ErrorCode::NoSuchVolume)), "{outcome:?}");
     });
+}
+
+#[test]
+#[should_panic(expected = "it has landed after the deletion")]
+fn a_write_that_is_on_its_way_to_silent_nodes_does_not_land_after_a_deletion() {
+    let cluster = Cluster::new(0, Shape { keep_deleted: 3600 * SECOND, ..Shape::roomy(8) });
+    let id = cluster.report_on(&cluster.create_volume("disk", 64, copies(2), false)).info.id;
+    let (guest, nodes) = (plain_client(&cluster, 0, "disk"), || (0..cluster.shape.nodes()).map(Node));
+    cluster.wait("a write", guest.write(0, vec![1; BLOCK as usize].into())).unwrap();
+    let holders = cluster.ask(&ListExtents { after: None }).remove(0).nodes;
+    nodes().for_each(|node| cluster.partition(Gateway(0), node));
+    assert!(
+        cluster.world.try_block_on(SECOND / 100, guest.write(0, vec![2; BLOCK as usize].into())).is_none()
+    );
+    (0..cluster.shape.gateways).for_each(|gateway| cluster.process(Gateway(gateway)).pause());
+    nodes().filter(|it| holders.contains(&it.to_string())).for_each(|it| crate::cut_off(&cluster, it));
+    cluster.ask(&deletion(true)).unwrap();
+    cluster.process(Controller(0)).pause();
+    cluster.heal();
+    cluster.world.run_for(15 * SECOND);
+    [Controller(0), Gateway(1)].into_iter().for_each(|it| cluster.process(it).resume());
+    cluster.ask(&UndeleteVolume { request: 1, volume: id, name: "disk".into() }).unwrap();
+    let data = cluster.wait("a read", plain_client(&cluster, 1, "disk").read(0, BLOCK)).unwrap();
+    assert_eq!(data[0], 1, "it has landed after the deletion");
 }
 
 #[test]
