@@ -88,6 +88,8 @@ codes! {
         NodesUnchecked = "nodes_unchecked",
         /// Nodes that are up and are needed as recorders keep failing to take a copy of the metadata.
         NodesNotRecording = "nodes_not_recording",
+        /// The cell has never had a volume and has too few nodes for one, or its metadata store has been erased.
+        CellNotBegun = "cell_not_begun",
         /// Many nodes vanished at once, so only the most urgent repairs are made for a while.
         RepairHeldOff = "repair_held_off",
         /// Open extents cannot be repaired or converted until a gateway runs.

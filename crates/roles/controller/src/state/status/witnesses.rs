@@ -13,6 +13,13 @@ impl ControllerState {
         }
         .into_iter()
         .collect();
+        if self.speaks_for_cell() && !self.knows_all_names() {
+            warnings.push(warning!(
+                CellNotBegun,
+                "This cell is new, or its metadata store has been erased. It lists and finds no volume until it has \
+                 nodes in three failure domains. Start its nodes."
+            ));
+        }
         warnings.extend(self.failing_recorders_warning());
         warnings.extend(self.explain_unverified_copies(&[]).map(|why| {
             warning!(

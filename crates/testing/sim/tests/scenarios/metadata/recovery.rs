@@ -577,7 +577,7 @@ fn with_blank_nodes_on_an_erased_store() -> (Cluster, Rc<Volume>) {
 fn an_erased_store_gives_no_empty_list_although_the_controllers_have_forgotten_too() {
     let (cluster, _) = with_blank_nodes_on_an_erased_store();
     assert!(cluster.try_ask(&ListVolumes).is_none());
-    assert!(cluster.try_ask(&ListNames).is_none());
+    assert!(cluster.try_ask(&ListNames).is_none() && warns(&cluster, WarningCode::CellNotBegun));
     assert!(cluster.try_ask(&ListSnapshots { volumes: Vec::new() }).is_none());
     cluster.heal();
     assert_eq!(cluster.ask(&ListNames), ["disk"]);
