@@ -10,3 +10,13 @@ and at least as many known disks are unchanged. Their labels would list a file t
 Reporting mounts again was rejected, since it brings back the code by which 0.2.0 trusts blank files unasked.
 
 **Test.** It is `former_doubts::tests::a_file_counts_as_replaced_only_if_the_known_disks_have_forgotten_it`. The refusal has none, since the project's tests run no earlier release.
+
+## That was incomplete
+
+An independent test of the operator's tools at 1809a7e9 found two more cases.
+
+- The guide advised `weir disk add` for an emptied node, which ends no doubt. `weir node rejoin` now sends such a leader the word that its own command sent, after the same check for last copies as a disk's removal.
+  The flag that its status advises works again too. Only a run against 0.2.0 shows this.
+- A node with both spindles replaced had more new disks than known ones. One known disk is now enough, since its label lists all the others. The unit test has the case.
+
+If every file has been replaced, the node looks just like one on a full set of former stand-ins, and still needs `weir node rejoin`.

@@ -154,21 +154,26 @@ fn check_is_harmless(status: &Status, node: &str, DiskCommand { path, action }: 
     let may_destroy = matches!(action, DiskAction::Add { overwrite: true, .. })
         || disks.is_empty()
         || disks.iter().any(|disk| disk.path == *path && disk.is_lacked());
+    match may_destroy {
+        true => check_others_are_whole(status, node, path).map_err(|why| why.disk(node, path)),
+        false => Ok(()),
+    }
+}
+
+pub(crate) fn check_others_are_whole(status: &Status, node: &str, disks: &str) -> Result<()> {
     let is_whole = |other: &NodeReport| {
         other.state == NodeState::Up
             && !other.disks.is_empty()
             && !other.disks.iter().any(DiskReport::is_lacked)
     };
     let doubt = match status.nodes.iter().find(|other| other.name != node && !is_whole(other)) {
-        _ if !may_destroy => return Ok(()),
         Some(other) => format!("{} is away or lacks a disk", other.name),
         None if status.warns(WarningCode::TooFewPieces) => "some extents have too few good pieces".into(),
         None => return Ok(()),
     };
     Err(refusal!(
         LastCopy,
-        "{path} of {node} may have the last copy of data, since {doubt}, and a controller of release 0.2.0 cannot tell: \
+        "{disks} of {node} may have the last copy of data, since {doubt}, and a controller of release 0.2.0 cannot tell: \
          bring back what is away, upgrade the controllers, or add --lose-data"
-    )
-    .disk(node, path))
+    ))
 }

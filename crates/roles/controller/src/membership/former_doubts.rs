@@ -98,7 +98,7 @@ fn compare(known: &BTreeMap<String, u64>, disks: &[DiskReport]) -> Files {
     let are_removed = other.iter().all(|&(was, _)| disks.iter().all(|disk| disk.identity != was));
     match other.len() {
         0 => Files::Same,
-        count if are_removed && count <= same.len() => Files::Replaced,
+        _ if are_removed && !same.is_empty() => Files::Replaced,
         _ => Files::Other,
     }
 }
@@ -134,5 +134,7 @@ mod tests {
         assert_eq!(compare(&known, &[disk("a", 1), disk("b", 3)]), Files::Replaced);
         assert_eq!(compare(&known, &[disk("a", 1), disk("b", 3), hidden]), Files::Other);
         assert_eq!(compare(&known, &[disk("a", 4), disk("b", 3)]), Files::Other);
+        let known = BTreeMap::from([("a".into(), 1), ("b".into(), 2), ("c".into(), 5)]);
+        assert_eq!(compare(&known, &[disk("a", 1), disk("b", 3), disk("c", 6)]), Files::Replaced);
     }
 }
