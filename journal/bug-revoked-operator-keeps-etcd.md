@@ -11,3 +11,6 @@
 **The test.** `a_revoked_operator_loses_the_connection_that_it_has_to_etcd`. No test covers a kernel that refuses.
 
 **What it cost.** Each revocation, even a tenant's, breaks the calls that are under way at that member.
+
+**After an upgrade.** An independent test of the operator's tools at 1809a7e9 followed the guide, which restarted no member, and the old keepers left the connections open. The guide and the changelog now have that step, and
+`weir upgrade status` says that it does not cover the members. It cannot tell which have been restarted, since a keeper's key may call neither the store nor a controller.

@@ -93,7 +93,8 @@ fn render(survey: &UpgradeStatus) -> String {
     }
     let unheard =
         survey.unheard.iter().map(|it| format!("Cannot tell what {} runs: {}.\n", it.address, it.why));
-    format!("{table}\n{}{}", unheard.collect::<String>(), what_is_next(&survey.report))
+    let members = "Members of etcd are not listed. Restart any that were started by an earlier release.";
+    format!("{table}\n{members}\n{}{}", unheard.collect::<String>(), what_is_next(&survey.report))
 }
 
 #[cfg(test)]
