@@ -12,3 +12,8 @@ and such a detach is refused until the guest is back, or for 20 s. A failover cu
 
 **Tests.** In `real::spares` they are `a_guest_is_not_said_to_wait_when_the_target_of_its_migration_dies` and `a_gateway_that_is_stopped_under_its_guest_is_named_among_several_cells`.
 The detach is in `real::api::one_step::a_guest_keeps_its_attachment_while_its_gateway_is_stopped`.
+
+## A guest's own gateway paged nobody during a migration
+
+An independent test of the operator's tools at 1809a7e9 found that `migration_gateway_missing` gave only a ticket. Weir cannot tell at which end the guest runs, so it must page for both.
+`WeirMigrationGatewayMissing` does, and has a case in `alerts.test.yml`. The cost is a page when only an idle target has died. Its advice stays the safe one.

@@ -11,3 +11,8 @@ A log that is read costs nothing more. The file is not synced, so a power cut du
 Refusing changes during a stall was rejected, since a stuck journal would then prevent a fence. Numbering the lines cannot show that the last ones are missing. Keeping them in the store would close the gap, and needs a new format.
 
 **Test.** It is `real::surroundings::a_change_is_logged_even_if_its_controller_dies_while_nobody_reads_the_log`.
+
+## A log that gives errors
+
+An independent test of the operator's tools at 1809a7e9 filled the log's file system for a moment, and 14 of 43 changes were logged. The writer ignored the error, and took the line for written.
+It now tries again twice a second, so such a log is like one that has stalled, except that no role waits for it. The test is `a_change_is_logged_once_the_log_has_stopped_giving_errors`.

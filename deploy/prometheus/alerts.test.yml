@@ -319,3 +319,14 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, about: g1 }
             exp_annotations: { summary: "Gateway g1 serves nobody, so some guests have a path less. Start it." }
+
+  - name: a gateway at one end of a migration pages, since the guest may run there
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="migration_gateway_missing", about="g1"}', values: "1x4" }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: WeirMigrationGatewayMissing
+        exp_alerts:
+          - exp_labels: { severity: page, about: g1 }
+            exp_annotations: { summary: "Gateway g1 serves nobody, and is one end of a migration. The guest waits if it runs there. `weir status` says what to do." }

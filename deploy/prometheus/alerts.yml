@@ -111,8 +111,15 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.about }} has attachments and serves nobody, so its guests wait. Start it."
 
+      - alert: WeirMigrationGatewayMissing
+        expr: max without (instance, code) (weir_cell_warning{code="migration_gateway_missing"}) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Gateway {{ $labels.about }} serves nobody, and is one end of a migration. The guest waits if it runs there. `weir status` says what to do."
+
       - alert: WeirSpareGatewayMissing
-        expr: max without (instance, code) (weir_cell_warning{code=~"spare_gateway_missing|migration_gateway_missing"}) == 1
+        expr: max without (instance, code) (weir_cell_warning{code="spare_gateway_missing"}) == 1
         for: 2m
         labels: { severity: ticket }
         annotations:

@@ -22,12 +22,15 @@ const MAX_WAITING_BYTES: usize = 4 << 20;
 const PATIENCE: Duration = Duration::from_millis(500);
 const PERIOD: Duration = Duration::from_secs(10);
 const PATIENCE_AT_THE_END: Duration = Duration::from_secs(3);
+const RETRY_EVERY: Duration = Duration::from_millis(500);
 
 struct Queue {
     lines: VecDeque<Vec<u8>>,
     /// The size of those lines, and of the one that is being written.
     waiting_bytes: usize,
     dropped_lines: u64,
+    /// The last write gave an error, so nobody waits for the next.
+    is_failing: bool,
     kept: Option<Kept>,
     /// When this period began, and how long lines have been waited for since.
     waited: Option<(Instant, Duration)>,
@@ -37,6 +40,7 @@ static QUEUE: Mutex<Queue> = Mutex::new(Queue {
     lines: VecDeque::new(),
     waiting_bytes: 0,
     dropped_lines: 0,
+    is_failing: false,
     kept: None,
     waited: None,
 });
@@ -91,8 +95,9 @@ pub fn flush() -> bool {
 }
 
 fn wait_until_written(queue: MutexGuard<Queue>, limit: Duration) -> MutexGuard<Queue> {
-    let (queue, _) =
-        EMPTIED.wait_timeout_while(queue, limit, |queue| queue.waiting_bytes > 0).expect(UNPOISONED);
+    let (queue, _) = EMPTIED
+        .wait_timeout_while(queue, limit, |queue| queue.waiting_bytes > 0 && !queue.is_failing)
+        .expect(UNPOISONED);
     queue
 }
 
@@ -128,13 +133,25 @@ impl Write for Line {
     }
 }
 
+/// A log that gives errors, say on a full disk, counts as one that has stalled.
+fn write_patiently(mut rest: &[u8]) {
+    while !rest.is_empty() {
+        let written = io::stderr().write(rest).unwrap_or(0);
+        rest = &rest[written..];
+        QUEUE.lock().expect(UNPOISONED).is_failing = written == 0;
+        if written == 0 {
+            EMPTIED.notify_all();
+            std::thread::sleep(RETRY_EVERY);
+        }
+    }
+}
+
 fn write_lines() {
     IS_WRITER.set(true);
     loop {
         let queue = QUEUED.wait_while(QUEUE.lock().expect(UNPOISONED), |queue| queue.lines.is_empty());
         let line = queue.expect(UNPOISONED).lines.pop_front().unwrap_or_default();
-        // A log that cannot be written, say on a full disk, must not take the role down.
-        let _ = io::stderr().write_all(&line);
+        write_patiently(&line);
         let mut queue = QUEUE.lock().expect(UNPOISONED);
         queue.waiting_bytes -= line.len();
         if queue.waiting_bytes == 0 {

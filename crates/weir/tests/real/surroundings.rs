@@ -1,7 +1,7 @@
 //! What a machine's other services do to Weir when they stall.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -101,23 +101,38 @@ fn full_log() -> (UnixStream, UnixStream) {
     (reader, log)
 }
 
-#[test]
-fn a_change_is_logged_even_if_its_controller_dies_while_nobody_reads_the_log() {
-    let cluster = Cluster::start(&spec("", &[64; 3]));
+/// Runs a controller with this log until the result is dropped, and has it delete a volume.
+fn delete_a_volume_under(cluster: &Cluster, log: UnixStream) -> impl Sized + use<> {
     cluster.run("volume create disk --size 1MiB --copies 2");
     let line = fs::read_to_string(format!("/proc/{}/cmdline", cluster.process("c0")["pid"])).unwrap();
     cluster.kill(&["c0"]);
 
-    let (_reader, log) = full_log();
     let controller =
         cluster.named().args(line.split_terminator('\0').skip(1)).stderr(OwnedFd::from(log)).spawn().unwrap();
     let controller =
         scopeguard::guard(controller, |mut child| drop(child.kill().and_then(|()| child.wait())));
     cluster.await_redundancy(&[]);
     cluster.run("volume delete disk --yes");
-    drop(controller);
+    controller
+}
+
+#[test]
+fn a_change_is_logged_even_if_its_controller_dies_while_nobody_reads_the_log() {
+    let (cluster, (_reader, log)) = (Cluster::start(&spec("", &[64; 3])), full_log());
+    drop(delete_a_volume_under(&cluster, log));
 
     cluster.ensure_running();
     let log = cluster.path("cluster/logs/c0.log");
     eventually("the deletion is logged", || fs::read_to_string(&log).unwrap().contains("DeleteVolumes"));
+}
+
+#[test]
+fn a_change_is_logged_once_the_log_has_stopped_giving_errors() {
+    let (cluster, (reader, log)) = (Cluster::start(&spec("", &[64; 3])), full_log());
+    log.set_nonblocking(true).unwrap();
+    let _controller = delete_a_volume_under(&cluster, log);
+
+    reader.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    let mut lines = BufReader::new(reader).lines().map_while(Result::ok);
+    assert!(lines.any(|line| line.contains("DeleteVolumes")), "the deletion is not in the log");
 }
