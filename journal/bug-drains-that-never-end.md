@@ -11,6 +11,10 @@ The note is not saved. After a failover in those moments the hope stays, and rep
 
 The test is `a_drain_does_not_wait_for_disks_that_a_rejoin_has_given_up`.
 
+**That fix lost data,** as an independent test of the operator's tools at 1809a7e9 showed. A spindle was removed with `--lose-data`, turned out to have a loose cable, and was added again. Its lost blocks stayed lost,
+because the other pieces of their former stripes had been deleted at once. Such pieces are now only marked, and a former layout is dropped when a drain really waits for it.
+The marks are not saved, which errs towards keeping: a drain after a failover waits until the command is repeated. The test is `a_spindle_that_was_given_up_and_is_taken_back_brings_its_lost_block_back`.
+
 ## The last spindle of a recorder
 
 An independent test of the nodes' disks at 4c34823a found this. With dead flash, the copy of the metadata had moved to the only spindle. It had nowhere else to go, and counted as 4 MiB that the drain waited for.

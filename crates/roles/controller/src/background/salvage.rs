@@ -43,10 +43,13 @@ fn disks_lacked_by(nodes: &Membership, id: NodeId) -> impl Iterator<Item = Lacke
     nodes[id].disks.reports.iter().filter(|disk| disk.is_lacked()).map(move |disk| (id, disk.identity))
 }
 
+#[derive(Clone, Copy)]
 struct FormerPiece {
     node: NodeId,
     /// Whether its node had it when it was last asked.
     is_held: bool,
+    /// An operator has given up its disk, which has not returned.
+    is_given_up: bool,
 }
 
 pub fn formers_of(extent: &Extent) -> &[Former] {
@@ -113,19 +116,20 @@ impl Salvages {
         self.given_up.insert(node);
     }
 
-    /// Returns those of these nodes that have since listed the pieces on all the disks that they still have.
-    pub fn take_given_up(&mut self, nodes: &Membership) -> Vec<NodeId> {
-        self.given_up.extract_if(.., |&id| nodes[id].has_listed_every_disk()).collect()
+    /// Gives up the pieces that those nodes do not hold, once they have listed all the disks that they still have.
+    pub fn note_given_up(&mut self, nodes: &Membership) {
+        for node in self.given_up.extract_if(.., |&id| nodes[id].has_listed_every_disk()) {
+            let pieces = self.former_pieces.values_mut().filter(|piece| piece.node == node);
+            pieces.for_each(|piece| piece.is_given_up = !piece.is_held);
+        }
     }
 
-    /// Returns the former layout with no hope for the pieces that the nodes which were `given_up` do not hold.
-    pub fn without_given_up(&self, former: &Former, given_up: &[NodeId]) -> Former {
-        let is_gone = |id: &mut PieceId| {
-            self.former_pieces.get(id).is_some_and(|piece| !piece.is_held && given_up.contains(&piece.node))
-        };
-        let mut left = former.clone();
-        left.dropped.extend(left.absent.extract_if(.., is_gone));
-        left
+    /// Whether a drain waits for a former layout that hopes only for pieces which have been given up. Until then it is kept,
+    /// since a disk that was given up can be taken back.
+    pub fn holds_up_a_drain_in_vain(&self, nodes: &Membership, former: &Former) -> bool {
+        let is_given_up = |piece: &FormerPiece| piece.is_given_up || nodes[piece.node].record.forgotten;
+        former.absent.iter().all(|id| self.former_pieces.get(id).is_none_or(is_given_up))
+            && partners_of_absent(former).any(|piece| is_being_drained(nodes, piece))
     }
 
     /// Whether the piece is missing, and not just on a disk that may be late. Any disk that its node lacks may have it.
@@ -142,15 +146,15 @@ impl Salvages {
             Some(losses) if !losses.are_garbage => self.harmed.insert(id),
             _ => self.harmed.remove(&id),
         };
-        let mut were_held = BTreeMap::new();
+        let mut known = BTreeMap::new();
         for (piece, _) in old.into_iter().flat_map(former_pieces) {
-            were_held.extend(self.former_pieces.remove(&piece.id).map(|kept| (piece.id, kept.is_held)));
+            known.extend(self.former_pieces.remove_entry(&piece.id));
         }
         let Some(new) = new else { return };
         for (Piece { id, node }, _) in former_pieces(new) {
             let was_read = old.is_some() && formers_of(new).iter().all(|former| !former.absent.contains(&id));
-            let is_held = were_held.get(&id).copied().unwrap_or(was_read);
-            self.former_pieces.insert(id, FormerPiece { node, is_held });
+            let unknown = FormerPiece { node, is_held: was_read, is_given_up: false };
+            self.former_pieces.insert(id, known.get(&id).copied().unwrap_or(unknown));
         }
     }
 
@@ -163,6 +167,7 @@ impl Salvages {
         let found = BTreeSet::from_iter(found.filter(|holding| holding.slots > 0).map(|it| it.piece));
         for (id, piece) in self.former_pieces.iter_mut().filter(|(_, piece)| piece.node == node) {
             piece.is_held = found.contains(id);
+            piece.is_given_up &= !piece.is_held;
         }
     }
 

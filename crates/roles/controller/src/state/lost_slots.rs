@@ -33,12 +33,13 @@ impl ControllerState {
         if !self.nodes.may_change_disks(self.cx.now, &self.cell) {
             return;
         }
-        let given_up = self.jobs.salvages.take_given_up(&self.nodes);
+        self.jobs.salvages.note_given_up(&self.nodes);
         for id in self.jobs.salvages.harmed().clone() {
             let formers = formers_of(&self.extents[&id]);
-            let hoped_for =
-                formers.iter().map(|former| self.jobs.salvages.without_given_up(former, &given_up));
-            let left = Vec::from_iter(hoped_for.filter_map(|former| worth_keeping(&self.nodes, &former)));
+            let hoped_for = formers
+                .iter()
+                .filter(|former| !self.jobs.salvages.holds_up_a_drain_in_vain(&self.nodes, former));
+            let left = Vec::from_iter(hoped_for.filter_map(|former| worth_keeping(&self.nodes, former)));
             if left != formers {
                 self.change_losses(id, |losses| losses.formers = left);
             }

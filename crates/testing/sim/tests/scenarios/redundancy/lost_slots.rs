@@ -5,6 +5,7 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
 use weir_wire::WarningCode;
 use weir_wire::admin::ForgetNode;
+use weir_wire::disk::{DiskAction, Tier};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::node::InjectLatency;
 use weir_wire::rpc::Link;
@@ -432,6 +433,29 @@ fn a_drain_does_not_wait_for_disks_that_a_rejoin_has_given_up() {
         cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0)
     });
     assert_eq!(disk.lost(), [0]);
+}
+
+#[test]
+fn a_spindle_that_was_given_up_and_is_taken_back_brings_its_lost_block_back() {
+    let cluster = Cluster::new(1, Shape { spindles: 3, ..shape(false) });
+    let disk = settled(&cluster, Policy::with_usual_stripe(2).unwrap());
+    let nodes = cluster.first_extent_nodes();
+    disk.rot(nodes[0], 0);
+    let spindles = cluster.drives_of(nodes[4], "slow");
+    cluster.add_disk(nodes[4], "slow-9", 64 << 20).unwrap();
+    cluster.process(Node(nodes[4])).crash();
+    spindles.iter().for_each(Drive::unplug);
+    cluster.ensure_running(Node(nodes[4]));
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(disk.lost(), [0]);
+
+    let lacked = Vec::from_iter(cluster.disks_of(nodes[4]).into_iter().filter(|it| it.is_lacked()));
+    lacked.iter().for_each(|it| cluster.give_up_disk(nodes[4], &it.path).unwrap());
+    cluster.world.run_for(30 * SECOND);
+    spindles.iter().for_each(Drive::revive);
+    let addition = || DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false };
+    lacked.iter().for_each(|it| cluster.command_disk(nodes[4], &it.path, addition()).unwrap());
+    cluster.wait_until("the block to return", || disk.unreadable().is_empty());
 }
 
 #[test]
