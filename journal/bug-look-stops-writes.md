@@ -1,13 +1,28 @@
 # A look at a volume stopped its guest's writes in a later outage
 
-This was a known issue, which an independent test at 4c34823a showed with `qemu-img info`. It is open.
+This was a known issue, which an independent test at 4c34823a showed with `qemu-img info`. The first write of a guest that had only read waited too.
 
-**Cause.** Any new connection might take over, so the writer must [claim again](../docs/design/abandoned-writes.md) before its next write. It did so only at that write, however long ago the other had left.
+**Cause.** A connection claims at its first write. Any new connection might take over, so the writer must also [claim again](../docs/design/one-writer.md#how-weir-knows) before its next write. Both claims were made only at that write, which might find no controller.
 
-**An attempt that was undone.** In 563d01b8 a route kept the connections that had been opened since the writer's claim, and once all had ended, the writer claimed again.
+**An attempt that was undone.** In 563d01b8 the writer claimed again once all newer connections had ended.
 An independent test showed that this disconnects a newer writer with no fault at all. It happened in 9 of 2,649 tries to a client that connected again just after a look, and to most connections that moved between threads, since a move counted as an end.
-That is worse than a wait which takes an outage. A new attempt must tell a move from an end, and must not claim between a new token and its opening.
+A gateway cannot know that a claim harms nobody, since only the controller knows who has been given a token.
 
-**A related wait.** A connection's first write still needs a controller, and so does the first while a newer connection is open. To claim ahead of it would let a mere reader shut out the true writer or the target of a migration, since NBD does not say whether a client means to write.
+**Fix.** It has two parts, and neither lets a gateway claim unasked.
 
-**Tests.** `a_guest_goes_on_after_another_client_has_looked_at_its_volume_and_left` in [`outage_writes.rs`](../crates/testing/sim/tests/scenarios/takeovers/outage_writes.rs). It and the next one there are expected to fail.
+- A connection that ends without a write **withdraws** its opening, so the writer's permit is good again. That takes no claim, and works during an outage too. A move withdraws nothing.
+- A connection that has lacked a permit for 2 s has the controller **claim ahead** for it. The controller lists the volume's clients, and in the step that reads the list makes an ordinary claim, unless that would end an attachment or take from any connection a right that it has.
+  A lookup in the last second, or a silent gateway of the volume, also stops it. The gateway tries again, at least every 16 s.
+
+The second part also replaces the claim after a move between threads, which could shut out a connection that was opened during the move.
+Safety rests on what it did before: a claim is safe at any time, and a connection that has ended sends no write.
+
+**Rejected on paper.** A claim that is undone on the owner's word that it was never used would need the former state in the volume's record, which version 10 has no room for.
+
+**Cost.** A client that rests for 2 s before its first write costs one poll and one commit. Each look through another gateway costs a connection to the owner. Both calls are new, so with 0.3.0 at their other end the write waits as before.
+An NVMe host that has only read keeps no second host from writing. But only the leader remembers that it has only read, so after a failover it does, until it disconnects.
+
+**What is left.** While another connection is open that could still take over, a resting client's next write waits for a controller. Whichever of the two writes first shuts out the other, and that must be known after its gateway has died.
+Only the store and the notebooks outlast a gateway, and a note of version 10 can hold only an extent.
+
+**Tests.** [`ready_writers.rs`](../crates/testing/sim/tests/scenarios/takeovers/ready_writers.rs). Its first five failed before the fix, the next four guard against what the first attempt did, and the last shows what is left.

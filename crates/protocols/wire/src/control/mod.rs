@@ -50,6 +50,7 @@ crate::service! {
         318: ReportClients by Gateway => Answer<()>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,
         320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,
+        1620: ClaimAhead by Gateway => Answer<bool>,
         1270: ContinueGrant by Gateway => Answer<Result<GrantPage, Refusal>>,
         321: Release by Gateway => Answer<()>,
         330: Open by Gateway => Answer<Result<Opened, Refusal>>,

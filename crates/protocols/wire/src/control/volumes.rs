@@ -152,6 +152,20 @@ pub struct Claim {
     pub claimant: Added<9, u64>,
 }
 
+/// Makes a resting connection the writer as a [`Claim`] would, but only under that epoch, and only if it shuts out no other
+/// connection. The reply says whether that was done.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimAhead {
+    pub gate: Gate<10>,
+    pub session: SessionId,
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub writer: ConnectionId,
+    pub has_written: bool,
+    pub host_nqn: Option<String>,
+    pub seen: Option<MetadataVersion>,
+}
+
 /// The reply to [`Claim`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a claim is rare, and its reply is not kept")]

@@ -43,6 +43,7 @@ impl Volumes {
         };
         let standing = Added::always(standing);
         self.note_lookup(info.id);
+        self.volume_mut(info.id).looked_up_at = Some(cx.now);
         let (is_name_checked, fencing_token) = (Added::default(), self.issue_fencing_token(cx));
         Some(LookedUp {
             info,
@@ -61,7 +62,7 @@ impl Volumes {
     }
 
     /// No token lies in the next term's range. The term is over long before the last one could be given twice.
-    fn next_fencing_token(&self, cx: &Context) -> FencingToken {
+    pub(super) fn next_fencing_token(&self, cx: &Context) -> FencingToken {
         FencingToken((cx.term.0 << 32) + (self.fencing_tokens + 1).min(u32::MAX.into()))
     }
 

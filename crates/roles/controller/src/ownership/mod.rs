@@ -5,6 +5,7 @@ mod attachments;
 mod backups;
 mod canvass;
 mod claims;
+mod claims_ahead;
 mod client_polls;
 mod credits;
 mod evictions;

@@ -26,6 +26,9 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
         ControlCall::Claim(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
             refuse(dispatcher, to, Err(Refusal::SessionEnded));
         }
+        ControlCall::ClaimAhead(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
+            refuse(dispatcher, to, false);
+        }
         ControlCall::Lookup(call, to)
             if call.session.get().is_some_and(|&id| belongs_to_another(dispatcher, &to, Session(id))) =>
         {

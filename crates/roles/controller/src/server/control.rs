@@ -9,14 +9,14 @@ use futures::future::{ready, try_join};
 use weir_core::compat::Added;
 use weir_core::{Epoch, VolumeId};
 use weir_wire::control::{
-    Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello, Join,
-    LeaseGrant, LookedUp, Lookup, NotActive, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
+    Answer, Claim, ClaimAhead, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello,
+    Join, LeaseGrant, LookedUp, Lookup, NotActive, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
 };
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::versions::{Meet, Met};
 
 use super::leader::Leader;
-use super::rival_hosts::find_rival_host;
+use super::rival_hosts::{await_gateways, find_rival_host};
 use super::{Dispatcher, authorization};
 use crate::ownership::Priority;
 use crate::state::{ControllerState, WriteTicket};
@@ -129,6 +129,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             ready(Ok(()))
         }),
         ControlCall::Claim(call, to) => dispatcher.answer(to, |leader| claim(leader, call)),
+        ControlCall::ClaimAhead(call, to) => dispatcher.answer(to, |leader| claim_ahead(leader, call)),
         ControlCall::ContinueGrant(call, to) => dispatcher.answer(to, |leader| {
             let is_ready = move |state: &ControllerState| state.answers_owner(call.volume, call.epoch);
             once(leader, is_ready, move |leader| fallible(&leader, move |state| state.continue_grant(call)))
@@ -396,47 +397,63 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
                 reply = leader.decide(|state| state.claim(claim));
             }
         }
-        let mut granted_in = None;
-        if let Ok(Claimed::Granted(_)) = reply {
-            leader.durable(()).await?;
-            granted_in = Some(leader.leadership.metadata_version());
-            if leader.host.timeout(HOLD_GRANT, leader.recorded_by_quorum()).await.is_err() {
-                reply = Ok(Claimed::Wait);
-            }
+        confirm_claim(leader, claim, reply).await
+    }
+}
+
+async fn claim_ahead(leader: Rc<Leader>, call: ClaimAhead) -> Answer<bool> {
+    let Some(poll) = leader.decide(|state| state.begin_poll_for_claim_ahead(&call)) else { return Ok(false) };
+    await_gateways(&leader, poll).await;
+    let Some((claim, reply)) = leader.decide(|state| state.claim_ahead(&call, poll)) else {
+        return Ok(false);
+    };
+    Ok(matches!(confirm_claim(leader, claim, reply).await?, Ok(Claimed::Kept | Claimed::Elsewhere { .. })))
+}
+
+/// Holds the `reply` to a claim back until its gateway may rely on it.
+async fn confirm_claim(
+    leader: Rc<Leader>,
+    claim: Claim,
+    mut reply: Result<Claimed, Refusal>,
+) -> Answer<Result<Claimed, Refusal>> {
+    let mut granted_in = None;
+    if let Ok(Claimed::Granted(_)) = reply {
+        leader.durable(()).await?;
+        granted_in = Some(leader.leadership.metadata_version());
+        if leader.host.timeout(HOLD_GRANT, leader.recorded_by_quorum()).await.is_err() {
+            reply = Ok(Claimed::Wait);
         }
-        if let Ok(Claimed::Granted(_) | Claimed::Kept) = reply {
-            let is_saved = || leader.look(|state| state.is_volume_saved(claim.volume));
-            if !is_saved() && leader.host.timeout(HOLD_CLAIM, leader.wake.until(is_saved)).await.is_err() {
-                reply = Ok(Claimed::Wait);
-            }
+    }
+    if let Ok(Claimed::Granted(_) | Claimed::Kept) = reply {
+        let is_saved = || leader.look(|state| state.is_volume_saved(claim.volume));
+        if !is_saved() && leader.host.timeout(HOLD_CLAIM, leader.wake.until(is_saved)).await.is_err() {
+            reply = Ok(Claimed::Wait);
         }
-        let ticket = leader.look(|state| state.ticket_for_writes(claim.volume));
-        let mut reply = leader.confirmed(reply).await?;
-        let has_writer =
-            claim.writer.is_some() && matches!(reply, Ok(Claimed::Kept | Claimed::Elsewhere { .. }));
-        if has_writer
-            && let Some(refusal) = leader.decide(|state| state.refusal_of_unsaved_writer(claim.volume))
-        {
-            return Ok(Ok(refusal));
-        }
-        if has_writer && !is_saved_in_time(&leader, ticket, ControllerState::is_saved_for_claim).await {
+    }
+    let ticket = leader.look(|state| state.ticket_for_writes(claim.volume));
+    let mut reply = leader.confirmed(reply).await?;
+    let has_writer = claim.writer.is_some() && matches!(reply, Ok(Claimed::Kept | Claimed::Elsewhere { .. }));
+    if has_writer && let Some(refusal) = leader.decide(|state| state.refusal_of_unsaved_writer(claim.volume))
+    {
+        return Ok(Ok(refusal));
+    }
+    if has_writer && !is_saved_in_time(&leader, ticket, ControllerState::is_saved_for_claim).await {
+        return Ok(Ok(Claimed::Wait));
+    }
+    if let Ok(Claimed::Granted(attachment)) = &mut reply {
+        // The confirmation may have begun the grace period again.
+        if leader.decide(ControllerState::wait_for_grace_period) {
             return Ok(Ok(Claimed::Wait));
         }
-        if let Ok(Claimed::Granted(attachment)) = &mut reply {
-            // The confirmation may have begun the grace period again.
-            if leader.decide(ControllerState::wait_for_grace_period) {
-                return Ok(Ok(Claimed::Wait));
-            }
-            attachment.metadata_version = leader.shown_version();
-            attachment.unsaved_version = leader.look(|state| {
-                let recording = state.recording();
-                let unsaved =
-                    granted_in.filter(|it| recording.roster().is_some() && !recording.is_saved(it.revision));
-                Added::if_switched_on(state.cluster_version(), unsaved)
-            });
-        }
-        Ok(reply)
+        attachment.metadata_version = leader.shown_version();
+        attachment.unsaved_version = leader.look(|state| {
+            let recording = state.recording();
+            let unsaved =
+                granted_in.filter(|it| recording.roster().is_some() && !recording.is_saved(it.revision));
+            Added::if_switched_on(state.cluster_version(), unsaved)
+        });
     }
+    Ok(reply)
 }
 
 /// Clients' writes wait for this answer, so it does not wait for the store. That all owners have reached a stage is

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_wire::control::{Answer, FindRivalHost};
+use weir_wire::control::{Answer, FindRivalHost, PollId};
 use weir_wire::writers::{is_nvme_host, name_of_nvme_host};
 
 use super::leader::Leader;
@@ -11,14 +11,20 @@ use super::leader::Leader;
 /// A host must be able to leave a gateway that has died, so the writer of one that takes longer is taken over from.
 const ANSWERED_WITHIN: Duration = Duration::from_millis(900);
 
+/// Waits briefly for the answers to a poll for a connection's rivals.
+pub async fn await_gateways(leader: &Leader, poll: PollId) {
+    let is_answered = || leader.look(|state| state.volumes().is_client_poll_answered(state.sessions(), poll));
+    let _ = leader.host.timeout(ANSWERED_WITHIN, leader.wake.until(is_answered)).await;
+}
+
 pub async fn find_rival_host(leader: Rc<Leader>, call: FindRivalHost) -> Answer<Option<String>> {
     let Some((poll, writer)) = leader.decide(|state| state.begin_poll_for_writer(&call)) else {
         return Ok(None);
     };
-    let is_answered = || leader.look(|state| state.volumes().is_client_poll_answered(state.sessions(), poll));
-    let _ = leader.host.timeout(ANSWERED_WITHIN, leader.wake.until(is_answered)).await;
+    await_gateways(&leader, poll).await;
     let mut clients = leader.decide(|state| state.end_client_poll(poll)).clients.into_iter();
-    let writer = clients.find(|(_, client)| client.fencing_token == Some(writer));
+    let was_unwritten = leader.look(|state| state.volumes().was_claimed_unwritten(call.volume, writer));
+    let writer = clients.find(|(_, it)| it.fencing_token == Some(writer) && (it.is_writer || !was_unwritten));
     let own_name = name_of_nvme_host(&call.host_nqn);
     let rival =
         writer.filter(|(_, client)| is_nvme_host(&client.name) && !client.name.starts_with(&own_name));

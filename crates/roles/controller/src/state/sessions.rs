@@ -4,8 +4,8 @@ use weir_core::compat::Added;
 use weir_core::{ExtentNumber, MetadataVersion, PieceId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{
-    Claim, Claimed, ContinueGrant, Cursor, ExtentState, Grant, GrantPage, LeaseGrant, Notification, Origin,
-    Refusal, Renew, Renewal,
+    Claim, ClaimAhead, Claimed, ContinueGrant, Cursor, ExtentState, Grant, GrantPage, LeaseGrant,
+    Notification, Origin, PollId, Refusal, Renew, Renewal,
 };
 
 use super::ControllerState;
@@ -166,6 +166,25 @@ impl ControllerState {
             Ok(Claimed::Kept) if self.awaits_former_hosts(&claim) => Ok(Claimed::Wait),
             other => other,
         }
+    }
+
+    pub fn begin_poll_for_claim_ahead(&mut self, call: &ClaimAhead) -> Option<PollId> {
+        self.volumes.writers_after(&self.cx, &self.sessions, call)?;
+        Some(self.volumes.begin_poll_of_users(&mut self.cx, &mut self.sessions, call.volume))
+    }
+
+    /// Returns the claim with its outcome, if one was made. It never changes the volume's owner or its epoch.
+    pub fn claim_ahead(
+        &mut self,
+        call: &ClaimAhead,
+        poll: PollId,
+    ) -> Option<(Claim, Result<Claimed, Refusal>)> {
+        let ClaimAhead { session, volume, epoch, writer, seen, .. } = *call;
+        let (held, writer) = (Some(epoch), Some(writer));
+        let claim = Claim { session, volume, held, writer, seen, claimant: Added::default() };
+        self.volumes
+            .allow_claim_ahead(&self.cx, &self.sessions, call, poll)
+            .then(|| (claim, self.claim(claim)))
     }
 
     /// Whether a host whose attachment has ended might read what this claim's connection would write. The other writers of

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::BytesMut;
 use weir_host::net::Listener;
-use weir_wire::forward::{Cancel, ForwardError, GatewayCall};
+use weir_wire::forward::{Cancel, ForwardError, GatewayCall, WithdrawOpening};
 use weir_wire::rpc::{self, Addressee};
 
 use super::Dispatcher;
@@ -43,6 +43,12 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
         }
         GatewayCall::Cancel(Cancel { volume, fencing_token }, responder) => {
             clients.cancel(volume, fencing_token);
+            responder.reply(());
+        }
+        GatewayCall::WithdrawOpening(WithdrawOpening { volume, epoch, fencing_token, .. }, responder) => {
+            dispatcher.send(volume, move |shard| {
+                shard.routes.get(volume).inspect(|route| route.note_withdrawal(epoch, fencing_token));
+            });
             responder.reply(());
         }
     };

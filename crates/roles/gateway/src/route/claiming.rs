@@ -55,7 +55,7 @@ impl Route {
         client: &Rc<dyn Client>,
         openings: Openings,
     ) -> Result<(), ClaimError> {
-        let claimed_after = self.permits.openings();
+        let claimed_after = self.permits.all_openings();
         if self.may_ask_for(&**client).map_err(|_| ClaimError::Closed)?
             && self.permit_of(id, openings).is_none()
             && let Some(lease) = self.claim_for_request(Some(id)).await?
@@ -98,6 +98,7 @@ impl Route {
             false => Added::default(),
         };
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen(), claimant };
+        self.claims_of_writers.update(|count| count + u64::from(writer.is_some()));
         // It stays astray if nobody waits for the answer.
         let (earlier, asked_at) = (self.claims.replace(Claims::Astray(session)), self.host.now());
         let former = self.owned().map(|volume| (volume.extents.drawn(), volume));

@@ -34,7 +34,8 @@ impl Route {
         OpenClient {
             volume: self.info.id,
             name: client.name(),
-            is_writer: self.permits.is_held_by(client.fencing_token()),
+            is_writer: self.permits.is_held_by(client.fencing_token())
+                && self.readiness.has_written(client.fencing_token()),
             fencing_token: Some(client.fencing_token()),
             tenant: client.tenant(),
             open_for: client.opened_at().map(|at| self.host.now() - at),

@@ -20,6 +20,7 @@ mod layouts;
 mod nvme_host;
 mod opening;
 mod permit;
+mod readiness;
 mod routes;
 mod shut_outs;
 mod transfer;
@@ -37,6 +38,7 @@ pub use client_session::ClientSession;
 pub use nvme_host::NvmeHost;
 pub use opening::{NotOpened, Opened};
 use permit::{Openings, Permits, WritePermit};
+use readiness::Readiness;
 pub use routes::Routes;
 use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
@@ -84,6 +86,8 @@ pub struct Route {
     /// This is held for each claim and release, so that we never give up an epoch that we are about to hear of.
     claiming: tokio::sync::Mutex<()>,
     claims: Cell<Claims>,
+    /// How many claims have named a writer.
+    claims_of_writers: Cell<u64>,
     released: Cell<Option<Epoch>>,
     /// See [`Self::is_still_named_for`].
     refusing: Cell<Option<(Epoch, Instant)>>,
@@ -104,6 +108,7 @@ pub struct Route {
     /// For each session that an eviction has named by a former token, that token. The eviction looks for it.
     evicted_as: RefCell<BTreeMap<FencingToken, FencingToken>>,
     permits: Permits,
+    readiness: Readiness,
     shut_outs: RefCell<ShutOutLog>,
     /// Each request that another gateway has forwarded holds this for reading.
     forwarded: tokio::sync::RwLock<()>,
@@ -138,6 +143,7 @@ impl Route {
             log_errors_at: Cell::default(),
             claiming: tokio::sync::Mutex::default(),
             claims: Cell::default(),
+            claims_of_writers: Cell::default(),
             released: Cell::default(),
             refusing: Cell::default(),
             ask_again_at: Cell::default(),
@@ -152,6 +158,7 @@ impl Route {
             astray_writes: RefCell::default(),
             evicted_as: RefCell::default(),
             permits: Permits::default(),
+            readiness: Readiness::default(),
             shut_outs: RefCell::default(),
             forwarded: tokio::sync::RwLock::default(),
             warm_pages: Cell::default(),

@@ -7,10 +7,10 @@
 use std::pin::pin;
 
 use futures::future::{Either, select};
-use weir_core::Epoch;
 use weir_core::compat::Gate;
+use weir_core::{Epoch, FencingToken};
 use weir_wire::control::{AskForHandOver, Standing};
-use weir_wire::forward::{Operation, WriteSequence, Writer};
+use weir_wire::forward::{Operation, WithdrawOpening, WriteSequence, Writer};
 use weir_wire::writers::ConnectionId;
 
 use super::forwarding::{self, ProbeError};
@@ -26,6 +26,8 @@ const FAILURES_BEFORE_HAND_OVER: u32 = 2;
 pub struct Opened {
     /// Only a connection to a shared volume has one, unless its attachment accepts late writes.
     pub(super) sequence: Option<WriteSequence>,
+    /// The epoch of the writer that was told of it, on a volume that is not shared.
+    writers_epoch: Option<Epoch>,
 }
 
 pub enum NotOpened {
@@ -49,6 +51,25 @@ impl Route {
         opened.map_err(|_| if self.has_moved.get() { NotOpened::Moved } else { NotOpened::Closed })
     }
 
+    /// Spares the writer its claim, since that connection has ended without a write. Nothing relies on the owner's hearing this.
+    pub(super) fn withdraw_opening(&self, fencing_token: FencingToken, opened: Opened) {
+        self.permits.withdraw_opening(fencing_token);
+        if let Owner::Elsewhere(link, epoch) = self.usable_owner()
+            && opened.writers_epoch == Some(epoch)
+        {
+            // An earlier release closes the link at this call.
+            let (link, volume) = (link.another(), self.info.id);
+            let call = WithdrawOpening { gate: Gate::early(), volume, epoch, fencing_token };
+            self.host.spawn(async move { _ = link.call(&call).await });
+        }
+    }
+
+    pub fn note_withdrawal(&self, epoch: Epoch, fencing_token: FencingToken) {
+        if self.owners_epoch() == Some(epoch) {
+            self.permits.withdraw_opening(fencing_token);
+        }
+    }
+
     async fn try_to_open(
         &self,
         id: ConnectionId,
@@ -59,18 +80,18 @@ impl Route {
         // An attachment of a shared volume has all its connections here, or else refuses late writes, which the owner then stops.
         if !self.info.shared || id.attachment.is_some() {
             self.routes()?;
-            self.permits.note_opening();
+            self.permits.note_opening(id.fencing_token);
         }
         let sequence = match standing {
             Some(Standing::MayBeWrittenIn(epoch)) if !self.info.shared => {
                 self.tell_owner(id, Some(epoch), caller).await?;
-                None
+                return Ok(Opened { sequence: None, writers_epoch: Some(epoch) });
             }
             _ if !self.info.shared || accepts_late_writes => None,
             Some(Standing::NoWriterBefore(epoch)) => Some(WriteSequence { epoch, writes: 0 }),
             Some(Standing::MayBeWrittenIn(_)) | None => Some(self.tell_owner(id, None, caller).await?),
         };
-        Ok(Opened { sequence })
+        Ok(Opened { sequence, writers_epoch: None })
     }
 
     /// Returns the owner's write sequence. Given a `writers_epoch`, it is enough to learn that this epoch is over, since

@@ -7,9 +7,10 @@
 //!
 //! A write also needs a permit that was claimed after every [opening](super::opening) that came before the write.
 //! That is how the controller knows which connections have had another write since they were opened.
+//! A connection that has ended without a write can take nothing over, so its opening no longer counts.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use weir_core::{Epoch, FencingToken, SessionId};
@@ -17,6 +18,9 @@ use weir_wire::writers::AttachmentId;
 
 use super::Client;
 use crate::volume::Caller;
+
+/// An older opening cannot be withdrawn.
+const MOST_RIVALS: usize = 64;
 
 /// How many connections a route has heard of that might take over the writing.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,15 +31,37 @@ pub struct Openings(u64);
 pub struct Permits {
     held: RefCell<BTreeMap<Option<AttachmentId>, Rc<WritePermit>>>,
     openings: Cell<Openings>,
+    /// The latest openings that have not been withdrawn, oldest first.
+    rivals: RefCell<VecDeque<(FencingToken, Openings)>>,
+    /// The last opening for which there was no more room among those.
+    forgotten_rival: Cell<Openings>,
 }
 
 impl Permits {
-    pub fn openings(&self) -> Openings {
+    /// Returns the openings that a claim would come after, if it were sent now.
+    pub fn all_openings(&self) -> Openings {
         self.openings.get()
     }
 
-    pub fn note_opening(&self) {
+    /// Returns the openings that count for a write which comes now.
+    pub fn openings(&self) -> Openings {
+        self.rivals.borrow().back().map_or(self.forgotten_rival.get(), |&(_, opening)| opening)
+    }
+
+    pub fn note_opening(&self, fencing_token: FencingToken) {
         self.openings.update(|Openings(count)| Openings(count + 1));
+        let mut rivals = self.rivals.borrow_mut();
+        if rivals.len() == MOST_RIVALS {
+            rivals.pop_front().inspect(|&(_, opening)| self.forgotten_rival.set(opening));
+        }
+        rivals.push_back((fencing_token, self.all_openings()));
+    }
+
+    pub fn withdraw_opening(&self, fencing_token: FencingToken) {
+        let mut rivals = self.rivals.borrow_mut();
+        if let Some(place) = rivals.iter().position(|&(rival, _)| rival == fencing_token) {
+            rivals.remove(place);
+        }
     }
 
     /// Returns a connection's permit, if that is good under `epoch` for a write that came after these `openings`.
@@ -64,15 +90,6 @@ impl Permits {
         }
         held.remove(&sharer).inspect(|old| old.revoke());
         held.extend(new.map(|new| (sharer, Rc::new(new))));
-    }
-
-    /// Returns the connections whose permits are good under `epoch` for a write that comes now.
-    pub fn holders(&self, epoch: Epoch) -> Vec<FencingToken> {
-        let held = self.held.borrow();
-        let good = held
-            .iter()
-            .filter_map(|(&sharer, it)| self.get(sharer, it.fencing_token, epoch, self.openings()));
-        good.map(|permit| permit.fencing_token).collect()
     }
 
     pub fn is_held_by(&self, fencing_token: FencingToken) -> bool {

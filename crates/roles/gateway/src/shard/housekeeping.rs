@@ -55,7 +55,10 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
         let volumes = routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
         volumes.iter().for_each(|volume| routes.give_back_if_needless(volume));
-        routes.all().iter().for_each(|route| route.keep_owner_known());
+        for route in routes.all() {
+            route.keep_owner_known();
+            route.keep_writers_ready();
+        }
         for cell in &cells {
             if tick % TICKS_PER_INVALIDATION == 0 {
                 cell.nodes.send_invalidations();

@@ -47,31 +47,6 @@ fn scattered_writes_go_on_at_whatever_moment_of_a_snapshot_the_controllers_are_l
 }
 
 #[test]
-#[should_panic(expected = "a look has stopped the guest")]
-fn a_guest_goes_on_after_another_client_has_looked_at_its_volume_and_left() {
-    for gateway in 0..2 {
-        let cluster = Cluster::new(1, shape(5));
-        let volume = crate::replicated(&cluster, 3, BLOCKS);
-        let guest = writer(&cluster, &volume);
-        cluster.attach(&volume, gateway).verify(0..1);
-        cluster.world.run_for(5 * SECOND);
-        kill_controllers(&cluster);
-        assert!(rewrites(&cluster, &guest), "a look has stopped the guest, through g{gateway}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the first write has waited")]
-fn a_guest_that_has_only_read_so_far_can_write() {
-    let cluster = Cluster::new(1, shape(5));
-    let guest = cluster.attach(&crate::replicated(&cluster, 3, BLOCKS), 0);
-    guest.verify(0..1);
-    cluster.world.run_for(10 * SECOND);
-    kill_controllers(&cluster);
-    assert!(rewrites(&cluster, &guest), "the first write has waited");
-}
-
-#[test]
 fn every_gateway_gets_credit_if_their_guests_start_one_after_another_on_unequal_nodes() {
     for gateways in 3..9 {
         let sizes = Shape::of_mebibytes(&[100, 100, 100, 100, 200, 200, 200, 200, 1200, 1200, 1200]);

@@ -352,6 +352,15 @@ fn a_second_nvme_host_on_an_attachment_writes_only_if_it_comes_after_the_first_h
 }
 
 #[test]
+fn an_nvme_host_that_only_reads_keeps_no_other_from_writing() {
+    let (cluster, _, uris) = attached(0, false);
+    let _reader = connect(&cluster, 0, &uris);
+    cluster.world.run_for(20 * SECOND);
+    let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
+    assert!(can_write(&cluster, &unchecked(&cluster, 1, &uris[0].nqn(), other).unwrap()));
+}
+
+#[test]
 #[should_panic(expected = "the first host has lost its disk")]
 fn an_nvme_host_keeps_its_attachment_while_it_is_between_connections() {
     let (cluster, _, uris) = attached(0, false);

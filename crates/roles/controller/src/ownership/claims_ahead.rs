@@ -1,0 +1,73 @@
+//! Decides whether a connection may become the writer before it has sent a write.
+//!
+//! That is an ordinary claim, so it is safe at any time. But the client may never write, so it must cost nobody
+//! anything: it ends no attachment, and whoever could write before it still can.
+
+use std::time::Duration;
+
+use weir_core::{FencingToken, VolumeId};
+use weir_wire::control::{ClaimAhead, PollId};
+use weir_wire::writers::{ConnectionId, OpenClient, name_of_nvme_host};
+
+use super::{Sessions, Volumes, Writers};
+use crate::context::Context;
+
+/// A gateway that has looked a volume up without a session has joined by then, and can be asked for its clients.
+const JOINED_WITHIN: Duration = Duration::from_secs(1);
+
+impl Volumes {
+    /// Returns `None` if the claim must not be made, whatever other clients there are.
+    pub fn writers_after(&self, cx: &Context, sessions: &Sessions, call: &ClaimAhead) -> Option<Writers> {
+        let (volume, gateway) = (self.get(call.volume)?, &sessions.get(&call.session)?.record.name);
+        let (record, owner) = (&volume.record, self.live_owner_of(cx.now, sessions, call.volume)?);
+        let after = record.writers.taken_over_by(call.writer, gateway, self.next_fencing_token(cx)).ok()?;
+        (record.epoch == call.epoch
+            && (owner == call.session || record.info.shared)
+            && after.attachments == record.writers.attachments
+            && volume.looked_up_at.is_none_or(|time| cx.now - time >= JOINED_WITHIN))
+        .then_some(after)
+    }
+
+    /// Ends the `poll` of the volume's users. If the claim may be made, that must be done in the same step.
+    pub fn allow_claim_ahead(
+        &mut self,
+        cx: &Context,
+        sessions: &Sessions,
+        call: &ClaimAhead,
+        poll: PollId,
+    ) -> bool {
+        let clients = self.end_poll_of_users(sessions, poll, call.volume);
+        let Some((clients, after)) = clients.zip(self.writers_after(cx, sessions, call)) else {
+            return false;
+        };
+        let own_host = call.host_nqn.as_deref().map(name_of_nvme_host);
+        let is_unharmed = |(gateway, client): &(String, OpenClient)| {
+            let (Some(fencing_token), Some(&attachment)) = (client.fencing_token, client.attachment.get())
+            else {
+                return client.fencing_token == Some(call.writer.fencing_token);
+            };
+            let (id, next) = (ConnectionId { fencing_token, attachment }, self.next_fencing_token(cx));
+            let may_write = |writers: &Writers| writers.taken_over_by(id, gateway, next).is_ok();
+            // A host's other paths are reopened in place when it turns to them.
+            let is_own_path = attachment == call.writer.attachment
+                && !client.is_writer
+                && own_host.as_ref().is_some_and(|name| client.name.starts_with(name));
+            is_own_path || may_write(&after) || !may_write(&self[call.volume].record.writers)
+        };
+        let is_allowed = clients.iter().all(is_unharmed);
+        if is_allowed && !call.has_written {
+            let unwritten = &mut self.volume_mut(call.volume).claimed_unwritten;
+            unwritten.retain(|&(id, epoch)| epoch == call.epoch && id.attachment != call.writer.attachment);
+            unwritten.push((call.writer, call.epoch));
+        }
+        is_allowed
+    }
+
+    /// Whether the connection had not written when it was made the writer in this epoch. Its gateway knows if it has since.
+    pub fn was_claimed_unwritten(&self, volume: VolumeId, writer: FencingToken) -> bool {
+        self.get(volume).is_some_and(|volume| {
+            let mut claims = volume.claimed_unwritten.iter();
+            claims.any(|&(id, epoch)| id.fencing_token == writer && epoch == volume.record.epoch)
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! A resting guest needs no controller for its next write, and nobody is disconnected for that. Times are virtual.
+
+use weir_gateway::Threads;
+use weir_nvme::host::Options;
+use weir_sim::Machine::Gateway;
+use weir_sim::{Cluster, Outcome, Shape};
+use weir_wire::admin::AttachMode;
+
+use super::credit::{BLOCKS, kill_controllers, rewrites, shape, writer};
+use crate::{MILLISECOND, SECOND, copies, replicated};
+
+#[test]
+fn a_guest_goes_on_after_another_client_has_looked_at_its_volume_and_left() {
+    for (gateway, leaves_in_the_outage) in [(0, false), (1, false), (0, true), (1, true)] {
+        let cluster = Cluster::new(1, shape(5));
+        let volume = replicated(&cluster, 3, BLOCKS);
+        let guest = writer(&cluster, &volume);
+        let reader = cluster.attach(&volume, gateway);
+        reader.verify(0..1);
+        let reader = leaves_in_the_outage.then_some(reader);
+        cluster.world.run_for(5 * SECOND);
+        kill_controllers(&cluster);
+        drop(reader);
+        assert!(rewrites(&cluster, &guest), "a look has stopped the guest, through g{gateway}");
+    }
+}
+
+#[test]
+fn a_guest_goes_on_after_a_reader_has_gone_with_its_gateway() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let guest = writer(&cluster, &volume);
+    let _reader = cluster.attach(&volume, 1);
+    cluster.restart(Gateway(1));
+    cluster.world.run_for(20 * SECOND);
+    kill_controllers(&cluster);
+    assert!(rewrites(&cluster, &guest));
+}
+
+#[test]
+fn a_guest_that_has_only_read_so_far_can_write() {
+    let cluster = Cluster::new(1, shape(5));
+    let guest = cluster.attach(&replicated(&cluster, 3, BLOCKS), 0);
+    guest.verify(0..1);
+    cluster.world.run_for(10 * SECOND);
+    kill_controllers(&cluster);
+    assert!(rewrites(&cluster, &guest), "the first write has waited");
+}
+
+#[test]
+fn so_can_each_attachment_of_a_shared_volume() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = cluster.create_volume("shared", BLOCKS, copies(3), true);
+    let guests = [0, 1].map(|gateway| cluster.share(&volume, gateway));
+    cluster.world.run_for(10 * SECOND);
+    kill_controllers(&cluster);
+    assert!(guests.iter().all(|guest| rewrites(&cluster, guest)));
+}
+
+#[test]
+fn so_can_a_host_with_two_paths() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let orchestrator = cluster.orchestrator_of(&volume);
+    let uris = cluster.wait("paths", orchestrator.attach_over_nvme(&[0, 1], AttachMode::Exclusive)).unwrap();
+    let paths = [0, 1].map(|nth| cluster.connect_over_nvme(&volume, &uris[nth], Options::default()).unwrap());
+    paths[0].verify(0..1);
+    cluster.world.run_for(10 * SECOND);
+    kill_controllers(&cluster);
+    assert!(rewrites(&cluster, &paths[0]));
+}
+
+#[test]
+fn a_reader_never_takes_the_writing_from_a_client_that_rests() {
+    for (gateway, reader_is_first, has_written) in
+        (0..2).flat_map(|it| [(it, false, false), (it, true, false), (it, false, true)])
+    {
+        let cluster = Cluster::new(1, shape(5));
+        let volume = replicated(&cluster, 3, BLOCKS);
+        let read = || {
+            let reader = cluster.attach(&volume, gateway);
+            reader.verify(0..1);
+            reader
+        };
+        let early = reader_is_first.then(read);
+        let guest = if has_written { writer(&cluster, &volume) } else { cluster.attach(&volume, 0) };
+        let _reader = early.unwrap_or_else(read);
+        cluster.world.run_for(70 * SECOND);
+        assert_eq!(guest.try_write(0..1), Outcome::Done, "with a reader at g{gateway}");
+    }
+}
+
+#[test]
+fn a_newer_client_takes_over_at_whatever_moment_it_comes_after_a_look() {
+    for (gateway, has_written) in [(0, false), (1, false), (0, true), (1, true)] {
+        let cluster = Cluster::new(1, shape(5));
+        let volume = replicated(&cluster, 3, BLOCKS);
+        for delay in (0..60).chain(1900..2600).step_by(9).map(|count| count * MILLISECOND) {
+            let older = cluster.attach(&volume, 0);
+            if has_written {
+                older.write(0..1)
+            } else {
+                older.verify(0..1)
+            }
+            cluster.attach(&volume, gateway).verify(0..1);
+            cluster.world.run_for(delay);
+            let newer = cluster.attach(&volume, gateway);
+            cluster.world.run_for(SECOND);
+            assert_eq!(newer.try_write(0..1), Outcome::Done, "at g{gateway} after {delay:?}");
+            assert_ne!(older.try_write(0..1), Outcome::Done, "at g{gateway} after {delay:?}");
+        }
+    }
+}
+
+#[test]
+fn a_connection_that_moves_between_threads_takes_over_only_if_the_writer_has_rested() {
+    for (gateway, rests) in [(0, true), (1, true), (0, false), (1, false)] {
+        let cluster = Cluster::new(1, Shape { gateway_threads: Threads::between(1, 2).unwrap(), ..shape(5) });
+        let volume = replicated(&cluster, 3, BLOCKS);
+        let older = writer(&cluster, &volume);
+        let newer = cluster.attach(&volume, gateway);
+        cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
+        cluster.wait_until("a move", || cluster.process(Gateway(gateway)).threads() >= 3);
+        cluster.world.run_for(10 * SECOND);
+        cluster.world.adjust(|conditions| conditions.buggify_rate = 0.0);
+        if !rests {
+            older.write(0..1);
+        }
+        assert_eq!(newer.try_write(0..1) == Outcome::Done, rests, "at g{gateway}");
+    }
+}
+
+#[test]
+fn the_target_of_a_migration_ends_no_attachment_by_resting() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let orchestrator = cluster.orchestrator_of(&volume);
+    let source = cluster.wait("a source", orchestrator.attach(0, AttachMode::Exclusive)).unwrap();
+    let target = cluster.wait("a target", orchestrator.attach(1, AttachMode::Migrate)).unwrap();
+    let _target = cluster.connect(&volume, &target).unwrap();
+    cluster.world.run_for(40 * SECOND);
+    cluster.connect(&volume, &source).expect("the source is attached").write(0..1);
+}
+
+#[test]
+#[should_panic(expected = "the write has waited")]
+fn a_resting_guest_goes_on_beside_a_newer_connection_that_stays_open() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let guest = writer(&cluster, &volume);
+    let _reader = cluster.attach(&volume, 1);
+    cluster.world.run_for(20 * SECOND);
+    kill_controllers(&cluster);
+    assert!(rewrites(&cluster, &guest), "the write has waited");
+}
