@@ -36,6 +36,9 @@ A new leader takes such a node for up until it has checked it again, and its tim
 
 **What the next tester found.** The two nodes of a rack that only the controller could call passed the check through each other. A relay now has to be in another failure domain (`a_hidden_failure_domain_whose_nodes_can_call_each_other_has_its_pieces_rebuilt`).
 
-**What is left.** Another tester found that two hidden failure domains still vouch for each other. A relay would have to count only if others can call it, which was not tried. `two_failure_domains_behind_one_firewall_have_their_pieces_rebuilt` is expected to fail.
+**Two hidden failure domains** still vouched for each other, as another tester found (K43). A relay that gets through now counts only if others can call it, or if such relays are half of the nodes.
+Once a check has failed, the next asks all relays, or a lucky first one would reset the node's time as a suspect.
+A cell whose nodes are merely split, beside one gateway with a dead network, would then have had its smaller part blamed. So a gateway that complains of half of the nodes is not believed, and status names such a part only once it is blamed.
+The test is `two_failure_domains_behind_one_firewall_have_their_pieces_rebuilt`. It costs up to 21 more calls in a check that fails.
 
 **An attempt that failed** checked only the nodes of which a gateway had complained. A gateway that reads the other copy never calls the node, so it stayed up.

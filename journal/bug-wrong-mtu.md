@@ -17,7 +17,10 @@ The padding is a payload, which release 0.1.0 ignores. Its controllers answer wi
 A node that sends heartbeats and no greetings now counts as relayed, and it takes a third of the nodes for that to matter (`a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover`).
 Another tester found that this undid the fix where a node ran on the leader's machine, since a standby had to hear as many nodes as the leader. It is now enough to be ahead by a third of them (`one_node_that_greets_only_the_leader_does_not_keep_it_in_office`).
 
-**The cost.** In a cell of three nodes one is a third, so a lossy one still causes failovers, though no stall was seen. In a cell with several controllers, each exchanges 2.5 KiB/s more with each node, each way. A leader also gives way if only the large packets to it are dropped.
+In a cell of three nodes one is a third, so a lossy one still caused failovers (K44). A single relayed node now moves no leader that another node greets.
+Demanding a lead of two nodes was rejected: with a node on each of three controllers' machines, a standby is only ever one ahead. The test is `a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover_in_a_cell_of_three_nodes`.
+
+**The cost.** In a cell with several controllers, each exchanges 2.5 KiB/s more with each node, each way. A leader also gives way if only the large packets to it are dropped.
 After a dead link of over 4 s, a node's first greeting takes one round trip more.
 
 **What it does not cover.** Only the paths between nodes and controllers are tried, though in the simulator a gateway finds its own way around such a link. A cell with one controller has nobody to take over, and status does not name the MTU as the reason.

@@ -11,7 +11,7 @@ use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_wire::node::{Announce, Inventory, JobError, RecordMetadataVersion, SealAndDelete};
 use weir_wire::rpc::Call;
 
-use super::isolation::is_isolated;
+use super::isolation::check_isolation;
 use super::leader::Leader;
 use crate::background::{Evidence, JobId};
 use crate::context::NodeCommand;
@@ -49,8 +49,8 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             leader.decide(|state| state.note_call(node, is_answered));
         }
         NodeCommand::CheckIsolation => {
-            let is_isolated = is_isolated(&leader, node).await;
-            leader.decide(|state| state.note_isolation(node, is_isolated));
+            let hidden = check_isolation(&leader, node).await;
+            leader.decide(|state| state.note_isolation(node, hidden));
         }
         NodeCommand::Inventory { serial } => {
             let open_incarnations = leader.look(|state| {

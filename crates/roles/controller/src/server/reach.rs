@@ -56,7 +56,9 @@ pub fn fitness(direct: u32, leader: Reach) -> Fitness {
     let leader_total = leader_direct + u64::from(leader.relayed);
     // A node on the machine of a leader with a wrong MTU greets no standby, and must not keep that leader in office.
     let is_far_ahead = direct > leader_direct && 3 * (direct - leader_direct) >= leader_total;
-    if direct > leader_total || is_far_ahead {
+    // A single node that has trouble with the leader may have it with each in turn.
+    let may_be_one_nodes_fault = leader.relayed == 1 && leader_direct > 0;
+    if direct > leader_total || is_far_ahead && !may_be_one_nodes_fault {
         Fitness::Better
     } else if direct < leader_direct {
         Fitness::Worse
@@ -89,6 +91,7 @@ mod tests {
     #[test]
     fn one_node_that_greets_only_the_leader_does_not_keep_it_in_office() {
         assert_eq!(fitness(5, Reach { direct: 1, relayed: 5 }), Fitness::Better);
+        assert_eq!(fitness(2, Reach { direct: 1, relayed: 2 }), Fitness::Better);
         assert_eq!(fitness(8, Reach { direct: 7, relayed: 2 }), Fitness::Equal);
     }
 }

@@ -53,8 +53,8 @@ impl ControllerState {
             }
             self.sessions.end_unreported_uses(&mut self.cx, id);
         }
-        for &node in renew.unreached_nodes.get().into_iter().flatten() {
-            self.nodes.note_unreached(self.cx.now, node);
+        if let Some(nodes) = renew.unreached_nodes.get().filter(|nodes| !nodes.is_empty()) {
+            self.nodes.note_unreached(self.cx.now, nodes);
         }
         for &node in renew.late_nodes.get().into_iter().flatten() {
             self.nodes.note_late(self.cx.now, node, id);

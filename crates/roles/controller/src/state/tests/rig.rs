@@ -341,7 +341,7 @@ impl Rig {
             NodeCommand::RecordMetadataVersion => {}
             NodeCommand::SaveMetadataVersion(ticket) => self.cell.note_save(id, ticket, is_alive),
             NodeCommand::Ping(_) => self.cell.note_call(id, is_alive),
-            NodeCommand::CheckIsolation => self.cell.note_isolation(id, false),
+            NodeCommand::CheckIsolation => self.cell.note_isolation(id, crate::membership::Hidden::No),
             NodeCommand::Inventory { serial } => {
                 self.cell.note_call(id, is_alive);
                 let piece_list = self.piece_list(id.0 as usize);

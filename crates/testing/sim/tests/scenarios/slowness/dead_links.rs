@@ -156,9 +156,7 @@ fn a_hidden_failure_domain_whose_nodes_can_call_each_other_has_its_pieces_rebuil
     hide_two_nodes_that_reach_each_other(2);
 }
 
-// R3: each of them passes the check through the other.
 #[test]
-#[should_panic(expected = "the data is out of reach")]
 fn two_failure_domains_behind_one_firewall_have_their_pieces_rebuilt() {
     hide_two_nodes_that_reach_each_other(1);
 }
@@ -327,9 +325,7 @@ fn a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover() {
     }
 }
 
-// P15: one node of three is a third of them.
 #[test]
-#[should_panic(expected = "a healthy leader has been replaced")]
 fn a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover_in_a_cell_of_three_nodes() {
     let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(3) });
     cluster.world.run_for(10 * SECOND);
