@@ -71,3 +71,8 @@ Two of the last 22 runs of the first hunt failed.
 
 `a_dead_nodes_blocks_that_were_read_only_once_come_back_to_flash_too_if_it_has_room` missed one block in 3 of 210 other runs, and always block 1800. A gateway halves its read counts once a minute, going round its table,
 and a count of one becomes none. By calculation it reaches that block's set 35.1 s after the start, which is just when the test's node is found dead. So the cache does as it should, and a change of timing can fail the test.
+
+## The runbook's restart of an etcd member
+
+`two_lost_members_are_replaced_by_the_runbook_and_can_then_stand_in_for_two_others` failed twice on an overloaded machine, with a deposed leader. The kept log showed that the restarted member had found its port in use, so etcd had no majority.
+The test's stand-in for `systemctl stop` returned once the main thread was a zombie, while other threads still held the sockets. It now waits for all of them, as systemd does. No check has changed.

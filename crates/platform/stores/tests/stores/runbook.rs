@@ -25,7 +25,7 @@ systemctl() {
   case $1 in
     start) (set -a; . ./cluster.env; . $M/machine.env; MACHINE=$M; set +a; exec bash unit) >>$M/log 2>&1 </dev/null &
            echo $! >$M/pid ;;
-    stop) [ ! -f $M/pid ] || { kill -9 $(cat $M/pid) || true; while kill -0 $(cat $M/pid) && ! grep -qs zombie /proc/$(cat $M/pid)/status; do sleep 0.1; done; rm $M/pid; } ;;
+    stop) [ ! -f $M/pid ] || { kill -9 $(cat $M/pid) || true; while grep -qs '^State:.[^Z]' /proc/$(cat $M/pid)/task/*/status; do sleep 0.1; done; rm $M/pid; } ;;
   esac
 }
 ssh() { M=$1; eval "$2"; }
