@@ -23,4 +23,19 @@ After that, nine tenths of the link are useful, and no volume with writes of 4 M
 
 **The cost.** After any move of its log, a busy volume needs seven round trips to have its whole window again. While the network takes over 0.2 s, the window does not grow. So a gateway that is 220 ms from its nodes, whose first appends are late without any fault, writes 0.5 MiB/s to a volume, and no longer 3 to 4. No format has changed.
 
-**Not tried.** Waiting for a node whose link is still making progress would save the first round too, but would keep a log on a node whose own link is slow.
+## Attempts at the rest
+
+None was kept. They ran in that test's scene, where the link needs 16 s, the limit is 20 s, and the load takes 29 to 32 s with a first answer after 9 to 12.
+
+| Attempt | Result |
+|---|---|
+| Blame no node while the links to as many nodes as an extent has copies have queues that move | First answers came after 4 s, but the load took 47 to 50 s. Late probes of appends still got nodes blamed, and to send none made that worse |
+| Count a node's window as full once its link has 1 MiB queued, in place of 16 | First answers came after 4 s, but the load took 41 to 52 s. With whole segments it took 18.7 to 20.6 s. It misses signed appends, which are queued later, and a fast link would wait for an answer before each append |
+| Keep each append in its log until its links have under 1 MiB queued, as one is that is being signed | With whole segments, 13 of 16 seeds took 18.7 to 19.6 s, with no wait over 4.1 s. The unchanged gateway takes 24 to 27 s there, with waits of up to 9.8. But three took 26 to 33 s, and one had no answer for 15.8 s |
+| The same, and the cleaner's output waits likewise | No change |
+
+**The simulator's sockets distort this scene.** They take any few bytes that they have room for, and each segment costs a narrow link 1 KiB more. So the window of a socket that stays full crumbles.
+"Whole segments" means that a socket was made to wait for a third of its buffer, as Linux does. The test probably needs that before any fix can pass it.
+
+**The third attempt is the one to go on with.** Its three bad seeds were those in which the cleaner ran. Its calls of 4 MiB probably take the link for seconds, so that the log moves, and then keeps its window of 128 KiB,
+which grows only by prompt answers. With 3.5 times the load, that attempt and the unchanged gateway took equally long. The cleaner's calls must shrink on a slow link first.
