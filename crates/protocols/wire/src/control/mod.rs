@@ -46,7 +46,7 @@ crate::service! {
         315: ListSnapshotNames by Gateway => Answer<Vec<String>>,
         316: FindAttachment by Gateway => Answer<Option<String>>,
         1024: FindEndedAttachments by Gateway => Answer<Vec<AttachmentId>>,
-        1500: FindRivalHost by Gateway => Answer<Option<String>>,
+        1500: FindRivalHost by Gateway => Answer<Option<RivalHost>>,
         318: ReportClients by Gateway => Answer<()>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,
         320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,

@@ -118,13 +118,21 @@ pub struct FindEndedAttachments {
     pub among: Vec<(VolumeId, AttachmentId)>,
 }
 
-/// Asks whether an attachment's last writer is another NVMe host, which is still connected. The reply names it.
+/// Asks whether an attachment's last writer is another NVMe host, which is still connected.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindRivalHost {
     pub gate: Gate<10>,
     pub volume: VolumeId,
     pub attachment: AttachmentId,
     pub host_nqn: String,
+    pub fencing_token: FencingToken,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RivalHost {
+    pub name: String,
+    /// Whether it has written since the caller's fencing token was issued.
+    pub has_written_since: bool,
 }
 
 /// Lists a volume's snapshots as `VOLUME@NAME`, from oldest to newest.

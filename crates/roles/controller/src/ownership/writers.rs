@@ -132,6 +132,11 @@ impl Writers {
         Some(self.last_claims().find(|claim| claim.sharer.is_none_or(|id| id == attachment))?.writer)
     }
 
+    /// Whether the `writer` has claimed since a connection was `opened`.
+    pub fn has_claimed_since(&self, writer: FencingToken, opened: FencingToken) -> bool {
+        self.last_claims().any(|claim| claim.writer == writer && opened < claim.next_fencing_token)
+    }
+
     /// Whether a connection may be the writer of a volume that is not shared.
     pub fn may_have_writer(&self) -> bool {
         self.lowest_fencing_token != FencingToken::default()

@@ -361,6 +361,21 @@ fn an_nvme_host_that_only_reads_keeps_no_other_from_writing() {
 }
 
 #[test]
+fn an_nvme_host_takes_over_from_one_that_has_crashed_and_still_seems_to_be_connected() {
+    for gateway in [0, 1] {
+        let (cluster, _, uris) = attached(0, false);
+        let (crashing, address, nqn) = (cluster.world.start("h1"), Gateway(0).nvme_address(), uris[0].nqn());
+        let first = cluster
+            .wait("a path", Path::connect(&crashing.host(), &address, &nqn, Options::default()))
+            .unwrap();
+        assert!(can_write(&cluster, &first));
+        cluster.world.isolate("h1");
+        let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
+        assert!(can_write(&cluster, &unchecked(&cluster, gateway, &nqn, other).unwrap()));
+    }
+}
+
+#[test]
 #[should_panic(expected = "the first host has lost its disk")]
 fn an_nvme_host_keeps_its_attachment_while_it_is_between_connections() {
     let (cluster, _, uris) = attached(0, false);
