@@ -235,11 +235,10 @@ impl BlockMap {
         self.locate(block).map(|location| location.is_some() || is_partial())
     }
 
-    /// Whether a block has been granted room that no snapshot shares. A fragment shows that only if the volume has no
-    /// snapshot to inherit it from, since any number of clones may have the same one.
+    /// Whether a block has been granted room that no snapshot shares.
     pub fn has_own_room(&self, block: u64, keeps: impl Fn(ExtentNumber) -> bool) -> Result<bool, Missing> {
         let is_kept = self.locate_for_read(block)?.is_some_and(|at| keeps(at.extent()) && !at.is_lost());
-        Ok(is_kept || (keeps(ExtentNumber(0)) && self.partial().first_among(&(block..block + 1)).is_some()))
+        Ok(is_kept || self.partial().has_granted_room(block, keeps))
     }
 
     /// Returns those of the blocks that have a location. Their leaves must be pinned and loaded.

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Serialize, Serializer};
+use weir_core::ExtentNumber;
 use weir_host::Instant;
 
 use super::Malformed;
@@ -30,6 +31,21 @@ struct Fragment {
     data: Bytes,
     /// This is not stored, so a new owner takes every fragment to be old.
     touched_at: Instant,
+    origin: Origin,
+}
+
+/// Where a fragment came from, which tells the volume's own from those that it shares with a snapshot. This is not stored.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Origin {
+    /// The extent of its last record, or of the summary that it was read from.
+    stored_in: ExtentNumber,
+    /// The extent of the last record that was admitted with room for the whole block.
+    granted_in: ExtentNumber,
+}
+
+impl Origin {
+    /// Only a volume that shares nothing keeps this extent.
+    const UNKNOWN: Self = Self { stored_in: ExtentNumber(0), granted_in: ExtentNumber(0) };
 }
 
 /// The fragments within a range of bytes at one instant, in order, each with its offset in the volume.
@@ -51,7 +67,7 @@ impl PartialBlocks {
             if !is_within_a_block || offset >= 1 << 48 {
                 return Err(Malformed);
             }
-            partial.write(offset, data, Instant::default());
+            partial.write(offset, data, Instant::default(), Origin::UNKNOWN);
         }
         Ok(partial)
     }
@@ -77,8 +93,35 @@ impl PartialBlocks {
         self.fragments.keys().next_back().map(|offset| offset / BLOCK)
     }
 
+    pub fn note_read_from(&mut self, extent: ExtentNumber) {
+        self.fragments.values_mut().for_each(|fragment| fragment.origin.stored_in = extent);
+    }
+
+    /// Whether the volume itself has been granted room for the block by a write to a part of it.
+    pub fn has_granted_room(&self, block: u64, keeps: impl Fn(ExtentNumber) -> bool) -> bool {
+        self.fragments.range(bytes_of(&(block..block + 1))).any(|(_, one)| keeps(one.origin.granted_in))
+    }
+
+    /// Returns the origin of the fragment that has all these bytes, if it is stored in the volume's own room.
+    pub fn own_origin_of(&self, bytes: &Range<u64>, keeps: impl Fn(ExtentNumber) -> bool) -> Option<Origin> {
+        let (start, one) = self.fragments.range(..=bytes.start).next_back()?;
+        (start + one.data.len() as u64 >= bytes.end && keeps(one.origin.stored_in)).then_some(one.origin)
+    }
+
+    /// Returns the origin that a record in `extent` gives these bytes. Rewriting an own fragment asks for no room, and
+    /// so is granted none.
+    pub fn origin_after(
+        &self,
+        bytes: &Range<u64>,
+        extent: ExtentNumber,
+        keeps: impl Fn(ExtentNumber) -> bool,
+    ) -> Origin {
+        let granted_in = self.own_origin_of(bytes, keeps).map_or(extent, |origin| origin.granted_in);
+        Origin { stored_in: extent, granted_in }
+    }
+
     /// Lays `data` over what is there. It must lie within one block, and is copied.
-    pub fn write(&mut self, offset: u64, data: &[u8], now: Instant) {
+    pub fn write(&mut self, offset: u64, data: &[u8], now: Instant, origin: Origin) {
         let (block_start, end) = (offset / BLOCK * BLOCK, offset + data.len() as u64);
         assert!(offset < end && end <= block_start + BLOCK, "a fragment lies within one block");
         let candidates = block_start..(end + 1).min(block_start + BLOCK);
@@ -95,7 +138,7 @@ impl PartialBlocks {
         }
         let data = Bytes::from([&before, data, &after].concat());
         self.data_bytes += data.len() as u64;
-        self.fragments.insert(first, Fragment { data, touched_at: now });
+        self.fragments.insert(first, Fragment { data, touched_at: now, origin });
     }
 
     /// Drops the fragments of blocks that have been written whole, or trimmed.
@@ -234,7 +277,7 @@ mod tests {
             for (value, (start, last, forgets)) in (1..).zip(writes) {
                 let (block, last) = (start / BLOCK, start / BLOCK * BLOCK + last % BLOCK);
                 let (start, end) = (start.min(last) as usize, start.max(last) as usize + 1);
-                partial.write(start as u64, &vec![value; end - start], Instant(0));
+                partial.write(start as u64, &vec![value; end - start], Instant(0), Origin::UNKNOWN);
                 model[start..end].fill(value);
                 if forgets {
                     let whole = (block * BLOCK) as usize..((block + 1) * BLOCK) as usize;

@@ -123,6 +123,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
         .is_snapshot
         .then(|| SnapshotMap { summary: stored.clone(), summary_slots: summary.clone() });
     *volume.map.borrow_mut() = BlockMap::new(stored);
+    summary.last().inspect(|last| volume.map.borrow_mut().partial_mut().note_read_from(last.extent()));
     volume.map.borrow_mut().warm_up(warm);
     volume.checkpointer.note_recovered(root.clone());
     let replaying = Box::pin(replay(volume, &loss, &root, &ended));

@@ -57,6 +57,11 @@ impl Volume {
         caller: &Rc<dyn Caller>,
         lock: RangeLock,
     ) -> Result<(), IoError> {
+        // To complete the block would take new room, which the cell may lack.
+        if self.rewrites_own_fragment(&range) && self.need_of(&blocks_of(&range)) != Some(Need::Overwrite) {
+            lock.downgrade();
+            return self.log_write(range, data.clone(), need, caller).await;
+        }
         let extended = |[before, after]: &[Vec<u8>; 2]| {
             range.start - before.len() as u64..range.end + after.len() as u64
         };

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use weir_cache::volume::{GRANULE_BLOCKS, heat_to_write};
+use weir_core::ExtentNumber;
 use weir_core::Heat;
 use weir_core::slot::{self, SLOT_BYTES};
 
@@ -72,6 +73,7 @@ impl Volume {
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
         let (volume, blocks) = (self.ownership.info.id, blocks_of(&range));
+        let is_rewrite = self.rewrites_own_fragment(&range);
         let mut slots = BytesMut::with_capacity((blocks.end - blocks.start) as usize * SLOT_BYTES);
         let slots = self.ownership.host.offload_if_large(data.len(), move || {
             for bytes in cut_at_multiples(range.clone(), BLOCK) {
@@ -83,7 +85,7 @@ impl Volume {
         let slots = slots.await;
         self.log.note_client_write();
         match need {
-            Need::Overwrite => self.log_overwrite(blocks, slots, caller).await,
+            Need::Overwrite if !is_rewrite => self.log_overwrite(blocks, slots, caller).await,
             need => Ok(self.append(blocks, slots, need, caller).await?),
         }
     }
@@ -110,6 +112,12 @@ impl Volume {
             .clone()
             .try_fold(false, |grows, block| Some(grows | !map.has_own_room(block, keeps).ok()?))?;
         Some(if grows { Need::NewBlocks } else { Need::Overwrite })
+    }
+
+    /// Whether a write of these bytes leaves their block partial, and takes no more room than its fragments have.
+    pub(super) fn rewrites_own_fragment(&self, range: &Range<u64>) -> bool {
+        range.end - range.start < BLOCK
+            && self.map.borrow().partial().own_origin_of(range, |extent| self.extents.keeps(extent)).is_some()
     }
 
     /// Appends blocks whose leaves are not in memory. While the cell has room for anything, it does not matter
@@ -196,7 +204,8 @@ impl Volume {
         if self.map.borrow().is_allocated(blocks.start) == Ok(false) {
             return self.trim_holes(blocks, caller).await;
         }
-        let need = if self.need_of(&blocks) == Some(Need::NewBlocks) { Need::NewBlocks } else { Need::Trim };
+        let grows = self.need_of(&blocks) == Some(Need::NewBlocks) && !self.rewrites_own_fragment(&range);
+        let need = if grows { Need::NewBlocks } else { Need::Trim };
         self.write_exclusively(range.clone(), &zeros_for(&range), need, caller, lock).await
     }
 
@@ -293,7 +302,7 @@ impl Volume {
                     // Records that are replayed come without heat. Their old versions were invalidated long ago.
                     old.filter(|_| !heat.is_empty()).inspect(|&old| self.reader.invalidate(block, old, true));
                 }
-                Some(Record::Partial(bytes)) => self.apply_partial(&bytes, slot),
+                Some(Record::Partial(bytes)) => self.apply_partial(&bytes, slot, first.extent()),
                 Some(Record::Trim(blocks)) => self.unmap(&blocks),
                 Some(Record::Pages | Record::Summary) | None => continue,
             }
@@ -302,9 +311,11 @@ impl Volume {
         self.map.merge_soon();
     }
 
-    pub(super) fn apply_partial(&self, bytes: &Range<u64>, slot: &[u8]) {
+    pub(super) fn apply_partial(&self, bytes: &Range<u64>, slot: &[u8], extent: ExtentNumber) {
         let (data, now) = (&slot[..(bytes.end - bytes.start) as usize], self.ownership.host.now());
-        self.map.borrow_mut().partial_mut().write(bytes.start, data, now);
+        let mut map = self.map.borrow_mut();
+        let origin = map.partial().origin_after(bytes, extent, |extent| self.extents.keeps(extent));
+        map.partial_mut().write(bytes.start, data, now, origin);
     }
 }
 
