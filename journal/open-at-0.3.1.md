@@ -6,8 +6,6 @@ None has a fix or a test of the project yet.
 | Found by an independent test of | The scene | The cause |
 |---|---|---|
 | The drivers, at 36bedecc | Once another node has activated a Proxmox template, an activation disconnects it for over a second, although another task has claimed it | `Attachments.pm` ignores claims there |
-| Room, at f44b16f3 | In a full cell, a guest that keeps rewriting one sector of a block which a snapshot shares gets ENOSPC | It came with the fix for idle clones, which stays because that bug stopped all writes. `has_own_room` counts no fragment in a volume with a snapshot |
-| Room, at f44b16f3 | A reserved volume is rolled back to a smaller size and grown again. Another reserved volume then gets ENOSPC | The stored reservation is only clamped to the size, and a growth never asks `has_room_to_reserve` |
 
 ## Leads
 

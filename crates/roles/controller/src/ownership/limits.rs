@@ -55,7 +55,7 @@ impl Volumes {
                 )
                 .volume(&name));
             }
-            info.size_bytes = size_bytes;
+            super::resize(info, size_bytes);
             Ok(())
         })?;
         self.announce(cx, sessions, self.find(&name)?);

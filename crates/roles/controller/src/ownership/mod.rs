@@ -34,6 +34,7 @@ pub use claims::ClaimDecision;
 pub use credits::{CreditRecord, Credits, OpenCredit};
 pub use lease::LONGEST_LEASE;
 pub use notifications::{Priority, Provisions};
+pub use reservations::resize;
 pub use sessions::Sessions;
 pub use tenants::Tenants;
 pub use trash::Trash;

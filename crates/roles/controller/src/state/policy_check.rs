@@ -4,7 +4,7 @@
 //! on another thread, while the command's caller asks again. The tally misses what is written in those seconds. That
 //! costs no data, since each conversion keeps the headroom by itself.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use weir_core::size::Size;
@@ -33,10 +33,10 @@ struct Premises {
 
 #[derive(Default)]
 struct Tally {
-    left: VecDeque<(ExtentSpan, Policy)>,
+    left: VecDeque<(VolumeId, ExtentSpan, Policy)>,
     growth_bytes: i64,
-    /// The growth of the extents that are not too wide.
-    other_growth_bytes: i64,
+    /// The growth of the extents that are not too wide, by their keepers.
+    other_growth_bytes: BTreeMap<VolumeId, i64>,
     /// The sizes of those that are, under the new policy.
     narrowed: Option<NarrowedSizes>,
     /// The room that is kept for them now.
@@ -149,24 +149,31 @@ impl ControllerState {
 
     fn begin_tally(&self, affected: &[(VolumeId, Policy)]) -> Tally {
         let spans_of = |&(keeper, policy): &(VolumeId, Policy)| {
-            self.versions.tree()[keeper].kept_spans().map(move |span| (span, policy))
+            self.versions.tree()[keeper].kept_spans().map(move |span| (keeper, span, policy))
         };
         Tally { left: affected.iter().flat_map(spans_of).collect(), ..Tally::default() }
     }
 
     fn go_on_tallying(&self, tally: &mut Tally, mut most: usize) {
-        while let Some((span, policy)) = tally.left.pop_front() {
+        while let Some((keeper, span, policy)) = tally.left.pop_front() {
             for (&id, extent) in self.extents.within(span) {
                 if most == 0 {
-                    return tally.left.push_front((ExtentSpan { from: id.number, ..span }, policy));
+                    return tally.left.push_front((keeper, ExtentSpan { from: id.number, ..span }, policy));
                 }
                 most -= 1;
-                self.add_to_tally(tally, id, extent, policy);
+                self.add_to_tally(tally, keeper, id, extent, policy);
             }
         }
     }
 
-    fn add_to_tally(&self, tally: &mut Tally, id: ExtentId, extent: &Extent, policy: Policy) {
+    fn add_to_tally(
+        &self,
+        tally: &mut Tally,
+        keeper: VolumeId,
+        id: ExtentId,
+        extent: &Extent,
+        policy: Policy,
+    ) {
         let bytes = self.rewrites.further_growth_bytes(&self.cx, &self.space, id, extent, policy);
         tally.growth_bytes += bytes;
         let (from, to) = (extent.layout.scheme(), scheme_under(&self.cx, &self.space, extent, policy));
@@ -176,7 +183,7 @@ impl ControllerState {
                 tally.narrowed.get_or_insert_default().combine(new, u64::strict_add);
                 tally.kept.combine(self.repairs.wide.sizes_of(id), u64::strict_add);
             }
-            None => tally.other_growth_bytes += bytes,
+            None => *tally.other_growth_bytes.entry(keeper).or_default() += bytes,
         }
         if from != to && self.is_counted_at_own_nodes(id) {
             tally.conversions.push(Conversion::of(id, extent, to));
@@ -210,9 +217,11 @@ impl ControllerState {
             all
         });
         let copies = policy.copies();
-        let reserved_bytes = self.volumes[self.volumes.find(name)?].raw_bytes_to_widen_reservation(copies);
-        let mut needed =
-            (u64::try_from(other_growth_bytes).unwrap_or(0) + reserved_bytes) / u64::from(copies);
+        let id = self.volumes.find(name)?;
+        let own_bytes = other_growth_bytes.get(&id).map_or(0, |&bytes| bytes.max(0).cast_unsigned());
+        let reserved_bytes = self.volumes[id].raw_bytes_to_widen_reservation(copies, own_bytes);
+        let converted_bytes = other_growth_bytes.values().sum::<i64>().max(0).cast_unsigned();
+        let mut needed = (converted_bytes + reserved_bytes) / u64::from(copies);
         let free = self.writable_bytes(copies);
         let with_the_others = |mut sizes: NarrowedSizes| {
             sizes.combine(others.unwrap_or_default(), u64::strict_add);
@@ -236,7 +245,7 @@ impl ControllerState {
             }
         }
         // A volume that could not be overwritten in its new number of copies would be worse off than it is.
-        let has_more_copies = copies > self.volumes[self.volumes.find(name)?].record.info.policy.copies();
+        let has_more_copies = copies > self.volumes[id].record.info.policy.copies();
         if needed > free || (has_more_copies && free == 0) {
             return Err(refusal!(NoSpace, "giving '{name}' {policy} takes {} of the space that is free with {copies} copies, and there is {}",
                 Size(needed),

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::admin::{ChangePolicy, MaintainNode};
+use weir_wire::admin::{ChangePolicy, GrowVolume, MaintainNode};
 use weir_wire::names::UndeleteVolume;
-use weir_wire::{AdminError, ErrorCode};
+use weir_wire::{AdminError, ErrorCode, WarningCode};
 
 use super::reservations::{cell, fill, reserve};
 use crate::{SECOND, copies};
@@ -124,4 +124,39 @@ fn no_new_blocks_are_admitted_against_the_pieces_that_a_draining_node_has_yet_to
         fill(&cluster, "late", copies(3));
         cluster.attach(&volume, 0).write(0..BLOCKS);
     }
+}
+
+#[test]
+fn a_reserved_volume_that_gives_up_its_stripes_has_room_to_be_written_as_copies() {
+    let shape = Shape { max_extent_slots: 64, encode_after: SECOND, ..Shape::of_mebibytes(&[12; 8]) };
+    let cluster = Cluster::new(1, shape);
+    let striped = cluster.attach(&reserved(&cluster, "a", Policy::with_usual_stripe(3).unwrap()), 0);
+    let other = reserved(&cluster, "other", copies(3));
+    striped.write(0..BLOCKS);
+    cluster.world.run_for(30 * SECOND);
+    fill(&cluster, "hog", copies(3));
+    striped.trim(0..BLOCKS);
+    cluster.world.run_for(30 * SECOND);
+    assert!(!cluster.status().warns(WarningCode::ReservationsUnmet));
+    give_third_copy(&cluster, "a").unwrap();
+    striped.write(0..BLOCKS);
+    cluster.attach(&other, 0).write(0..BLOCKS);
+}
+
+#[test]
+fn a_reservation_that_a_rollback_has_cut_does_not_grow_with_its_volume() {
+    let cluster = cell(1, &[16; 6]);
+    let size_bytes = u64::from(BLOCKS) * BLOCK_BYTES as u64;
+    let grow =
+        || cluster.ask(&GrowVolume { name: "a".into(), size_bytes, seen: Default::default() }).unwrap();
+    let other = reserved(&cluster, "other", copies(3));
+    let snapshot = cluster.snapshot(&cluster.create_volume("a", 8, copies(3), false), "small");
+    grow();
+    reserve(&cluster, "a", BLOCKS).unwrap();
+    cluster.roll_back_to(&snapshot);
+    fill(&cluster, "hog", copies(3));
+    grow();
+    cluster.world.run_for(SECOND);
+    assert!(!cluster.status().warns(WarningCode::ReservationsUnmet));
+    cluster.attach(&other, 0).write(0..BLOCKS);
 }
