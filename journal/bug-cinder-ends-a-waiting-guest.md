@@ -16,3 +16,9 @@ Never ending a leftover would be simpler. But two detaches at once [leave one](b
 **Cost.** A volume with a leftover takes 12 s longer to delete, revert, rebuild or transfer. If one of its gateways stays away, an operator must detach it. A host that is cut off from all its gateways for longer than the watch still looks like one that has gone.
 
 **Tests.** The two `test_a_deletion_spares_a_guest_*` in `drivers/cinder/tests/test_races.py` cover it.
+
+## A host that stays cut off
+
+This is open, and `writers::uses::a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment` shows it. A host that is cut off sends just what one that has crashed sends, which is nothing, so no length of watch tells them apart.
+The only safe rule is to refuse unless the host was seen to leave in order. That fact must outlast the gateway's restart and a failover, and a use's record in version 10 has no place for it.
+It would also make an operator detach every volume of every host that crashes. This was reasoned, and not built.

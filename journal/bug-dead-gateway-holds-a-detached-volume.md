@@ -12,3 +12,15 @@ Recording the attachment with the use would be exact, but needs a new format, in
 **What is left.** A shared volume keeps the use, because its plain URI may have writers, and still needs `weir volume evict --all`. Neither a lookup nor the stored use says which URI a client has, so in version 10 a gateway with such a writer looks just like one without. To give both up would let a volume be deleted under a guest that waits. The test after the one below shows this, and is expected to fail.
 
 **Test.** `writers::fences::a_gateway_that_is_gone_holds_up_no_deletion_once_its_attachment_has_ended`, in the simulator.
+
+## After a failover
+
+An independent test of the clients and drivers at 1809a7e9 restarted the controller while the detach waited for the dead gateway's lease. The volume was then held as before. So was one whose gateway died just after the detach.
+
+**Cause.** Only the leader's memory said that the use was detached, and a renewal that was already on its way took that back.
+
+**Fix.** The use's record is deleted in the commit that ends the attachment. It comes back with a lookup, or with a renewal that still names the volume 2 s later.
+
+**What is left.** A new leader believes a gateway's first renewal. If that still names the detached guest, and the gateway dies within seconds, the use needs `weir volume evict --all`.
+
+**Test.** `writers::uses::a_gateway_that_dies_around_a_detach_holds_up_no_deletion_even_after_a_failover`.

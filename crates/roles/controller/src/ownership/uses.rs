@@ -4,6 +4,9 @@
 //! their owners their volumes are in use. It may also be dead for good, and no length of silence tells which. So a use
 //! is recorded before its client is served, outlives its session, and ends only on somebody's word: the gateway's own,
 //! that of one which joins under its name, or an operator's. To end the attachment that led guests there is such a word.
+//!
+//! A record says only that there is a use. So one that has been detached has none, and a new leader expects every attached
+//! guest back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,27 +27,52 @@ const RECONNECTED_WITHIN: Duration = Duration::from_secs(20);
 /// The uses under one session, which may have ended.
 pub struct Uses {
     gateway: String,
-    /// When each was last heard of, or until when its client is expected back.
-    volumes: BTreeMap<VolumeId, Instant>,
+    volumes: BTreeMap<VolumeId, Use>,
     /// When the last renewal arrived that the store has confirmed. A slow store holds up a lookup's answer too, and
     /// until that comes the gateway cannot name the volume.
     confirmed_up_to: Option<Instant>,
-    /// The volumes whose attachments at this gateway have ended since it last named them.
-    detached: BTreeSet<VolumeId>,
+}
+
+#[derive(Clone, Copy)]
+enum Use {
+    /// An attached guest that has no connection may come back until `expected_until`, whoever else has come and gone.
+    Recorded { heard_of: Instant, expected_until: Instant },
+    /// Its attachments at this gateway have ended at that time. It lasts only while the gateway can speak for itself.
+    Detached(Instant),
 }
 
 impl Uses {
     fn at(gateway: String) -> Self {
-        Self { gateway, volumes: BTreeMap::new(), confirmed_up_to: None, detached: BTreeSet::new() }
+        Self { gateway, volumes: BTreeMap::new(), confirmed_up_to: None }
     }
+
+    fn expect_attached_guests(&mut self, now: Instant, volumes: &Volumes) {
+        for (&volume, one) in &mut self.volumes {
+            if let Use::Recorded { expected_until, .. } = one
+                && is_attached_at(volumes, volume, &self.gateway)
+            {
+                *expected_until = now + RECONNECTED_WITHIN;
+            }
+        }
+    }
+}
+
+fn is_attached_at(volumes: &Volumes, volume: VolumeId, gateway: &str) -> bool {
+    let mut attachments = volumes.get(volume).into_iter().flat_map(|it| it.record.writers.attachments.all());
+    attachments.any(|it| it.rank_of(gateway).is_some())
 }
 
 impl Sessions {
     pub fn inherit_uses(&mut self, now: Instant, records: BTreeMap<(SessionId, VolumeId), UseRecord>) {
         for ((id, volume), UseRecord { gateway, .. }) in records {
             let uses = self.uses.entry(id).or_insert(Uses::at(gateway));
-            uses.volumes.insert(volume, now);
+            uses.volumes.insert(volume, Use::Recorded { heard_of: now, expected_until: now });
         }
+    }
+
+    /// Any gateway may have started again just before this term.
+    pub fn expect_inherited_guests(&mut self, now: Instant, volumes: &Volumes) {
+        self.uses.values_mut().for_each(|uses| uses.expect_attached_guests(now, volumes));
     }
 
     /// The volume must exist.
@@ -52,16 +80,35 @@ impl Sessions {
         let Some(gateway) = self.all.get(&id).map(|session| &session.record.name) else { return };
         let new = || Uses::at(gateway.clone());
         let uses = self.uses.entry(id).or_insert_with(new);
-        uses.detached.remove(&volume);
-        if uses.volumes.insert(volume, cx.now).is_none() {
+        if let Some(Use::Recorded { heard_of, .. }) = uses.volumes.get_mut(&volume) {
+            *heard_of = cx.now;
+        } else {
+            uses.volumes.insert(volume, Use::Recorded { heard_of: cx.now, expected_until: cx.now });
             cx.put(Key::Use(id, volume), &UseRecord { gate: Gate::ALWAYS, gateway: gateway.clone() });
+        }
+    }
+
+    /// Notes a use that a renewal names, unless that may still mean a guest that has been detached.
+    pub fn note_reported_use(&mut self, cx: &mut Context, id: SessionId, volume: VolumeId) {
+        let is_outdated = self.uses.get(&id).is_some_and(|uses| match uses.volumes.get(&volume) {
+            Some(&Use::Detached(at)) => uses.confirmed_up_to <= Some(at + REPORTED_WITHIN),
+            _ => false,
+        });
+        if !is_outdated {
+            self.note_use(cx, id, volume);
         }
     }
 
     /// Call this once the uses that a renewal names have been noted.
     pub fn end_unreported_uses(&mut self, cx: &mut Context, id: SessionId) {
         let Some(confirmed) = self.uses.get(&id).and_then(|uses| uses.confirmed_up_to) else { return };
-        self.end_uses_of(cx, id, |_, heard_of| confirmed > heard_of + REPORTED_WITHIN);
+        self.end_uses_of(cx, id, |_, one| {
+            let last = match one {
+                Use::Recorded { heard_of, expected_until } => heard_of.max(expected_until),
+                Use::Detached(at) => at,
+            };
+            confirmed > last + REPORTED_WITHIN
+        });
     }
 
     pub(super) fn confirm_uses(&mut self, id: SessionId, arrived: Instant) {
@@ -71,11 +118,7 @@ impl Sessions {
     /// Its gateway has left, or is known to be dead. A guest that is attached there cannot go elsewhere, and waits.
     pub(super) fn end_unattached_uses_of(&mut self, cx: &mut Context, volumes: &Volumes, id: SessionId) {
         let Some(gateway) = self.uses.get(&id).map(|uses| uses.gateway.clone()) else { return };
-        self.end_uses_of(cx, id, |volume, _| {
-            let mut attachments =
-                volumes.get(volume).into_iter().flat_map(|it| it.record.writers.attachments.all());
-            attachments.all(|it| it.rank_of(&gateway).is_none())
-        });
+        self.end_uses_of(cx, id, |volume, _| !is_attached_at(volumes, volume, &gateway));
     }
 
     /// A gateway that joins has no clients from before, but its attached guests are expected back. If another of its name
@@ -89,24 +132,22 @@ impl Sessions {
             Vec::from_iter(attached).into_iter().for_each(|volume| self.note_use(cx, heir, volume));
             self.end_uses_of(cx, id, |_, _| true);
         }
-        let passed = self.uses.get_mut(&heir).into_iter().flat_map(|uses| uses.volumes.values_mut());
-        passed.for_each(|heard_of| *heard_of = cx.now + RECONNECTED_WITHIN);
+        self.uses.entry(heir).and_modify(|uses| uses.expect_attached_guests(cx.now, volumes));
     }
 
-    /// Returns the gateways that have just joined again, and to which a guest of the volume may yet come back.
+    /// Returns the gateways that may have just joined again, and to which a guest of the volume may yet come back.
     pub fn gateways_expecting_clients_of(
         &self,
         now: Instant,
         volume: VolumeId,
     ) -> impl Iterator<Item = &String> {
-        let expects = move |uses: &&Uses| uses.volumes.get(&volume).is_some_and(|&until| until > now);
+        let expects = move |uses: &&Uses| matches!(uses.volumes.get(&volume), Some(&Use::Recorded { expected_until, .. }) if expected_until > now);
         self.uses.values().filter(expects).map(|uses| &uses.gateway)
     }
 
     pub(super) fn end_uses_of_volume(&mut self, cx: &mut Context, volume: VolumeId) {
         self.uses.retain(|&id, uses| {
-            if uses.volumes.remove(&volume).is_some() {
-                uses.detached.remove(&volume);
+            if let Some(Use::Recorded { .. }) = uses.volumes.remove(&volume) {
                 cx.delete(Key::Use(id, volume));
             }
             !uses.volumes.is_empty()
@@ -123,18 +164,19 @@ impl Sessions {
 
     /// The volume has no attachment at these gateways any more.
     pub fn note_detached(&mut self, cx: &mut Context, volume: VolumeId, gateways: &[&String]) {
-        let is_meant =
-            |uses: &&mut Uses| gateways.contains(&&uses.gateway) && uses.volumes.contains_key(&volume);
-        self.uses.values_mut().filter(is_meant).for_each(|uses| _ = uses.detached.insert(volume));
+        for (&id, uses) in self.uses.iter_mut().filter(|(_, uses)| gateways.contains(&&uses.gateway)) {
+            if let Some(one) = uses.volumes.get_mut(&volume) {
+                *one = Use::Detached(cx.now);
+                cx.delete(Key::Use(id, volume));
+            }
+        }
         self.give_up_detached_clients(cx);
     }
 
     /// No guest waits for a missing gateway at which its attachment has ended. If it returns, it names its uses again.
     pub fn give_up_detached_clients(&mut self, cx: &mut Context) {
-        let missing =
-            self.uses.iter().filter(|(id, uses)| !uses.detached.is_empty() && self.is_missing(cx.now, id));
-        for (id, detached) in Vec::from_iter(missing.map(|(&id, uses)| (id, uses.detached.clone()))) {
-            self.end_uses_of(cx, id, |volume, _| detached.contains(&volume));
+        for id in Vec::from_iter(self.uses.keys().copied().filter(|id| self.is_missing(cx.now, id))) {
+            self.end_uses_of(cx, id, |_, one| matches!(one, Use::Detached(_)));
         }
     }
 
@@ -142,11 +184,12 @@ impl Sessions {
         self.all.get(id).is_none_or(|session| session.lease.has_run_out(now))
     }
 
-    fn end_uses_of(&mut self, cx: &mut Context, id: SessionId, ends: impl Fn(VolumeId, Instant) -> bool) {
+    fn end_uses_of(&mut self, cx: &mut Context, id: SessionId, ends: impl Fn(VolumeId, Use) -> bool) {
         let Some(uses) = self.uses.get_mut(&id) else { return };
-        for (volume, _) in uses.volumes.extract_if(.., |&volume, heard_of| ends(volume, *heard_of)) {
-            uses.detached.remove(&volume);
-            cx.delete(Key::Use(id, volume));
+        for (volume, one) in uses.volumes.extract_if(.., |&volume, one| ends(volume, *one)) {
+            if let Use::Recorded { .. } = one {
+                cx.delete(Key::Use(id, volume));
+            }
         }
         if uses.volumes.is_empty() {
             self.uses.remove(&id);

@@ -221,6 +221,7 @@ impl ControllerState {
         if self.nodes.has_recorders() {
             self.volumes.doubt_inherited_owners(self.cx.now);
         }
+        self.sessions.expect_inherited_guests(self.cx.now, &self.volumes);
         self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);
         self.volumes.resume_former_hosts(&mut self.cx);
         self.versions.work_out_shared_policies(&self.volumes);

@@ -49,7 +49,7 @@ impl ControllerState {
         }
         if let Some(in_use) = renew.in_use.get() {
             for &volume in in_use.iter().filter(|&&volume| self.volumes.get(volume).is_some()) {
-                self.sessions.note_use(&mut self.cx, id, volume);
+                self.sessions.note_reported_use(&mut self.cx, id, volume);
             }
             self.sessions.end_unreported_uses(&mut self.cx, id);
         }

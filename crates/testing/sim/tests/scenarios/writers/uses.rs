@@ -1,0 +1,71 @@
+//! What is known of a guest that is away, or of one that has been detached, outlasts a failover and other clients.
+
+use std::pin::pin;
+
+use weir_core::compat::Gate;
+use weir_sim::Machine::{Controller, Gateway};
+use weir_sim::{Cluster, Volume};
+use weir_wire::ErrorCode;
+use weir_wire::admin::{AttachmentChange, ChangeAttachments, DeleteVolumes};
+use weir_wire::guarded::DetachIfUnused;
+
+use super::nvme::{attached, patient, unchecked};
+use crate::{MILLISECOND, SECOND, plain_client};
+
+fn detach_if_unused(cluster: &Cluster, volume: &Volume) -> Result<(), ErrorCode> {
+    let (report, change) = (cluster.report_on(volume), AttachmentChange::Detach);
+    let call = ChangeAttachments { volume: report.info.id, revision: report.attachments.revision, change };
+    cluster.ask(&DetachIfUnused { gate: Gate::early(), call }).map(drop).map_err(|why| why.code)
+}
+
+#[test]
+fn a_guest_is_expected_back_at_a_restarted_gateway_despite_another_client_or_a_failover() {
+    let outcomes = [false, true].map(|fails_over| {
+        let (cluster, volume, uris) = attached(0, false);
+        let _path = unchecked(&cluster, 0, &uris[0].nqn(), patient()).unwrap();
+        cluster.world.run_for(3 * SECOND);
+        cluster.stop_gateway(0);
+        cluster.ensure_running(Gateway(0));
+        cluster.world.run_for(2 * SECOND);
+        match fails_over {
+            true => cluster.restart(Controller(0)),
+            false => drop(plain_client(&cluster, 0, "disk")),
+        }
+        cluster.world.run_for(12 * SECOND);
+        let early = detach_if_unused(&cluster, &volume);
+        cluster.world.run_for(20 * SECOND);
+        [early, detach_if_unused(&cluster, &volume)]
+    });
+    assert_eq!(outcomes, [[Err(ErrorCode::VolumeInUse), Ok(())]; 2]);
+}
+
+#[test]
+fn a_gateway_that_dies_around_a_detach_holds_up_no_deletion_even_after_a_failover() {
+    for (seed, delay) in (0..8).map(|nth| (nth, nth as u32 * 100 * MILLISECOND)) {
+        let (cluster, volume, uris) = attached(seed, false);
+        let _path = unchecked(&cluster, 0, &uris[0].nqn(), patient()).unwrap();
+        cluster.world.run_for(3 * SECOND);
+        let orchestrator = cluster.orchestrator_of(&volume);
+        let mut detach = pin!(async {
+            orchestrator.detach().await.unwrap();
+            std::future::pending::<()>().await
+        });
+        cluster.world.try_block_on(delay, &mut detach);
+        cluster.process(Gateway(0)).crash();
+        cluster.world.try_block_on(700 * MILLISECOND, &mut detach);
+        cluster.restart(Controller(0));
+        cluster.world.try_block_on(30 * SECOND, &mut detach);
+        let deletion = DeleteVolumes { names: vec!["disk".into()], force: false, seen: Default::default() };
+        assert_eq!(cluster.ask(&deletion), Ok(()), "it has died {delay:?} after the detach began");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the host is still trying")]
+fn a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment() {
+    let (cluster, volume, uris) = attached(0, false);
+    let guest = cluster.connect_over_nvme(&volume, &uris[0], Default::default()).unwrap();
+    guest.lags().iter().for_each(|lag| lag.hold());
+    cluster.world.run_for(120 * SECOND);
+    assert_eq!(detach_if_unused(&cluster, &volume), Err(ErrorCode::VolumeInUse), "the host is still trying");
+}
