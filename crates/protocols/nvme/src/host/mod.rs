@@ -329,7 +329,11 @@ impl Shared {
             if self.ask(Command::new(opcode::REQUEST_EVENT, 0), 0).await?.result as u32
                 == NAMESPACE_CHANGED.result
             {
-                self.learn_size().await?;
+                match self.learn_size().await {
+                    // Another notice follows.
+                    Err(HostError::Failed(status)) if status.may_be_retried() => {}
+                    outcome => outcome?,
+                }
             }
         }
     }

@@ -101,10 +101,21 @@ impl Admin {
 
     pub fn grow_to(&mut self, size_bytes: u64, replies: &Replies) {
         if size_bytes > self.subsystem.size_bytes {
-            (self.subsystem.size_bytes, self.has_grown) = (size_bytes, true);
-            self.due_notices |= NAMESPACE_CHANGED.bit;
-            self.notify(replies);
+            self.subsystem.size_bytes = size_bytes;
+            self.ask_for_scan(replies);
         }
+    }
+
+    pub fn ask_for_scan(&mut self, replies: &Replies) {
+        self.has_grown = true;
+        self.due_notices |= NAMESPACE_CHANGED.bit;
+        self.notify(replies);
+    }
+
+    /// Fails a command in such a way that Linux keeps the namespace as it was.
+    pub fn put_off(command: &Command, replies: &Replies) {
+        replies.note_command();
+        replies.complete(command.id(), Status::PATH_ERROR);
     }
 
     pub fn set_path(&mut self, path: PathState, replies: &Replies) {

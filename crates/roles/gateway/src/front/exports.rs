@@ -211,6 +211,12 @@ async fn find(
     found
 }
 
+/// Asks the controller for the size of an attachment's volume.
+pub async fn present_size(front: &Front, volume: &VolumeInfo, attachment: AttachmentId) -> Option<u64> {
+    let found = find(front, Lookup::of(&volume.name), Some(attachment), None).await?.0.volume;
+    (found.info.id == volume.id && found.attachments.has(attachment)).then_some(found.info.size_bytes)
+}
+
 /// Returns the names of the other snapshots of a snapshot's volume, each without the volume's name in front.
 pub async fn list_bases(
     front: &Front,

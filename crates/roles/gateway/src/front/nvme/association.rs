@@ -11,7 +11,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
-use futures::future::{Either, LocalBoxFuture, join4, ready, select};
+use futures::future::{LocalBoxFuture, join4, ready, select};
+use weir_nvme::Status;
 
 use super::ledger::Ledger;
 use crate::front::session::{Join, Queue, Rights, Session, Ticket};
@@ -20,10 +21,13 @@ use crate::volume::{IoError, Reply};
 use crate::wait_queue::WaitQueue;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A renewal that was sent before this wait no longer counts as prompt after it.
+const SIZE_CHECKED_WITHIN: Duration = Duration::from_secs(2);
 
 /// What the controller is told. It learns of the session's end when the channel closes.
 pub enum Event {
     Size(u64),
+    CheckSize(oneshot::Sender<u64>),
     /// Whether the host should keep to its other paths, since no node is in reach.
     CutOff(bool),
     Reopen(oneshot::Sender<Rights>),
@@ -64,22 +68,19 @@ pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool, host: NvmeH
     })
 }
 
-/// Has the session answer with its volume's size, at an instant at which the lease holds.
-pub fn ask_for_size(answer: oneshot::Sender<u64>) -> Join {
-    Box::new(move |session| {
-        session.host().clone().spawn(async move {
-            let (peer, route) = (&session.peer, session.volume.route());
-            let leased = route.cell.lease_changed.until(|| route.cell.leased_session().is_some());
-            if let Either::Left(_) =
-                select(pin!(leased), pin!(peer.changed.until(|| peer.is_disconnected()))).await
-            {
-                let _ = answer.send(route.limits.size_bytes());
-            }
-        });
-    })
-}
-
 impl Association {
+    /// Returns the status for a request that reaches past `size_bytes`. The host may know of a [growth](super::size) from another path.
+    pub async fn status_past_end(&self, size_bytes: u64) -> Status {
+        let ((answer, answered), route) = (oneshot::channel(), self.session.volume.route());
+        self.tell(Event::CheckSize(answer));
+        let present = match self.session.host().timeout(SIZE_CHECKED_WITHIN, answered).await {
+            Ok(answer) => answer.ok(),
+            // A controller that cannot save answers no lookup, but its renewals have brought whatever it has told anybody.
+            Err(_) => route.cell.has_fresh_news().then(|| route.limits.size_bytes()),
+        };
+        if present.is_some_and(|it| it <= size_bytes) { Status::OUT_OF_RANGE } else { Status::PATH_ERROR }
+    }
+
     fn tell(&self, event: Event) {
         self.events.borrow().as_ref().map(|events| events.unbounded_send(event));
     }

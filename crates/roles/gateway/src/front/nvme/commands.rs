@@ -238,7 +238,7 @@ impl Reader<'_> {
                 let Some(room) = reserved.or_else(|| Reservation::at_once(session, bytes)) else {
                     return Err((io, bytes));
                 };
-                self.start_unbatched(io, other, room);
+                self.start_unbatched(io, other, size_bytes, room);
                 return Ok(());
             }
         };
@@ -264,15 +264,16 @@ impl Reader<'_> {
         Ok(())
     }
 
-    fn start_unbatched(&mut self, io: Io, action: Action, room: Reservation) {
+    fn start_unbatched(&mut self, io: Io, action: Action, size_bytes: u64, room: Reservation) {
         let (queue, id) = (self.queue.clone(), io.command.id());
         match action {
             Action::Fetch(bytes) => self.transfers.open(io, bytes, room, &queue.replies),
+            Action::Complete(Status::OUT_OF_RANGE) => self.queue.session.host().spawn(async move {
+                queue.replies.complete(id, queue.association.status_past_end(size_bytes).await);
+                room.hold_until_sent(queue);
+            }),
             Action::Complete(status) => {
-                // Without a lease, this gateway may have missed a growth.
-                let is_unsure = status == Status::OUT_OF_RANGE
-                    && queue.session.volume.route().cell.leased_session().is_none();
-                queue.replies.complete(id, if is_unsure { Status::PATH_ERROR } else { status });
+                queue.replies.complete(id, status);
                 room.hold_until_sent(queue);
             }
             Action::Deallocate(ranges) => {

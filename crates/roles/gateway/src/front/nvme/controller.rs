@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::channel::{mpsc, oneshot};
+use futures::channel::mpsc;
 use futures::future::select_all;
 use futures::{FutureExt, StreamExt};
 use weir_core::NvmeKey;
@@ -22,9 +22,10 @@ use weir_wire::control::VolumeInfo;
 use weir_wire::writers::AttachmentId;
 
 use super::association::{self, Event};
+use super::size::SizeQuestions;
 use super::{Nvme, Path, look_up, queue};
 use crate::front::session::{self, Admitted, Rights};
-use crate::front::{Front, opening};
+use crate::front::{Front, exports, opening};
 use crate::route::{Client, NvmeHost};
 
 /// A host gets this long beyond its own keep-alive timeout. To drop it frees memory, and no safety rests on it.
@@ -33,8 +34,6 @@ const KEEP_ALIVE_GRACE: Duration = Duration::from_secs(10);
 const PROBE_ANSWERED_WITHIN: Duration = Duration::from_secs(10);
 /// A host that disconnects closes its I/O queues first, and then shuts the controller down through the admin queue.
 const OUTLASTS_SESSION_BY: Duration = Duration::from_secs(5);
-/// A host's scans ask one at a time.
-const MAX_QUESTIONS_OF_SIZE: usize = 256;
 
 pub struct Controller {
     host: Host,
@@ -48,8 +47,7 @@ pub struct Controller {
     admin: RefCell<Admin>,
     /// This is raised after each command.
     commanded: Signal,
-    /// These commands wait until the size is [certain](Self::tell_size).
-    questions_of_size: RefCell<Vec<Command>>,
+    size_questions: SizeQuestions,
     replies: Replies,
     /// This is taken out once the session is to end.
     admitted: RefCell<Option<Admitted>>,
@@ -81,18 +79,22 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         host_name: connect.host.clone(),
         key,
         commanded: Signal::default(),
-        questions_of_size: RefCell::default(),
+        size_questions: SizeQuestions::default(),
         replies: Replies::new(dialect),
         admitted: Some(admitted).into(),
         queues: Cell::new(0),
     });
     connect.accept(&controller.replies, id);
     nvme.controllers.borrow_mut().insert((attachment, id), controller.clone());
+    let present_size = async || exports::present_size(front, &volume, attachment).await;
     // Whichever ends first ends the controller. The pump comes last, so that it sends what the others have just queued.
     select_all([
         controller.take_commands(inbox).boxed_local(),
         controller.follow_session(nvme, &volume, attachment, news).boxed_local(),
-        controller.tell_size(front).boxed_local(),
+        controller
+            .size_questions
+            .answer(&front.host, &controller.admin, &controller.replies, present_size)
+            .boxed_local(),
         controller.replies.outbox.pump(&*stream).map(drop).boxed_local(),
     ])
     .await;
@@ -166,37 +168,14 @@ impl Controller {
         self.replies.outbox.flushed().await;
         let pdu = self.replies.dialect().digests.receive(inbox, MAX_ADMIN_DATA_BYTES).await?;
         match pdu.kind {
-            Kind::Command => match (Command(pdu.header), &mut *self.questions_of_size.borrow_mut()) {
-                (command, _) if !Admin::tells_size(&command) => {
-                    self.admin.borrow_mut().execute(&command, &self.replies)
-                }
-                (command, waiting) if waiting.len() < MAX_QUESTIONS_OF_SIZE => waiting.push(command),
-                _ => return Err(Violation::OutOfSequence(Kind::Command).into()),
+            Kind::Command => match Command(pdu.header) {
+                command if Admin::tells_size(&command) => self.size_questions.add_command(command)?,
+                command => self.admin.borrow_mut().execute(&command, &self.replies),
             },
             Kind::HostTermination => return Err(Broken::Io(std::io::ErrorKind::ConnectionAborted.into())),
             other => return Err(Violation::OutOfSequence(other).into()),
         }
         Ok(())
-    }
-
-    /// Tells the size only while the lease holds. A gateway without one may have missed a growth, and Linux would shrink the
-    /// disk to the size that it told.
-    async fn tell_size(&self, front: &Front) {
-        loop {
-            self.commanded.until(|| !self.questions_of_size.borrow().is_empty()).await;
-            let (count, (answer, answered)) = (self.questions_of_size.borrow().len(), oneshot::channel());
-            if let Some(admitted) = &mut *self.admitted.borrow_mut() {
-                admitted.add_queue(front, association::ask_for_size(answer));
-            }
-            // The controller outlasts its session for a moment, so that the host can shut it down.
-            let Ok(size_bytes) = answered.await else { return self.host.sleep(OUTLASTS_SESSION_BY).await };
-            let mut admin = self.admin.borrow_mut();
-            admin.grow_to(size_bytes, &self.replies);
-            self.questions_of_size
-                .borrow_mut()
-                .drain(..count)
-                .for_each(|command| admin.execute(&command, &self.replies));
-        }
     }
 
     async fn follow_session(
@@ -211,6 +190,7 @@ impl Controller {
             while let Some(event) = news.next().await {
                 match event {
                     Event::Size(bytes) => self.admin.borrow_mut().grow_to(bytes, &self.replies),
+                    Event::CheckSize(answer) => self.size_questions.add_check(answer),
                     Event::CutOff(is_cut_off) => {
                         if self.is_cut_off.replace(is_cut_off) != is_cut_off {
                             self.report_path(nvme);

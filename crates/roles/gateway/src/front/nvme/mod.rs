@@ -12,6 +12,7 @@ mod former_hosts;
 mod ledger;
 mod queue;
 mod refusal;
+mod size;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

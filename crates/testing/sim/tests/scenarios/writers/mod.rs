@@ -3,9 +3,11 @@
 mod abandoned_requests;
 mod ended_rights;
 mod fences;
+mod growth;
 mod late_writes;
 pub mod nvme;
 mod one_writer;
 mod renamed_attachments;
 mod sharing;
 mod silent_gateways;
+mod uses;
