@@ -50,32 +50,55 @@ impl PartialBudget {
 impl Volume {
     /// Reserves room for the fragments that a write of `range` would leave. Returns `None` if there is no room.
     pub(super) fn reserve_partial(&self, range: &Range<u64>) -> Option<Reservation<'_>> {
+        let reservation = self.reserve_regardless(range);
+        (self.partial_fullness() <= 1.0 || reservation.1 == 0).then_some(reservation)
+    }
+
+    /// Reserves room beyond the budget, for a write to a lost block. No read can fill that out, so its fragments go only once
+    /// the guest has completed it. The last of the room is therefore kept for blocks that it has begun.
+    pub(super) fn overdraw_partial(&self, range: &Range<u64>) -> Option<Reservation<'_>> {
+        let is_begun = |block| self.map.borrow().partial().first_among(&(block..block + 1)).is_some();
+        let begins_none =
+            [range.start, range.end].iter().all(|at| at.is_multiple_of(BLOCK) || is_begun(at / BLOCK));
+        let limit = self.most_partial_bytes().max(LEAST_BYTES) + if begins_none { LEAST_BYTES } else { 0 };
+        let reservation = self.reserve_regardless(range);
+        (self.own_partial_bytes() <= limit).then_some(reservation)
+    }
+
+    fn reserve_regardless(&self, range: &Range<u64>) -> Reservation<'_> {
         let (budget, blocks) = (&self.partial_budget, blocks_of(range));
         let whole_blocks = (range.start.div_ceil(BLOCK)..range.end / BLOCK).count() as u64;
         let fragments = blocks.end - blocks.start - whole_blocks;
         let bytes = range.end - range.start - whole_blocks * BLOCK + fragments * FRAGMENT_OVERHEAD_BYTES;
         budget.reserved_bytes.update(|reserved| reserved + bytes);
-        let (reservation, fullness) = (Reservation(budget, bytes), self.partial_fullness());
-        if fullness > super::fill_out::FILL_OUT_ABOVE {
+        if self.partial_fullness() > super::fill_out::FILL_OUT_ABOVE {
             self.for_filler.raise();
         }
-        (fullness <= 1.0 || bytes == 0).then_some(reservation)
+        Reservation(budget, bytes)
+    }
+
+    fn own_partial_bytes(&self) -> u64 {
+        self.map.borrow().partial().memory_bytes() + self.partial_budget.reserved_bytes.get()
+    }
+
+    /// Returns what a volume of any size may have.
+    fn most_partial_bytes(&self) -> u64 {
+        // The cell keeps at least half an extent in reserve for a checkpoint.
+        let reserve_bytes =
+            u64::from(self.ownership.cell.settings().max_extent_slots) * BLOCK_BYTES as u64 / 2;
+        if self.ownership.has_ample_room() { MOST_BYTES_PER_VOLUME.min(reserve_bytes) } else { LEAST_BYTES }
     }
 
     /// Returns the share of this volume's budget that is in use.
     pub(super) fn partial_fullness(&self) -> f64 {
         let (ownership, budget) = (&self.ownership, &self.partial_budget);
-        let own_bytes = self.map.borrow().partial().memory_bytes() + budget.reserved_bytes.get();
+        let own_bytes = self.own_partial_bytes();
         let total_bytes = budget.charge(if ownership.is_closed() { 0 } else { own_bytes });
         let share_of = |limit: u64| own_bytes as f64 / limit as f64;
         if !ownership.has_ample_room() {
             return share_of(LEAST_BYTES);
         }
-        // The cell keeps at least half an extent in reserve for a checkpoint.
-        let reserve_bytes = u64::from(ownership.cell.settings().max_extent_slots) * BLOCK_BYTES as u64 / 2;
-        let limit = MOST_BYTES_PER_VOLUME
-            .min(reserve_bytes)
-            .min(ownership.limits.size_bytes() / VOLUME_BYTES_PER_BYTE);
+        let limit = self.most_partial_bytes().min(ownership.limits.size_bytes() / VOLUME_BYTES_PER_BYTE);
         share_of(limit).max(total_bytes as f64 / MOST_BYTES_PER_THREAD as f64).min(share_of(LEAST_BYTES))
     }
 }

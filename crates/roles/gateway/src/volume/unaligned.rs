@@ -3,7 +3,8 @@
 //! If the rest of such a block is known without a read, the block is logged whole. Otherwise only the bytes that
 //! were written are logged. They then lie in memory [over the old block](crate::map::PartialBlocks), until later
 //! writes complete it, as most often happens, or it is [filled out](super::fill_out). Only when that memory is [used
-//! up](super::partial_budget) does a write wait for the rest of its blocks to be read.
+//! up](super::partial_budget) does a write wait for the rest of its blocks to be read. If that rest is lost,
+//! the budget is overdrawn, since a guest could otherwise never replace the block sector by sector.
 //!
 //! Whoever logs bytes that it was not given holds an exclusive lock, from when it reads them until they are in the
 //! map.
@@ -66,11 +67,16 @@ impl Volume {
             range.start - before.len() as u64..range.end + after.len() as u64
         };
         let mut edges = gaps_around(&range).map(|gap| self.known_bytes(gap).unwrap_or_default());
-        let reservation = self.reserve_partial(&extended(&edges));
+        let mut reservation = self.reserve_partial(&extended(&edges));
         if reservation.is_none() {
             self.ownership.cell.counters.borrow_mut().read_modify_writes += 1;
             let [before, after] = gaps_around(&range).map(|gap| self.read_gap(gap, &**caller));
-            edges = try_join(before, after).await?.into();
+            match try_join(before, after).await {
+                Err(lost @ IoError::Unreadable) => {
+                    reservation = Some(self.overdraw_partial(&extended(&edges)).ok_or(lost)?)
+                }
+                read => edges = read?.into(),
+            }
         }
         let data = match &edges {
             [before, after] if before.is_empty() && after.is_empty() => {
@@ -79,18 +85,24 @@ impl Volume {
             }
             [before, after] => [before, &data[..], after].concat().into(),
         };
+        let _until_logged = reservation;
         self.log_write(extended(&edges), data, need, caller).await
     }
 
-    /// Returns these bytes of one block, if that takes no read.
+    /// Returns these bytes of one block, if that takes no read. Those past the volume's end are zeros.
     pub(super) fn known_bytes(&self, range: Range<u64>) -> Option<Vec<u8>> {
         let (block, map) = (range.start / BLOCK, self.map.borrow());
         let overlay = map.partial().overlay(range);
-        (overlay.uncovered().is_empty() || map.locate(block) == Ok(None))
-            .then(|| overlay.lay_over_hole().concat())
+        let uncovered = overlay.uncovered();
+        (uncovered.start >= uncovered.end.min(self.ownership.limits.size_bytes())
+            || map.locate(block) == Ok(None))
+        .then(|| overlay.lay_over_hole().concat())
     }
 
     async fn read_gap(&self, gap: Range<u64>, caller: &dyn Caller) -> Result<Vec<u8>, IoError> {
+        if let Some(known) = self.known_bytes(gap.clone()) {
+            return Ok(known);
+        }
         let overlay = self.map.borrow().partial().overlay(gap);
         let underneath = self.reader.read_range(overlay.uncovered(), Caching::Ignore, caller).await?;
         Ok(overlay.lay_over(underneath).concat())

@@ -4,7 +4,7 @@ use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
 use weir_wire::WarningCode;
-use weir_wire::admin::ForgetNode;
+use weir_wire::admin::{ForgetNode, GrowVolume};
 use weir_wire::disk::{DiskAction, Tier};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::node::InjectLatency;
@@ -510,5 +510,60 @@ fn a_salvage_begins_again_after_the_node_that_was_to_check_it_has_been_away() {
         cluster.ensure_running(Node(other));
         until_whole(&cluster);
         assert_eq!(disk.lost(), [0]);
+    }
+}
+
+/// Closes the volume, and rots these blocks on every node.
+fn lose(cluster: &Cluster, disk: &Ledger, blocks: std::ops::Range<u64>) {
+    cluster.world.run_for(10 * SECOND);
+    cluster.close_volumes();
+    cluster.world.run_for(30 * SECOND);
+    blocks.for_each(|block| (0..cluster.shape.nodes()).for_each(|node| disk.rot(node, block)));
+}
+
+#[test]
+fn lost_blocks_can_be_overwritten_by_sectors_although_their_fragments_have_used_up_the_budget() {
+    let (cluster, blocks) = (cell(false), 100);
+    cluster.create_volume("disk", blocks as u32, copies(2), false);
+    let mut disk = Ledger::new(&cluster, "disk", blocks);
+    disk.write(0..blocks);
+    lose(&cluster, &disk, 0..blocks);
+    assert_eq!(disk.unreadable().len() as u64, blocks);
+    let client = disk.connect();
+    for sector in (0..blocks).map(|block| block * 8 + 7).chain(0..blocks * 8) {
+        let write = cluster.wait("a write", client.write(sector * 512, vec![7; 512].into()));
+        assert!(write.is_ok(), "sector {sector}: {write:?}");
+    }
+    assert!(cluster.wait("a read", client.read(0, blocks as u32 * 4096)).unwrap().iter().all(|&it| it == 7));
+}
+
+#[test]
+fn a_lost_block_within_which_the_volume_ends_is_mended_by_an_overwrite_or_a_trim() {
+    for byte in [7, 0] {
+        let cluster = cell(false);
+        let grow = |size_bytes| {
+            cluster.ask(&GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() }).unwrap();
+            cluster.world.run_for(2 * SECOND);
+        };
+        cluster.create_volume("disk", 1, copies(2), false);
+        grow(4096 + 1024);
+        let mut disk = Ledger::new(&cluster, "disk", 1);
+        disk.write(0..1);
+        // The last block gets the first one's label, and so rots with it.
+        let client = disk.connect();
+        let labelled = cluster.wait("a read", client.read(0, 1024)).unwrap();
+        cluster.wait("a write", client.write(4096, labelled)).unwrap();
+        drop(client);
+        lose(&cluster, &disk, 0..1);
+
+        let client = disk.connect();
+        assert!(cluster.wait("a read", client.read(4096, 1024)).is_err());
+        match byte {
+            0 => cluster.wait("a trim", client.trim(4096, 1024)).unwrap(),
+            _ => cluster.wait("a write", client.write(4096, vec![byte; 1024].into())).unwrap(),
+        };
+        grow(8192);
+        let read = cluster.wait("a read", disk.connect().read(4096, 4096)).unwrap();
+        assert_eq!(read, [vec![byte; 1024], vec![0; 3072]].concat());
     }
 }
