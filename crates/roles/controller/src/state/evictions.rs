@@ -65,6 +65,7 @@ impl ControllerState {
         let snapshots = self.volumes.snapshots_of(&self.volumes[id].record.info.name);
         for id in Vec::from_iter(snapshots.chain([id])) {
             self.volumes.revise(&mut self.cx, &mut self.sessions, id, |info| info.tenant = tenant.clone());
+            self.volumes.note_new_tenant(id);
         }
         self.cx.wake();
     }

@@ -316,3 +316,23 @@ fn a_tenant_s_admin_cannot_give_its_volume_the_token_of_an_attachment_in_another
     assert!(call(&red, None, "c0", &with_seed).unwrap().unwrap().is_err());
     red.expect(201, r#"PUT volumes/red/attachments/h1 {"gateways": ["g0"]}"#);
 }
+
+#[test]
+fn a_tenant_is_shown_a_clone_s_origin_only_if_that_is_its_own() {
+    let cluster = with_tenants(1);
+    let (platform, red) =
+        (User::new(&cluster, "platform", "cloud"), User::new(&cluster, "tenant-admin", "red"));
+    for source in ["red", "blue"] {
+        platform
+            .expect(201, &format!(r#"PUT volumes/of-{source} {{"source": "{source}@s", "tenant": "red"}}"#));
+        red.expect(201, &format!("PUT volumes/of-{source}/snapshots/own"));
+    }
+    let origins = |user: &User| {
+        ["of-red", "of-blue"].map(|it| user.get(&format!("volumes/{it}"))["origin"].to_string())
+    };
+    assert_eq!(origins(&platform), [r#""red@s""#, r#""blue@s""#]);
+    assert_eq!(origins(&red), [r#""red@s""#, "null"]);
+    assert!(!red.get("volumes").to_string().contains("blue@s"));
+    platform.expect(204, "DELETE volumes/blue?with_snapshots=true");
+    assert_eq!(origins(&red), [r#""red@s""#, "null"]);
+}

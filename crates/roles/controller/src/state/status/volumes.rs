@@ -3,7 +3,8 @@
 use weir_core::VolumeId;
 use weir_wire::admin::{Provisioned, VolumeReport};
 use weir_wire::pages::Window;
-use weir_wire::snapshots::SnapshotReport;
+use weir_wire::scope::Scope;
+use weir_wire::snapshots::{SnapshotReport, volume_name_of};
 
 use crate::state::ControllerState;
 
@@ -34,6 +35,20 @@ impl ControllerState {
 
     pub fn describe_volume(&self, name: &str) -> Option<VolumeReport> {
         self.volumes.find(name).ok().map(|id| self.report_on(id))
+    }
+
+    /// Returns as much of a report as the caller may see. A clone's origin follows the renames of its source, whoever has that.
+    pub fn limit_report(&self, scope: &Scope, report: VolumeReport) -> Option<VolumeReport> {
+        let mut report = scope.report(report)?;
+        let parent_of = |&id: &VolumeId| self.versions.tree()[id].parent();
+        let sees = |id: VolumeId| scope.sees(&self.volumes[id].record.info);
+        let mut ancestors = std::iter::successors(parent_of(&report.info.id), parent_of);
+        report.origin = report.origin.filter(|origin| {
+            let source = self.volumes.find(volume_name_of(origin)).ok();
+            let deleted_source = || ancestors.find(|&id| self.volumes[id].record.info.name == *origin);
+            scope.tenant().is_none() || source.or_else(deleted_source).is_some_and(sees)
+        });
+        Some(report)
     }
 
     fn report_on(&self, id: VolumeId) -> VolumeReport {

@@ -228,3 +228,13 @@ fn the_directory_is_told_all_names_after_a_failover_or_thousands_of_changes() {
     }
     assert_eq!(rig.cell.volumes.names_changed_since(&mark), None);
 }
+
+#[test]
+fn a_command_that_has_waited_for_a_poll_does_not_act_on_a_volume_that_has_a_new_tenant() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, head) = rig.attach(copies(3));
+    give(&mut rig, "v", "red").unwrap();
+    let poll = rig.cell.begin_client_poll(vec![head.volume]);
+    give(&mut rig, "v", "blue").unwrap();
+    assert_eq!(rig.cell.check_unused(poll, "").map_err(|why| why.code), Err(ErrorCode::VolumeChanged));
+}
