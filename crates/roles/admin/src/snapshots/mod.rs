@@ -11,8 +11,11 @@ pub use take::Take;
 use weir_core::compat::Gate;
 use weir_core::{CellId, VolumeId};
 use weir_wire::guarded::{Revisions, RollBackIfUnchanged};
-use weir_wire::refusal;
-use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport};
+use weir_wire::seen::no_longer_the_same;
+use weir_wire::snapshots::{
+    DeleteSnapshots, FindSnapshots, ListSnapshots, RollBack, RollbackTarget, SnapshotReport,
+};
+use weir_wire::{ErrorCode, refusal};
 
 use crate::phrase::some_of;
 use crate::{Client, Named, RequestId, Result};
@@ -65,6 +68,23 @@ impl Client {
                 .await
         };
         Ok(Deleted { deleted: self.in_each_cell(snapshots, delete).await? })
+    }
+
+    /// Deletes a snapshot if it is there. One that has an identifier is not gone just because its name is.
+    pub async fn ensure_snapshot_deleted(&self, snapshot: &Named, force: bool) -> Result<()> {
+        use ErrorCode::{NoSuchSnapshot, NoSuchVolume, VolumeChanged};
+        self.check_may::<DeleteSnapshots>()?;
+        match self.snapshot(snapshot, 0).await {
+            Ok(it) => return self.delete_snapshots(&[it.found()], force).await.map(drop),
+            Err(why) if matches!(why.code, NoSuchVolume | NoSuchSnapshot | VolumeChanged) => {}
+            Err(why) => return Err(why),
+        }
+        let Some(id) = snapshot.id else { return Ok(()) };
+        let listed = self.cell_numbered(id.cell).await?.ask(&ListSnapshots { volumes: Vec::new() }).await??;
+        match listed.iter().any(|it| it.info.id == id) {
+            true => Err(no_longer_the_same(&snapshot.name)),
+            false => Ok(()),
+        }
     }
 
     /// Makes volumes as they were at these snapshots. It is refused if somebody else has rolled one back since it was found.

@@ -208,6 +208,10 @@ impl Client {
         own_name: &str,
         unix_seconds: u64,
     ) -> Result<Ensured<Snapshot>> {
+        if volume.revisions != Default::default() {
+            let report = self.describe(volume).await?.1;
+            volume.revisions.check(&report.info, &report.attachments)?;
+        }
         let name = format!("{}@{own_name}", volume.name);
         let take =
             Take { names: vec![name.clone()], volumes: vec![volume.clone()], together: false, unix_seconds };
@@ -221,9 +225,9 @@ impl Client {
     /// Grows a volume, and returns once every gateway that serves it has the new size.
     pub async fn grow_for_clients(&self, volume: &Named, size_bytes: u64) -> Result<Volume> {
         self.check_may::<AnnounceVolume>()?;
-        let volume = self.volume(volume).await?;
-        self.grow_volume(&volume.named(), size_bytes).await?;
-        self.volume(&volume.named()).await.map_err(AdminError::in_part)
+        let volume = Named { revisions: volume.revisions, ..self.volume(volume).await?.named() };
+        self.grow_volume(&volume, size_bytes).await?;
+        self.volume(&volume).await.map_err(AdminError::in_part)
     }
 
     pub(super) async fn announce_growth(&self, volume: &VolumeInfo) -> Result<()> {

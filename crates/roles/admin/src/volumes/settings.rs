@@ -112,7 +112,9 @@ impl Client {
     /// Takes the new size and not how much more, so that a repeat adds nothing. Returns once every gateway that serves the
     /// volume has that size.
     pub async fn grow_volume(&self, volume: &Named, size_bytes: u64) -> Result<Grown> {
-        let info = self.describe(volume).await?.1.info;
+        let report = self.describe(volume).await?.1;
+        volume.revisions.check(&report.info, &report.attachments)?;
+        let info = report.info;
         // Only the directory knows the quotas, and the volume may be getting a tenant.
         self.order(&GrowVolume { name: info.name.clone(), size_bytes, seen: seen([info.id]) }).await?;
         self.announce_growth(&info).await.map_err(|why| why.in_part())?;

@@ -13,7 +13,7 @@ use weir_wire::{AdminError, ErrorCode, refusal, usage};
 use super::Reply;
 use super::volumes::Volume;
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Unchanged, named};
+use crate::input::{Asking, At, Body, Holder, Id, Name, Unchanged};
 
 /// Makes a change, and returns the volume as it is afterwards.
 async fn changed<T>(
@@ -39,16 +39,16 @@ pub struct NewSize {
 /// Grow a volume
 ///
 /// It returns once every gateway that serves the volume has the new size.
-#[utoipa::path(put, path = "/v1/volumes/{volume}/size", params(("volume" = Name, Path), Guard), request_body = NewSize, responses((status = 200, description = "The volume.", body = Volume)))]
+#[utoipa::path(put, path = "/v1/volumes/{volume}/size", params(("volume" = Name, Path), Unchanged), request_body = NewSize, responses((status = 200, description = "The volume.", body = Volume)))]
 pub async fn grow_volume(
     caller: Caller,
     At(name): At<String>,
-    Asking(Guard { id }): Asking<Guard>,
+    Asking(seen): Asking<Unchanged>,
     Body(new): Body<NewSize>,
 ) -> Reply<Volume> {
     Ok(Json(
         caller
-            .run(async move |client| client.grow_for_clients(&named(name, id), new.size_bytes).await)
+            .run(async move |client| client.grow_for_clients(&seen.volume(name), new.size_bytes).await)
             .await?
             .into(),
     ))

@@ -6,13 +6,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use weir_admin::snapshots::{self, Found};
 use weir_admin::{Client, RequestId};
-use weir_wire::snapshots::DeleteSnapshots;
-use weir_wire::{AdminError, ErrorCode};
+use weir_wire::AdminError;
 
 use super::volumes::Volume;
 use super::{Gone, Made, Reply, made};
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Nothing, Unchanged, named, now, window};
+use crate::input::{Asking, At, Body, Holder, Id, Name, Nothing, Unchanged, named, now, window};
 
 #[derive(Serialize, ToSchema)]
 pub struct Snapshot {
@@ -114,16 +113,20 @@ pub async fn get_snapshot(
 }
 
 /// Take a snapshot
-#[utoipa::path(put, path = "/v1/volumes/{volume}/snapshots/{snapshot}", params(("volume" = Name, Path), ("snapshot" = Name, Path), Guard), responses(
+#[utoipa::path(put, path = "/v1/volumes/{volume}/snapshots/{snapshot}", params(("volume" = Name, Path), ("snapshot" = Name, Path), Unchanged), responses(
     (status = 201, description = "It has been taken.", body = Snapshot),
     (status = 200, description = "The volume had one of that name, which stays as it is.", body = Snapshot),
 ))]
 pub async fn take_snapshot(
     caller: Caller,
     At((volume, own)): At<(String, String)>,
-    Asking(Guard { id }): Asking<Guard>,
+    Asking(seen): Asking<Unchanged>,
 ) -> Made<Snapshot> {
-    made(caller.run(async move |client| client.ensure_snapshot(&named(volume, id), &own, now()).await).await?)
+    made(
+        caller
+            .run(async move |client| client.ensure_snapshot(&seen.volume(volume), &own, now()).await)
+            .await?,
+    )
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -147,21 +150,8 @@ pub async fn delete_snapshot(
     At((volume, own)): At<(String, String)>,
     Asking(Deleting { id, force }): Asking<Deleting>,
 ) -> Gone {
-    let delete = async move |client: &Client| {
-        client.check_may::<DeleteSnapshots>()?;
-        match client.snapshot(&named(format!("{volume}@{own}"), id), now()).await {
-            Ok(snapshot) => client.delete_snapshots(&[snapshot.found()], force).await.map(drop),
-            Err(why)
-                if matches!(
-                    why.code,
-                    ErrorCode::NoSuchVolume | ErrorCode::NoSuchSnapshot | ErrorCode::VolumeChanged
-                ) =>
-            {
-                Ok(())
-            }
-            Err(why) => Err(why),
-        }
-    };
+    let snapshot = named(format!("{volume}@{own}"), id);
+    let delete = async move |client: &Client| client.ensure_snapshot_deleted(&snapshot, force).await;
     caller.run(delete).await.map(|()| StatusCode::NO_CONTENT)
 }
 

@@ -15,6 +15,8 @@ pub struct Lease {
     renewed: Option<(Instant, Duration)>,
     /// When a controller last answered a renewal, with whatever lease.
     pub answered_at: Instant,
+    /// When that renewal was sent.
+    sent_at: Instant,
 }
 
 impl Lease {
@@ -34,7 +36,7 @@ impl Lease {
                 renewed = renewed.max(Some((sent_at, grant.lasts)).filter(|_| grant.lasts >= SHORT_LEASE));
             }
         }
-        Self { session, until, renewed, answered_at: now }
+        Self { session, until, renewed, answered_at: now, sent_at }
     }
 
     /// Returns the lease once a quorum of recorders has extended it. That revives one which has run out.
@@ -49,6 +51,10 @@ impl Lease {
 
     pub fn was_just_renewed(&self, now: Instant) -> bool {
         self.renewed.is_some_and(|(sent_at, _)| now - sent_at < 3 * HEARTBEAT_INTERVAL)
+    }
+
+    pub fn was_just_answered(&self, now: Instant) -> bool {
+        now - self.sent_at < 3 * HEARTBEAT_INTERVAL
     }
 
     /// Whether the lease holds at that time, at least for some volumes.

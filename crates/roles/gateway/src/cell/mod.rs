@@ -133,6 +133,11 @@ impl CellClient {
         self.lease.get().is_some_and(|lease| lease.was_just_renewed(self.latency.read_clock()))
     }
 
+    /// Whether a renewal has just been sent and answered, with whatever lease.
+    pub fn has_fresh_news(&self) -> bool {
+        self.lease.get().is_some_and(|lease| lease.was_just_answered(self.latency.read_clock()))
+    }
+
     pub fn are_controllers_away(&self) -> bool {
         self.lease
             .get()

@@ -189,3 +189,21 @@ fn a_purge_without_an_id_can_be_repeated_while_an_older_namesake_is_kept() {
         user.expect(204, line);
     }
 }
+
+#[test]
+fn the_deletion_of_a_snapshot_whose_volume_has_been_renamed_is_not_confirmed() {
+    for cells in [1, 2] {
+        let cluster = start(cells, "");
+        let user = User::new(&cluster, "platform", "cloud");
+        user.create("disk", "");
+        let id = user.expect(201, "PUT volumes/disk/snapshots/s")["id"].as_str().unwrap().to_owned();
+        let deletion = |volume: &str| format!("DELETE volumes/{volume}/snapshots/s?id={id}");
+        user.expect(200, &renaming(&user.get("volumes/disk"), "other"));
+        user.is_refused(409, "volume_changed", &deletion("disk"));
+        user.create("disk", "");
+        user.expect(201, "PUT volumes/disk/snapshots/s");
+        user.is_refused(409, "volume_changed", &deletion("disk"));
+        ["other", "other", "disk"].into_iter().for_each(|volume| _ = user.expect(204, &deletion(volume)));
+        user.get("volumes/disk/snapshots/s");
+    }
+}
