@@ -338,6 +338,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-lost-blocks-resist-overwriting](bug-lost-blocks-resist-overwriting.md): lost blocks could not be overwritten by sectors, or at the end of a volume
 - [bug-origin-of-another-tenant](bug-origin-of-another-tenant.md): a clone showed another tenant's names, and a command outlasted a change of tenant
 - [bug-deletion-of-a-renamed-snapshot](bug-deletion-of-a-renamed-snapshot.md): the API confirmed the deletion of a snapshot that stayed
+- [bug-proxmox-missing-path](bug-proxmox-missing-path.md): a path that was down at a Proxmox activation was never added
 - [bug-cinder-late-requests](bug-cinder-late-requests.md): a late request of the Cinder driver took a running guest's disk
 - [bug-cinder-ends-a-waiting-guest](bug-cinder-ends-a-waiting-guest.md): Cinder deleted a volume under a guest whose gateway was silent
 - [bug-cinder-calls-at-once](bug-cinder-calls-at-once.md): calls at once for a multi-attach volume ended the wrong attachment, or none

@@ -8,7 +8,9 @@
 
 Guards alone were not enough. If a detach is given up at every server, the next start finds the attachment still there, at the very revision that the late detach names. So an activation that keeps an attachment first raises the revision, and then looks again. A deactivation raises it even if it finds nothing, which calls off a late attach.
 
-**What remains.** A late creation can bring back an empty disk or take a snapshot whose name has been freed since, and a late resize can grow a disk again after a rollback. None of these loses data. To refuse the first two, Weir would have to remember freed names.
+A resize and a snapshot at first named only the volume, so a late one could grow a disk again after a rollback, or take a snapshot that had been deleted. They name the revisions now, and a snapshot's deletion raises one.
+
+**What remains.** A late creation can bring back an empty disk, since there is no revision to name. To refuse it, Weir would have to remember freed names, which is a new kind of record. A snapshot's guards are checked by the API server, so they miss a call that is held up behind it.
 
 **The test.** "a request that arrives late harms nothing that was made since" in `drivers/proxmox/t/plugin.t`.
 

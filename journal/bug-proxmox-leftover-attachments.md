@@ -13,3 +13,15 @@ The check before a rollback looks for the snapshot and for clients that have no 
 **The tests.** "a refused deletion leaves a guest its disk" and "a rollback that would be refused is refused before any disk is touched" in `drivers/proxmox/t/plugin.t`.
 
 **What it cost.** Ending a leftover takes four seconds. One whose gateway is away stays until that is back, or until `weir volume detach`.
+
+## Beside a gateway that was already away
+
+An independent test of the clients and drivers at 1809a7e9 stopped a gateway in order before the check. The check passed, and the rollback was refused at the second disk, in three runs of three.
+
+**The cause.** The check ignored the node's own attachment, which the rollback then ended with `if_unused`. It also ignored silent gateways, for which a reader may be waiting.
+
+**The fix.** A node ends its own attachment without asking Weir, as a deactivation always has. It holds the disk's turn, has found it unused, and has disconnected it. The check refuses if any other gateway is silent.
+
+**What it cost.** The check is refused for as long as such a gateway has a session or a use.
+
+**The test.** "a rollback that has passed its check is not refused for a gateway that was missing then".

@@ -11,3 +11,10 @@
 **The tests.** "one clone's end leaves a template's disk to another" in `drivers/proxmox/t/plugin.t`, whose stand-in also refuses any connection out of turn, and the locks themselves in `host.t`.
 
 **What it cost.** Two empty files for each volume that a node has used, until it restarts.
+
+## An activation ignored claims
+
+An independent test of the drivers at 36bedecc activated a template on a second node. The next activation on the first then replaced its attachment, and disconnected a disk that another task had claimed.
+
+Only a deactivation looked at claims. Now one function says whether the node needs a disk, for an activation, a deactivation, a deletion, a rename and a rollback.
+The test is "a template's disk that a task has claimed outlasts another's activation and a deletion".

@@ -1,11 +1,6 @@
 # Open bugs that have no file of their own
 
-[The known issues](../docs/reference/known-issues.md) list every kind that is open. What remains of a bug that was partly fixed is in that bug's file. These repeated on real processes, and passed without their triggers.
-None has a fix or a test of the project yet.
-
-| Found by an independent test of | The scene | The cause |
-|---|---|---|
-| The drivers, at 36bedecc | Once another node has activated a Proxmox template, an activation disconnects it for over a second, although another task has claimed it | `Attachments.pm` ignores claims there |
+[The known issues](../docs/reference/known-issues.md) list every kind that is open. What remains of a bug that was partly fixed is in that bug's file.
 
 ## Leads
 

@@ -7,7 +7,11 @@
 use v5.36;
 
 use File::Path qw(make_path remove_tree);
+use IO::Socket::IP;
 use Test::More;
+
+# The port at which no gateway listens, and those that have been tried.
+my ($closed_port, @tried) = (0);
 
 sub put($path, $text) {
     make_path($path =~ s{/[^/]+\z}{}r);
@@ -24,9 +28,12 @@ sub contents($path) {
 BEGIN {
     *CORE::GLOBAL::system = sub(@command) {
         my ($uuid) = "@command" =~ /--nqn=nqn\.weir:(\S+)/ or return 0;
+        my ($port) = "@command" =~ /--trsvcid=(\d+)/;
+        push @tried, $port;
+        return 1 if $port == $closed_port;
         my ($nth) = grep { !-e "/sys/class/nvme/nvme$_" } 0 .. 99;
         put("/sys/$_/subsysnqn", "nqn.weir:$uuid") for "class/nvme/nvme$nth", "block/nvme${nth}n1/device";
-        put("/sys/class/nvme/nvme$nth/address", 'traddr=127.0.0.1,trsvcid=4420');
+        put("/sys/class/nvme/nvme$nth/address", "traddr=127.0.0.1,trsvcid=$port");
         put("/sys/class/nvme/nvme$nth/delete_controller", '');
         put($_, $uuid) for "/sys/block/nvme${nth}n1/uuid", "/dev/nvme${nth}n1";
         return 0;
@@ -81,6 +88,17 @@ subtest "a task's turn and its claim keep others off until it ends" => sub {
     kill(KILL => $task);
     waitpid($task, 0);
     ok(Host::take_turn('base') && !Host::is_claimed('base'));
+};
+
+subtest 'a path that was down at the activation is added later, unless the disk has gone' => sub {
+    local $SIG{__WARN__} = sub(@) { };
+    my $gateway = IO::Socket::IP->new(LocalHost => '127.0.0.1', Listen => 8, Proto => 6);
+    my $port = $closed_port = $gateway->sockport();
+    Host::connect_to($_, { nqn => "nqn.weir:$_", uuid => $_, portals => ['127.0.0.1:4420', "127.0.0.1:$port"] }) for qw(d4 e5);
+    vanish(Host::disk_of({ uuid => 'e5' }) =~ /(\d+)/);
+    ($closed_port, @tried) = (0);
+    Host::add_missing_paths() for 1, 2;
+    is_deeply(\@tried, [$port]);
 };
 
 done_testing();

@@ -52,6 +52,7 @@ package PVE::Storage::Custom::Weir::Host {
     sub is_claimed($name) { return $is_claimed }
     sub is_in_use($target) { return $in_use{$node}{ $target->{nqn} } }
     sub await_size(@) { }
+    sub add_missing_paths() { }
 }
 
 use PVE::Storage::Custom::WeirPlugin;
@@ -181,6 +182,15 @@ subtest "one clone's end leaves a template's disk to another" => sub {
     }
 };
 
+subtest "a template's disk that a task has claimed outlasts another's activation and a deletion" => sub {
+    my $base = $plugin->create_base('weir', $scfg, allocate(455));
+    my ($export) = map { activate($base, $_) } qw(pve1 pve2);
+    local $is_claimed = 1;
+    is(activate($base, 'pve1'), $export);
+    like(refusal(sub { $plugin->free_image('weir', $scfg, $base) }), qr/in use on this node/);
+    ok($connected{pve1}{"lab.$base"});
+};
+
 subtest 'a gateway that comes or goes during an activation costs no path' => sub {
     my ($disk, $call, @lists) = (allocate(460), \&PVE::Storage::Custom::Weir::Api::call, [], [qw(g1 stopped)], ['g1']);
     no warnings 'redefine';
@@ -240,6 +250,16 @@ subtest 'a request that arrives late harms nothing that was made since' => sub {
     $late->();
     like(refusal(sub { $plugin->volume_snapshot($scfg, 'weir', $disk, 'nightly') }), qr/already/, "a snapshot's deletion");
 
+    $late = late_copies_of(sub { $plugin->volume_snapshot($scfg, 'weir', $disk, 'brief') });
+    $plugin->volume_snapshot_delete($scfg, 'weir', $disk, 'brief');
+    $late->();
+    is(refusal(sub { $plugin->volume_snapshot($scfg, 'weir', $disk, 'brief') }), 'no refusal', 'a snapshot');
+
+    $late = late_copies_of(sub { $plugin->volume_resize($scfg, 'weir', $disk, 128 * MIB) });
+    $plugin->volume_snapshot_rollback($scfg, 'weir', $disk, 'nightly');
+    $late->();
+    is(scalar($plugin->volume_size_info($scfg, 'weir', $disk)), 64 * MIB, 'a growth');
+
     my @late = (
         late_copies_of(sub { $plugin->volume_snapshot_rollback($scfg, 'weir', $disk, 'nightly') }, qr/rollback/),
         late_copies_of(sub { $plugin->create_base('weir', $scfg, $disk) }, qr/rename/),
@@ -269,6 +289,20 @@ subtest 'a rollback that would be refused is refused before any disk is touched'
     is($check->(), 'no refusal', 'the VM itself is stopped later');
     $end->();
     ok(works($export, 'write 0 4k'));
+};
+
+subtest 'a rollback that has passed its check is not refused for a gateway that was missing then' => sub {
+    my ($own, $read) = map { allocate(650) } 1, 2;
+    $plugin->volume_snapshot($scfg, 'weir', $_, 'fresh') for $own, $read;
+    my @ends = (hold(activate($own, 'pve1')), hold("lab.$read"));
+    kill(STOP => $gateway_pid);
+    my $check = sub($disk) { refusal(sub { $plugin->volume_rollback_is_possible($scfg, 'weir', $disk, 'fresh', []) }) };
+    is($check->($own), 'no refusal');
+    is(refusal(sub { $plugin->volume_snapshot_rollback($scfg, 'weir', $own, 'fresh') }), 'no refusal');
+    like($check->($read), qr/gateway g0/, 'a reader may be waiting for it');
+    kill(CONT => $gateway_pid);
+    $_->() for reverse(@ends);
+    sleep(1) until works("lab.$read", 'read 0 4k');
 };
 
 subtest 'a refused deletion leaves a guest its disk' => sub {

@@ -136,6 +136,8 @@ sub on_add_hook($class, $storeid, $scfg, @) {
 
 # A disk and its clones stay in one cell, so the storage is as full as its fullest cell.
 sub status($class, $storeid, $scfg, @) {
+    # This is the only call that Proxmox makes regularly.
+    PVE::Storage::Custom::Weir::Host::add_missing_paths();
     my $policies = client($scfg, STATUS_SECONDS)->call(GET => 'capacity')->{tightest}
         // die "Weir's API is older than this plugin: upgrade its servers\n";
     my ($room) = grep { $_->{copies} == ($scfg->{'weir-copies'} // 3) } @$policies;
@@ -206,16 +208,15 @@ sub volume_snapshot($class, $scfg, $storeid, $volname, $snapname, @) {
 }
 
 sub volume_snapshot_delete($class, $scfg, $storeid, $volname, $snapname, @) {
-    VOLUME->delete_snapshot(client($scfg), name_of($scfg, $volname), snapshot_of($snapname));
+    my $volume = find($scfg, $volname) // return undef;
+    $volume->delete_snapshot(snapshot_of($snapname));
     return undef;
 }
 
 # Proxmox asks this of all of a VM's disks before it rolls one back. It stops the VM only afterwards.
 sub volume_rollback_is_possible($class, $scfg, $storeid, $volname, $snapname, @) {
     die "'$volname' has no snapshot '$snapname'\n" if !has_snapshot($scfg, $volname, $snapname);
-    attachments($scfg)->end_others(get($scfg, $volname));
-    my $clients = client($scfg)->call(GET => 'volumes/' . name_of($scfg, $volname) . '/clients')->{clients};
-    die "'$volname' is in use by $_->{client}\n" for grep { !$_->{is_attached} } @$clients;
+    attachments($scfg)->prepare_change(get($scfg, $volname));
     return 1;
 }
 

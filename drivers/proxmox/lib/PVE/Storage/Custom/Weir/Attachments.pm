@@ -61,11 +61,17 @@ my sub is_in_use($attachment) {
     return $attachment && $attachment->{nvme} && PVE::Storage::Custom::Weir::Host::is_in_use($attachment->{nvme});
 }
 
+# Whether a program on this node has the disk open, or a task has claimed it and may yet open it.
+my sub is_needed($self, $volume) {
+    return PVE::Storage::Custom::Weir::Host::is_claimed($volume->{name}) || is_in_use(own_of($self, $volume));
+}
+
+# Only this node uses its attachment, so Weir is not asked whether that has a client. It could not say while a gateway is away.
 # Even if the node has no attachment, this calls off a request for one that was given up.
-my sub end_own($self, $volume, $query = '') {
+my sub end_own($self, $volume) {
     my $own = own_of($self, $volume);
     PVE::Storage::Custom::Weir::Host::disconnect($volume->{name}, $own && $own->{nvme});
-    return $volume->change(DELETE => "/attachments/$self->{node}$query");
+    return $volume->change(DELETE => "/attachments/$self->{node}");
 }
 
 my sub attach($self, $volume, $tries) {
@@ -84,7 +90,7 @@ sub activate($self, $name, $is_shared) {
     my ($first_revision, $tries) = ($volume->{attachments_revision}, 0);
     my $own = $volume->settle(sub {
         my $own = own_of($self, $volume) or return attach($self, $volume, ++$tries);
-        if ($own != $volume->{attachments}[-1] && !is_in_use($own)) {
+        if ($own != $volume->{attachments}[-1] && !is_needed($self, $volume)) {
             # A write through a later attachment would end this one, as when a guest migrates back to a node that crashed.
             end_own($self, $volume);
         } elsif ($volume->{attachments_revision} == $first_revision) {
@@ -110,7 +116,7 @@ sub deactivate($self, $name) {
     PVE::Storage::Custom::Weir::Host::drop_claim($name);
     return if PVE::Storage::Custom::Weir::Host::is_claimed($name);
     my $volume = find($self, $name) or return PVE::Storage::Custom::Weir::Host::disconnect($name, undef);
-    $volume->settle(sub { is_in_use(own_of($self, $volume)) || end_own($self, $volume) });
+    $volume->settle(sub { is_needed($self, $volume) || end_own($self, $volume) });
 }
 
 # A gateway that has stopped in order, or has just started, knows nothing of the hosts that are waiting for it.
@@ -134,20 +140,27 @@ my sub has_no_others($self, $volume) {
     return 0;
 }
 
-# Fails if another node uses the volume.
-sub end_others($self, $volume) {
+# Fails if `change_detached` would, once this node's guest has stopped.
+sub prepare_change($self, $volume) {
     $volume->settle(sub { has_no_others($self, $volume) });
+    my $heard = $self->{api}->call(GET => "volumes/$volume->{name}/clients");
+    die "'$volume->{name}' is in use by $_->{client}\n" for grep { !$_->{is_attached} } $heard->{clients}->@*;
+    # The end of an attachment gives up whoever waits for one of its gateways.
+    my %is_own = map { $_ => 1 } (own_of($self, $volume) // { gateways => [] })->{gateways}->@*;
+    die "'$volume->{name}' may be in use at the gateway $_, which does not answer\n"
+        for grep { !$is_own{$_} } $heard->{silent_gateways}->@*;
 }
 
 # Ends all attachments, and then makes a change that needs that. It fails if any node uses the volume.
 sub change_detached($self, $volume, @change) {
     my $turn = PVE::Storage::Custom::Weir::Host::take_turn($volume->{name});
+    PVE::Storage::Custom::Weir::Host::drop_claim($volume->{name});
     $volume->settle(sub {
         my $own = own_of($self, $volume);
-        die "'$volume->{name}' is in use on this node\n" if is_in_use($own);
+        die "'$volume->{name}' is in use on this node\n" if is_needed($self, $volume);
         has_no_others($self, $volume) or return undef;
         if ($own) {
-            end_own($self, $volume, '?if_unused=true');
+            end_own($self, $volume);
             return undef;
         }
         PVE::Storage::Custom::Weir::Host::disconnect($volume->{name}, undef);

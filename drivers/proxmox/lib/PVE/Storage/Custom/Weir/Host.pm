@@ -5,7 +5,9 @@ package PVE::Storage::Custom::Weir::Host;
 use v5.36;
 
 use Fcntl qw(:flock O_WRONLY);
-use Time::HiRes qw(sleep);
+use IO::Socket::IP;
+use List::Util qw(shuffle);
+use Time::HiRes qw(clock_gettime sleep CLOCK_MONOTONIC);
 
 use constant {
     # Proxmox asks for a volume's path before it is activated, and the kernel's names are not known by then.
@@ -13,10 +15,13 @@ use constant {
     # The kernel gives a disk's name to the next one, so those links lead to udev's, which go with the disk.
     BY_ID => '/dev/disk/by-id',
     LOCKS => '/run/weir-proxmox',
+    PROGRAMS => '/usr/sbin:/usr/bin',
     WAIT_SECONDS => 10,
     POLL_SECONDS => 0.05,
     PROBE_LOOKS => 10,
     PROBE_PAUSE_SECONDS => 0.2,
+    # Every storage of a node waits while missing paths are tried.
+    ADD_PATHS_SECONDS => 1,
     SECTOR_BYTES => 512,
 };
 
@@ -153,20 +158,43 @@ my sub unlink_gone_disks() {
     }
 }
 
-# Connects to every portal that has no controller yet. One is enough.
-sub connect_to($name, $target) {
+# Connects to every portal that has no controller yet and `$is_worth_trying`. The kernel retries only a path that has once worked,
+# so the others are noted in a file, and returned.
+my sub add_paths($name, $target, $is_worth_trying) {
     my ($nqn) = $target->{nqn} =~ /^([\w.:-]+)\z/a or die "Weir has named an unusable subsystem\n";
-    local $ENV{PATH} = '/usr/sbin:/usr/bin';
-    system('modprobe', 'nvme-tcp') if !-d '/sys/module/nvme_tcp';
-    unlink_gone_disks();
+    local $ENV{PATH} = PROGRAMS;
+    my @missing;
     for my $portal ($target->{portals}->@*) {
         my ($address, $port) = $portal =~ /^\[?(\w[\w.:-]*|::[\w:]*)\]?:(\d+)\z/a or die "'$portal' is not a portal\n";
         next if grep { read_line("$_/address") =~ /^traddr=\Q$address\E,trsvcid=$port\b/ } controllers($target);
         # However long Weir is away, the guest waits and gets no error.
-        my @options = ('--ctrl-loss-tmo=-1', '--reconnect-delay=1');
-        system('nvme', 'connect', '--transport=tcp', "--traddr=$address", "--trsvcid=$port", "--nqn=$nqn", @options) == 0
-            or warn "'$name' has no path through $portal\n";
+        my @options = ("--traddr=$address", "--trsvcid=$port", "--nqn=$nqn", '--ctrl-loss-tmo=-1', '--reconnect-delay=1');
+        push @missing, $portal if !$is_worth_trying->($address, $port) || system('nvme', 'connect', '--transport=tcp', @options);
     }
+    @missing ? set_link(LOCKS . "/missing-$name", "$nqn @missing") : unlink(LOCKS . "/missing-$name");
+    return @missing;
+}
+
+sub add_missing_paths() {
+    my ($deadline, %listens) = clock_gettime(CLOCK_MONOTONIC) + ADD_PATHS_SECONDS;
+    # The kernel would wait for minutes for a machine that does not answer.
+    my $listens = sub($address, $port) {
+        $listens{"$address $port"} //= !!IO::Socket::IP->new(PeerHost => $address, PeerPort => $port, Timeout => ADD_PATHS_SECONDS);
+    };
+    for my $name (shuffle(map { s/^missing-//r } entries(LOCKS, qr/missing-[\w.-]+/))) {
+        last if clock_gettime(CLOCK_MONOTONIC) >= $deadline;
+        my $turn = locked("turn-$name", LOCK_EX | LOCK_NB) or next;
+        my ($nqn, @portals) = split(' ', readlink(LOCKS . "/missing-$name") // next);
+        add_paths($name, { nqn => $nqn, portals => controllers({ nqn => $nqn }) ? \@portals : [] }, $listens);
+    }
+}
+
+# One path is enough.
+sub connect_to($name, $target) {
+    local $ENV{PATH} = PROGRAMS;
+    system('modprobe', 'nvme-tcp') if !-d '/sys/module/nvme_tcp';
+    unlink_gone_disks();
+    warn "'$name' has no path through $_ yet\n" for add_paths($name, $target, sub(@) { 1 });
     die "cannot connect to '$name' at any of @{$target->{portals}}\n" if !controllers($target);
     wait_for("the disk of '$name'", sub { link_disk($name, $target) });
     # This disk may have the name of one that has gone meanwhile.
@@ -183,7 +211,7 @@ my sub leftover_of($name) {
 
 sub disconnect($name, $target) {
     $target //= leftover_of($name);
-    unlink(path_of($name), map { udev_link_of($_) } linked_target($name) // ());
+    unlink(LOCKS . "/missing-$name", path_of($name), map { udev_link_of($_) } linked_target($name) // ());
     for my $controller ($target ? controllers($target) : ()) {
         write_line("$controller/delete_controller", '1') || !-d $controller or die "cannot disconnect '$name': $!\n";
     }

@@ -57,11 +57,11 @@ sub call_off_requests($self) {
 }
 
 sub grow($self, $bytes) {
-    once_unused($self, PUT => '/size?id=' . untainted($self->{lasting_id}), { size_bytes => 0 + $bytes });
+    $self->settle(sub { $self->change(PUT => '/size', { size_bytes => 0 + $bytes }) });
 }
 
 sub take_snapshot($self, $name) {
-    once_unused($self, PUT => "/snapshots/$name?id=" . untainted($self->{lasting_id}), undef);
+    $self->settle(sub { $self->change(PUT => "/snapshots/$name") });
 }
 
 # Returns undef if there is no such snapshot.
@@ -69,9 +69,10 @@ sub find_snapshot($class, $api, $volume, $name) {
     return $api->call(GET => "volumes/$volume/snapshots/$name", undef, unless => [qw(no_such_volume no_such_snapshot)]);
 }
 
-sub delete_snapshot($class, $api, $volume, $name) {
-    my $snapshot = $class->find_snapshot($api, $volume, $name) or return;
-    once_unused({ api => $api, name => $volume }, DELETE => "/snapshots/$name?id=" . untainted($snapshot->{id}), undef);
+sub delete_snapshot($self, $name) {
+    $self->settle(sub { $self->call_off_requests() });
+    my $snapshot = $self->find_snapshot($self->@{qw(api name)}, $name) or return;
+    once_unused($self, DELETE => "/snapshots/$name?id=" . untainted($snapshot->{id}), undef);
 }
 
 1;
