@@ -12,6 +12,9 @@ What a detach has kept, or a failed attach may have left, is looked at again wit
 **Options that were rejected.** A lock in the driver does not cover the records, which change outside it. An attachment for each guest would give a host two subsystems with one namespace UUID, and Cinder does not say which record a call is for.
 Ending a kept attachment even if it has a client would take the disk of a guest whose state has been reset.
 
-**What remains.** After two detaches at once the host keeps its right to write until the next report, by default a minute. It keeps it for longer if it stays connected, if another guest's reservation stays, or if the service restarts.
+**A second fix.** The host kept its right to write until the next report, by default a minute, and for good if it stayed connected. A detach that keeps the attachment now watches the records for 25 s, first after 50 ms. If the service has seen as many detaches as the host had records, it ends the attachment even if that has a client.
 
-**Tests.** `test_a_guest_that_arrives_at_any_point_*` and `test_what_two_detaches_leave_*` in `drivers/cinder/tests/test_races.py` cover it.
+**What remains.** The host can write from the second detach's return until the next look. No driver can close that gap: until a record is dropped, the second guest's detach has the same arguments and finds the same records as a repeat of the first one's, after which the other guest still needs the disk.
+If the detaches go to different services, or a record lasts for over 25 s, a host that stays connected keeps its attachment. A restart of the service forgets it too.
+
+**Tests.** `test_a_guest_that_arrives_at_any_point_*` and `test_what_two_detaches_leave_*` in `drivers/cinder/tests/test_races.py` cover it, with `test_a_host_that_stays_connected_*`. `test_a_host_is_fenced_before_*` shows the gap, and is expected to fail.

@@ -9,6 +9,8 @@ An independent test of the platforms found this at 4c34823a, with Cinder 29's ow
 Guards alone were not enough. If a detach is given up at all servers, the next attach finds the attachment and changes nothing, so the old revision still holds. The same goes for a retype back to what the volume still has.
 So whoever relies on what it finds first raises the revision, by detaching a key that nobody has.
 
-**Cost.** Most calls make one to three more requests. A late creation can still bring back a volume or a snapshot that Cinder has deleted. That wastes space, and harms no data, since Cinder never uses a name twice.
+An independent test of the clients and drivers at 1809a7e9 read that a detach from all hosts, once it had been held up, looked again and ended a newer attachment too. If a record has appeared since the call was sent, it now ends only the hosts that it had known.
+
+**Cost.** Most calls make one to three more requests. A late creation can still bring back a volume that Cinder has deleted, [as in Proxmox](bug-proxmox-late-requests.md), and a test that is expected to fail shows that. That wastes space, and harms no data, since Cinder never uses a name twice.
 
 **Tests.** In `drivers/cinder/tests/test_races.py`, those with `late` or `given_up` in their names hold requests back, and deliver them afterwards.

@@ -3,6 +3,8 @@
 import os
 import signal
 import subprocess
+import time
+import unittest
 from collections.abc import Callable
 from functools import partial
 
@@ -84,6 +86,35 @@ class RaceTest(DriverCase):
         shown = weir("volume", "show", volume.name)
         self.assertEqual((shown["snapshots"], shown["tenant"], shown["copies"]), (1, "third", 3))
 
+    def test_a_late_request_does_not_take_a_deleted_snapshot_again(self) -> None:
+        volume, taken = self.create(), []
+        late = copies_of_requests(lambda: taken.append(self.snapshot(volume)))
+        self.driver.delete_snapshot(taken[0])
+        deliver(late)
+        self.assertEqual(weir("volume", "show", volume.name)["snapshots"], 0)
+
+    @unittest.expectedFailure
+    def test_a_late_request_does_not_create_a_deleted_volume_again(self) -> None:
+        made = []
+        late = copies_of_requests(lambda: made.append(self.create()))
+        self.driver.delete_volume(made[0])
+        deliver(late)
+        self.assertFalse(can(made[0].name, "read 0 4k"))
+
+    def test_a_forced_detach_that_is_held_up_spares_a_guest_that_has_come_since(self) -> None:
+        volume, exports, awaited = self.create("shared"), [], {"DELETE"}
+        old = self.attach(volume, "h1")
+
+        def handle(method: str, _target: str, send: Send) -> Json:
+            if method in awaited:
+                awaited.clear()
+                exports.append(self.attach(volume, "h2", "vm2"))
+            return send()
+
+        with intercepted(handle):
+            self.driver.terminate_connection(volume, None)
+        self.assertEqual([can(it, "write 0 4k") for it in (old, *exports)], [False, True])
+
     def test_a_guest_does_not_move_onto_an_attachment_that_its_own_write_ends(self) -> None:
         for has_record in (False, True):
             with self.subTest(has_record=has_record):
@@ -139,6 +170,26 @@ class RaceTest(DriverCase):
             volume.volume_attachment.clear()
             end()
             self.assertFalse(can(export, "write 0 4k"))
+
+    def test_a_host_that_stays_connected_after_two_detaches_at_once_is_fenced_without_a_report(self) -> None:
+        """Nova then leaves the host connected, since each guest seems to share the connection with the other."""
+        volume = self.create("shared")
+        export, _ = (self.attach(volume, "h1", guest) for guest in ("vm1", "vm2"))
+        self.connect_guest(export)
+        for _nth in range(2):
+            self.driver.terminate_connection(volume, {"host": "h1"})
+        volume.volume_attachment.clear()
+        deadline = time.monotonic() + 30
+        while can(export, "write 0 4k"):
+            self.assertLess(time.monotonic(), deadline)
+
+    @unittest.expectedFailure
+    def test_a_host_is_fenced_before_the_second_of_two_detaches_at_once_returns(self) -> None:
+        volume = self.create("shared")
+        export, _ = (self.attach(volume, "h1", guest) for guest in ("vm1", "vm2"))
+        for _nth in range(2):
+            self.driver.terminate_connection(volume, {"host": "h1"})
+        self.assertFalse(can(export, "write 0 4k"))
 
     def test_an_attach_that_was_given_up_is_called_off_at_the_next_report(self) -> None:
         volume = self.create()

@@ -64,20 +64,38 @@ class Attachments:
         }
 
     def detach(
-        self, name: str, host: str | None, is_needed: Callable[[], bool] = lambda: False, if_unused: bool = False
+        self, name: str, host: str, is_needed: Callable[[], bool] = lambda: False, if_unused: bool = False
     ) -> bool:
-        """Ends that host's attachment, or without a host all, unless it is needed. Returns whether it has ended."""
+        """Ends that host's attachment unless it is needed. Returns whether it has ended."""
         with unless("no_such_volume"):
             volume = Volume(self._api, name)
 
             def step() -> bool:
                 if is_needed():
                     return False
-                volume.detach(None if host is None else plain_name(host), if_unused)
+                volume.detach(plain_name(host), if_unused)
                 return True
 
             return volume.decide(step)
         return True
+
+    def detach_all(self, name: str, sent: Sequence[Record], records: ReadRecords) -> None:
+        """Ends every attachment, except those of guests that have come since the records that were `sent`."""
+        known, old_keys = {it.id for it in sent}, {plain_name(it.host) for it in sent if it.host}
+        with unless("no_such_volume"):
+            volume = Volume(self._api, name)
+            old_keys |= {it["key"] for it in volume.attachments}
+
+            def step() -> None:
+                newcomers = [it for it in records() if it.id not in known]
+                if not newcomers:
+                    volume.detach(None)
+                    return
+                for key in filter(None, old_keys - {plain_name(it.host) for it in newcomers if it.host}):
+                    volume.detach(key)
+                    volume.look()
+
+            volume.decide(step)
 
     def end_leftovers(self, volume: Volume) -> None:
         """Ends all attachments of a volume that Cinder takes for detached, or none. An operator's have no key."""

@@ -56,11 +56,14 @@ class Backend:
             volume.decide(volume.delete)
 
     def take_snapshot(self, name: str, snapshot: str) -> None:
-        Volume(self._api, name).take_snapshot(snapshot)
+        volume = Volume(self._api, name)
+        volume.decide(lambda: volume.take_snapshot(snapshot))
 
     def delete_snapshot(self, name: str, snapshot: str) -> None:
         with unless("no_such_volume", "no_such_snapshot"):
-            Volume(self._api, name).delete_snapshot(snapshot)
+            volume = Volume(self._api, name)
+            volume.decide(volume.call_off_earlier_requests)
+            volume.delete_snapshot(snapshot)
 
     def revert(self, name: str, snapshot: str, size_gib: int) -> None:
         """A rollback gives the volume the snapshot's size, and Cinder expects it to keep its own."""

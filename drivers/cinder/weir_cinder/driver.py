@@ -221,13 +221,15 @@ class WeirDriver(driver.VolumeDriver):
     @_translated()
     def terminate_connection(self, volume: Any, connector: Json | None, **_: Any) -> bool:
         """Returns whether another guest on that host may still use the connection. No connector means all hosts."""
+        sent, records = _records(volume.volume_attachment), partial(_present_records, volume)
         if not connector:
-            return not self._attachments.detach(volume.name, None)
+            self._attachments.detach_all(volume.name, sent, records)
+            return False
         self.validate_connector(connector)
-        host, sent, records = connector["host"], _records(volume.volume_attachment), partial(_present_records, volume)
+        host = connector["host"]
         if self._attachments.detach(volume.name, host, lambda: another_may_need(host, sent, records())):
             return False
-        self._leftovers.suspect(volume.name, host, records)
+        self._leftovers.watch_after_detach(volume.name, host, sent, records)
         return True
 
     def create_export(self, context: Any, volume: Any, connector: Json) -> None:

@@ -57,7 +57,7 @@ class Volume:
         self._api.call("PUT", "volumes", self.name, "size", body={"size_bytes": size_bytes}, query=self._same)
 
     def take_snapshot(self, snapshot: str) -> None:
-        self._api.call("PUT", "volumes", self.name, "snapshots", snapshot, query=self._same)
+        self._api.call("PUT", "volumes", self.name, "snapshots", snapshot, query=self._unchanged())
 
     def set(self, setting: str, body: Json) -> None:
         query = self._unchanged() | {"settings_revision": self.seen["settings_revision"]}
