@@ -538,6 +538,10 @@ It found **two checks that are weaker and two tests that are narrower.** Only th
 `a_forced_deletion_that_is_given_up_leaves_the_volume_to_its_clients` mended the network 50 ms before the leader let go of the deletion's last try. So the deletion succeeded if the gateway answered in that time,
 which it did once hosts took one more round trip to connect. The test now waits for that try to end. Its assertions are the same.
 
+## A first write no longer waits
+
+Three tests in `gateways::linux_hosts` need a write that waits for a controller, and used a connection's first. Now another path writes beforehand. Their assertions are the same, and one also checks that its writes did wait.
+
 ## Verdicts on the changes since 4c34823a
 
 Independent reviews read each change.

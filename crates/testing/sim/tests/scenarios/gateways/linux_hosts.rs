@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::{Either, join, join_all, select};
 use rand::Rng;
 use weir_nvme::Status;
 use weir_nvme::host::{Controller, HostError, Options};
@@ -62,6 +62,13 @@ fn under_a_cap_a_large_read_gets_its_turn_beside_a_queue_of_small_ones() {
     within(&cluster, 5 * SECOND, large).unwrap();
 }
 
+/// After this, only a controller can let the paths that are connected by now write.
+fn write_through_standby(cluster: &Cluster, uris: &[Uri]) -> Controller {
+    let standby = connect(cluster, &uris[1], Options::default());
+    cluster.wait("a write", insist(cluster, || standby.write(0, filled(9, 4 * KIB))));
+    standby
+}
+
 /// The second case has more than the session has room for.
 #[test]
 fn reads_go_on_without_controllers_however_long_writes_wait() {
@@ -69,6 +76,7 @@ fn reads_go_on_without_controllers_however_long_writes_wait() {
         let (cluster, _, uris) = attached(seed, false);
         let path = connect(&cluster, &uris[0], Options { queues: 4, ..Options::default() });
         let read = || within(&cluster, 40 * SECOND, insist(&cluster, || path.read(0, 4 * KIB))).0;
+        let _standby = write_through_standby(&cluster, &uris);
         read();
         cluster.world.run_for(10 * SECOND);
         cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).crash());
@@ -81,7 +89,8 @@ fn reads_go_on_without_controllers_however_long_writes_wait() {
                 insist(&cluster, || path.read(0, 4 * KIB)).await;
             }
         };
-        within(&cluster, 140 * SECOND, futures::future::select(reads.boxed_local(), &mut written));
+        let first = within(&cluster, 140 * SECOND, select(reads.boxed_local(), &mut written));
+        assert!(matches!(first, Either::Left(_)), "the writes did not wait");
         cluster.heal();
         within(&cluster, 60 * SECOND, written);
         assert_eq!(read(), filled(7, 4 * KIB));
@@ -94,6 +103,7 @@ fn reads_go_on_without_controllers_however_long_writes_wait() {
 fn a_waiting_write_does_not_cost_a_host_without_multipath_its_path() {
     let (cluster, _, uris) = attached(0, false);
     let path = connect(&cluster, &uris[0], Options { has_multipath: false, ..Options::default() });
+    let _standby = write_through_standby(&cluster, &uris);
     cluster.world.run_for(10 * SECOND);
     cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).crash());
     cluster.wait("a write", insist(&cluster, || path.write(0, filled(7, 4 * KIB))));
@@ -104,6 +114,7 @@ fn a_write_that_has_been_sent_back_does_not_land_on_later_ones_of_either_path() 
     for (seed, nth) in (0..8).map(|seed| (seed, seed as usize % 2)) {
         let (cluster, _, uris) = attached(seed, seed >= 4);
         let paths = [0, 1].map(|nth| connect(&cluster, &uris[nth], Options::default()));
+        let _standby = write_through_standby(&cluster, &uris);
         cluster.wait("a read", paths[0].read(0, 4 * KIB)).unwrap();
         cluster.world.run_for(10 * SECOND);
         crate::cut_off(&cluster, Gateway(0));
