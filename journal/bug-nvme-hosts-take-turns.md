@@ -19,3 +19,8 @@ To bind an attachment to its first host for good is the only complete rule, but 
 **Cost.** A change of path takes one call and one poll more, or up to 0.9 s if one of the attachment's gateways has just died. A migration whose two hosts share an attachment no longer works.
 
 **Test.** `writers::fences::a_second_nvme_host_on_an_attachment_writes_only_if_it_comes_after_the_first_has_gone`, in the simulator. Another there has the crash. The last shows what is left, and is expected to fail.
+
+## The fix refused a migration's target
+
+The script of V10 could no longer set its scene at 2acf4e48: a second hypervisor's first write, through an attachment of its own, got a reservation conflict. The rival was looked for by the volume's last writer, among the gateways of the caller's attachment.
+So a source that shared one gateway with its target counted as a second host, as it does in any small cluster. A rival must now use the same attachment. The test is `a_guest_migrates_to_another_nvme_host_that_uses_the_same_gateways`.

@@ -22,7 +22,9 @@ pub async fn find_rival_host(leader: Rc<Leader>, call: FindRivalHost) -> Answer<
         return Ok(None);
     };
     await_gateways(&leader, poll).await;
-    let mut clients = leader.decide(|state| state.end_client_poll(poll)).clients.into_iter();
+    let clients = leader.decide(|state| state.end_client_poll(poll)).clients.into_iter();
+    // The source of a migration may use the same gateways.
+    let mut clients = clients.filter(|(_, it)| it.attachment.get() == Some(&Some(call.attachment)));
     let has_written_since = leader.look(|state| {
         state
             .volumes()

@@ -352,6 +352,21 @@ fn a_second_nvme_host_on_an_attachment_writes_only_if_it_comes_after_the_first_h
 }
 
 #[test]
+fn a_guest_migrates_to_another_nvme_host_that_uses_the_same_gateways() {
+    for gateway in [0, 1] {
+        let (cluster, volume, uris) = attached(0, false);
+        let source = connect(&cluster, 0, &uris);
+        assert!(can_write(&cluster, &source));
+        let uris = attach(&cluster, &volume, &[gateway, 1 - gateway], AttachMode::Migrate);
+        let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
+        let target = unchecked(&cluster, gateway, &uris[0].nqn(), other).unwrap();
+        assert!(can_write(&cluster, &source));
+        assert!(can_write(&cluster, &target), "the target has been taken for a second host");
+        assert!(!can_write(&cluster, &source));
+    }
+}
+
+#[test]
 fn an_nvme_host_that_only_reads_keeps_no_other_from_writing() {
     let (cluster, _, uris) = attached(0, false);
     let _reader = connect(&cluster, 0, &uris);
