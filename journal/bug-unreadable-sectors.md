@@ -30,10 +30,18 @@ Each device remembers 4,096 bad sectors, and tries each of those once in a later
 ## What was rejected
 
 - Halving takes about three times as many reads that fail.
-- Not reading a remembered sector at all would need every write to clear that memory, and a race there would turn good data into zeros.
 - Teaching each reader about `DiskFailed` would have left the same rule in five places, and readers of older releases without it.
 - At first a gateway's probe became the watchdog's, which is queued and never merged. It now takes a client's path again, as it did before. With the queued one,
   `a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it` had eight misses at seed 28. That was not traced, and may be an older weakness that depends on timing.
+
+## A sector that fails slowly
+
+An independent test saw one that took 7 s to fail delay a repair by two minutes. In the simulator, one that took 31 s stopped it for as long as was tried. A job waits 30 s for a read and then asks again,
+and each of those reads searched for the sector anew, in turn with all the earlier ones. Even a known sector was tried once in every read.
+
+Now only one search runs for a range, and background reads wait for it. A known sector that has taken over a second to fail is not tried for ten minutes, unless it is written or its device fails.
+The test is `an_extent_is_salvaged_although_its_bad_sector_takes_longer_to_fail_than_a_job_waits`. The first search still takes about seven failures.
+The first attempt let the search outlive its caller. It changed nothing, since a node had never given those reads up.
 
 ## Among the random faults
 

@@ -2,13 +2,17 @@
 //!
 //! A sector is bad if it keeps failing while the device answers other reads in between.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use weir_host::Instant;
 use weir_host::device::covering;
+use weir_wire::node::Class;
 
+use crate::health::Health;
 use crate::{Device, Priority};
 
 const ATTEMPTS: u32 = 8;
@@ -17,6 +21,35 @@ const LONG_ENOUGH: Duration = Duration::from_secs(5);
 /// A range that fails is cut into this many. Halving would take more reads that fail, and each of those may take seconds.
 const PARTS: u64 = 16;
 const MAX_REMEMBERED: usize = 4096;
+/// A sector that takes this long to fail is left alone for a while. Otherwise every read of it might outlast its caller.
+const SLOW_FAILURE: Duration = Duration::from_secs(1);
+const SPARED_FOR: Duration = Duration::from_secs(600);
+
+/// The offsets of the sectors that were bad when they were last read. They need not be searched for again.
+#[derive(Default)]
+pub struct BadSectors(BTreeMap<u64, BadSector>);
+
+#[derive(Clone, Copy, Default)]
+struct BadSector {
+    writes: u64,
+    spared_until: Instant,
+}
+
+impl BadSectors {
+    /// Call this when a write has ended, or the disk may have become another.
+    pub fn note_change(&mut self, range: Range<u64>) {
+        for (_, sector) in self.0.range_mut(range) {
+            *sector = BadSector { writes: sector.writes + 1, spared_until: Instant::default() };
+        }
+    }
+
+    fn remember(&mut self, offset: u64) -> &mut BadSector {
+        if self.0.len() >= MAX_REMEMBERED && !self.0.contains_key(&offset) {
+            self.0.pop_first();
+        }
+        self.0.entry(offset).or_default()
+    }
+}
 
 /// What a read does when it has met a bad sector.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +67,16 @@ pub struct Readable {
     pub bad: Vec<Range<u64>>,
 }
 
+/// Callers that have timed out ask again. If each then searched too, they could slow one another so that none finishes.
+struct Search<'a>(&'a Health, Range<u64>);
+
+impl Drop for Search<'_> {
+    fn drop(&mut self) {
+        self.0.searches.borrow_mut().retain(|range| *range != self.1);
+        self.0.changed.raise();
+    }
+}
+
 impl Device {
     /// Like [`Device::read`], but an error means that the whole device does not answer, and says nothing about the range.
     pub async fn read_around_bad_sectors(
@@ -44,6 +87,9 @@ impl Device {
         at_bad_sector: AtBadSector,
     ) -> io::Result<Readable> {
         let (who, wanted) = (who.into(), self.range(offset, bytes as u64)?);
+        if who.class != Class::Client {
+            self.searched(&wanted).await;
+        }
         if !self.has_been_bad(&wanted)
             && let Some(bytes) = self.attempt(who, &wanted).await?
         {
@@ -52,12 +98,22 @@ impl Device {
         Box::pin(self.read_in_parts(who, wanted, at_bad_sector)).await
     }
 
+    async fn searched(&self, range: &Range<u64>) {
+        let health = &self.dispatcher().health;
+        let is_apart = |other: &Range<u64>| other.end <= range.start || range.end <= other.start;
+        health.changed.until(|| health.searches.borrow().iter().all(is_apart)).await;
+    }
+
     async fn read_in_parts(
         &self,
         who: Priority,
         wanted: Range<u64>,
         at_bad_sector: AtBadSector,
     ) -> io::Result<Readable> {
+        self.searched(&wanted).await;
+        let health = &self.dispatcher().health;
+        health.searches.borrow_mut().push(wanted.clone());
+        let _search = Search(health, wanted.clone());
         let within = |offset: u64| (offset - wanted.start) as usize;
         let mut found = Readable { bytes: BytesMut::zeroed(within(wanted.end)), bad: Vec::new() };
         let mut unread = Vec::from_iter(self.parts_of(&wanted).rev());
@@ -80,14 +136,18 @@ impl Device {
         Ok(found)
     }
 
-    /// Returns None if the sector is bad. One that has been bad before is still tried once, since a write may have mended it.
+    /// Returns None if the sector is bad. One that has been bad before is still tried once, unless that was slow just now.
     async fn read_sector(&self, who: Priority, part: &Range<u64>) -> io::Result<Option<BytesMut>> {
         let (host, known) = (&self.dispatcher().host, &self.dispatcher().health.bad_sectors);
         let (sector, mut failing_for) = (self.sectors_of(part).start, Duration::ZERO);
+        let before = known.borrow().0.get(&sector).copied();
+        if before.is_some_and(|it| host.now() < it.spared_until) {
+            return self.probe(who.class).await.map(|()| None);
+        }
         for attempts in 1..=ATTEMPTS {
             let began = host.now();
             if let Some(bytes) = self.attempt(who, part).await? {
-                known.borrow_mut().remove(&sector);
+                known.borrow_mut().0.remove(&sector);
                 return Ok(Some(bytes));
             }
             failing_for += host.now() - began;
@@ -97,10 +157,11 @@ impl Device {
             }
         }
         let mut known = known.borrow_mut();
-        if known.len() >= MAX_REMEMBERED {
-            known.pop_first();
+        let sector = known.remember(sector);
+        // A write during the attempt may have mended it, and only a sector that was known counts those.
+        if failing_for >= SLOW_FAILURE && before.is_some_and(|it| it.writes == sector.writes) {
+            sector.spared_until = host.now() + SPARED_FOR;
         }
-        known.insert(sector);
         Ok(None)
     }
 
@@ -114,9 +175,9 @@ impl Device {
         }
     }
 
-    fn has_been_bad(&self, range: &Range<u64>) -> bool {
+    pub(crate) fn has_been_bad(&self, range: &Range<u64>) -> bool {
         let known = self.dispatcher().health.bad_sectors.borrow();
-        !range.is_empty() && known.range(self.sectors_of(range)).next().is_some()
+        !range.is_empty() && known.0.range(self.sectors_of(range)).next().is_some()
     }
 
     fn sectors_of(&self, range: &Range<u64>) -> Range<u64> {

@@ -150,6 +150,7 @@ impl Device {
             && (1..=MAX_DIRECT_WRITE_BYTES).contains(&bytes)
             && !self.must_wait()
             && !self.is_label_due()
+            && !self.has_been_bad(&(offset..offset + bytes))
         {
             self.pages(offset, bytes)?;
             let start =

@@ -1,13 +1,13 @@
 //! Tracks whether a device has failed, and counts its errors.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
 use weir_host::Signal;
 
 use crate::ErrorCounts;
+use crate::bad_sectors::BadSectors;
 use crate::label_guard::LabelGuard;
 
 #[derive(Default)]
@@ -18,8 +18,9 @@ pub struct Health {
     failure: RefCell<Option<String>>,
     /// The bytes of the write that has made the device fail, if one has.
     pub failed_write: RefCell<Option<Range<u64>>>,
-    /// The offsets of sectors that were bad when they were last read. They need not be searched for again.
-    pub bad_sectors: RefCell<BTreeSet<u64>>,
+    pub bad_sectors: RefCell<BadSectors>,
+    /// The ranges that are being searched for bad sectors. They do not overlap.
+    pub searches: RefCell<Vec<Range<u64>>>,
     /// Which of the pages that probes read has last answered.
     pub answering_probe: Cell<u64>,
     pub label_guard: LabelGuard,
@@ -50,6 +51,7 @@ impl Health {
     pub fn clear_failure(&self) {
         self.failure.take();
         self.failed_write.take();
+        self.bad_sectors.borrow_mut().note_change(0..u64::MAX);
         self.retries.update(|count| count + 1);
         self.changed.raise();
     }

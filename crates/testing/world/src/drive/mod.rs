@@ -7,6 +7,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_host::device::Devices;
 
@@ -32,6 +33,7 @@ struct State {
     faults: Cell<DiskFaults>,
     presence: Cell<Presence>,
     reads: Cell<Reads>,
+    bad_sector_time: Cell<Duration>,
     unwritable: RefCell<Range<u64>>,
     /// The file that it is mounted over.
     beneath: OnceCell<Drive>,
@@ -164,6 +166,7 @@ impl Drive {
             contents: RefCell::default(),
             faults: Cell::default(),
             reads: Cell::default(),
+            bad_sector_time: Cell::default(),
             unwritable: RefCell::default(),
             beneath: OnceCell::new(),
             presence: Cell::new(Presence::Working),
@@ -288,6 +291,11 @@ impl Drive {
     /// Every read that touches these bytes fails from now on.
     pub fn spoil_sectors(&self, bytes: Range<u64>) {
         self.contents().borrow_mut().spoil(bytes, false);
+    }
+
+    /// From now on, a read that touches a bad sector takes this much longer to fail.
+    pub fn linger_on_bad_sectors(&self, time: Duration) {
+        self.0.bad_sector_time.set(time);
     }
 
     /// Replaces each bad sector with a blank one, as a drive's own repair does.

@@ -59,11 +59,20 @@ impl Handle {
         is_read: bool,
         act: impl FnOnce(&Self) -> io::Result<T> + 'static,
     ) -> Completion<T> {
+        self.slow_request(Duration::ZERO, is_read, act)
+    }
+
+    fn slow_request<T: 'static>(
+        &self,
+        added: Duration,
+        is_read: bool,
+        act: impl FnOnce(&Self) -> io::Result<T> + 'static,
+    ) -> Completion<T> {
         let (done, outcome) = oneshot::channel();
         let kernel = &self.drive.0.kernel;
         let latency = kernel.delay(kernel.conditions.borrow().disk_latency);
         self.clone().act_after(
-            latency,
+            latency + added,
             is_read,
             Box::new(move |handle| _ = done.send(handle.check().and_then(|()| act(handle)))),
         );
@@ -141,7 +150,8 @@ impl BlockDevice for Handle {
             .0
             .reads
             .update(|reads| Reads { count: reads.count + 1, bytes: reads.bytes + bytes as u64 });
-        self.request(true, move |handle| {
+        let is_bad = self.contents.borrow().has_bad_sector(offset..offset + bytes as u64);
+        self.slow_request(self.drive.0.bad_sector_time.get() * is_bad.into(), true, move |handle| {
             if handle.drive.0.kernel.chance(handle.drive.0.faults.get().read_failure_rate)
                 || handle.contents.borrow().has_bad_sector(offset..offset + bytes as u64)
             {

@@ -22,6 +22,18 @@ fn all_but_the_slot_on_a_bad_sector_is_repaired_and_survives_the_loss_of_that_di
 }
 
 #[test]
+fn an_extent_is_salvaged_although_its_bad_sector_takes_longer_to_fail_than_a_job_waits() {
+    with_each_policy(|cluster, policy| {
+        let (disk, nodes) = (settled(cluster, policy), cluster.first_extent_nodes());
+        disk.rot_as(Rot::DeadSector, nodes[0], 0);
+        cluster.drives_of(nodes[0], "slow").iter().for_each(|drive| drive.linger_on_bad_sectors(31 * SECOND));
+        nodes[1..policy.copies().into()].iter().for_each(|&node| cluster.process(Node(node)).crash());
+        cluster.world.run_for(300 * SECOND);
+        until_whole(cluster);
+    });
+}
+
+#[test]
 fn a_bad_sector_that_a_client_meets_is_repaired_at_once() {
     with_each_policy(|cluster, policy| {
         let (disk, nodes) = (settled(cluster, policy), cluster.first_extent_nodes());
