@@ -163,7 +163,7 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, opening: &Opening) -> R
     }
     let mut vacated = opening.flags.vacated(&disk_set.membership.members, &disk_set.disks, &withdrawn);
     disk_set.update_members(host, unusable);
-    disk_set.rename_ousted_members();
+    disk_set.rename_ousted_members(&vacated, &withdrawn);
     for disk in &mut disk_set.disks {
         (disk.is_withdrawn, disk.vacated_path) = (withdrawn.contains(&disk.id), vacated.remove(&disk.id));
     }
@@ -298,11 +298,25 @@ impl DiskSet {
     }
 
     /// Commands know a disk by its path. So an absent member whose path has gone to another gets a name of its own.
-    fn rename_ousted_members(&mut self) {
+    fn rename_ousted_members(
+        &mut self,
+        vacated: &BTreeMap<DeviceId, String>,
+        withdrawn: &BTreeSet<DeviceId>,
+    ) {
         for member in &mut self.membership.members {
-            let is_ousted = self.disks.iter().any(|disk| disk.path == member.path && disk.is_loaded());
+            let successor = self.disks.iter().find(|disk| disk.path == member.path && disk.is_loaded());
             let is_absent = |disk: &Disk| disk.id == member.device && !disk.is_loaded();
-            let Some(place) = self.disks.iter().position(is_absent).filter(|_| is_ousted) else { continue };
+            let Some((place, successor)) = self.disks.iter().position(is_absent).zip(successor) else {
+                continue;
+            };
+            // The two may have swapped names, and nothing else would remember an added path.
+            if let Some(path) = vacated.get(&successor.id)
+                && successor.tier == self.disks[place].tier
+                && !withdrawn.contains(&member.device)
+                && self.disks.iter().all(|disk| disk.path != *path)
+            {
+                member.path.clone_from(path);
+            }
             while self.disks.iter().any(|disk| disk.path == member.path) {
                 member.path.push_str(".former");
             }

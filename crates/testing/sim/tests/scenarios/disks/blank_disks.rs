@@ -294,6 +294,25 @@ fn flagged_and_added_disks_that_swap_their_names_in_a_blackout_are_found() {
 }
 
 #[test]
+fn a_late_disk_that_has_swapped_names_with_an_added_one_is_found_after_a_restart() {
+    let cluster = Cluster::new(1, shape(4, 1));
+    cluster.add_disk(0, "slow/added", 16 << 20).unwrap();
+    cluster.world.run_for(10 * SECOND);
+    cluster.process(Node(0)).lose_power();
+    let [flagged, added] = ["slow/spindle-0", "slow/added"].map(|path| cluster.disks[0].cover(path));
+    cluster.disks[0].uncover("slow/spindle-0", added);
+    cluster.disks[0].uncover("slow/added", flagged.clone());
+    flagged.unplug();
+    for _ in 0..2 {
+        cluster.restart(Node(0));
+        cluster.world.run_for(10 * SECOND);
+    }
+    flagged.revive();
+    cluster.world.run_for(20 * SECOND);
+    assert!(is_whole(&cluster, 0));
+}
+
+#[test]
 fn a_disk_of_a_node_of_another_cell_is_not_overwritten_unasked() {
     let cluster = Cluster::new(1, Shape { cells: 2, ..shape(8, 1) });
     let taker = (1..8).find(|&node| cluster.shape.cell_of(node) != cluster.shape.cell_of(0)).unwrap();
