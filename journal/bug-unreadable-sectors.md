@@ -49,5 +49,10 @@ The first attempt let the search outlive its caller. It changed nothing, since a
 Ten waited for disks to be added, and the one that was looked at had an unreadable label. Three lost data, presumably because the sectors outlived their turn and met later faults.
 So a drive now replaces its bad sectors with blank ones when a round of faults ends. Then 37 of the first 38 seeds were clean, and those three among them.
 
-Seed 33 is not explained. Four nodes on two machines were destroyed. `weir node forget` of the first was refused for good, since it might have the last copy of lost blocks, and the store could not be validated meanwhile.
-Status asked for two of the others to be forgotten, which the simulated operator does not try first.
+Seventy seeds were later run with sectors that stay bad, and with their nodes counted as harmed for good. None lost data, which supports that presumption. Those that failed waited for a disk to be added.
+A label has sixteen copies, but one bad sector in each of its two pages made it count as unreadable. Now any good copy does. The test is `a_label_outlives_one_dead_sector_in_each_of_its_pages`.
+
+In seed 33, four nodes on two machines were destroyed. `weir node forget` of the first was refused, since it might have the last copy of lost blocks, and the store could not be validated meanwhile.
+Status asked for two of the others to be forgotten, which the simulated operator now tries too. That seed passes on a fresh build of aa3978cc, so why it had lost blocks is not known.
+
+Ordinary seeds now have bad sectors too, half of them in what has just been written. They also have disks that return empty, old or as a stranger's under a running node.

@@ -4,8 +4,6 @@
 
 ## Leads
 
-- Seed 33 of `weir-sim sweep --bad-sectors` at aa3978cc has `node forget` refused for good. With sectors that stayed bad between rounds, 13 of 69 seeds failed, three with read errors. Those probably exceeded the tolerance, but nobody has shown it.
-- One sector that took 7 s to fail delayed a repair by two minutes, in one run.
 - `a_quiet_volume_does_not_wait_for_a_slow_store_when_a_flood_drives_it_off_its_nodes` saw one write of 107 ms, where 100 are allowed, on one intermediate build. It passed on later ones unchanged, so it depends on the schedule.
 
 ## An attempt that failed

@@ -164,3 +164,15 @@ fn a_disk_that_is_exchanged_without_an_error_is_not_written_to() {
         assert!(state_of(&rig, path).is_lost());
     }
 }
+
+#[test]
+fn a_label_outlives_one_dead_sector_in_each_of_its_pages() {
+    let mut rig = Rig::small(1);
+    (0..9).for_each(|piece| rig.put(piece, 10).unwrap());
+    [0, 4096].into_iter().for_each(|at| rig.drives(SPINDLE)[0].rot(at, Rot::DeadSector));
+    for _ in 0..2 {
+        rig.world.run_for(12 * SECOND);
+        assert_eq!((state_of(&rig, SPINDLE), whole_pieces(&rig).len()), (DiskState::Active, 9));
+        rig.restart();
+    }
+}

@@ -2,15 +2,16 @@
 
 use std::io;
 
+use bytes::BytesMut;
 use weir_core::DiskId;
 use weir_core::compat::{ClusterVersion, UnknownFormat};
 use weir_core::size::Size;
-use weir_device::{Device, Tier};
+use weir_device::{AtBadSector, Device, Tier};
 use weir_host::Host;
 use weir_wire::disk::OF_ANOTHER_NODE;
 use weir_wire::node::Class;
 
-use super::load::read_with_retries;
+use super::load::check_has_whole_page;
 use crate::format::{DeviceId, FlashGeometry, LABEL_BYTES, Label, LabelError, SpindleGeometry};
 use crate::store::disk::{Condition, Disk};
 
@@ -147,7 +148,7 @@ impl Identity {
 pub async fn identify(device: &Device) -> Identity {
     let (path, size_bytes) = (device.config().path.clone(), device.size_bytes());
     let identify = async {
-        match Label::decode(&read_with_retries(device, 0, LABEL_BYTES.min(size_bytes as usize)).await?) {
+        match Label::decode(&read_label_pages(device).await?) {
             Ok(label) => return Ok(Identity::Labelled(label)),
             Err(LabelError::OtherFormat(format)) => {
                 return Ok(Identity::Foreign(DiskError::OtherFormat { path, format }));
@@ -172,9 +173,19 @@ pub async fn identify(device: &Device) -> Identity {
     identify.await.unwrap_or_else(|error| Identity::Unreadable(DiskError::io(device, &error)))
 }
 
+/// One good sector is enough to show a label. That there is none takes a whole page.
+async fn read_label_pages(device: &Device) -> io::Result<BytesMut> {
+    let bytes = LABEL_BYTES.min(device.size_bytes() as usize);
+    let found = device.read_around_bad_sectors(Class::Client, 0, bytes, AtBadSector::GoOn).await?;
+    if Label::decode(&found.bytes).is_err() {
+        check_has_whole_page(&found, 0)?;
+    }
+    Ok(found.bytes)
+}
+
 /// Reads only the label of a device.
 pub async fn read_label(device: &Device) -> Result<Option<Label>, DiskError> {
-    let bytes = read_with_retries(device, 0, LABEL_BYTES.min(device.size_bytes() as usize)).await;
+    let bytes = read_label_pages(device).await;
     Ok(Label::decode(&bytes.map_err(|error| DiskError::io(device, &error))?).ok())
 }
 

@@ -26,11 +26,15 @@ pub async fn read_with_retries(device: &Device, offset: u64, bytes: usize) -> io
 /// This is [`read_with_retries`] for a caller to whom zeros would mean that nothing was written.
 pub async fn read_what_is_left(device: &Device, offset: u64, bytes: usize) -> io::Result<Readable> {
     let found = device.read_around_bad_sectors(Class::Client, offset, bytes, AtBadSector::GoOn).await?;
+    check_has_whole_page(&found, offset).map(|()| found)
+}
+
+pub fn check_has_whole_page(found: &Readable, offset: u64) -> io::Result<()> {
     let bad_pages = found.bad.chunk_by(|one, next| one.start / PAGE == next.start / PAGE).count();
-    if bad_pages * PAGE_BYTES >= bytes.max(2 * PAGE_BYTES) {
+    if bad_pages * PAGE_BYTES >= found.bytes.len().max(2 * PAGE_BYTES) {
         return Err(io::Error::other(format!("{bad_pages} pages from byte {offset} on cannot be read")));
     }
-    Ok(found)
+    Ok(())
 }
 
 pub async fn read_table(device: &Device, frames: Frames, geometry: SpindleGeometry) -> io::Result<Table> {
