@@ -142,6 +142,7 @@ impl<'a> Nemesis<'a> {
         for &node in &harmed {
             // Damage to what a node reads only at its start must show now, so the node is restarted.
             self.cluster.process(Machine::Node(node)).lose_power();
+            self.cluster.drives_of(node, "").iter().for_each(returning_disks::erase_if_a_strangers);
         }
         self.cluster.heal();
         // A sector that stayed bad would harm later data too, as one more fault than is tolerated then.
@@ -184,7 +185,7 @@ impl<'a> Nemesis<'a> {
         self.cluster.heal();
         self.cluster.resume_all();
         self.harmed.iter().for_each(|&node| self.cluster.destroy(node));
-        self.harmed.iter().for_each(|&node| self.cluster.forget(node));
+        self.cluster.forget_all(self.harmed.iter().copied());
         self.with_volumes_and_snapshots(|Self { cluster, rng, .. }, volumes, snapshots| {
             let mut any_gateway = || rng.random_range(0..cluster.shape.gateways);
             volumes.iter().for_each(|volume| cluster.read_back(volume, any_gateway()));

@@ -143,7 +143,10 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         faults.extend(crowded::INTERRUPTIONS);
     }
     if twist == Some(Twist::BadSectors) {
-        faults.extend([Fault::BadSectors, Fault::ReturningDisks].repeat(faults.len() / 3 + 1));
+        faults.extend(Fault::OF_WORN_DISKS.repeat(faults.len() / 3 + 1));
+    } else {
+        let mut rng = SmallRng::seed_from_u64(!seed);
+        faults.extend(Fault::OF_WORN_DISKS.into_iter().filter(|_| rng.random_bool(fault_share)));
     }
     if twist == Some(Twist::Commands) {
         faults.extend(vec![Fault::LostStore; faults.len() + 1]);

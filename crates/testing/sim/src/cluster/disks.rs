@@ -14,6 +14,7 @@ use super::{Cluster, Machine};
 
 const REJOIN_PAUSE: Duration = Duration::from_millis(200);
 const REJOIN_ANSWERED_WITHIN: Duration = Duration::from_secs(2);
+const ADDED_WITHIN: Duration = Duration::from_secs(10);
 
 fn command(node: usize, path: &str, action: DiskAction) -> CommandDisk {
     tracing::info!("{action:?} for {path} of n{node}");
@@ -151,7 +152,12 @@ impl Cluster {
                 let action = match state {
                     DiskState::Active | DiskState::Missing => continue,
                     DiskState::Draining => DiskAction::Resume,
-                    DiskState::Failed(_) => addition_of(&path),
+                    // A node that has started without its disks since takes longer to be given up than a call waits.
+                    DiskState::Failed(_) => {
+                        let add = command(Machine::number_in(&node.name), &path, addition_of(&path));
+                        self.ask_within(ADDED_WITHIN, &add);
+                        continue;
+                    }
                 };
                 let _perhaps_away = self.command_disk(Machine::number_in(&node.name), &path, action);
             }

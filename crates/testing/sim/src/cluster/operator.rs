@@ -111,12 +111,22 @@ impl Cluster {
     /// Has the controller forget a node. It first waits until the node has been missed, since one that is up cannot be
     /// forgotten, and until all its data can be read without it.
     pub fn forget(&self, node: usize) {
-        let forget =
-            ForgetNode { name: Machine::Node(node).to_string(), even_with_last_copies: Default::default() };
+        self.forget_all([node]);
+    }
+
+    /// One may be refused until another has been forgotten.
+    pub fn forget_all(&self, nodes: impl IntoIterator<Item = usize>) {
+        let mut left = Vec::from_iter(nodes);
         self.wait_until("a node to be forgotten", || {
-            self.ask_cell(self.shape.cell_of(node), &forget)
-                .err()
-                .is_none_or(|why| why.code == ErrorCode::Unconfirmed)
+            left.retain(|&node| {
+                let forget = ForgetNode {
+                    name: Machine::Node(node).to_string(),
+                    even_with_last_copies: Default::default(),
+                };
+                self.ask_cell(self.shape.cell_of(node), &forget)
+                    .is_err_and(|why| why.code != ErrorCode::Unconfirmed)
+            });
+            left.is_empty()
         });
     }
 

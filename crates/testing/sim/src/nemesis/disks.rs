@@ -127,7 +127,8 @@ impl Nemesis<'_> {
         let images = Vec::from_iter(drives.iter().map(Drive::image));
         self.watch_absences();
         self.run_until_an_acknowledgement();
-        self.cluster.world.run_for(Duration::from_secs(self.rng.one_of([0, 1, 6])));
+        let time = Duration::from_secs(self.rng.one_of([0, 1, 6]));
+        self.advance(time);
         let (rot, count) = (self.rng.one_of([Rot::BadSector, Rot::DeadSector]), self.rng.one_of([1, 5, 30]));
         for (drive, image) in drives.iter().zip(&images) {
             (0..count).for_each(|_| drive.rot_at_random_since(image, rot));

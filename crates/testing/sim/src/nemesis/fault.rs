@@ -69,7 +69,7 @@ pub enum Fault {
     /// A disk's drain is no fault. It is cancelled, perhaps halfway.
     DiskDrain,
     FlippedBits,
-    /// Sectors give read errors, for good or until they are written. Only [`crate::run_with_bad_sectors`] deals this.
+    /// Sectors give read errors, for good or until they are written.
     BadSectors,
     /// Disks come back empty, old or as somebody else's under a running node, with or without errors in between.
     ReturningDisks,
@@ -81,6 +81,9 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// These are drawn apart from the others, so that a seed without them keeps its course.
+    pub const OF_WORN_DISKS: [Fault; 2] = [Fault::BadSectors, Fault::ReturningDisks];
+
     pub const ALL: [Fault; 43] = {
         use Fault::*;
         [

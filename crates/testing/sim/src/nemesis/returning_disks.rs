@@ -9,6 +9,9 @@ use super::{Heal, Nemesis};
 use crate::Machine;
 use crate::random_choices::RandomChoices;
 
+const IDENTITY_AT: usize = 12;
+const STRANGER: &[u8] = b"other";
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Contents {
     Empty,
@@ -38,17 +41,22 @@ impl Nemesis<'_> {
         let images = Vec::from_iter(drives.iter().map(image_for));
         self.watch_absences();
         self.run_until_an_acknowledgement();
-        cluster.world.run_for(Duration::from_secs(self.rng.one_of([0, 0, 2, 8])));
+        let age = Duration::from_secs(self.rng.one_of([0, 0, 2, 8]));
+        self.advance(age);
 
         let away_for = Duration::from_millis(self.rng.one_of([0, 300, 6000]));
         tracing::info!("'{prefix}' of n{node} is away for {away_for:?}, and returns {contents:?}");
-        drives.iter().for_each(|(_, drive)| drive.fail());
+        drives.iter().map(|(_, drive)| drive).filter(|drive| drive.is_present()).for_each(Drive::fail);
         self.burst();
-        cluster.world.run_for(away_for);
-        for ((_, drive), image) in drives.iter().zip(&images) {
+        self.advance(away_for);
+        for ((path, drive), image) in drives.iter().zip(&images).filter(|((_, drive), _)| drive.is_present())
+        {
             drive.revive_with(image);
             if contents == Contents::Foreign {
                 give_to_a_stranger(drive, self.rng.random());
+            }
+            if contents != Contents::Old {
+                self.schedule_heal(Heal::ReplaceDisk(node, path.clone()));
             }
         }
         Heal::EnsureRunning(Machine::Node(node))
@@ -56,11 +64,18 @@ impl Nemesis<'_> {
 }
 
 /// Puts the identity of a node outside the cluster into the drive's label, if it has one.
-fn give_to_a_stranger(drive: &Drive, node: u64) {
+fn give_to_a_stranger(drive: &Drive, node: [u8; 3]) {
     let mut label = drive.read(0, 508);
     if label.starts_with(b"WEIRNODE") {
-        label[12..20].copy_from_slice(&node.to_le_bytes());
+        label[IDENTITY_AT..][..8].copy_from_slice(&[STRANGER, &node].concat());
         label.extend(weir_core::checksum(&label).to_le_bytes());
         drive.overwrite(0, &label.repeat(16));
+    }
+}
+
+/// No node rejoins on a stranger's disks alone, so an operator erases them.
+pub(super) fn erase_if_a_strangers(drive: &Drive) {
+    if drive.read(IDENTITY_AT as u64, STRANGER.len()) == STRANGER {
+        drive.wipe();
     }
 }
