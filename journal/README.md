@@ -300,6 +300,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-unnamed-disks](bug-unnamed-disks.md): a node used and formatted disks that its flags did not name
 - [bug-renamed-disks](bug-renamed-disks.md): added disks stayed out of service after their names or the flags had changed
 - [bug-overwritten-last-copies](bug-overwritten-last-copies.md): `--overwrite` erased a node's own disk at a new path, and one of another cell
+- [bug-leaves-age-excerpts](bug-leaves-age-excerpts.md): a burst of leaves took the locations of hot blocks with it
 - [bug-hidden-disks-take-writes](bug-hidden-disks-take-writes.md): a node acknowledged writes to disks that it knew to be deleted or hidden
 - [bug-rejoin-ends-the-node](bug-rejoin-ends-the-node.md): `node rejoin` on used disks made the node exit
 - [bug-regrown-file](bug-regrown-file.md): a file that was added with a larger size was missing after every restart

@@ -103,7 +103,12 @@ fn shrink_maps(volumes: &[Rc<Volume>], most_bytes: u64) {
         if memory.total() <= most_bytes {
             return;
         }
-        for part in Part::ALL.into_iter().filter(|&part| memory[part] > most_bytes / Part::ALL.len() as u64) {
+        let is_too_large = |&part: &Part| {
+            // A burst of leaves takes many steps to evict, in which excerpts that fit would lose all their marks.
+            memory[part] > most_bytes / Part::ALL.len() as u64
+                && (part != Part::Excerpts || memory[part] >= memory[Part::Leaves])
+        };
+        for part in Part::ALL.into_iter().filter(is_too_large) {
             volumes.iter().for_each(|volume| volume.map.evict_for_room(part));
         }
     }
