@@ -120,7 +120,7 @@ pub struct GetSavedStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedStatus {
     pub status: Status,
-    /// Gateways may have put pieces on these nodes that status does not count yet.
+    /// Gateways may have put pieces on these nodes that status does not count yet, or they have yet to be replaced as recorders.
     pub nodes_on_credit: Vec<String>,
 }
 

@@ -140,6 +140,12 @@ impl ControllerState {
                     .any(|name| is_heard(name) && reports.is_led(self.cx.now, name))
     }
 
+    pub fn departing_recorders(&self) -> Vec<String> {
+        let Some(best) = self.best_panel() else { return Vec::new() };
+        let present = self.recording().panels().flat_map(Panel::members);
+        present.filter(|&name| best.members().all(|member| member != name)).cloned().collect()
+    }
+
     pub fn watch_recorders(&mut self) {
         let called = BTreeSet::from_iter(self.nodes_to_canvass().into_iter().cloned());
         self.nodes.recording.reports.prune(self.cx.now, |name| called.contains(name));

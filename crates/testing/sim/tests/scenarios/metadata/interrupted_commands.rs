@@ -88,3 +88,17 @@ fn a_guarded_rename_can_be_repeated() {
         cluster.wait("a repeat", rename()).unwrap();
     }
 }
+
+/// Recorders that have only just started take some seconds to change.
+#[test]
+fn a_drain_is_not_over_while_its_node_is_still_a_recorder() {
+    let cluster = Cluster::new(0, Shape::roomy(7));
+    let (volume, client) = (replicated(&cluster, 3, 8), client_of(&cluster));
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.wait("a drain", client.drain_node("n0", &|_| ())).unwrap();
+    cluster.black_out();
+    (0..3).for_each(|node| cluster.destroy(node));
+    cluster.heal();
+    assert!(cluster.try_attach(&volume, 0, 60 * SECOND).is_some(), "the cell waits for its operator");
+    cluster.read_back(&volume, 0);
+}
