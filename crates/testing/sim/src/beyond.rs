@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::{Policy, Stripe};
 
-use crate::check::damage::Damage;
+use crate::check::damage::{Cost, Damage};
 use crate::random_choices::RandomChoices;
 use crate::{Cluster, Ledger, Machine, Shape};
 
@@ -63,14 +63,17 @@ pub fn run_beyond_tolerance(seed: u64) -> usize {
         (None, _) => {}
     }
     let (live, gone) = (damage.live_nodes(), damage.cost_to(&disk, stripe));
-    let has_lost_pages = !damage.lost_pages(stripe).is_empty();
     let gone_from_snapshot = snapshot.as_ref().map(|snapshot| damage.cost_to(snapshot, stripe));
 
     settle_despite_restarts(&cluster, &live, rng);
-    let lost_of = |version: &Ledger, gone: &[u64]| {
+    let lost_of = |version: &Ledger, Cost { unmapped, without_slots }: &Cost| {
         let (lost, most) = (version.lost(), stripe.map_or(1, |stripe| stripe.parity() + 1));
-        assert!(lost.iter().all(|block| gone.contains(block)), "{lost:?} give errors, and only {gone:?} may");
-        assert!(lost.len() <= most || has_lost_pages, "{lost:?} are lost for {rotten:?}");
+        let mapped = Vec::from_iter(lost.iter().filter(|block| !unmapped.contains(block)));
+        assert!(
+            mapped.iter().all(|block| without_slots.contains(block)),
+            "{mapped:?} give errors, and only {without_slots:?} may"
+        );
+        assert!(mapped.len() <= most, "{mapped:?} are lost for {rotten:?}");
         lost
     };
     let lost = lost_of(&disk, &gone);

@@ -11,6 +11,7 @@ mod outages;
 mod returning_disks;
 mod stores;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::rc::Rc;
@@ -25,7 +26,7 @@ use weir_metastore::store::Image;
 use weir_wire::admin::{ListExtents, StartScrub, ThrottleNode};
 use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_wire::disk::DiskAction;
-use weir_world::{Drive, DrivesImage};
+use weir_world::DrivesImage;
 
 use self::disks::fill_up;
 pub use self::fault::Fault;
@@ -36,6 +37,8 @@ use crate::snapshots::SnapshotLoad;
 use crate::{Cluster, DeadLink, Machine, Snapshot, Volume};
 
 const MAX_DEAD_LINKS: usize = 3;
+/// With recorders in fewer failure domains, a cell waits for its operator after a blackout that destroys two.
+const DOMAINS_TO_LOSE_TWO_UNAIDED: usize = 6;
 
 enum Heal {
     EnsureRunning(Machine),
@@ -72,7 +75,9 @@ pub struct Nemesis<'a> {
     /// How the store has lost something, until it is known to have been recovered.
     store_loss: Option<stores::Loss>,
     absences: Option<absences::Absences>,
-    _operator: weir_host::Task,
+    /// Whether the cell is small, or faults may have left it fewer recorders. Only then does its operator dismiss any.
+    may_lack_recorders: Rc<Cell<bool>>,
+    _operator: Task,
     dead_links: Vec<DeadLink>,
     /// What will undo the faults, each with the time at which it is due.
     heals: Vec<(Duration, Heal)>,
@@ -93,6 +98,7 @@ impl<'a> Nemesis<'a> {
         let rng = cluster.world.host().rng();
         cluster.timeline.has_faults.set(!faults.is_empty());
         let (harmed, slowed, may_slow_later, old_images, heals) = Default::default();
+        let may_lack_recorders = Rc::new(Cell::new(cluster.shape.domains() < DOMAINS_TO_LOSE_TWO_UNAIDED));
         Self {
             cluster,
             volumes,
@@ -109,7 +115,8 @@ impl<'a> Nemesis<'a> {
             old_stores: Vec::new(),
             store_loss: None,
             absences: None,
-            _operator: cluster.keep_dismissing_lost_copies(),
+            _operator: cluster.keep_to_the_manual(may_lack_recorders.clone()),
+            may_lack_recorders,
             dead_links: Vec::new(),
             heals,
             long_stripes_struck: 0,
@@ -126,7 +133,6 @@ impl<'a> Nemesis<'a> {
             self.start_requests();
             if let Some(&fault) = self.faults.choose(&mut self.rng) {
                 self.inject(fault, victim);
-                self.keep_snapshots_within_the_policy();
             }
             let pause = self.rng.duration_up_to(Duration::from_secs(10));
             self.advance(pause);
@@ -166,6 +172,7 @@ impl<'a> Nemesis<'a> {
             })
         });
         self.cluster.timeline.fewest_domains.set(None);
+        self.may_lack_recorders.set(self.cluster.shape.domains() < DOMAINS_TO_LOSE_TWO_UNAIDED);
         self.judge_io_errors(&harmed);
     }
 
@@ -211,6 +218,8 @@ impl<'a> Nemesis<'a> {
         let node = self.any_node();
         self.start_requests();
         if self.cluster.drain(node) {
+            // It may still be a recorder when it is empty.
+            self.may_lack_recorders.set(true);
             self.cluster.wait_until_empty(node);
             self.cluster.destroy(node);
             self.destroy_and_read_back();
@@ -267,6 +276,7 @@ impl<'a> Nemesis<'a> {
         let (name, other) = (victim.to_string(), self.any_machine().to_string());
         self.keep_losses_apart(fault);
         tracing::info!("injecting {fault:?}");
+        self.may_lack_recorders.set(true);
         let heal = match fault {
             Fault::Crash | Fault::PowerLoss | Fault::Pause => {
                 let process = self.cluster.process(victim);
@@ -406,6 +416,7 @@ impl<'a> Nemesis<'a> {
             }
             Fault::OldStore => return self.put_in_an_old_store(),
             Fault::LostStore => return self.lose_the_store(),
+            Fault::LostStoreAndNodes => return self.lose_the_store_and_nodes(),
             Fault::DiskFull => {
                 let node = self.any_node();
                 self.some_drives(node).iter().for_each(fill_up);
@@ -464,11 +475,9 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    /// A harmed node keeps its name. With blank disks it would rightly be taken for a replacement of the other node.
     fn misname_nodes(&mut self) {
         let mut nodes = self.some_nodes();
-        let has_its_disks = |node| self.cluster.drives_of(node, "").iter().all(Drive::is_present);
-        nodes.retain(|&node| !self.harmed.contains(&node) && has_its_disks(node));
+        nodes.retain(|&node| self.is_known_by_its_disks(node));
         let are_new = nodes.len() < 2 || self.rng.random();
         if !are_new && self.rng.random() {
             self.cluster.rotate_addresses(&nodes);

@@ -150,6 +150,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     }
     if twist == Some(Twist::Commands) {
         faults.extend(vec![Fault::LostStore; faults.len() + 1]);
+        faults.extend(vec![Fault::LostStoreAndNodes; faults.len() / 12]);
     }
     let mut conditions = random_conditions(rng);
     if has_commands {

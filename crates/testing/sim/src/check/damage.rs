@@ -30,6 +30,12 @@ pub struct Damage<'a> {
     rotten: Vec<Slot>,
 }
 
+pub struct Cost {
+    /// The blocks under a lost page that the version still needs.
+    pub unmapped: Vec<u64>,
+    pub without_slots: Vec<u64>,
+}
+
 #[derive(Clone)]
 struct Slot {
     node: usize,
@@ -147,7 +153,7 @@ impl<'a> Damage<'a> {
     }
 
     /// Returns the slots of pages that have rotted, or that lay on a dead node in the row of a block that has.
-    pub fn lost_pages(&self, stripe: Option<Stripe>) -> Vec<Bytes> {
+    fn lost_pages(&self, stripe: Option<Stripe>) -> Vec<Bytes> {
         let is_lost_everywhere = |slot: &&Slot| {
             self.slots.iter().filter(|it| it.bytes == slot.bytes).all(|it| self.is_lost(it, stripe))
         };
@@ -156,7 +162,7 @@ impl<'a> Damage<'a> {
     }
 
     /// Returns the blocks of a volume or a snapshot that may give errors.
-    pub fn cost_to(&self, version: &Ledger, stripe: Option<Stripe>) -> Vec<u64> {
+    pub fn cost_to(&self, version: &Ledger, stripe: Option<Stripe>) -> Cost {
         let mut unmapped = Vec::new();
         for slot in self.lost_pages(stripe) {
             let pages = map_page::unpack(&slot).expect("the slot was intact").into_iter();
@@ -168,7 +174,11 @@ impl<'a> Damage<'a> {
             version.contents(block) != [0; BLOCK_BYTES]
                 && self.slots_with(version, block).iter().map(is_lost).min() == Some(true)
         };
-        let is_gone = |block: &u64| unmapped.iter().any(|it| it.contains(block)) || has_lost_its_slot(*block);
-        version.blocks().filter(is_gone).collect()
+        let (unmapped, mapped): (_, Vec<u64>) =
+            version.blocks().partition(|block| unmapped.iter().any(|it| it.contains(block)));
+        Cost {
+            unmapped,
+            without_slots: mapped.into_iter().filter(|&block| has_lost_its_slot(block)).collect(),
+        }
     }
 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::compat::{Added, Gate};
-use weir_wire::AdminError;
-use weir_wire::admin::CommandDisk;
+use weir_wire::admin::{CommandDisk, GetStatus};
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 use weir_wire::rejoin::RejoinNode;
+use weir_wire::{AdminError, ErrorCode};
 use weir_world::Process;
 
 use super::{Cluster, Machine};
@@ -59,10 +59,19 @@ impl Cluster {
     pub(super) fn rejoin_if_replaced(&self, node: usize, process: &Process) {
         let Some(&are_gone) = self.replaced.borrow().get(&node) else { return };
         let (host, controllers) = (self.world.host(), self.cells[self.shape.cell_of(node)].clone());
-        let (replaced, process, call) = (self.replaced.clone(), process.clone(), rejoining(node, are_gone));
+        let (replaced, process, is_wary) =
+            (self.replaced.clone(), process.clone(), self.is_operator_wary.get());
+        let call = RejoinNode { overwrite: !is_wary, ..rejoining(node, are_gone && !is_wary) };
+        let advice = format!("weir node rejoin {}`", call.name);
         self.world.host().spawn(async move {
             while process.is_alive() {
-                if let Ok(Ok(_)) = controllers.try_each(&call, REJOIN_ANSWERED_WITHIN).await
+                // Older disks rejoin by themselves, unless status says otherwise.
+                let is_advised = async || {
+                    let status = controllers.try_each(&GetStatus, REJOIN_ANSWERED_WITHIN).await;
+                    status.is_ok_and(|status| status.warnings.iter().any(|it| it.message.contains(&advice)))
+                };
+                if (!is_wary || are_gone || is_advised().await)
+                    && let Ok(Ok(_)) = controllers.try_each(&call, REJOIN_ANSWERED_WITHIN).await
                     && process.is_alive()
                 {
                     replaced.borrow_mut().remove(&node);
@@ -135,10 +144,13 @@ impl Cluster {
     pub fn adopt_blank_disks(&self) {
         let rejoin = async |node| {
             let controllers = &self.cells[self.shape.cell_of(node)];
-            while let outcome = controllers.call(&rejoining(node, false)).await
+            let mut call = RejoinNode { overwrite: !self.is_operator_wary.get(), ..rejoining(node, false) };
+            while let outcome = controllers.call(&call).await
                 && !outcome.as_ref().is_ok_and(Vec::is_empty)
             {
                 tracing::info!("n{node} has not rejoined: {outcome:?}");
+                let refusals = outcome.unwrap_or_else(|why| vec![why]);
+                call.overwrite |= refusals.iter().any(|why| why.code == ErrorCode::DiskRefused);
                 self.world.host().sleep(REJOIN_PAUSE).await;
             }
         };

@@ -47,6 +47,8 @@ pub struct Cluster {
     prefix_in_flags: Cell<&'static str>,
     /// The nodes whose disks have been replaced and that have yet to rejoin, each with whether all that it had is gone.
     replaced: Rc<RefCell<BTreeMap<usize, bool>>>,
+    /// See [`Cluster::keep_to_the_manual`].
+    is_operator_wary: Cell<bool>,
     /// What each controller keeps on its own disk.
     memories: Rc<RefCell<BTreeMap<usize, weir_core::StoreId>>>,
     /// The client of the directory, or of the only cell.
@@ -76,6 +78,7 @@ impl Cluster {
             guises: RefCell::default(),
             prefix_in_flags: Cell::default(),
             replaced: Rc::default(),
+            is_operator_wary: Cell::new(false),
             memories: Rc::default(),
             front: Rc::new(Controllers::new(&world.host(), &shape.front_addresses())),
             cells: (0..shape.cells)

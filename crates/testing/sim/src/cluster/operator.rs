@@ -1,5 +1,6 @@
 //! What an operator can ask of a cluster.
 
+use std::cell::Cell;
 use std::fmt::Write;
 use std::rc::Rc;
 use std::time::Duration;
@@ -186,6 +187,21 @@ impl Cluster {
     /// Gives `weir metadata dismiss` whenever the first cell waits for a recorder that has lost its copy, as a small one does
     /// after a blackout.
     pub fn keep_dismissing_lost_copies(&self) -> Task {
+        self.keep_dismissing(|_, _| true)
+    }
+
+    /// From now on the operator gives no command or flag that status does not advise, and never `--lose-data`.
+    pub(crate) fn keep_to_the_manual(&self, may_dismiss: Rc<Cell<bool>>) -> Task {
+        self.is_operator_wary.set(true);
+        self.keep_dismissing(move |name, advice| {
+            let blank =
+                advice.split_once("former disks of ").and_then(|(_, rest)| rest.split_once(" could tell"));
+            may_dismiss.get() && blank.is_some_and(|(names, _)| names.split([' ', ',']).any(|it| it == name))
+        })
+    }
+
+    /// `is_wanted` is given the name of a node that is waited for, and what status says about the wait.
+    fn keep_dismissing(&self, is_wanted: impl Fn(&str, &str) -> bool + 'static) -> Task {
         let (host, controllers) =
             (self.world.host(), Controllers::new(&self.world.host(), &self.shape.controller_addresses(0)));
         self.world.host().spawn_scoped(async move {
@@ -195,7 +211,8 @@ impl Cluster {
                     controllers.call(&RecoverMetadata { gate: Gate::early(), without: Vec::new() }).await;
                 let Recovery::WaitingFor(names) = recovery else { continue };
                 let status = controllers.call(&GetStatus).await;
-                for name in names.into_iter().filter(|_| status.warns(WarningCode::StoreUnvalidated)) {
+                let Some(warning) = status.warning(WarningCode::StoreUnvalidated) else { continue };
+                for name in names.into_iter().filter(|name| is_wanted(name, &warning.message)) {
                     let _perhaps_silent = controllers
                         .try_each(&DismissObjection { gate: Gate::ALWAYS, name }, 10 * TRY_TIMEOUT)
                         .await;

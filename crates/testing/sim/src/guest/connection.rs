@@ -257,7 +257,7 @@ impl Connection {
 fn failed(volume: &Volume, error: &ClientError, request: &str, registers: &Registers) -> Outcome {
     let (name, time) = (&volume.name, volume.now().time);
     let what = format!("a {request} failed: {error}, for registers {registers:?} of {name} at {time:?}");
-    volume.timeline.note_failure(error, what);
+    volume.timeline.note_failure(error, name, volume.policy.copies(), what);
     Outcome::Disconnected
 }
 

@@ -16,6 +16,6 @@ pub use lag::Lag;
 pub use multipath::MultipathClient;
 pub use orchestrator::{Orchestrator, Uri};
 pub use scenario::{Guest, requests};
-pub use timeline::Timeline;
+pub use timeline::{IoError, Timeline};
 pub use volume::{Tally, Volume};
 pub use workload::{Workload, WorkloadProfile};

@@ -7,6 +7,14 @@ use weir_nbd::{ClientError, Errno};
 
 use crate::check::history::Moment;
 
+pub struct IoError {
+    pub at: Instant,
+    /// The name of the volume or snapshot, and the fewest copies that it may have.
+    pub name: String,
+    pub copies: u8,
+    pub what: String,
+}
+
 pub struct Timeline {
     pub host: Host,
     /// While nodes that were destroyed are away, the fewest failure domains that a cell has left.
@@ -14,7 +22,7 @@ pub struct Timeline {
     /// Whether random faults have begun, after which nodes may have counted as lost.
     pub has_faults: Cell<bool>,
     /// While this is set, an I/O error is kept here with its time. Whoever has set it must show that the policy was exceeded.
-    pub io_errors: RefCell<Option<Vec<(Instant, String)>>>,
+    pub io_errors: RefCell<Option<Vec<IoError>>>,
     events: Cell<u64>,
     commands_asked: Cell<u64>,
     asked: Signal,
@@ -56,10 +64,10 @@ impl Timeline {
     }
 
     /// Panics, unless it is an I/O error that is to be judged later.
-    pub(crate) fn note_failure(&self, error: &ClientError, what: String) {
+    pub(crate) fn note_failure(&self, error: &ClientError, name: &str, copies: u8, what: String) {
         match (error, &mut *self.io_errors.borrow_mut()) {
             (ClientError::Failed { errno: Errno::Io, .. }, Some(errors)) => {
-                errors.push((self.host.now(), what))
+                errors.push(IoError { at: self.host.now(), name: name.into(), copies, what })
             }
             _ => panic!("{what}"),
         }

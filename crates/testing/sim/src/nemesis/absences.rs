@@ -1,36 +1,47 @@
 //! Counts a node that has been declared lost as a failure, for as long as other nodes have damaged disks.
 //!
-//! Together they may exceed the policy, and blocks then give errors until the node is back. No other error is excused, and
-//! every block must be read again once the faults are over.
+//! Together they may exceed a volume's policy. Its blocks may then give errors, but only while status says that this
+//! volume has lost some. Every block must be read again once the faults are over.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_host::{Instant, Task};
-use weir_wire::Controllers;
 use weir_wire::admin::GetStatus;
-use weir_wire::disk::DiskState;
-use weir_wire::status::{NodeReport, NodeState};
+use weir_wire::status::{NodeReport, NodeState, Status};
+use weir_wire::{Controllers, Subject, Warning, WarningCode};
 
-use super::{Heal, Nemesis};
+use super::Nemesis;
+use crate::Machine;
+use crate::guest::IoError;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A gateway may meet a loss before the controller has heard of it, and hears of its end a moment late.
+const NEWS_TAKE: Duration = Duration::from_secs(3);
+const LOSSES: [WarningCode; 3] =
+    [WarningCode::BlocksLost, WarningCode::BlocksMayBeLost, WarningCode::LossAwaitsAcceptance];
 
 pub(super) struct Absences {
-    /// Each lost node, with the last time at which it is known not to have been lost yet.
-    names: Rc<RefCell<BTreeMap<String, Instant>>>,
+    looks: Rc<RefCell<Vec<Look>>>,
     _watch: Task,
 }
 
+/// What one status has said. It may have held from when the look before was asked for, until the next was answered.
+struct Look {
+    from: Instant,
+    until: Instant,
+    given_up: Vec<String>,
+    losses: Vec<Warning>,
+}
+
 /// Whether the controller has stopped waiting for the node, or for one of its disks.
-fn has_been_given_up(node: &NodeReport) -> bool {
-    let is_draining = node.draining || node.disks.iter().any(|disk| disk.state == DiskState::Draining);
-    // A lost recorder is shown as suspect until it has been replaced, but its room no longer counts.
-    let is_written_off = !is_draining && node.space.values().any(|space| space.reserve_bytes == 0);
+fn has_been_given_up(node: &NodeReport, losses: &[Warning]) -> bool {
+    // A lost recorder is shown as suspect until it has been replaced.
+    let is_missed = losses.iter().any(|loss| loss.is_about(Subject::Node, &node.name));
     node.state == NodeState::Lost
-        || node.state == NodeState::Suspect && is_written_off
+        || node.state == NodeState::Suspect && is_missed
         || node.disks.iter().any(|disk| disk.state.is_lost())
 }
 
@@ -40,61 +51,49 @@ impl Nemesis<'_> {
         if self.absences.is_some() {
             return;
         }
-        let (host, names) = (self.cluster.world.host(), Rc::<RefCell<BTreeMap<_, _>>>::default());
+        let (host, looks) = (self.cluster.world.host(), Rc::<RefCell<Vec<Look>>>::default());
         let (controllers, seen) =
-            (Controllers::new(&host, &self.cluster.shape.front_addresses()), names.clone());
+            (Controllers::new(&host, &self.cluster.shape.front_addresses()), looks.clone());
         let _watch = host.clone().spawn_scoped(async move {
-            let mut last_look = Instant(0);
+            let mut from = Instant(0);
             loop {
                 let asked = host.now();
-                let lost = controllers.call(&GetStatus).await.nodes.into_iter().filter(has_been_given_up);
-                lost.for_each(|node| _ = seen.borrow_mut().entry(node.name).or_insert(last_look));
-                last_look = asked;
+                let Status { nodes, warnings: mut losses, .. } = controllers.call(&GetStatus).await;
+                losses.retain(|warning| LOSSES.contains(&warning.code));
+                let given_up =
+                    nodes.into_iter().filter(|it| has_been_given_up(it, &losses)).map(|it| it.name).collect();
+                seen.borrow_mut().last_mut().into_iter().for_each(|last| last.until = host.now());
+                seen.borrow_mut().push(Look { from, until: Instant(u64::MAX), given_up, losses });
+                from = asked;
                 host.sleep(LOOK_EVERY).await;
             }
         });
-        self.absences = Some(Absences { names, _watch });
+        self.absences = Some(Absences { looks, _watch });
         self.cluster.timeline.io_errors.replace(Some(Vec::new()));
-    }
-
-    /// A late spindle returns at once if it would be one failure too many, together with unreadable slots and the other
-    /// harm. Beyond the policy a snapshot's errors would be excused, and this way they still fail the run.
-    pub(super) fn keep_snapshots_within_the_policy(&mut self) {
-        let cluster = self.cluster;
-        let harmed = BTreeSet::from_iter(self.harmed.iter().map(|&node| cluster.shape.domain_of(node)));
-        if self.snapshots.is_none() || self.absences.is_none() || harmed.len() < self.tolerance {
-            return;
-        }
-        let is_one_too_many = |node: usize| {
-            let has = |prefix| cluster.drives_of(node, prefix).into_iter().map(|drive| drive.is_present());
-            // A node that has no disk at all is only silent, and is waited for.
-            !harmed.contains(&cluster.shape.domain_of(node))
-                && has("").any(|is_present| is_present)
-                && has("slow").any(|is_present| !is_present)
-        };
-        for (due, heal) in &mut self.heals {
-            if let Heal::LateDisks(node) = *heal
-                && is_one_too_many(node)
-            {
-                tracing::info!("the late disks of n{node} return early");
-                *due = cluster.world.elapsed();
-            }
-        }
-        self.heals.sort_by_key(|&(due, _)| std::cmp::Reverse(due));
     }
 
     /// Call this once the cluster has settled, with the nodes that had been `harmed`.
     pub(super) fn judge_io_errors(&mut self, harmed: &BTreeSet<usize>) {
-        let (shape, Some(Absences { names, .. })) = (&self.cluster.shape, self.absences.take()) else {
+        let (shape, Some(Absences { looks, .. })) = (&self.cluster.shape, self.absences.take()) else {
             return;
         };
-        let errors = self.cluster.timeline.io_errors.take();
-        let Some((time, first)) = errors.into_iter().flatten().next() else { return };
-        // A node that was lost only after the error cannot have caused it.
-        let was_lost =
-            |node: usize| names.borrow().get(&format!("n{node}")).is_some_and(|&since| since <= time);
-        let failed = (0..shape.nodes()).filter(|&node| harmed.contains(&node) || was_lost(node));
-        assert!(BTreeSet::from_iter(failed.map(|it| shape.domain_of(it))).len() > self.tolerance, "{first}");
-        tracing::info!("beyond the policy, {first}");
+        let looks = looks.take();
+        for IoError { at, name, copies, what } in self.cluster.timeline.io_errors.take().into_iter().flatten()
+        {
+            let was_lost = |node| {
+                let name = Machine::Node(node).to_string();
+                looks.iter().any(|look| look.from <= at && look.given_up.contains(&name))
+            };
+            let failed = (0..shape.nodes()).filter(|&node| harmed.contains(&node) || was_lost(node));
+            let domains = BTreeSet::from_iter(failed.map(|it| shape.domain_of(it)));
+            assert!(domains.len() >= copies.into(), "within the policy, {what}");
+            let near = looks
+                .iter()
+                .filter(|look| look.from <= at + NEWS_TAKE && at - at.min(look.until) <= NEWS_TAKE);
+            let is_named =
+                near.flat_map(|look| &look.losses).any(|loss| loss.is_about(Subject::Volume, &name));
+            assert!(is_named, "while status told of no loss of {name}, {what}");
+            tracing::info!("beyond the policy, {what}");
+        }
     }
 }

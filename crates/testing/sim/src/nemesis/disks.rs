@@ -11,10 +11,13 @@ use crate::random_choices::RandomChoices;
 use crate::{Cluster, Machine};
 
 impl Nemesis<'_> {
-    /// With a wrong name too, a node would rightly be taken for a new one.
+    /// Any other would rightly be taken for a new node if it had a wrong name.
+    pub(super) fn is_known_by_its_disks(&self, node: usize) -> bool {
+        !self.harmed.contains(&node) && self.cluster.drives_of(node, "slow").iter().all(Drive::is_present)
+    }
+
     pub(super) fn start_without_disks(&mut self) {
         for node in self.one_or_more_nodes() {
-            self.cluster.restore_name(node);
             self.cluster.process(Machine::Node(node)).lose_power();
             for (path, drive) in self.cluster.disks[node].all() {
                 match self.rng.random_range(0..3) {
@@ -23,6 +26,9 @@ impl Nemesis<'_> {
                     _ => drive.unplug(),
                 }
                 tracing::info!("{path} of n{node} is late");
+            }
+            if !self.is_known_by_its_disks(node) {
+                self.cluster.restore_name(node);
             }
             self.cluster.ensure_running(Machine::Node(node));
             self.schedule_heal(Heal::LateDisks(node));

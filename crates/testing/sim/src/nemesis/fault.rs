@@ -54,6 +54,9 @@ pub enum Fault {
     /// The metadata store is erased, rolled back or restored from an old backup, just as a write is acknowledged.
     /// Or that happens after the leader has run ahead of its recorders for some seconds, and the gateways live on.
     LostStore,
+    /// A healthy cell loses all power, its store, and as many nodes as its recorders survive. Only
+    /// [`crate::run_with_commands`] deals this.
+    LostStoreAndNodes,
     DiskFull,
     FailingDisk,
     /// One disk dies or drops off its bus, and a new one is put in its place while the node runs.

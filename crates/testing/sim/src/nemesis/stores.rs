@@ -24,10 +24,9 @@ impl Nemesis<'_> {
         }
     }
 
-    /// Whether a store is recovered without an operator although nodes lose their disks too. With few recorders it is not,
-    /// and a blank node would take an empty store for that of a new cell.
-    fn may_overlap_with_harm(&self, loss: Loss) -> bool {
-        loss == Loss::WentBack && self.cluster.shape.domains() >= 4 * self.tolerance + 2
+    /// Whether a store is recovered without an operator although nodes lose their disks too. Other faults may have taken recorders.
+    fn may_overlap_with_harm(&self) -> bool {
+        self.cluster.shape.domains() >= 4 * self.tolerance + 2
     }
 
     /// Has the store recovered first, if this fault could keep it from that.
@@ -37,7 +36,7 @@ impl Nemesis<'_> {
             fault,
             DeadDisk | FailingDisk | FlippedBits | BadSectors | ReturningDisks | Wipe | Rollback | Blackout
         );
-        if is_harmful && self.store_loss.is_some_and(|loss| !self.may_overlap_with_harm(loss)) {
+        if is_harmful && self.store_loss.is_some() && !self.may_overlap_with_harm() {
             self.heal_and_settle();
             self.start_requests();
         }
@@ -78,16 +77,34 @@ impl Nemesis<'_> {
         self.store_loss = self.store_loss.max(Some(Loss::WentBack));
     }
 
+    fn pick_a_loss(&mut self) -> (Loss, Image) {
+        let old = self.old_stores.choose(&mut self.rng).expect("one is taken before each fault").clone();
+        match self.rng.random_range(0..3) {
+            0 => (Loss::Erased, Image::default()),
+            1 => (Loss::WentBack, self.cluster.restored_from(old)),
+            _ => (Loss::WentBack, old),
+        }
+    }
+
+    /// The other faults end first, so that even a small cell has all its recorders. No operator helps the recovery.
+    pub(super) fn lose_the_store_and_nodes(&mut self) {
+        self.heal_and_settle();
+        let (loss, image) = self.pick_a_loss();
+        let domains = if self.may_lack_recorders.replace(false) { 1 } else { self.tolerance };
+        self.start_requests();
+        self.cut_power_at_an_acknowledgement();
+        for _ in 0..domains {
+            self.cluster.destroy(self.expendable_node());
+        }
+        tracing::info!(is_erased = loss == Loss::Erased, nodes = ?self.harmed, "losing the store and nodes");
+        self.cluster.stores[0].replace(image);
+        self.heal_and_settle();
+    }
+
     /// The right store never comes back, so whatever it had must be recovered from the nodes.
     pub(super) fn lose_the_store(&mut self) {
-        let cluster = self.cluster;
-        let old = self.old_stores.choose(&mut self.rng).expect("one is taken before each fault").clone();
-        let (loss, image) = match self.rng.random_range(0..3) {
-            0 => (Loss::Erased, Image::default()),
-            1 => (Loss::WentBack, cluster.restored_from(old)),
-            _ => (Loss::WentBack, old),
-        };
-        if !self.harmed.is_empty() && !self.may_overlap_with_harm(loss) {
+        let (cluster, (loss, image)) = (self.cluster, self.pick_a_loss());
+        if !self.harmed.is_empty() && !self.may_overlap_with_harm() {
             self.heal_and_settle();
         }
         self.store_loss = self.store_loss.max(Some(loss));

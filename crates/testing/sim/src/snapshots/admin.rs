@@ -171,7 +171,7 @@ impl Admin {
         }
     }
 
-    /// Asks until it is done. Only a reader is a reason to refuse, and none is if it is forced.
+    /// Asks until it is done. Only a reader is a reason to refuse, and if it is forced, only a silent gateway.
     pub async fn delete_snapshot(&self, snapshot: &Snapshot, force: bool) {
         let call = DeleteSnapshots { snapshots: vec![self.report_on(snapshot).await.info.id], force };
         let controllers = self.controllers_of(&snapshot.name).await;
@@ -179,7 +179,7 @@ impl Admin {
         snapshot.is_being_deleted.set(true);
         let began = self.host.now();
         while let Err(why) = controllers.call(&call).await {
-            assert!(!force, "{} was not deleted: {why}", snapshot.name);
+            assert!(!force || why.class.is_worth_retrying(), "{} was not deleted: {why}", snapshot.name);
             self.wait_for_clients(controllers, call.snapshots[0], began).await;
         }
         assert!(self.find(&snapshot.name).await.is_err(), "{} outlives its deletion", snapshot.name);

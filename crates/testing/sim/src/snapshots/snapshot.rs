@@ -111,9 +111,12 @@ impl Snapshot {
             Err(ClientError::Disconnected(_)) => None,
             Err(ClientError::Refused(_) | ClientError::Failed { .. }) if self.is_being_deleted.get() => None,
             Err(error) => {
-                self.volume
-                    .timeline
-                    .note_failure(&error, format!("g{gateway} would not read {}: {error}", self.name));
+                self.volume.timeline.note_failure(
+                    &error,
+                    &self.name,
+                    self.volume.policy.copies(),
+                    format!("g{gateway} would not read {}: {error}", self.name),
+                );
                 None
             }
         }
