@@ -127,6 +127,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Finding out whether it is right
 
 - [simulator](simulator.md): whole clusters from a seed, planted bugs, and what the hunts found
+- [seeds-like-users](seeds-like-users.md): seeds with real commands and sizes, with outages, and with promised room
 - [simulator-speed](simulator-speed.md): a flat profile, and what fewer copies, spare blocks and a guided build each gained
 - [takeover-model](takeover-model.md): every ordering of sealing, fencing and takeover
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
@@ -388,6 +389,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-drain-frees-no-room](bug-drain-frees-no-room.md): new data took reserved room while a node was draining
 - [bug-moves-before-an-outage](bug-moves-before-an-outage.md): moves between threads stopped readers in an outage
 - [bug-dead-link-stops-a-recovery](bug-dead-link-stops-a-recovery.md): one dead link kept a store from being recovered
+- [bug-drained-node-still-records](bug-drained-node-still-records.md): a drain said that a node could be erased while it was still a recorder
 - [bug-guarded-rename-refused](bug-guarded-rename-refused.md): a guarded rename was refused although it had worked
 - [bug-refusal-confirms-unsaved-change](bug-refusal-confirms-unsaved-change.md): refusals, lists and `node forget` confirmed changes that a recovery undid
 - [bug-drain-believes-an-old-store](bug-drain-believes-an-old-store.md): a drain said to erase a node that had data

@@ -64,19 +64,23 @@ struct Scene<'a> {
 pub fn run_with_promised_room(seed: u64) -> RoomTally {
     use Command::*;
     let mut rng = SmallRng::seed_from_u64(seed);
-    let capacities = (0..rng.random_range(5..9)).map(|_| rng.one_of([4, 8, 8, 8, 16]) * MIB).collect();
+    // The extents of the smallest real cells have 256 slots.
+    let scale = if rng.random_bool(0.1) { 8 } else { 1 };
+    let capacities =
+        (0..rng.random_range(5..9)).map(|_| rng.one_of([4, 8, 8, 8, 16]) * scale * MIB).collect();
     let shape = Shape {
         capacities,
         nodes_per_machine: 1,
         keep_deleted: Shape::TIMES_TO_KEEP_DELETED[1],
         map_cache_bytes: MIB,
+        max_extent_slots: 32 * scale as u32,
         ..Shape::random(&mut rng, true)
     };
     let mut commands = vec![Grow, ChangePolicy, DeleteOrUndelete, Drain, Snapshot, RollBack];
     commands.retain(|_| rng.random_bool(0.6));
     commands.push(Reserve);
-    tracing::info!(?shape, ?commands);
     let cluster = &Cluster::new(rng.random(), shape);
+    tracing::info!(?cluster.shape, ?commands);
     let (operator, copies) = (cluster.operator(), rng.one_of([2, 3]));
     let room = (cluster.status().free_bytes[&copies.to_string()] / bytes_of_blocks(1)) as u32;
     let create = |name: &str, blocks, first_blocks, policy| {

@@ -171,6 +171,38 @@ fn crowded_cells_keep_every_promise_through_faults_that_strike_their_cleaners() 
     assert!(has_struck, "no fault has met a long stripe");
 }
 
+fn outcomes_of<T>(flag: &str, seeds: Range<u64>, run: fn(u64) -> T) -> impl Iterator<Item = T> {
+    drawn(seeds).map(move |seed| {
+        let outcome = std::panic::catch_unwind(|| run(seed));
+        outcome.unwrap_or_else(|_| panic!("replay with: {} {flag}", replay_command(seed)))
+    })
+}
+
+#[test]
+fn confirmed_commands_hold_although_stores_are_lost() {
+    let reports = outcomes_of("--commands", 0..10, weir_sim::run_with_commands);
+    assert!(reports.map(|report| report.confirmations).sum::<u32>() > 100);
+}
+
+#[test]
+fn lifelike_clusters_keep_every_promise() {
+    assert!(outcomes_of("--lifelike", 0..6, weir_sim::run_lifelike).all(|report| report.confirmations > 0));
+}
+
+#[test]
+fn connected_clients_go_on_whenever_the_controllers_are_lost() {
+    let tallies = Vec::from_iter(outcomes_of("--outages", 0..6, weir_sim::run_with_outages));
+    let [went_on, waited] =
+        tallies.iter().fold([0, 0], |[on, off], it| [on + it.went_on, off + it.waited_within_limits]);
+    assert!(went_on > 2 * waited, "the limits cover too much: {tallies:?}");
+}
+
+#[test]
+fn no_accepted_command_takes_promised_room() {
+    let tallies = outcomes_of("--promised-room", 0..20, weir_sim::run_with_promised_room);
+    assert!(tallies.map(|tally| tally.reservations_used).sum::<u32>() > 0, "no reservation has been tried");
+}
+
 /// This makes a test for each range, so that they share the cores.
 macro_rules! ranges {
     ($($name:ident: $seeds:expr,)*) => {

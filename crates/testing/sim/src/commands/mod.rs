@@ -48,6 +48,8 @@ impl CommandLoad {
 
     /// Ends the commands that are under way, and checks them all once more. Returns how many were confirmed.
     pub fn finish(self, cluster: &Cluster) -> u32 {
+        // A node that was restarting when the faults ended may still be draining a disk.
+        cluster.resume_all();
         self.is_stopping.set(true);
         cluster.timeline.ask_for_commands();
         cluster.wait("the commands to end", join_all(self.tasks));

@@ -78,7 +78,11 @@ impl Connected {
             woken,
         });
         let start = |request| {
-            let rest = Duration::from_secs(if writes { rng.one_of([1, 4]) } else { rng.one_of([1, 1000]) });
+            let rest = Duration::from_secs(if request == Request::Write {
+                rng.one_of([1, 4])
+            } else {
+                rng.one_of([1, 1000])
+            });
             (request, client.host.spawn_scoped(client.clone().keep_asking(request, rest)))
         };
         let tasks = [Request::Read].into_iter().chain(writes.then_some(Request::Write)).map(start).collect();

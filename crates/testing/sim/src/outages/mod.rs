@@ -15,6 +15,7 @@ use weir_core::size::MIB;
 use weir_gateway::Threads;
 use weir_host::{Instant, Task};
 use weir_wire::ErrorCode;
+use weir_wire::admin::ExtentReport;
 
 use self::clients::{Connected, Request};
 use self::limits::{Limit, Limits};
@@ -57,6 +58,10 @@ struct Life<'a> {
     cluster: &'a Cluster,
     operator: Operator,
     rng: SmallRng,
+    /// Each volume has one of these numbers of copies.
+    copies: [u8; 2],
+    /// Whether gateways move volumes between their threads.
+    has_moves: bool,
     volumes: Vec<Rc<Volume>>,
     clients: Vec<Connected>,
     limits: Limits,
@@ -86,19 +91,25 @@ pub fn run_with_outages(seed: u64) -> OutageTally {
     let share = rng.one_of([0.25, 0.5, 1.0]);
     events.retain(|_| rng.random_bool(share));
     events.push(NewGuest);
-    tracing::info!(?shape, ?conditions, ?events);
     let cluster = &Cluster::new(rng.random(), shape);
+    tracing::info!(?cluster.shape, ?conditions, ?events);
+    let has_moves = Threads::between(1, 1).is_ok_and(|one| one != cluster.shape.gateway_threads)
+        && (conditions.buggify_rate > 0.0 || !conditions.poll_cost.is_zero());
     cluster.world.adjust(|current| *current = conditions);
     let (volumes, clients, commands, tally) = Default::default();
     let (operator, limits) = (cluster.operator(), Limits::new(cluster.world.host()));
-    let mut life = Life { cluster, operator, rng, volumes, clients, limits, commands, tally };
+    let copies = rng.one_of([[2, 2], [2, 3], [3, 3], [3, 3]]);
+    let mut life =
+        Life { cluster, operator, rng, copies, has_moves, volumes, clients, limits, commands, tally };
     // All nodes have just started, as after a blackout.
     cluster.world.run_for(10 * SECOND);
-    for _ in 0..life.rng.one_of([1, cluster.shape.gateways]) {
-        life.live_through(NewGuest);
+    let between_guests = life.rng.one_of([0, 5, 5]) * SECOND;
+    for _ in 0..cluster.shape.gateways {
+        life.start_a_guest();
+        cluster.world.run_for(between_guests);
     }
     for _ in 0..3 {
-        for _ in 0..life.rng.random_range(1..8) {
+        for _ in 0..life.rng.one_of([0, 1, 3, 7]) {
             let event = *events.choose(&mut life.rng).expect("guests always come");
             life.live_through(event);
         }
@@ -116,11 +127,14 @@ pub fn run_with_outages(seed: u64) -> OutageTally {
 
 /// Even while one node drains, a failure domain is left to spare, and credit outlasts what is written here.
 fn shape(rng: &mut SmallRng) -> Shape {
-    let capacities = (0..rng.random_range(6..12)).map(|_| rng.one_of([100, 200, 1200]) * MIB).collect();
+    let (nodes, large_nodes) = (rng.random_range(6..13), rng.one_of([0, 1, 2, 3, 3, 3]));
+    let capacities =
+        (0..nodes).map(|node| if node < large_nodes { 1200 } else { rng.one_of([100, 200]) } * MIB).collect();
     Shape {
         capacities,
         nodes_per_machine: 1,
-        gateways: rng.random_range(1..=6),
+        gateways: rng.random_range(1..=8),
+        encode_after: rng.one_of([1, 1, 4, 3600]) * SECOND,
         read_cache_bytes: rng.one_of([0, 16 * MIB]),
         map_cache_bytes: rng.one_of([64 << 10, MIB]),
         gateway_threads: rng.one_of(["1", "1", "2", "1-3"]).parse().expect("these are valid"),
@@ -185,9 +199,18 @@ impl Life<'_> {
                 self.limits.note(Limit::CreditIsBeingReplaced);
                 self.limits.note(Limit::RecordersAreChanging);
             }
-            (Event::Failover, _) => {
+            (Event::Failover, Some(volume)) => {
                 let leader = self.cluster.active_controller();
+                if self.rng.random() {
+                    self.rewrite(&volume);
+                    self.run_until_an_extent_has_moved();
+                    // The news of the next moves is then still on its way when the leader dies.
+                    (0..shape.gateways).for_each(|it| self.cluster.partition(leader, Machine::Gateway(it)));
+                    world.run_for(SECOND / 4);
+                    world.reset_connections(&leader.to_string());
+                }
                 self.cluster.process(leader).lose_power();
+                world.heal();
                 self.cluster.ensure_running(leader);
                 self.limits.note_new_term();
             }
@@ -207,8 +230,18 @@ impl Life<'_> {
         world.run_for(self.rng.duration_up_to(most));
     }
 
+    fn run_until_an_extent_has_moved(&self) {
+        let (before, end) = (self.cluster.extents(), self.cluster.world.elapsed() + 7 * SECOND);
+        let has_moved = |now: &ExtentReport| {
+            before.binary_search_by_key(&now.id, |it| it.id).is_ok_and(|at| before[at].nodes != now.nodes)
+        };
+        while self.cluster.world.elapsed() < end && !self.cluster.extents().iter().any(has_moved) {
+            self.cluster.world.run_for(SECOND / 200);
+        }
+    }
+
     fn any_policy(&mut self) -> weir_core::Policy {
-        random_policy(self.rng.one_of([2, 3]), self.cluster.shape.domains() - 1, &mut self.rng)
+        random_policy(self.rng.one_of(self.copies), self.cluster.shape.domains() - 1, &mut self.rng)
     }
 
     fn start_a_guest(&mut self) {
@@ -252,13 +285,10 @@ impl Life<'_> {
         self.commands.push(self.operator.host.spawn_scoped(work));
     }
 
-    /// A move shows only in that the volume has answered nobody since the outage `began`.
-    fn was_moving(&self, volume: &Volume, began: Instant) -> bool {
-        let clients = self.clients.iter().filter(|it| it.uses(volume));
-        let last =
-            clients.flat_map(|it| it.kinds_of_request().filter_map(|kind| it.last_answered(kind))).max();
-        Threads::between(1, 1).is_ok_and(|one| one != self.cluster.shape.gateway_threads)
-            && last < Some(began + SECOND / 2)
+    /// A move shows only in that the volume has answered no such request of anybody since the outage `began`.
+    fn was_moving(&self, volume: &Volume, kind: Request, began: Instant) -> bool {
+        let mut clients = self.clients.iter().filter(|it| it.uses(volume));
+        self.has_moves && clients.all(|it| it.last_answered(kind) < Some(began + SECOND / 2))
     }
 
     fn lose_the_controllers(&mut self) {
@@ -290,8 +320,9 @@ impl Life<'_> {
                 let (name, gateway, sent) =
                     (&client.volume().name, client.gateway(), client.waiting_since(kind));
                 let what = format!("a {kind:?} of {name} at g{gateway} from {sent:?}");
-                let limit = limit
-                    .or_else(|| self.was_moving(client.volume(), began).then_some(Limit::VolumeIsMoving));
+                let limit = limit.or_else(|| {
+                    self.was_moving(client.volume(), kind, began).then_some(Limit::VolumeIsMoving)
+                });
                 assert!(limit.is_some(), "{what} waits for the controllers, which were lost at {began:?}");
                 tracing::info!("{what} waits: {limit:?}");
                 self.tally.waited_within_limits += 1;
