@@ -565,3 +565,14 @@ and also that the copy vouches for nothing once it has come back short, over two
 | `status_warns_of_nvme_hosts_that_take_turns_and_not_of_one_that_follows_another` demanded that both hosts write. Its successor demands that the second is refused and named, and that one which follows writes. The tests' and the audit's hosts now have one NQN for all their paths | Not yet reviewed |
 | The two tests of a forced deletion that is refused halfway attached the volume meanwhile, which is now refused. They have a failover first, and a new test demands that refusal | Not yet reviewed |
 | `a_migration_whose_target_has_gone_is_aborted_without_being_named` demanded the unsafe abort. It expects a refusal, and gives the command that is advised. `a_migration_that_writes_just_before_it_is_aborted_is_not_reported_as_detached` names its target | Not yet reviewed |
+
+## The seeds' excuses
+
+| Check | Now | What is left |
+|---|---|---|
+| The count of lost blocks in `--beyond` | It holds for every block that is not under a lost page | A page counts as replaced only if a newer one was stored, since the older rule asked for blocks that were really gone |
+| Lost nodes | Nothing is inferred from a reserve. A suspect node counts only while a warning of lost blocks names it | A loss that Weir declares wrongly still counts |
+| I/O errors | Each is judged, against its own volume's policy. Status must tell of a loss of that very volume or snapshot within 3 s of it | |
+| Faults that were kept apart | A late spindle no longer returns early. An erased store meets harm as an old one does. `--commands` loses the store together with nodes in healthy cells of any size. A wrong name meets late flash | Amid other faults, a lost store meets harm only in large cells. A wrong name meets no late spindle, since the node would be a new one |
+| The operator | Gives no `--lose-data`, and `--overwrite` only after a disk has been refused. While faults last, older disks get a rejoin only if status advises it. A dismissal needs that advice too, and a healthy cell of six failure domains gets none | After the faults every node gets a plain rejoin |
+| A forced deletion of a snapshot | It may be refused with an error that asks for a repeat, since it now waits for a silent gateway. It must still succeed in the end | |
