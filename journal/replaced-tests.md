@@ -575,4 +575,4 @@ and also that the copy vouches for nothing once it has come back short, over two
 | I/O errors | Each is judged, against its own volume's policy. Status must tell of a loss of that very volume or snapshot within 3 s of it | |
 | Faults that were kept apart | A late spindle no longer returns early. An erased store meets harm as an old one does. `--commands` loses the store together with nodes in healthy cells of any size. A wrong name meets late flash | Amid other faults, a lost store meets harm only in large cells. A wrong name meets no late spindle, since the node would be a new one |
 | The operator | Gives no `--lose-data`, and `--overwrite` only after a disk has been refused. While faults last, older disks get a rejoin only if status advises it. A dismissal needs that advice too, and a healthy cell of six failure domains gets none | After the faults every node gets a plain rejoin |
-| A forced deletion of a snapshot | It may be refused with an error that asks for a repeat, since it now waits for a silent gateway. It must still succeed in the end | |
+| A forced deletion of a snapshot | It may be refused with an error that asks for a repeat, since it now waits for a silent gateway. It must still succeed in the end. In seed 0 with `--snapshots` the leader had been without its store for 10 s, and could tell no gateway | That refusal names the gateway, which was not at fault |

@@ -20,8 +20,12 @@ use crate::guest::IoError;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A gateway may meet a loss before the controller has heard of it, and hears of its end a moment late.
 const NEWS_TAKE: Duration = Duration::from_secs(3);
-const LOSSES: [WarningCode; 3] =
-    [WarningCode::BlocksLost, WarningCode::BlocksMayBeLost, WarningCode::LossAwaitsAcceptance];
+const LOSSES: [WarningCode; 4] = [
+    WarningCode::BlocksLost,
+    WarningCode::BlocksMayBeLost,
+    WarningCode::LossAwaitsAcceptance,
+    WarningCode::TooFewPieces,
+];
 
 pub(super) struct Absences {
     looks: Rc<RefCell<Vec<Look>>>,
@@ -39,7 +43,9 @@ struct Look {
 /// Whether the controller has stopped waiting for the node, or for one of its disks.
 fn has_been_given_up(node: &NodeReport, losses: &[Warning]) -> bool {
     // A lost recorder is shown as suspect until it has been replaced.
-    let is_missed = losses.iter().any(|loss| loss.is_about(Subject::Node, &node.name));
+    let is_missed = losses
+        .iter()
+        .any(|loss| loss.code != WarningCode::TooFewPieces && loss.is_about(Subject::Node, &node.name));
     node.state == NodeState::Lost
         || node.state == NodeState::Suspect && is_missed
         || node.disks.iter().any(|disk| disk.state.is_lost())
