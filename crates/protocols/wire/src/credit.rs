@@ -30,7 +30,7 @@ pub struct Credit {
     pub gate: Gate<10>,
     /// The first of its piece identifiers. A later credit has a higher one.
     pub id: PieceId,
-    /// They were recorders when the credit was given, and never change.
+    /// They were recorders when the credit was given or [revised](crate::credit_revision).
     pub holders: Roster<NodeId>,
     pub groups: Vec<Group>,
     /// The incarnation that each holder and each node of a group had then.
@@ -98,6 +98,7 @@ pub enum CreditNews {
     None,
     /// It is the one that the gateway has named.
     Same,
+    /// If the gateway has an edition of it, it should [ask](crate::credit_revision::ReviseCredit) how that stands.
     New(Box<Credit>),
 }
 
@@ -106,7 +107,7 @@ impl Credit {
         self.id..self.first_piece_of(self.most_notes)
     }
 
-    fn first_piece_of(&self, note: u32) -> PieceId {
+    pub(crate) fn first_piece_of(&self, note: u32) -> PieceId {
         let offset = self.holders.members().len() as u64 + u64::from(note) * PIECES_PER_NOTE;
         PieceId(self.id.0.saturating_add(offset))
     }

@@ -12,6 +12,7 @@ pub mod codes;
 pub mod control;
 mod controllers;
 pub mod credit;
+pub mod credit_revision;
 pub mod directory;
 pub mod disk;
 pub mod extent_key;

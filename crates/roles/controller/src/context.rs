@@ -69,6 +69,8 @@ pub struct Effects {
     pub commands: Vec<(NodeId, NodeCommand)>,
     /// Whether a call that is being held, such as a renewal or a claim, may now have its answer.
     pub wake: bool,
+    /// See [`weir_host::Host`]'s `report_bug`.
+    pub bugs: Vec<String>,
 }
 
 impl Context {
@@ -116,6 +118,10 @@ impl Context {
     /// Makes the calls that are being held look again for their answers.
     pub fn wake(&mut self) {
         self.effects.wake = true;
+    }
+
+    pub fn report_bug(&mut self, what: String) {
+        self.effects.bugs.push(what);
     }
 
     pub fn wake_if(&mut self, condition: bool) {

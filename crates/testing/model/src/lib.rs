@@ -14,12 +14,13 @@
 //! [`versions`] has snapshots and clones, and the rules by which their extents are deleted.
 //! [`recorders`] has the copy of the metadata that nodes keep.
 //! [`leases`] has the leases that those nodes hold.
-//! [`credit`] has the extents that a gateway opens without a controller.
+//! [`credit`] has the extents that a gateway opens without a controller, and [`credit_revision`] how their room is changed.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
 pub mod commits;
 mod copy;
 pub mod credit;
+pub mod credit_revision;
 mod cut;
 pub mod leases;
 mod promise;

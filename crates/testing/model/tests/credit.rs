@@ -2,6 +2,7 @@
 
 use stateright::{Checker, HasDiscoveries, Model};
 use weir_model::credit::{Crediting, Flaw, REPLAYS_ALL};
+use weir_model::credit_revision::{ALWAYS_HAS_CREDIT, NOTES_ARE_FOUND, Revising};
 
 fn two_extents() -> Crediting {
     Crediting::new(&[&[0, 1]], 2)
@@ -55,5 +56,28 @@ fn every_planted_flaw_loses_an_extent() {
         let checker = model.checker().finish_when(HasDiscoveries::AnyFailures);
         let path = checker.spawn_bfs().join().discovery(REPLAYS_ALL);
         println!("{flaw:?}: {:?}", path.unwrap_or_else(|| panic!("{flaw:?} does no harm")).into_actions());
+    }
+}
+
+#[test]
+fn a_credit_can_be_drawn_on_throughout_its_revisions_and_loses_no_note() {
+    let checker = Revising::new(None).checker().threads(4).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn every_planted_flaw_of_a_revision_does_harm() {
+    use weir_model::credit_revision::Flaw::*;
+    for (flaw, broken) in [
+        (RecordsBeforeTheAcceptance, NOTES_ARE_FOUND),
+        (TakesAnEarlierOffersAcceptance, NOTES_ARE_FOUND),
+        (ShowsAnUnsavedEdition, NOTES_ARE_FOUND),
+        (GatewayGoesByTheOfferAlone, NOTES_ARE_FOUND),
+        (GatewayGoesByTheRecordAlone, NOTES_ARE_FOUND),
+        (SkipsTheMixedEdition, ALWAYS_HAS_CREDIT),
+    ] {
+        let checker = Revising::new(Some(flaw)).checker().finish_when(HasDiscoveries::AnyFailures);
+        assert!(checker.spawn_bfs().join().discovery(broken).is_some(), "{flaw:?} does no harm");
     }
 }

@@ -19,6 +19,7 @@ pub use self::nodes::*;
 pub use self::sessions::*;
 pub use self::volumes::*;
 use crate::credit::HandIn;
+use crate::credit_revision::{Editions, ReviseCredit};
 pub use crate::extent_key::{ExtentKey, SigningMethod};
 use crate::loss::ReportLoss;
 use crate::lost_slots::Surveyed;
@@ -55,6 +56,7 @@ crate::service! {
         321: Release by Gateway => Answer<()>,
         330: Open by Gateway => Answer<Result<Opened, Refusal>>,
         1100: HandIn by Gateway => Answer<Result<(), Refusal>>,
+        1622: ReviseCredit by Gateway => Answer<Option<Editions>>,
         331: Seal by Gateway => Answer<Result<(), Refusal>>,
         1200: SealPromptly by Gateway => Answer<Result<Sealed, Refusal>>,
         332: Commit by Gateway => Answer<Result<(), Refusal>>,

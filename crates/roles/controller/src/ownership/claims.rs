@@ -228,8 +228,8 @@ impl Volumes {
         if std::mem::take(&mut volume.may_have_lost_epochs) {
             record.epoch.0 += cx.metadata_version.term_nonce.0 % (1 << 24);
         }
-        record.owner = Some(session);
-        record.has_new_policy = false;
+        // A gateway that has not heard of this grant goes on under its last, with extents and credit for the old policy.
+        record.has_new_policy &= record.owner.replace(session) == Some(session);
         if let Some(writers) = new_writers {
             record.writers = writers;
         }

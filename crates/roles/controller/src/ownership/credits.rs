@@ -13,6 +13,7 @@ use weir_core::{NodeId, PieceId, SessionId};
 use weir_host::Instant;
 use weir_wire::control::Extent;
 use weir_wire::credit::{Credit, Group, MAX_NOTES_PER_CALL, Note, ReadNotes, are_all_notes_taken};
+use weir_wire::credit_revision::{Editions, OfferId};
 use weir_wire::node::{Fence, Holding};
 
 use super::Sessions;
@@ -39,6 +40,18 @@ pub struct OpenCredit {
     /// Whether the gateway's last renewal has named it.
     pub is_held: bool,
     holders: BTreeMap<NodeId, Holder>,
+    /// The piece identifiers from this one on are known to be its own, which leaves room for more holders.
+    pub lowest_id: PieceId,
+    revision: Option<Revision>,
+    pub revisions_begun: u32,
+}
+
+/// A [revision](weir_wire::credit_revision) that is under way. A new leader begins another.
+pub struct Revision {
+    pub offer: (OfferId, Credit),
+    pub offered_at: Instant,
+    last_step: Option<Credit>,
+    share_bytes: u64,
 }
 
 /// How far a holder has been heard about a credit that is ending.
@@ -54,6 +67,9 @@ pub struct Credits {
     pub review_at: Instant,
     /// The number of copies and the share of a session for whose credit no room has just been found.
     pub left_out: Option<(u8, u64)>,
+    /// No credit makes room for another before this.
+    pub make_room_at: Instant,
+    offers: u64,
 }
 
 impl Deref for Credits {
@@ -66,7 +82,20 @@ impl Deref for Credits {
 
 impl OpenCredit {
     fn new(record: CreditRecord, ticket: Option<SaveTicket>) -> Self {
-        Self { record, ticket, is_held: false, holders: BTreeMap::new() }
+        let (is_held, holders, revision, revisions_begun) = Default::default();
+        Self { lowest_id: record.credit.id, record, ticket, is_held, holders, revision, revisions_begun }
+    }
+
+    pub fn is_revisable(&self) -> bool {
+        !self.record.is_ending && self.record.credit.notes == 0
+    }
+
+    pub fn revision(&self) -> Option<&Revision> {
+        self.revision.as_ref().filter(|_| self.is_revisable())
+    }
+
+    pub fn editions(&self) -> Editions {
+        Editions { recorded: self.record.credit.clone(), offer: self.revision().map(|it| it.offer.clone()) }
     }
 
     /// Returns how much of it the gateway could draw now. A node that has restarted takes no append under the credit.
@@ -120,11 +149,19 @@ impl OpenCredit {
 impl Credits {
     pub fn new(records: BTreeMap<SessionId, CreditRecord>) -> Self {
         let open = |(id, record)| (id, OpenCredit::new(record, None));
-        Self { all: records.into_iter().map(open).collect(), review_at: Instant::default(), left_out: None }
+        let (review_at, left_out, make_room_at, offers) = Default::default();
+        Self { all: records.into_iter().map(open).collect(), review_at, left_out, make_room_at, offers }
     }
 
     pub fn groups(&self) -> impl Iterator<Item = &Group> + Clone {
         self.all.values().flat_map(|open| &open.record.credit.groups)
+    }
+
+    pub fn groups_besides(&self, sessions: &[SessionId]) -> impl Iterator<Item = &Group> + Clone {
+        self.all
+            .iter()
+            .filter(|(id, _)| !sessions.contains(id))
+            .flat_map(|(_, open)| &open.record.credit.groups)
     }
 
     pub fn bytes_on(&self, node: NodeId) -> u64 {
@@ -137,12 +174,44 @@ impl Credits {
         sessions: &mut Sessions,
         id: SessionId,
         record: CreditRecord,
+        lowest_id: PieceId,
         ticket: SaveTicket,
     ) {
         cx.put(Key::Credit(id), &record);
         sessions.set_has_credit(id, true);
-        let former = self.all.insert(id, OpenCredit::new(record, Some(ticket)));
+        let former = self.all.insert(id, OpenCredit { lowest_id, ..OpenCredit::new(record, Some(ticket)) });
         assert!(former.is_none(), "a session has one credit at a time");
+    }
+
+    pub fn begin_revision(&mut self, cx: &mut Context, id: SessionId, steps: [Credit; 2], share_bytes: u64) {
+        let [first, last] = steps;
+        self.all.entry(id).and_modify(|open| open.revisions_begun += 1);
+        self.offer(cx, id, first, Some(last), share_bytes);
+        cx.wake();
+    }
+
+    fn offer(
+        &mut self,
+        cx: &Context,
+        id: SessionId,
+        next: Credit,
+        last_step: Option<Credit>,
+        share_bytes: u64,
+    ) {
+        self.offers += 1;
+        let offer = (OfferId(cx.term, self.offers), next);
+        let revision = Revision { offer, offered_at: cx.now, last_step, share_bytes };
+        self.all.entry(id).and_modify(|open| open.revision = Some(revision));
+    }
+
+    /// The gateway must have accepted the offer.
+    pub fn record_offer(&mut self, cx: &mut Context, id: SessionId) -> Option<()> {
+        let OpenCredit { record, revision, .. } = self.all.get_mut(&id).filter(|open| open.is_revisable())?;
+        let Revision { offer: (_, credit), last_step, share_bytes, .. } = revision.take()?;
+        // No share is met by that, so a new leader revises a credit that has been left halfway.
+        (record.credit, record.share_bytes) = (credit, if last_step.is_some() { 0 } else { share_bytes });
+        cx.put(Key::Credit(id), record);
+        last_step.map(|last| self.offer(cx, id, last, None, share_bytes))
     }
 
     pub fn note_held(&mut self, id: SessionId, held: Option<PieceId>) {
@@ -202,18 +271,18 @@ impl Credits {
         }
     }
 
-    /// Takes those of the notes from the `first` on that are new, and returns each with its extent.
+    /// Takes those of the notes from the `first` on that are new, and returns each with its extent, if it is valid.
     pub fn take_notes(
         &mut self,
         cx: &mut Context,
         id: SessionId,
         first: u32,
         notes: &[Note],
-    ) -> Vec<(Note, Extent)> {
+    ) -> Vec<(Note, Option<Extent>)> {
         let Some(OpenCredit { record, .. }) = self.all.get_mut(&id) else { return Vec::new() };
         let new = record.credit.notes.checked_sub(first).and_then(|known| notes.get(known as usize..));
         let Some(new) = new.filter(|new| !new.is_empty()) else { return Vec::new() };
-        let extents = new.iter().filter_map(|&note| Some((note, record.credit.take(note)?))).collect();
+        let extents = new.iter().map(|&note| (note, record.credit.take(note))).collect();
         cx.put(Key::Credit(id), record);
         extents
     }
@@ -234,7 +303,7 @@ impl Credits {
 
     /// Takes out of an inventory the pieces that notes may yet claim, so that they are not deleted as orphans.
     pub fn sift_inventory(&self, held: &mut Vec<Holding>) {
-        let ranges = self.all.values().map(|open| open.record.credit.pieces());
+        let ranges = self.all.values().map(|open| open.lowest_id..open.record.credit.pieces().end);
         let ends: BTreeMap<PieceId, PieceId> = ranges.map(|range| (range.start, range.end)).collect();
         held.retain(|it| ends.range(..=it.piece).next_back().is_none_or(|(_, &end)| it.piece >= end));
     }

@@ -24,7 +24,8 @@ pub enum Priority {
 /// Stands for what a gateway needs in order to go on without controllers. It cannot do that with an earlier state of them.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Provisions {
-    pub credit: Option<PieceId>,
+    /// Its origin, and how many revisions of it have been begun.
+    pub credit: Option<(PieceId, u32)>,
     pub roster_serial: u64,
 }
 

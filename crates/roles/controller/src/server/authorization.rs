@@ -38,6 +38,9 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
         ControlCall::HandIn(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
             refuse(dispatcher, to, Err(Refusal::SessionEnded));
         }
+        ControlCall::ReviseCredit(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
+            refuse(dispatcher, to, None);
+        }
         ControlCall::Leave(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
             refuse(dispatcher, to, ());
         }

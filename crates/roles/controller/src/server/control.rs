@@ -168,6 +168,11 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::HandIn(call, to) => {
             answer_when_saved(dispatcher, to, ControllerState::is_validated, |state| state.hand_in(call))
         }
+        ControlCall::ReviseCredit(call, to) => {
+            answer_when_saved(dispatcher, to, ControllerState::is_validated, move |state| {
+                state.revise_credit(call)
+            })
+        }
         ControlCall::Commit(call, to) => {
             answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.commit(call))
         }

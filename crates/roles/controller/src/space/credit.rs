@@ -37,7 +37,7 @@ const CHECK_EVERY: Duration = Duration::from_secs(5);
 pub enum Cover {
     #[default]
     Ample,
-    /// All credit must be recalled.
+    /// All credit must be revised or recalled.
     Thin,
     /// If the credit were used, the headroom might not hold. No extent is opened until it has been recalled.
     Gone,
@@ -101,12 +101,10 @@ impl SpaceAccounts {
             || nodes.version() != last.nodes_version
             || spare_bytes < last.least_spare_bytes
         {
-            let mut fits = |quarters, floor| {
-                self.with_groups(groups.clone(), quarters, |space| space.keeps_floor(volumes, floor))
-            };
+            let keeps_floor = |space: &mut Self| space.keeps_floor(volumes, floor_bytes);
             let cover = match () {
-                _ if fits(QUARTERS_WHEN_KEPT, floor_bytes as fn(&Level) -> u64) => Cover::Ample,
-                _ if fits(4, |level| level.gc_bytes) => Cover::Thin,
+                _ if self.with_groups(groups.clone(), QUARTERS_WHEN_KEPT, keeps_floor) => Cover::Ample,
+                _ if self.covers(volumes, groups.clone()) => Cover::Thin,
                 _ => Cover::Gone,
             };
             let step_bytes = groups.map(|group| group.piece_bytes).sum::<u64>() / 16;
@@ -117,6 +115,15 @@ impl SpaceAccounts {
                 least_spare_bytes: spare_bytes.saturating_sub(step_bytes),
             };
         }
+    }
+
+    /// Whether the headroom would hold if all of that were used.
+    pub fn covers<'a>(&mut self, volumes: &Volumes, groups: impl Iterator<Item = &'a Group> + Clone) -> bool {
+        self.with_groups(groups, 4, |space| space.keeps_floor(volumes, |level| level.gc_bytes))
+    }
+
+    pub fn note_change_of_credit(&mut self) {
+        self.cover_check.due = Instant::default();
     }
 
     fn keeps_floor(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> bool {

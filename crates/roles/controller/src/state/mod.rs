@@ -7,6 +7,7 @@
 mod background;
 mod calls;
 mod credit;
+mod credit_review;
 mod directory;
 mod disks;
 mod evictions;

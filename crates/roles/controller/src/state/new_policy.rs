@@ -33,7 +33,7 @@ impl ControllerState {
             if let Some(owner) =
                 self.volumes[keeper].record.owner.filter(|_| self.has_credit_for_old_policy(keeper))
             {
-                self.end_credit(owner, "a volume has a new policy");
+                self.bring_credit_to_new_policy(owner);
             }
             self.rewrites.unsorted.add(self.versions.tree()[keeper].kept_spans());
         }

@@ -6,10 +6,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use weir_core::{ExtentNumber, MetadataVersion, NodeId, PieceId, Policy, SessionId, VolumeId, slot};
+use weir_core::{
+    ExtentNumber, Incarnation, MetadataVersion, NodeId, Piece, PieceId, Policy, SessionId, VolumeId, slot,
+};
 use weir_host::{Instant, SharedSignal};
 use weir_wire::control::Extent;
 use weir_wire::credit::{Credit, CreditNews, HandIn, MAX_NOTES_PER_CALL, Note};
+use weir_wire::credit_revision::{Editions, OfferId};
 
 const UNPOISONED: &str = "nothing that holds the lock panics";
 /// Once the holders have saved nothing for this long, further notes would only use up the credit.
@@ -30,10 +33,10 @@ pub struct Account {
 }
 
 pub struct Book {
-    pub credit: Credit,
+    pub editions: Editions,
     pub notes: Vec<Note>,
-    /// How many of the notes each holder has.
-    held: BTreeMap<NodeId, u32>,
+    /// How many of the notes each copy of the notebook has.
+    held: BTreeMap<(NodeId, PieceId, Incarnation), u32>,
     /// How many a quorum has.
     saved: u32,
     /// When that last rose, or last had every note.
@@ -43,6 +46,8 @@ pub struct Book {
     last_of: BTreeMap<VolumeId, u32>,
     /// Whether the last renewal has named this credit.
     is_good: bool,
+    /// Whether a renewal has said that there may be another edition.
+    has_news: bool,
     /// Its session has ended, or has another credit.
     is_over: bool,
 }
@@ -51,6 +56,8 @@ pub struct Book {
 pub struct Wish<'a> {
     pub volume: VolumeId,
     pub copies: u8,
+    /// The copies of the policy that the volume was granted with. A later one is not in force while the credit lacks room for it.
+    pub granted_copies: u8,
     pub slots: u32,
     /// Returns how unwelcome a node is, or None if it cannot be used.
     pub dislike_of: &'a dyn Fn(NodeId) -> Option<u32>,
@@ -66,25 +73,40 @@ impl Wallet {
     }
 
     pub fn held_by(&self, session: SessionId) -> Option<PieceId> {
-        self.account_of(session).map(|account| account.book().credit.id)
+        self.account_of(session).map(|account| account.book().editions.recorded.id)
     }
 
     /// Takes what a renewal says, and returns the account if it is new. No credit is taken twice, since that would use its
     /// pieces again.
     pub fn take_news(&self, session: SessionId, news: CreditNews) -> Option<Arc<Account>> {
-        let credit = match news {
-            CreditNews::New(credit) if self.held_by(session) < Some(credit.id) && credit.notes == 0 => {
-                *credit
+        let present = self.account_of(session);
+        let origin = present.as_ref().map(|account| account.book().editions.recorded.origin());
+        let recorded = match news {
+            CreditNews::New(credit) if origin < Some(credit.origin()) && credit.notes == 0 => *credit,
+            CreditNews::New(credit) if origin == Some(credit.origin()) => {
+                present?.change(|book| (book.is_good, book.has_news) = (true, true));
+                return None;
             }
             news => {
-                self.account_of(session)?.book().is_good = matches!(news, CreditNews::Same);
+                present?.book().is_good = matches!(news, CreditNews::Same);
                 return None;
             }
         };
         self.close();
-        let (notes, held, saved, saved_at, handed_in, last_of) = Default::default();
-        let book =
-            Book { credit, notes, held, saved, saved_at, handed_in, last_of, is_good: true, is_over: false };
+        let (notes, held, saved, saved_at, handed_in, last_of, has_news, is_over) = Default::default();
+        let editions = Editions { recorded, offer: None };
+        let book = Book {
+            editions,
+            notes,
+            held,
+            saved,
+            saved_at,
+            handed_in,
+            last_of,
+            is_good: true,
+            has_news,
+            is_over,
+        };
         let account = Arc::new(Account {
             session,
             book: book.into(),
@@ -117,7 +139,8 @@ impl Wallet {
     /// Returns a call with all the notes that the volume owes, if it owes any and they fit in one.
     pub fn owed_for(&self, volume: VolumeId, seen: Option<MetadataVersion>) -> Option<HandIn> {
         let [(account, last)] = &self.debts_of(volume)[..] else { return None };
-        Some(account.next_hand_in(seen)).filter(|call| call.end() >= *last)
+        let [call] = account.next_hand_ins(seen).try_into().ok()?;
+        Some(call).filter(|call: &HandIn| call.end() >= *last)
     }
 
     /// Returns once the controller has saved every note that has been made of the volume so far. Any call that changes the
@@ -140,10 +163,16 @@ impl Account {
         outcome
     }
 
-    pub fn next_hand_in(&self, seen: Option<MetadataVersion>) -> HandIn {
-        let Book { credit, notes, handed_in, .. } = &*self.book();
-        let notes = notes[*handed_in as usize..].iter().take(MAX_NOTES_PER_CALL as usize).copied().collect();
-        HandIn { gate: credit.gate, session: self.session, seen, credit: credit.id, first: *handed_in, notes }
+    /// Returns a call for each name that the credit may have on record. They must be made in this order, since an offer is
+    /// recorded only while no note has been taken.
+    pub fn next_hand_ins(&self, seen: Option<MetadataVersion>) -> Vec<HandIn> {
+        let Book { ref editions, ref notes, handed_in: first, .. } = *self.book();
+        let mut calls = Vec::from_iter(editions.all().map(|&Credit { gate, id: credit, .. }| {
+            let notes = notes[first as usize..].iter().take(MAX_NOTES_PER_CALL as usize).copied().collect();
+            HandIn { gate, session: self.session, seen, credit, first, notes }
+        }));
+        calls.dedup_by_key(|call| call.credit);
+        calls
     }
 
     pub fn note_handed_in(&self, notes: u32) {
@@ -158,22 +187,46 @@ impl Account {
 
 impl Book {
     pub fn is_settled(&self) -> bool {
-        self.is_over && self.handed_in == self.credit.notes
+        self.is_over && self.handed_in == self.count()
+    }
+
+    /// Returns how many notes have been made.
+    pub fn count(&self) -> u32 {
+        self.editions.recorded.notes
+    }
+
+    pub fn offer(&self) -> Option<OfferId> {
+        self.editions.offer.as_ref().map(|&(id, _)| id)
+    }
+
+    pub fn is_being_revised(&self) -> bool {
+        self.count() == 0 && (self.has_news || self.offer().is_some())
+    }
+
+    /// A note keeps to the editions that it was made under, so the first one ends all revising.
+    pub fn revise(&mut self, editions: Editions) {
+        if self.count() == 0 && editions.recorded.notes == 0 {
+            (self.editions, self.has_news) = (editions, false);
+        }
     }
 
     /// Returns the note for the group that suits best. Of equal ones it is that with the most room, so that a failure finds
     /// as much left in each.
     pub fn choose(&self, now: Instant, number: ExtentNumber, wish: &Wish) -> Option<Note> {
-        let Credit { gate, ref groups, ref widened, notes, most_notes, .. } = self.credit;
+        let Credit { gate, notes, most_notes, .. } = self.editions.recorded;
         let is_stuck = self.saved < notes && now - self.saved_at >= STUCK_AFTER;
         if !self.is_good || self.is_over || is_stuck || notes >= most_notes {
             return None;
         }
-        let copies = if widened.contains(&wish.volume) { Policy::COPIES[1] } else { wish.copies };
-        let usable = groups.iter().zip(0..).filter_map(|(group, index)| {
-            let dislikes = group.nodes.get(..copies.into())?.iter().map(|&node| (wish.dislike_of)(node));
-            let merit = (std::cmp::Reverse(dislikes.sum::<Option<u32>>()?), group.piece_bytes, index);
-            (group.piece_bytes >= slot::piece_bytes(LEAST_SLOTS)).then_some(merit)
+        let groups = || self.editions.groups().filter(|&(.., bytes)| bytes >= slot::piece_bytes(LEAST_SLOTS));
+        let copies = match () {
+            _ if self.editions.is_widened(wish.volume) => Policy::COPIES[1],
+            _ if groups().any(|(_, nodes, _)| nodes.len() >= wish.copies.into()) => wish.copies,
+            _ => wish.copies.min(wish.granted_copies),
+        };
+        let usable = groups().filter_map(|(index, nodes, bytes)| {
+            let dislikes = nodes.get(..copies.into())?.iter().map(|&node| (wish.dislike_of)(node));
+            Some((std::cmp::Reverse(dislikes.sum::<Option<u32>>()?), bytes, index))
         });
         let (_, bytes, group) = usable.max()?;
         let fitting_slots = (bytes - bytes % slot::BLOCK_BYTES as u64) / slot::SLOT_BYTES as u64;
@@ -184,23 +237,23 @@ impl Book {
     /// Makes a note. Returns its extent, which may be used once the returned number of notes [has been saved](Self::has_saved).
     pub fn draw(&mut self, now: Instant, number: ExtentNumber, wish: &Wish) -> Option<(Extent, u32)> {
         let note = self.choose(now, number, wish)?;
-        if self.saved == self.credit.notes {
+        if self.saved == self.count() {
             self.saved_at = now;
         }
-        let extent = self.credit.take(note);
+        let extent = self.editions.take(note);
         self.notes.push(note);
-        self.last_of.insert(note.volume, self.credit.notes);
-        Some((extent?, self.credit.notes))
+        self.last_of.insert(note.volume, self.count());
+        Some((extent?, self.count()))
     }
 
     pub fn has_saved(&self, notes: u32) -> bool {
         self.saved >= notes
     }
 
-    pub fn note_held(&mut self, now: Instant, holder: NodeId, notes: u32) {
-        self.held.insert(holder, notes);
-        let is_saved =
-            |notes: &&u32| self.credit.holders.is_saved(|holder| self.held.get(holder) >= Some(notes));
+    pub fn note_held(&mut self, now: Instant, copy: (Piece, Incarnation), notes: u32) {
+        let key = |(piece, incarnation): (Piece, Incarnation)| (piece.node, piece.id, incarnation);
+        self.held.insert(key(copy), notes);
+        let is_saved = |notes: &&u32| self.editions.is_saved(|copy| self.held.get(&key(copy)) >= Some(notes));
         if let Some(&saved) = self.held.values().filter(is_saved).max().filter(|&&saved| saved > self.saved) {
             (self.saved, self.saved_at) = (saved, now);
         }

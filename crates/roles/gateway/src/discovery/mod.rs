@@ -6,6 +6,7 @@ mod locator;
 mod membership;
 mod notes;
 mod renewal;
+mod revisions;
 mod turns;
 
 pub use locator::{CellLocator, Found, NotAttached};

@@ -37,6 +37,7 @@ impl Extents {
         let wish = Wish {
             volume: ownership.info.id,
             copies: ownership.limits.policy().copies(),
+            granted_copies: ownership.info.policy.copies(),
             slots,
             dislike_of: &dislike_of,
         };

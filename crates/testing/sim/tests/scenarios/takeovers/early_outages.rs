@@ -93,9 +93,58 @@ fn status_shows_credit_again_only_once_a_guest_would_go_on() {
     }
 }
 
-/// C1
 #[test]
-#[should_panic(expected = "has stopped the guest")]
 fn a_guest_goes_on_if_the_controllers_are_lost_while_its_credit_is_being_replaced() {
     assert_goes_on(|cluster, volume| cluster.tell(call_for_new_policy(volume)), 0..100);
+}
+
+/// Has the controllers lost at each of these moments after the `event`. The store is slow enough for them to fall between all
+/// the steps of a revision. The gateway dies too, so that only the notebooks tell of what it has written.
+#[track_caller]
+fn assert_nothing_is_lost(nodes: usize, event: Event, milliseconds: impl Iterator<Item = u32>) {
+    for delay in milliseconds.map(|count| count * MILLISECOND) {
+        let cluster = Cluster::new(1, Shape { checks_jobs: true, ..shape(nodes) });
+        let volume = replicated(&cluster, 2, BLOCKS);
+        let guest = writer(&cluster, &volume);
+        cluster.stores[0].set_faults(|faults| faults.delay = 40 * MILLISECOND);
+        event(&cluster, &volume);
+        cluster.world.run_for(delay);
+        kill_controllers(&cluster);
+        assert!(rewrites(&cluster, &guest), "an outage after {delay:?} has stopped the guest");
+        cluster.process(Gateway(0)).lose_power();
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn nothing_stops_or_is_lost_while_a_credit_gets_a_third_copy() {
+    assert_nothing_is_lost(
+        8,
+        |cluster, volume| cluster.tell(call_for_new_policy(volume)),
+        (0..600).step_by(30),
+    );
+}
+
+#[test]
+fn nothing_stops_or_is_lost_while_a_credit_makes_room_for_another_gateway() {
+    let start_a_guest: Event = |cluster, _| {
+        cluster.attach(&cluster.create_volume("other", BLOCKS, crate::copies(2), false), 1).verify(0..1)
+    };
+    assert_nothing_is_lost(8, start_a_guest, (0..900).step_by(30));
+}
+
+#[test]
+fn nothing_stops_or_is_lost_after_a_holder_of_the_notes_has_restarted() {
+    assert_nothing_is_lost(6, |cluster, _| cluster.restart(Node(0)), (0..1200).step_by(40));
+}
+
+#[test]
+fn nothing_stops_or_is_lost_while_a_credit_gets_a_holder_back() {
+    let be_away: Event = |cluster, _| {
+        cluster.process(Node(0)).lose_power();
+        cluster.world.run_for(15_000 * MILLISECOND);
+        cluster.ensure_running(Node(0));
+    };
+    assert_nothing_is_lost(6, be_away, (0..1200).step_by(40));
 }

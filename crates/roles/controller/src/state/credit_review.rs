@@ -1,0 +1,338 @@
+//! Decides when a session is given [credit](weir_wire::credit), and when that must change.
+//!
+//! A credit is [revised](weir_wire::credit_revision) wherever that can be done, since its gateway has none between the end of one
+//! and the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use weir_core::compat::{Gate, Software};
+use weir_core::{Incarnation, NodeId, Panel, PieceId, Roster, SessionId, VolumeId};
+use weir_wire::credit::{Credit, Group};
+use weir_wire::credit_revision::{Editions, ReviseCredit};
+
+use super::ControllerState;
+use crate::membership::Node;
+use crate::ownership::{CreditRecord, OpenCredit};
+use crate::space::Cover;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+/// A step gives no more credits than this, and begins to replace no more.
+const MOST_PER_STEP: usize = 16;
+/// A new leader has heard from every node by then, and a gateway that is back has handed in its notes.
+const SETTLED_AFTER: Duration = Duration::from_secs(2);
+/// A notebook takes a slot for each, from its first note on.
+const MOST_NOTES: u64 = 1 << 17;
+/// So many piece identifiers are set aside for a credit's notebook.
+const MOST_HOLDERS: u64 = 16;
+/// Each revision that a change of leader cuts short leaves more groups.
+const MOST_GROUPS: usize = 512;
+/// A credit ends if its gateway renews for this long without accepting an offer.
+const ACCEPTED_WITHIN: Duration = Duration::from_secs(15);
+/// The credits that are revised together have made room for each other by then.
+const ROOM_MADE_WITHIN: Duration = Duration::from_secs(2);
+/// The room that one credit has made may not have been found when the other was placed.
+const MAKE_ROOM_EVERY: Duration = Duration::from_secs(3);
+
+/// What a session's volumes need of its credit.
+struct Need {
+    copies: u8,
+    share_bytes: u64,
+    widened: Vec<VolumeId>,
+}
+
+impl ControllerState {
+    /// Returns whether other extents must wait for that.
+    pub(super) fn recall_credit_unless_covered(&mut self) -> bool {
+        self.space.check_cover(self.cx.now, &self.nodes, &self.volumes, self.credits.groups());
+        let cover = self.space.cover();
+        if cover != Cover::Ample {
+            let may_revise = cover == Cover::Thin && self.may_give_credit();
+            let recalled = self.credits.keys().copied().filter(|&id| !(may_revise && self.can_revise(id)));
+            Vec::from_iter(recalled).into_iter().for_each(|id| self.end_credit(id, "its room is needed"));
+        }
+        cover == Cover::Gone
+    }
+
+    /// A command waits for that.
+    pub(super) fn bring_credit_to_new_policy(&mut self, id: SessionId) {
+        if self.may_give_credit() && self.can_revise(id) {
+            self.credits.review_at = self.cx.now;
+        } else {
+            self.end_credit(id, "a volume has a new policy");
+        }
+    }
+
+    pub(super) fn watch_credits(&mut self) {
+        self.end_credits_of_dying_sessions();
+        self.recall_credit_unless_covered();
+        self.go_on_ending_credits();
+        if self.cx.now < self.credits.review_at {
+            return;
+        }
+        if let Some(holders) = self.holders_for_new_credit() {
+            self.credits.review_at = self.cx.now + REVIEW_EVERY;
+            let needs = self.needs();
+            self.replace_outdated_credits(&holders, &needs);
+            if !self.is_any_credit_being_revised() {
+                self.give_credits(&holders, &needs);
+                self.make_room_for_credit(&holders, &needs);
+            }
+        } else if self.is_validated() && self.cx.now - self.began >= SETTLED_AFTER {
+            let is_behind = |id: &SessionId| {
+                let mut volumes = self.sessions.get(id).into_iter().flat_map(|it| &it.volumes);
+                volumes.any(|&volume| self.has_credit_for_old_policy(volume))
+            };
+            let behind = Vec::from_iter(self.credits.keys().copied().filter(is_behind));
+            behind.into_iter().for_each(|id| self.bring_credit_to_new_policy(id));
+        }
+    }
+
+    /// Those that change together leave their room together.
+    pub(super) fn give_credits_once_all_have_changed(&mut self) {
+        if !self.credits.values().any(|open| open.record.is_ending)
+            && !self.is_any_credit_being_revised()
+            && let Some(holders) = self.holders_for_new_credit()
+        {
+            self.give_credits(&holders, &self.needs());
+        }
+    }
+
+    fn may_give_credit(&self) -> bool {
+        let has_reported = |node: &Node| !node.is_in_service() || node.is_up() && node.answers(self.cx.now);
+        self.is_validated()
+            && self.recording().may_give_rolls()
+            && (self.cx.now - self.began >= SETTLED_AFTER
+                || self.nodes.iter().all(|(_, it)| has_reported(it)))
+    }
+
+    fn steady_for(&self, id: SessionId) -> Option<Duration> {
+        self.sessions.get(&id)?.steady_for(self.cx.now)
+    }
+
+    /// A gateway of another release may take an offer for the end of its credit.
+    fn can_revise(&self, id: SessionId) -> bool {
+        self.credits[&id].is_revisable()
+            && self.steady_for(id).is_some()
+            && self.sessions[&id].record.software == Software::default()
+    }
+
+    fn is_any_credit_being_revised(&self) -> bool {
+        self.credits
+            .values()
+            .filter_map(OpenCredit::revision)
+            .any(|it| self.cx.now - it.offered_at < ROOM_MADE_WITHIN)
+    }
+
+    /// They are the recorders, or those that are taking their place, unless some take no appends. Then it is one of the others in
+    /// each failure domain.
+    fn holders_for_new_credit(&self) -> Option<Roster<NodeId>> {
+        let roster = self.recording().roster().filter(|_| self.may_give_credit())?;
+        let recorders = roster.next.as_ref().unwrap_or(&roster.present);
+        let ids = recorders.members().filter_map(|name| self.nodes.named(name).ok());
+        let mut able = Vec::from_iter(ids.filter(|&id| self.nodes[id].could_take_pieces()));
+        let are_all_able = able.len() == recorders.domains() * recorders.per_domain();
+        if !are_all_able {
+            able.sort_by_key(|&id| &self.nodes[id].domain);
+            able.dedup_by_key(|&mut id| &self.nodes[id].domain);
+        }
+        let per_domain = if are_all_able { recorders.per_domain() as u8 } else { 1 };
+        Some(Roster { present: Panel::new(able, per_domain), next: None })
+    }
+
+    /// Sessions share the room by how many volumes they could write.
+    fn needs(&self) -> BTreeMap<SessionId, Need> {
+        let heads_of = |session: SessionId| {
+            let infos = self.sessions[&session].volumes.iter().map(|&id| &self.volumes[id].record.info);
+            infos.filter(|info| !info.is_snapshot && !info.is_deleted)
+        };
+        let heads = self.sessions.keys().flat_map(|&id| heads_of(id)).count() as u64;
+        let bytes_per_head = self.space.bytes_for_credit(&self.volumes) / heads.max(1);
+        let need_of = |&id: &SessionId| {
+            let copies = heads_of(id).map(|info| info.policy.copies()).max()?;
+            let widened = heads_of(id).map(|info| info.id).filter(|&id| self.is_widened(id)).collect();
+            Some((id, Need { copies, share_bytes: bytes_per_head * heads_of(id).count() as u64, widened }))
+        };
+        self.sessions.keys().filter_map(need_of).collect()
+    }
+
+    fn replace_outdated_credits(&mut self, holders: &Roster<NodeId>, needs: &BTreeMap<SessionId, Need>) {
+        let is_busy = self.is_any_credit_being_revised();
+        let due = self.credits.keys().filter(|&&id| !(is_busy && self.can_revise(id)));
+        let outdated = due.filter_map(|&id| Some((id, self.why_outdated(id, holders, needs.get(&id))?)));
+        let mut revised = Vec::new();
+        for (id, why) in Vec::from_iter(outdated.take(MOST_PER_STEP)) {
+            let is_still_due = needs.get(&id).is_some_and(|need| self.could_meet(need, holders));
+            if is_still_due && self.can_revise(id) && self.credits[&id].revision().is_none() {
+                tracing::debug!(session = %id, why, "revising a credit");
+                revised.push(id);
+            } else {
+                self.end_credit(id, why);
+            }
+        }
+        if !revised.is_empty() {
+            let wanted = Vec::from_iter(revised.iter().map(|id| (needs[id].copies, needs[id].share_bytes)));
+            let others = self.credits.groups_besides(&revised);
+            let placed = self.space.place_credits(&self.cx, (&self.nodes, &self.volumes), others, &wanted);
+            for (id, groups) in revised.into_iter().zip(placed) {
+                self.begin_revision(id, holders, &needs[&id], groups);
+            }
+        }
+    }
+
+    fn why_outdated(
+        &self,
+        id: SessionId,
+        holders: &Roster<NodeId>,
+        need: Option<&Need>,
+    ) -> Option<&'static str> {
+        let open = &self.credits[&id];
+        let CreditRecord { credit, share_bytes, is_ending, .. } = &open.record;
+        let steady_for = self.steady_for(id).filter(|_| !is_ending)?;
+        if let Some(revision) = open.revision() {
+            let waited = steady_for.min(self.cx.now - revision.offered_at);
+            return (waited >= ACCEPTED_WITHIN).then_some("its gateway accepts no offer");
+        }
+        let has_restarted =
+            |(&node, &given): (&NodeId, &Incarnation)| self.nodes[node].record.incarnation != given;
+        let is_unusable = |group: &Group| group.nodes.iter().any(|&node| !self.nodes[node].takes_pieces());
+        let shares_a_domain = |group: &Group| {
+            BTreeSet::from_iter(group.nodes.iter().map(|&node| &self.nodes[node].domain)).len()
+                < group.nodes.len()
+        };
+        let is_met = |need: &Need| {
+            (share_bytes / 4 * 3..=share_bytes / 2 * 3).contains(&need.share_bytes)
+                && credit.groups.iter().all(|group| group.nodes.len() >= need.copies.into())
+                && need.widened.iter().all(|id| credit.widened.contains(id))
+        };
+        Some(match () {
+            _ if credit.notes > 0 && steady_for < SETTLED_AFTER => return None,
+            _ if credit.notes > 0 => "it has been used",
+            _ if self.space.cover() != Cover::Ample => "its room is needed",
+            _ if credit.holders != *holders => "the recorders have changed",
+            _ if credit.incarnations.iter().any(has_restarted) => "a node has restarted",
+            _ if credit.groups.iter().any(is_unusable) => "a node takes no pieces",
+            _ if credit.groups.iter().any(shares_a_domain) => "the failure domains have changed",
+            _ if !need.is_some_and(is_met) => "its volumes need another",
+            _ => return None,
+        })
+    }
+
+    /// With fewer holders, a note would not outlast the failures that its extent does.
+    fn could_meet(&self, need: &Need, holders: &Roster<NodeId>) -> bool {
+        self.space.is_worth_a_credit(need.share_bytes) && holders.present.domains() > need.copies.into()
+    }
+
+    /// Returns a credit whose piece identifiers have yet to be issued, and that has no key.
+    fn draft_credit(
+        &self,
+        gate: Gate<10>,
+        holders: &Roster<NodeId>,
+        need: &Need,
+        groups: Vec<Group>,
+    ) -> Credit {
+        let nodes = groups.iter().flat_map(|group| &group.nodes).chain(holders.members());
+        let spare_ids = MOST_HOLDERS.saturating_sub(holders.members().len() as u64);
+        Credit {
+            gate,
+            id: PieceId(self.space.next_piece_id().0 + spare_ids),
+            holders: holders.clone(),
+            incarnations: nodes.map(|&node| (node, self.nodes[node].record.incarnation)).collect(),
+            groups,
+            notes: 0,
+            // No revision changes it, so it must do for any share.
+            most_notes: self.space.entries_for(self.space.bytes_for_credit(&self.volumes)).min(MOST_NOTES)
+                as u32,
+            widened: need.widened.clone(),
+            key: None,
+        }
+    }
+
+    fn begin_revision(&mut self, id: SessionId, holders: &Roster<NodeId>, need: &Need, groups: Vec<Group>) {
+        let OpenCredit { record: CreditRecord { credit, .. }, lowest_id, .. } = &self.credits[&id];
+        let goal = self.draft_credit(credit.gate, holders, need, groups);
+        let is_in_reach =
+            self.can_revise(id) && !goal.groups.is_empty() && goal.most_notes / 4 <= credit.most_notes;
+        match is_in_reach.then(|| credit.steps_to(goal)) {
+            Some(steps) if steps[0].id >= *lowest_id && steps[0].groups.len() <= MOST_GROUPS => {
+                self.credits.begin_revision(&mut self.cx, id, steps, need.share_bytes)
+            }
+            _ => self.end_credit(id, "it cannot be revised"),
+        }
+    }
+
+    /// The reply must not go out before it has been saved.
+    pub fn revise_credit(&mut self, call: ReviseCredit) -> Option<Editions> {
+        let (id, is_meant) = (call.session, |open: &&OpenCredit| {
+            !open.record.is_ending && open.record.credit.origin() == call.origin
+        });
+        call.seen.filter(|&seen| self.cell.follows(seen))?;
+        let open = self.credits.get(&id).filter(is_meant)?;
+        if let Some(revision) = open.revision().filter(|it| Some(it.offer.0) == call.accepted) {
+            let own = [id];
+            if self
+                .space
+                .covers(&self.volumes, self.credits.groups_besides(&own).chain(&revision.offer.1.groups))
+            {
+                self.credits.record_offer(&mut self.cx, id);
+                self.credits.review_at = self.cx.now;
+                self.space.note_change_of_credit();
+                self.recall_credit_unless_covered();
+                self.give_credits_once_all_have_changed();
+            } else if self.cx.now - revision.offered_at >= ROOM_MADE_WITHIN {
+                self.end_credit(id, "its revision has found no room");
+            }
+        }
+        self.credits.get(&id).filter(is_meant).map(OpenCredit::editions)
+    }
+
+    fn give_credits(&mut self, holders: &Roster<NodeId>, needs: &BTreeMap<SessionId, Need>) {
+        let Some(gate) = self.recorders_gate().filter(|_| self.space.cover() == Cover::Ample) else { return };
+        let is_due = |&(&id, need): &(&SessionId, &Need)| {
+            !self.credits.contains_key(&id)
+                && self.steady_for(id).is_some()
+                && !self.sessions.is_about_to_end(self.cx.now, id)
+                && self.could_meet(need, holders)
+        };
+        let due = Vec::from_iter(needs.iter().filter(is_due).take(MOST_PER_STEP));
+        if due.is_empty() {
+            self.credits.left_out = None;
+            return;
+        }
+        let wanted = Vec::from_iter(due.iter().map(|(_, need)| (need.copies, need.share_bytes)));
+        let placed =
+            self.space.place_credits(&self.cx, (&self.nodes, &self.volumes), self.credits.groups(), &wanted);
+        let left_out = wanted.iter().zip(&placed).find(|(_, groups)| groups.is_empty()).map(|(&it, _)| it);
+        for ((&id, need), groups) in due.into_iter().zip(placed).filter(|(_, groups)| !groups.is_empty()) {
+            let (key, share_bytes) = (self.cx.new_extent_key(self.cell.cluster_version()), need.share_bytes);
+            let credit = Credit { key, ..self.draft_credit(gate, holders, need, groups) };
+            tracing::debug!(session = %id, bytes = credit.bytes(), share_bytes, "giving credit");
+            let lowest_id = self.space.next_piece_id();
+            self.space.issue_pieces_below(credit.pieces().end);
+            let record = CreditRecord { credit, share_bytes, is_ending: false, given_up: Vec::new() };
+            let ticket = self.ask_to_save();
+            self.credits.give(&mut self.cx, &mut self.sessions, id, record, lowest_id, ticket);
+        }
+        self.credits.left_out = left_out;
+    }
+
+    /// Moves the largest credit, if its room would do both for its own session and for one that has been left out.
+    fn make_room_for_credit(
+        &mut self,
+        holders: &Roster<NodeId>,
+        needs: &BTreeMap<SessionId, Need>,
+    ) -> Option<()> {
+        let left_out = self.credits.left_out.take().filter(|_| self.cx.now >= self.credits.make_room_at)?;
+        self.credits.values().all(|open| !open.record.is_ending).then_some(())?;
+        let (&id, _) = self.credits.iter().max_by_key(|(_, open)| open.record.credit.bytes())?;
+        let need =
+            needs.get(&id).filter(|need| self.steady_for(id).is_some() && self.could_meet(need, holders))?;
+        let (wanted, own) = ([left_out, (need.copies, need.share_bytes)], [id]);
+        let others = self.credits.groups_besides(&own);
+        let mut trial = self.space.place_credits(&self.cx, (&self.nodes, &self.volumes), others, &wanted);
+        trial.iter().all(|groups| !groups.is_empty()).then_some(())?;
+        self.credits.make_room_at = self.cx.now + MAKE_ROOM_EVERY;
+        self.begin_revision(id, holders, need, trial.pop()?);
+        Some(())
+    }
+}
