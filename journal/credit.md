@@ -106,7 +106,7 @@ The audit's `credit-swap-2` had a stalled writer with seed 2 on a77f192c. On 4fa
 - Credit is given during a change of recorders, with the next panel as its holders. Before, a gateway had none until the change was over.
 - A new leader does not wait its 2 s once every node is up.
 
-**Giving the new credit before the old one ends** would close what is left of that gap, and was not built. Both would need room, so each would be half as large, and notes would have to be ordered across two notebooks.
+**Giving the new credit before the old one ends** would close what is left of that gap, and was not built. [Revisions](bug-gap-in-credit.md) came later. Both would need room, so each would be half as large, and notes would have to be ordered across two notebooks.
 A change of recorders would still have its moment without a roll.
 
 **A permit cannot go along with a move between threads,** though that was our first plan. A new connection that finds the writer's epoch over tells nobody, since any later writer has claimed after its lookup. A carried permit would break that, and a late write could land.

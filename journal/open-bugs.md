@@ -5,7 +5,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 | | Cause | Tests |
 |---|---|---|
-| C1 | Found later, in 0.3.0. A session has one credit at a time, so [it has none for a moment](credit.md#outages-just-after-another-event) when that is replaced. | [`a_guest_goes_on_if_the_controllers_are_lost_while_its_credit_is_being_replaced`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs) |
+| C1 | Found later, in 0.3.0. A session has one credit at a time, so [it has none for a moment](bug-gap-in-credit.md#what-is-left) when that cannot be revised. | [`a_guest_goes_on_if_the_controllers_are_lost_again_while_its_used_credit_is_being_replaced`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs) |
 | P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`a_gateway_with_a_slow_link_does_not_waste_its_first_appends`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
 | P16 | For a few seconds after a spindle with an open piece is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards`](../crates/roles/node/tests/node/disks.rs) |
 | H1 | What is left of it: the start of a term visits every extent, and the space map is copied in one step. See [the rest](bug-long-steps.md#grants-and-policies). | [`a_term_takes_up_the_extents_of_a_large_cell_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |

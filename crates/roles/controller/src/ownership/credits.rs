@@ -22,6 +22,8 @@ use crate::membership::{Membership, SaveTicket};
 use crate::records::Key;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(80);
+/// A store is prompt while it confirms renewals this soon, and this often.
+const PROMPT_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CreditRecord {
@@ -70,6 +72,8 @@ pub struct Credits {
     /// No credit makes room for another before this.
     pub make_room_at: Instant,
     offers: u64,
+    /// The first and the last confirmation of the latest spell in which the store was prompt.
+    prompt: Option<(Instant, Instant)>,
 }
 
 impl Deref for Credits {
@@ -149,8 +153,24 @@ impl OpenCredit {
 impl Credits {
     pub fn new(records: BTreeMap<SessionId, CreditRecord>) -> Self {
         let open = |(id, record)| (id, OpenCredit::new(record, None));
-        let (review_at, left_out, make_room_at, offers) = Default::default();
-        Self { all: records.into_iter().map(open).collect(), review_at, left_out, make_room_at, offers }
+        let (review_at, left_out, make_room_at, offers, prompt) = Default::default();
+        Self {
+            all: records.into_iter().map(open).collect(),
+            review_at,
+            left_out,
+            make_room_at,
+            offers,
+            prompt,
+        }
+    }
+
+    /// The store has confirmed a renewal that had `arrived` then.
+    pub fn note_confirmation(&mut self, now: Instant, arrived: Instant) {
+        self.prompt = (now - arrived < PROMPT_WITHIN).then(|| (self.prompt_since(now).unwrap_or(now), now));
+    }
+
+    pub fn prompt_since(&self, now: Instant) -> Option<Instant> {
+        self.prompt.filter(|&(_, last)| now - last < PROMPT_WITHIN).map(|(first, _)| first)
     }
 
     pub fn groups(&self) -> impl Iterator<Item = &Group> + Clone {

@@ -205,9 +205,13 @@ impl ControllerState {
                 && credit.groups.iter().all(|group| group.nodes.len() >= need.copies.into())
                 && need.widened.iter().all(|id| credit.widened.contains(id))
         };
+        // A gateway lives on its credit while the store is slow, and the next would be long in coming.
+        let is_calm =
+            self.credits.prompt_since(self.cx.now).is_some_and(|it| self.cx.now - it >= SETTLED_AFTER);
         Some(match () {
             _ if credit.notes > 0 && steady_for < SETTLED_AFTER => return None,
-            _ if credit.notes > 0 => "it has been used",
+            _ if credit.notes > 0 && is_calm => "it has been used",
+            _ if credit.notes > 0 && credit.bytes() < share_bytes / 16 => "it has been used up",
             _ if self.space.cover() != Cover::Ample => "its room is needed",
             _ if credit.holders != *holders => "the recorders have changed",
             _ if credit.incarnations.iter().any(has_restarted) => "a node has restarted",
@@ -251,6 +255,7 @@ impl ControllerState {
     fn begin_revision(&mut self, id: SessionId, holders: &Roster<NodeId>, need: &Need, groups: Vec<Group>) {
         let OpenCredit { record: CreditRecord { credit, .. }, lowest_id, .. } = &self.credits[&id];
         let goal = self.draft_credit(credit.gate, holders, need, groups);
+        tracing::debug!(session = %id, bytes = goal.bytes(), need.share_bytes, "a revision has been placed");
         let is_in_reach =
             self.can_revise(id) && !goal.groups.is_empty() && goal.most_notes / 4 <= credit.most_notes;
         match is_in_reach.then(|| credit.steps_to(goal)) {

@@ -97,6 +97,7 @@ impl ControllerState {
 
     /// Returns the lease that was `granted` when the renewal arrived, or less if the confirmation has cast doubt on it.
     pub fn confirm_renewal(&mut self, id: SessionId, arrived: Instant, granted: LeaseGrant) -> LeaseGrant {
+        self.credits.note_confirmation(self.cx.now, arrived);
         let Some(lease) = self.sessions.note_confirmed(&self.cx, id, arrived) else { return granted };
         let is_in_touch = self.nodes.recording.is_in_touch(arrived);
         let lasts = if is_in_touch { granted.lasts.min(lease.lasts()) } else { Default::default() };

@@ -6,6 +6,9 @@ use weir_core::{Policy, SessionId};
 use weir_host::Instant;
 use weir_wire::control::{HEARTBEAT_INTERVAL, LeaseGrant, SHORT_LEASE};
 
+/// A leader that takes longer over a renewal would hold a write up for longer than a dead one does.
+const USEFUL_WITHIN: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Copy)]
 pub struct Lease {
     pub session: SessionId,
@@ -17,6 +20,8 @@ pub struct Lease {
     pub answered_at: Instant,
     /// When that renewal was sent.
     sent_at: Instant,
+    /// When one last did so in good time.
+    pub served_at: Instant,
 }
 
 impl Lease {
@@ -36,7 +41,8 @@ impl Lease {
                 renewed = renewed.max(Some((sent_at, grant.lasts)).filter(|_| grant.lasts >= SHORT_LEASE));
             }
         }
-        Self { session, until, renewed, answered_at: now, sent_at }
+        let served_at = held.filter(|_| now - sent_at > USEFUL_WITHIN).map_or(now, |held| held.served_at);
+        Self { session, until, renewed, answered_at: now, sent_at, served_at }
     }
 
     /// Returns the lease once a quorum of recorders has extended it. That revives one which has run out.

@@ -138,10 +138,11 @@ impl CellClient {
         self.lease.get().is_some_and(|lease| lease.was_just_answered(self.latency.read_clock()))
     }
 
+    /// They are as good as away while their store is very slow.
     pub fn are_controllers_away(&self) -> bool {
         self.lease
             .get()
-            .is_some_and(|lease| self.latency.read_clock() - lease.answered_at >= CONTROLLERS_AWAY_AFTER)
+            .is_some_and(|lease| self.latency.read_clock() - lease.served_at >= CONTROLLERS_AWAY_AFTER)
     }
 
     /// Returns the session that has not ended as far as we know, though its lease may have run out.

@@ -82,7 +82,6 @@ fn writes_on_credit_take_no_more_of_the_free_space_on_unequal_nodes_than_their_s
 }
 
 #[test]
-#[should_panic(expected = "writes have waited")]
 fn a_store_that_takes_seconds_for_each_request_holds_writes_up_no_longer_than_a_dead_one() {
     let wait_with = |milliseconds| {
         let cluster = Cluster::new(1, shape(7));
@@ -96,6 +95,6 @@ fn a_store_that_takes_seconds_for_each_request_holds_writes_up_no_longer_than_a_
         };
         (0..400).map(wait).max().unwrap()
     };
-    let waits = [3200u32, 3500, 4000].map(wait_with);
+    let waits = [1500u32, 1800, 2200, 2700, 3200, 3500, 4000, 5000].map(wait_with);
     assert!(waits.iter().all(|&wait| wait < 2 * SECOND), "writes have waited for {waits:?}");
 }

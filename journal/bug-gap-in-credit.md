@@ -1,0 +1,38 @@
+# Writes stopped if an outage began while a credit was being replaced
+
+An independent review of 870a5e6e found this, and it was a known issue of 0.3.0. It is mended, except for the credits under "What is left".
+
+**Cause.** A session has one credit. That had to end before the next was given, which takes two commits and a renewal.
+
+## The options
+
+Any fix must leave records that a leader of 0.3.0 reads safely, since one may take over at any moment. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| End one credit and give the next in one commit | The gap from the fence to the gateway's news remains |
+| A second credit under the key of a session that does not exist | 0.3.0 takes it for a backup's, and ignores its notes of volumes that have an owner. That loses writes |
+| A second credit in bytes that follow the record | 0.3.0 drops them, and confirms the notes of a credit that it does not know. That loses writes |
+| A second credit under a new key | 0.3.0 cannot read such a store, so it needs version 11 |
+| **Revise the one credit in place** | Every record is an ordinary credit |
+
+**Fix.** [The design page](../docs/design/credit.md#revising-a-credit) describes revisions. A credit that makes room for another gateway's is revised too, and at most every 3 s. Before, that could end the largest credit twice a second.
+The gateway hears of a third copy before its credit has room for one. So it draws under the policy of its grant until then, and the new policy is not in force before.
+
+**The model** has three leaders, three revisions towards any of three goals, a store that goes back, and acceptances that come at any time. Its 25,200 states held at the first run, and all six planted flaws are caught.
+
+**A wrong guess.** A revision cannot give a credit more notes, so we first gave each enough for the whole cell's spare room. But a notebook takes its full size on every holder, and the sixth gateway's found no room on small nodes.
+Now the size goes by the credit as before, and the gateway makes it smaller when the credit has shrunk.
+
+**Cost.** A revision takes two commits and three calls. An outage that begins in the middle of one finds half of the credit.
+
+## What is left
+
+These credits still end before the next is given:
+
+- One that has been used. A holder that has restarted cannot add to its notebook, and a new notebook would number the pieces and derive their keys differently. That needs two credits at a time, and so version 11.
+- One whose room is needed at once, as when a node drains that has most of it.
+- One that must grow more than eightfold, or needs more holders than it had when the leader took over. Only the leader that gave it knows that it has spare identifiers.
+- One whose gateway runs another release than the leader.
+
+**Tests.** In [`early_outages.rs`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs), `a_guest_goes_on_if_the_controllers_are_lost_while_its_credit_is_being_replaced` failed before. The four after it also lose the gateway, and the last shows what is left.
