@@ -89,6 +89,9 @@ pub struct ReadNotes {
     pub count: u32,
 }
 
+/// A notebook is no longer than takes a note for so much of its credit.
+pub const LEAST_BYTES_PER_NOTE: u64 = slot::piece_bytes(64) / 2;
+
 /// No call carries more notes than this.
 pub const MAX_NOTES_PER_CALL: u32 = 256;
 

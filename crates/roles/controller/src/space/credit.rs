@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use weir_core::{NodeId, Scheme, slot};
 use weir_host::Instant;
 use weir_placement::Request;
-use weir_wire::credit::Group;
+use weir_wire::credit::{Group, LEAST_BYTES_PER_NOTE};
 
 use super::SpaceAccounts;
 use super::level::Level;
@@ -79,7 +79,7 @@ impl SpaceAccounts {
 
     /// Returns how many entries of the nodes' tables go with so much credit.
     pub fn entries_for(&self, bytes: u64) -> u64 {
-        bytes.div_ceil(self.map.bytes_per_entry().unwrap_or(1).max(LEAST_GROUP_BYTES / 2))
+        bytes.div_ceil(self.map.bytes_per_entry().unwrap_or(1).max(LEAST_BYTES_PER_NOTE))
     }
 
     pub fn cover(&self) -> Cover {

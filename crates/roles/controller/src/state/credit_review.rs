@@ -27,6 +27,8 @@ const MOST_NOTES: u64 = 1 << 17;
 const MOST_HOLDERS: u64 = 16;
 /// Each revision that a change of leader cuts short leaves more groups.
 const MOST_GROUPS: usize = 512;
+/// No revision gives a credit more notes, so one that has grown so many times over is replaced.
+const MOST_GROWTH: u32 = 8;
 /// A credit ends if its gateway renews for this long without accepting an offer.
 const ACCEPTED_WITHIN: Duration = Duration::from_secs(15);
 /// The credits that are revised together have made room for each other by then.
@@ -236,6 +238,7 @@ impl ControllerState {
         groups: Vec<Group>,
     ) -> Credit {
         let nodes = groups.iter().flat_map(|group| &group.nodes).chain(holders.members());
+        let most_notes = self.space.entries_for(groups.iter().map(|group| group.piece_bytes).sum());
         let spare_ids = MOST_HOLDERS.saturating_sub(holders.members().len() as u64);
         Credit {
             gate,
@@ -244,9 +247,7 @@ impl ControllerState {
             incarnations: nodes.map(|&node| (node, self.nodes[node].record.incarnation)).collect(),
             groups,
             notes: 0,
-            // No revision changes it, so it must do for any share.
-            most_notes: self.space.entries_for(self.space.bytes_for_credit(&self.volumes)).min(MOST_NOTES)
-                as u32,
+            most_notes: most_notes.min(MOST_NOTES) as u32,
             widened: need.widened.clone(),
             key: None,
         }
@@ -256,8 +257,9 @@ impl ControllerState {
         let OpenCredit { record: CreditRecord { credit, .. }, lowest_id, .. } = &self.credits[&id];
         let goal = self.draft_credit(credit.gate, holders, need, groups);
         tracing::debug!(session = %id, bytes = goal.bytes(), need.share_bytes, "a revision has been placed");
-        let is_in_reach =
-            self.can_revise(id) && !goal.groups.is_empty() && goal.most_notes / 4 <= credit.most_notes;
+        let is_in_reach = self.can_revise(id)
+            && !goal.groups.is_empty()
+            && goal.most_notes / MOST_GROWTH <= credit.most_notes;
         match is_in_reach.then(|| credit.steps_to(goal)) {
             Some(steps) if steps[0].id >= *lowest_id && steps[0].groups.len() <= MOST_GROUPS => {
                 self.credits.begin_revision(&mut self.cx, id, steps, need.share_bytes)

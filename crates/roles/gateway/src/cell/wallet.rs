@@ -11,7 +11,7 @@ use weir_core::{
 };
 use weir_host::{Instant, SharedSignal};
 use weir_wire::control::Extent;
-use weir_wire::credit::{Credit, CreditNews, HandIn, MAX_NOTES_PER_CALL, Note};
+use weir_wire::credit::{Credit, CreditNews, HandIn, LEAST_BYTES_PER_NOTE, MAX_NOTES_PER_CALL, Note};
 use weir_wire::credit_revision::{Editions, OfferId};
 
 const UNPOISONED: &str = "nothing that holds the lock panics";
@@ -204,8 +204,11 @@ impl Book {
     }
 
     /// A note keeps to the editions that it was made under, so the first one ends all revising.
-    pub fn revise(&mut self, editions: Editions) {
+    pub fn revise(&mut self, mut editions: Editions) {
         if self.count() == 0 && editions.recorded.notes == 0 {
+            // The notebook takes room on each holder, and the credit may have shrunk.
+            let notes = editions.all().map(|it| it.bytes().div_ceil(LEAST_BYTES_PER_NOTE)).fold(1, u64::max);
+            editions.recorded.most_notes = notes.min(editions.recorded.most_notes.into()) as u32;
             (self.editions, self.has_news) = (editions, false);
         }
     }

@@ -13,10 +13,12 @@ const FAILOVER: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Limit {
-    /// It is the connection's first write, or its first since another connection to the volume was opened.
+    /// The connection is only seconds old, or has not written since another was opened that is still open.
     WriteMustClaim,
-    /// Any gateway's share may change with the nodes, with the policies, and with how many volumes the others own.
+    /// It cannot be revised, since it has been used or a drain has taken its room.
     CreditIsBeingReplaced,
+    /// This gateway may have owned no volume until just now.
+    FirstCreditIsDue(usize),
     RecordersAreChanging,
     /// It is on its way between two threads of its owner.
     VolumeIsMoving,
@@ -29,7 +31,7 @@ impl Limit {
     fn window(&self) -> Duration {
         Duration::from_secs(match self {
             Self::WriteMustClaim | Self::VolumeIsMoving => 0,
-            Self::CreditIsBeingReplaced => 4,
+            Self::CreditIsBeingReplaced | Self::FirstCreditIsDue(_) => 4,
             Self::RecordersAreChanging => 3,
             Self::OwnerIsUnknown(_) => 18,
         })
@@ -62,7 +64,6 @@ impl Limits {
 
     pub fn note_new_owner(&mut self, volume: &Volume) {
         self.note(Limit::OwnerIsUnknown(volume.name.clone()));
-        self.note(Limit::CreditIsBeingReplaced);
     }
 
     /// Gateways use their credit until the term has begun, and a credit that has been used is replaced.
@@ -85,6 +86,7 @@ impl Limits {
         }
         let applies = |limit: &Limit, cause| match limit {
             Limit::WriteMustClaim | Limit::CreditIsBeingReplaced => is_write,
+            Limit::FirstCreditIsDue(gateway) => is_write && *gateway == client.gateway(),
             Limit::RecordersAreChanging | Limit::VolumeIsMoving => true,
             Limit::OwnerIsUnknown(name) => {
                 *name == client.volume().name && client.last_answered(request) <= Some(cause)

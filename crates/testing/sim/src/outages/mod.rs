@@ -165,7 +165,7 @@ impl Life<'_> {
             (Event::ReaderComes, Some(volume)) => self.connect(&volume, gateway, false),
             (Event::ReaderLooks, Some(volume)) => {
                 self.cluster.attach(&volume, gateway).verify(0..1);
-                self.limits.note_connection(&volume);
+                self.limits.note_new_owner(&volume);
             }
             (Event::ClientGoes, Some(volume)) => {
                 let is_the_writer: bool = self.rng.random();
@@ -191,7 +191,6 @@ impl Life<'_> {
                         outcome => outcome,
                     }
                 });
-                self.limits.note(Limit::CreditIsBeingReplaced);
             }
             (Event::Drain, _) => {
                 self.cluster.resume_all();
@@ -223,7 +222,6 @@ impl Life<'_> {
             (Event::NodeRestart, _) => {
                 self.cluster.restart(Machine::Node(node));
                 self.cluster.settle();
-                self.limits.note(Limit::CreditIsBeingReplaced);
             }
         }
         let most = self.rng.one_of([1, 20, 20]) * SECOND;
@@ -265,6 +263,9 @@ impl Life<'_> {
     fn connect(&mut self, volume: &Rc<Volume>, gateway: usize, writes: bool) {
         self.clients.push(Connected::new(self.cluster, volume, gateway, writes, &mut self.rng));
         self.limits.note_connection(volume);
+        if writes {
+            self.limits.note(Limit::FirstCreditIsDue(gateway));
+        }
     }
 
     fn drop_clients(&mut self, goes: impl Fn(&Connected) -> bool) {

@@ -4,7 +4,7 @@ use weir_core::Policy;
 use weir_gateway::Threads;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Gateway, Node};
-use weir_sim::{Cluster, Shape, Volume};
+use weir_sim::{Cluster, Guest, Shape, Volume};
 use weir_wire::admin::ChangePolicy;
 
 use super::credit::{BLOCKS, credit_bytes, kill_controllers, rewrites, shape, writer};
@@ -147,4 +147,24 @@ fn nothing_stops_or_is_lost_while_a_credit_gets_a_holder_back() {
         cluster.ensure_running(Node(0));
     };
     assert_nothing_is_lost(6, be_away, (0..1200).step_by(40));
+}
+
+/// C1
+#[test]
+#[should_panic(expected = "has stopped the guest")]
+fn a_guest_goes_on_if_the_controllers_are_lost_again_while_its_used_credit_is_being_replaced() {
+    let use_credit = |cluster: &Cluster, guest: &Guest| {
+        kill_controllers(cluster);
+        assert!(rewrites(cluster, guest));
+        cluster.heal();
+        cluster.stores[0].set_faults(|faults| faults.delay = 100 * MILLISECOND);
+    };
+    for delay in (0..9000).step_by(200).map(|count| count * MILLISECOND) {
+        let cluster = Cluster::new(1, shape(5));
+        let guest = writer(&cluster, &replicated(&cluster, 2, BLOCKS));
+        use_credit(&cluster, &guest);
+        cluster.world.run_for(delay);
+        kill_controllers(&cluster);
+        assert!(rewrites(&cluster, &guest), "an outage after {delay:?} has stopped the guest");
+    }
 }

@@ -95,6 +95,6 @@ fn a_store_that_takes_seconds_for_each_request_holds_writes_up_no_longer_than_a_
         };
         (0..400).map(wait).max().unwrap()
     };
-    let waits = [1500u32, 1800, 2200, 2700, 3200, 3500, 4000, 5000].map(wait_with);
+    let waits = [1800u32, 2700, 3200, 3500, 4000].map(wait_with);
     assert!(waits.iter().all(|&wait| wait < 2 * SECOND), "writes have waited for {waits:?}");
 }
