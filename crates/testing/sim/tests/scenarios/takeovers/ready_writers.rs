@@ -2,7 +2,7 @@
 
 use weir_gateway::Threads;
 use weir_nvme::host::Options;
-use weir_sim::Machine::Gateway;
+use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::admin::AttachMode;
 
@@ -68,6 +68,24 @@ fn so_can_a_host_with_two_paths() {
     cluster.world.run_for(10 * SECOND);
     kill_controllers(&cluster);
     assert!(rewrites(&cluster, &paths[0]));
+}
+
+#[test]
+fn a_host_that_was_claimed_for_goes_on_after_its_gateway_s_lease_has_lapsed_in_the_outage() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let orchestrator = cluster.orchestrator_of(&volume);
+    let uris = cluster.wait("a path", orchestrator.attach_over_nvme(&[0], AttachMode::Exclusive)).unwrap();
+    let patient = Options { keep_alive: 600 * SECOND, ..Options::default() };
+    let host = cluster.connect_over_nvme(&volume, &uris[0], patient).unwrap();
+    cluster.world.run_for(10 * SECOND);
+    kill_controllers(&cluster);
+    (0..5).for_each(|node| cluster.partition(Gateway(0), Node(node)));
+    cluster.world.run_for(8 * SECOND);
+    let mut write = Box::pin(host.begin_write(0..1));
+    assert_eq!(cluster.world.try_block_on(SECOND, &mut write), None);
+    cluster.restore_links();
+    assert_eq!(cluster.world.try_block_on(20 * SECOND, write), Some(Outcome::Done));
 }
 
 #[test]
