@@ -18,11 +18,12 @@ The second part also replaces the claim after a move between threads, which coul
 Safety rests on what it did before: a claim is safe at any time, and a connection that has ended sends no write.
 
 **A bug of the fix.** An independent test at 25b7263e found that an NVMe host which had been claimed for hung once its gateway's lease had lapsed in an outage. A write that lacked only the lease asked the controller for a rival host. Now only one without a permit asks anything.
+The same test found that a claim ahead for a host's new connection made it count as a mere reader, so that a second host took its disk. Now it counts so only if the last claim did too, and the paths of a shared volume do not claim ahead against each other.
 
 **Rejected on paper.** A claim that is undone on the owner's word that it was never used would need the former state in the volume's record, which version 10 has no room for.
 
 **Cost.** A client that rests for 2 s before its first write costs one poll and one commit. Each look through another gateway costs a connection to the owner. Both calls are new, so with 0.3.0 at their other end the write waits as before.
-An NVMe host that has only read keeps no second host from writing. But only the leader remembers that it has only read, so after a failover it does, until it disconnects.
+An NVMe host that has only read keeps no second host from writing. But only the leader remembers that it has only read, so after a failover, or if the volume has had a writer before, it does, until it disconnects.
 
 **What is left.** While another connection is open that could still take over, a resting client's next write waits for a controller. Whichever of the two writes first shuts out the other, and that must be known after its gateway has died.
 Only the store and the notebooks outlast a gateway, and a note of version 10 can hold only an extent.

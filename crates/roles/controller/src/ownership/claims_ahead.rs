@@ -48,14 +48,20 @@ impl Volumes {
             };
             let (id, next) = (ConnectionId { fencing_token, attachment }, self.next_fencing_token(cx));
             let may_write = |writers: &Writers| writers.taken_over_by(id, gateway, next).is_ok();
-            // A host's other paths are reopened in place when it turns to them.
+            // A host's other paths are reopened in place when it turns to them. Only the owner's is the one in use.
             let is_own_path = attachment == call.writer.attachment
                 && !client.is_writer
+                && !self[call.volume].record.info.shared
                 && own_host.as_ref().is_some_and(|name| client.name.starts_with(name));
             is_own_path || may_write(&after) || !may_write(&self[call.volume].record.writers)
         };
         let is_allowed = clients.iter().all(is_unharmed);
-        if is_allowed && !call.has_written {
+        // A host that has connected again is still the one that has written.
+        let last = call.writer.attachment.and_then(|id| self[call.volume].record.writers.last_writer_for(id));
+        if is_allowed
+            && !call.has_written
+            && last.is_none_or(|it| self.was_claimed_unwritten(call.volume, it))
+        {
             let unwritten = &mut self.volume_mut(call.volume).claimed_unwritten;
             unwritten.retain(|&(id, epoch)| epoch == call.epoch && id.attachment != call.writer.attachment);
             unwritten.push((call.writer, call.epoch));

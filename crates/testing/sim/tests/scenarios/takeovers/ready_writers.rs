@@ -84,7 +84,7 @@ fn a_host_that_was_claimed_for_goes_on_after_its_gateway_s_lease_has_lapsed_in_t
     cluster.world.run_for(8 * SECOND);
     let mut write = Box::pin(host.begin_write(0..1));
     assert_eq!(cluster.world.try_block_on(SECOND, &mut write), None);
-    cluster.restore_links();
+    cluster.world.heal();
     assert_eq!(cluster.world.try_block_on(20 * SECOND, write), Some(Outcome::Done));
 }
 

@@ -367,6 +367,17 @@ fn a_guest_migrates_to_another_nvme_host_that_uses_the_same_gateways() {
 }
 
 #[test]
+fn an_nvme_host_that_has_connected_again_keeps_its_attachment_before_its_next_write() {
+    let (cluster, _, uris) = attached(0, false);
+    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+    let first = connect(&cluster, 0, &uris);
+    cluster.world.run_for(10 * SECOND);
+    let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
+    assert!(!can_write(&cluster, &unchecked(&cluster, 1, &uris[0].nqn(), other).unwrap()));
+    assert!(can_write(&cluster, &first));
+}
+
+#[test]
 fn an_nvme_host_that_only_reads_keeps_no_other_from_writing() {
     let (cluster, _, uris) = attached(0, false);
     let _reader = connect(&cluster, 0, &uris);
