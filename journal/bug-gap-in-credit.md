@@ -36,3 +36,10 @@ These credits still end before the next is given:
 - One whose gateway runs another release than the leader.
 
 **Tests.** In [`early_outages.rs`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs), `a_guest_goes_on_if_the_controllers_are_lost_while_its_credit_is_being_replaced` failed before. The four after it also lose the gateway, and the last shows what is left.
+
+On real processes four volumes kept moving among three gateways, and the controller was killed eight times. No writer waited for a second, and no block was lost. One gateway ran 4c34823a, and so did the controller in two of the rounds.
+
+With fewer excuses, 210 of 212 seeds with `--outages` were clean, on a build just before 734dabb0. In the other two a read waited. Neither has been traced or mended:
+
+- In seed 55 a resting reader's volume had changed owners 25 s before. Its route kept moving between threads, and each move begins the 15 s to the next inquiry anew.
+- In seed 117 the store failed 17 ms into a new term, after two failovers in 5 s.
