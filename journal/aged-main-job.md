@@ -69,4 +69,4 @@ A part of that came from late reads that were decoded, which has been mended sin
 **Rounds take 2 s here, so the log is still destaged,** and now in shorter extents. By computation the job fits if that is avoided: it needs about 11 of the 15 spindles.
 The third row suggests waiting for the cleaners sooner. It is one run, and that threshold also applies to `peak`, so it was not kept. Try it for crowded cells alone.
 
-An uncapped fill was refused with ENOSPC in one run, and probably in a second. New blocks do not wait for encoding, so the script holds the fill to 180 MB/s.
+An uncapped fill was refused with ENOSPC in one run, and probably in a second. The script held the fill to 180 MB/s until new blocks were made to wait for encoding. It has no cap now, and its fill passed in the one run that was made, on a busy machine.
