@@ -8,6 +8,9 @@
 
 **Cost.** The cleaner gets every other round meanwhile, so the guest may be paced more.
 
-**Left.** Flattening still yields to overloaded nodes without a warning. In a nearly full simulated cell it did not always end within 3,000 writes, probably because garbage held the room that it may take.
+**A second cause.** Flattening also gave way to an overload, without a warning, for as long as guests kept that up. It no longer does, and is paced like the cleaner.
 
-**Test.** `a_clone_is_flattened_while_its_guest_keeps_the_cleaner_busy` covers the new turn, but passes without it too, so the bug has no test yet. In the scene that showed it, on real processes, the clone is now flat after 4 s.
+**Left.** In a nearly full cell, busy guests' garbage can hold the room that a flattening needs. It is then refused, or waits with a warning.
+
+**Tests.** `a_clone_is_flattened_although_its_cleaner_never_runs_out_of_victims` and `a_clone_is_flattened_during_an_overload_that_does_not_end`.
+An earlier test passed without the fix, since its guest paused between batches.

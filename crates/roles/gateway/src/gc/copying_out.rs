@@ -39,8 +39,10 @@ impl Collector {
         if !has_room {
             self.report_lack_of_room();
         }
-        let is_its_turn = is_flattening || self.scheduler.is_ready(Class::Compaction);
-        if !has_room || !is_its_turn || ownership.cell.nodes.are_overloaded() {
+        // An overload may last as long as the guests like, and a volume takes no snapshot until it is flat.
+        let is_its_turn = is_flattening
+            || (self.scheduler.is_ready(Class::Compaction) && !ownership.cell.nodes.are_overloaded());
+        if !has_room || !is_its_turn {
             self.is_putting_off.set(true);
             return Ok(Step::NothingDue);
         }
