@@ -283,6 +283,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-busy-flattening-stands-still](bug-busy-flattening-stands-still.md): cleaning always went first
 - [bug-reading-clones-stops-writes](bug-reading-clones-stops-writes.md): inherited fragments were filled out as overwrites
 - [bug-wide-stripe-hangs-the-controller](bug-wide-stripe-hangs-the-controller.md): the search for headroom could prune nothing under 16+4
+- [bug-many-volumes-lose-offered-room](bug-many-volumes-lose-offered-room.md): room for uncleaned garbage was kept for only a hundred volumes
 - [bug-promised-room-was-taken](bug-promised-room-was-taken.md): drains, undeletions, third copies and conversions each left out a part of what was promised
 - [bug-sparse-volume-on-a-full-cell](bug-sparse-volume-on-a-full-cell.md) (P20): the cleaner of a sparse volume kept moving the map's pages on a full cell, and freed next to nothing
 - [bug-writes-evict-hot-blocks](bug-writes-evict-hot-blocks.md) (F1): writes evicted hot blocks from a cache that held nothing colder

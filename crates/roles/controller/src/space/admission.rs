@@ -11,7 +11,7 @@ use weir_wire::control::{Space, WriteAdmission};
 use weir_wire::{AdminError, refusal};
 
 use super::SpaceAccounts;
-use super::level::Level;
+use super::level::{Level, Unshared};
 use super::settings::derive_settings;
 use crate::cell_info::CellInfo;
 use crate::context::Context;
@@ -103,7 +103,8 @@ impl SpaceAccounts {
     pub fn watch_room(&mut self, now: Instant, volumes: &mut Volumes) {
         self.watch_garbage(now, volumes, now < self.waiting_until);
         self.keep_room_for_shared_trims(volumes);
-        self.levels.iter_mut().for_each(|level| level.keep_room_for_uncleaned(volumes.heads()));
+        let unshared = Unshared::among(volumes);
+        self.levels.iter_mut().for_each(|level| level.keep_room_for_uncleaned(volumes.heads(), unshared));
         self.keep_room_for_reservations(volumes);
         self.read_levels();
     }

@@ -22,11 +22,33 @@ use weir_host::Instant;
 use weir_placement::{OWN_MAP_BYTES, Reserves, less_block_maps};
 use weir_wire::control::{Open, WriteAdmission};
 
+use crate::ownership::Volumes;
+
 /// This is longer than it takes for idle extents to be sealed, and for nodes to confirm it.
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A volume may hold this much garbage that is too little to clean or to report.
 const GC_FLOOR_SLOTS: u32 = 16;
 const MOST_UNCLEANED_EXTENTS: u64 = 8;
+/// With its map and the headers of its shortest extents, a volume may hold this much besides its blocks.
+const OVERHEAD_SLOTS: u32 = 32;
+
+/// The number of volumes that share no blocks with a snapshot.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Unshared {
+    all: u64,
+    written: u64,
+}
+
+impl Unshared {
+    pub fn among(volumes: &Volumes) -> Self {
+        let heads = volumes.listed_or_kept_heads();
+        let unshared = heads.filter(|it| it.record.is_listed && it.record.holding.inherited_bytes == 0);
+        unshared.fold(Self::default(), |sum, it| Self {
+            all: sum.all + 1,
+            written: sum.written + u64::from(it.kept.extents > 0),
+        })
+    }
+}
 
 /// The state of the cell for one number of copies. Bytes are those of one copy.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +78,10 @@ pub struct Level {
     pub(super) is_scarce: bool,
     /// The room that is kept for garbage that is too little to clean, beyond what the growth reserve allows for.
     uncleaned_bytes: u64,
+    /// The same for the volumes that are too many for that.
+    own_map_bytes: u64,
+    /// What new data loses once all of those have been written and overwritten: that room, and what they hold by then.
+    overhead_bytes: u64,
     /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
     pub(super) capacity_after_losses: [u64; 2],
     pub write_admission: WriteAdmission,
@@ -95,6 +121,8 @@ impl Default for Level {
             shared_trim_bytes: 0,
             is_scarce: false,
             uncleaned_bytes: 0,
+            own_map_bytes: 0,
+            overhead_bytes: 0,
             capacity_after_losses: [0; 2],
             write_admission: WriteAdmission::Paused,
             shortage: None,
@@ -115,13 +143,20 @@ impl Level {
     }
 
     /// Once the cell is full, each volume may still gain some garbage that it neither reports nor cleans. That may take a
-    /// quarter of the room for overwrites, which is plenty unless the cell is very small. Of very many volumes, most are idle.
-    pub(super) fn keep_room_for_uncleaned(&mut self, volumes: usize) {
+    /// quarter of the room for overwrites, which is plenty unless the cell is very small.
+    ///
+    /// Beyond that, room is promised to each volume that has something to overwrite. One that shares blocks with a
+    /// snapshot has it among the room for its trims.
+    pub(super) fn keep_room_for_uncleaned(&mut self, volumes: usize, unshared: Unshared) {
         let overwrite_bytes = self.growth_bytes - self.gc_bytes;
-        self.uncleaned_bytes = (volumes as u64 * OWN_MAP_BYTES)
-            .min(overwrite_bytes)
-            .min(MOST_UNCLEANED_EXTENTS * self.extent_bytes)
-            .saturating_sub(overwrite_bytes / 4);
+        let common_bytes = overwrite_bytes.min(MOST_UNCLEANED_EXTENTS * self.extent_bytes);
+        self.uncleaned_bytes =
+            (volumes as u64 * OWN_MAP_BYTES).min(common_bytes).saturating_sub(overwrite_bytes / 4);
+        let beyond = |bytes: u64| bytes.saturating_sub(common_bytes.max(overwrite_bytes / 4));
+        self.own_map_bytes = beyond(unshared.written * OWN_MAP_BYTES);
+        let held_bytes =
+            (unshared.all * slot::bytes_of(OVERHEAD_SLOTS)).saturating_sub(self.growth_bytes / 8);
+        self.overhead_bytes = beyond(unshared.all * OWN_MAP_BYTES) + held_bytes;
     }
 
     /// Returns the last reserve. In a small cell it takes more than half to clean a largest extent.
@@ -193,7 +228,7 @@ impl Level {
         let slots = slot::slots_in(
             self.reachable_bytes
                 .saturating_sub(self.growth_bytes + gc_floor_bytes)
-                .saturating_sub(self.uncleaned_bytes)
+                .saturating_sub(self.uncleaned_bytes + self.overhead_bytes)
                 .saturating_sub(self.shared_trim_bytes)
                 .saturating_sub(self.reserved_bytes),
             extent_slots,
@@ -208,7 +243,9 @@ impl Level {
 
     /// Returns all the room that has been promised, beyond the headroom and the reserves.
     fn promised_bytes(&self) -> u64 {
-        self.conversion_bytes.saturating_add(self.shared_trim_bytes).saturating_add(self.reserved_bytes)
+        [self.conversion_bytes, self.shared_trim_bytes, self.reserved_bytes, self.own_map_bytes]
+            .into_iter()
+            .fold(0, u64::saturating_add)
     }
 
     /// Returns the free bytes that it takes to keep every promise and still overwrite. Drains, snapshots and clones leave them.

@@ -6,6 +6,7 @@ mod fast_fills;
 mod full_cells;
 mod layout;
 mod long_stripes;
+mod many_volumes;
 mod narrowing;
 mod promised_room;
 mod reservations;
