@@ -172,3 +172,32 @@ No seed is known to fail, so the known issue has been removed. That is a margin 
 The three classes and their assertion were still not built. The assertion could not hold yet, for [the three reasons above](#gateways-ask-for-the-room).
 
 A copy that does move to a spindle still takes at least 1/64 of it, up to 1 GiB, and that room had been offered.
+
+## Rounds that took more than they freed
+
+**Found.** An independent review of 4c34823a objected that the larger reserve above reached no real cell. It is gone again. Without it, seed 15 failed in 5 timings of 200, and
+`copies_do_not_take_the_room_that_the_stripes_of_a_full_cluster_need_to_be_cleaned` failed too. Traces of each round showed three ways in which it lost room.
+
+| What a round took | The fix |
+|---|---|
+| Each summary stored up to 32 KiB of fragments, twice. A checkpoint of 7 slots became one of 21 | While room is not ample, a volume makes no new fragments, and fills out those that it has |
+| Victims were cut into runs beforehand, with the map's pages counted as blocks. After one short output all the later ones were short, and 31 blocks of 32 became 31 and a slot of padding | Each run is chosen from what is left by then. A stripe is granted its padding, and fills it from the next victim. Copies are filled too, outside the last reserve |
+| Each round left more short extents than it removed. Their headers and padding count as no garbage, so a cell came to rest with none, and with no room | A round that frees under 32 slots takes the two shortest extents along |
+
+Dead extents and scattered garbage were also reported together, but each had to exceed the floor by itself to be freed. While room is short they now count together.
+
+| With a reserve of 67 slots | Timings of seed 15 that fail |
+|---|---|
+| No change | 6 of 48 |
+| Victims by dead share if the first would not pay, and a round must free the summary's size too | 7 of 48 |
+| By dead share, and a last reserve for two checkpoints | 1 of 48 |
+| **No new fragments** | 0 of 200 |
+
+Only the last was kept. For the stripes, granting the padding changed nothing by itself, and choosing runs late or filling copies each made one of two tests pass and left the other failing.
+With the short extents taken along both pass, and [the dense volume with extents of 32 slots](bug-sparse-volume-on-a-full-cell.md) took 8,000 overwrites in 6 seeds of 6. It had been refused after about 950.
+
+**The cost.** In a full cell a write to a part of a block first reads the rest of it. A thin round moves up to two more extents.
+
+**The tests.** `fragments_do_not_make_checkpoints_take_more_than_cleaning_frees` and `a_full_cell_does_not_turn_thin_garbage_into_the_padding_of_stripes`.
+
+**Still left.** Nothing asserts that a round gains. Inherited fragments that cannot be filled out stay in each summary. The waste after a crash and the copy of the metadata are as described above.

@@ -34,10 +34,6 @@ pub fn less_copied_leaves(bytes: u64, shared_bytes: u64) -> u64 {
 /// A volume's last checkpoints may keep this much, with the garbage that is too little to clean.
 pub const OWN_MAP_BYTES: u64 = 24 * SLOT_BYTES as u64;
 
-/// The reserves are counted in extents, but a checkpoint does not shrink with those. With less, a round of cleaning cannot
-/// move enough to pay for one. See `journal/bug-no-room-for-a-checkpoint.md`.
-const LEAST_RESERVE_UNIT_BYTES: u64 = 32 * SLOT_BYTES as u64;
-
 /// Returns the room that a volume takes for good once it has trimmed some block in each leaf of its `shared_bytes`.
 pub fn shared_trim_bytes(shared_bytes: u64) -> u64 {
     match shared_bytes {
@@ -106,7 +102,7 @@ impl Reserves {
     /// users.
     fn level(&self, scheme: Scheme, percent: u64, extents: u64) -> u64 {
         let share = bound_bytes(&self.domain_capacities, scheme) / 100 * percent;
-        (extents * self.largest_extent_bytes().max(LEAST_RESERVE_UNIT_BYTES)).clamp(share, share * 8)
+        (extents * self.largest_extent_bytes()).clamp(share, share * 8)
     }
 }
 

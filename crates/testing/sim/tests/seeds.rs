@@ -258,6 +258,11 @@ fn checkpoints_that_free_nothing_do_not_use_up_the_last_reserve() {
 }
 
 #[test]
+fn fragments_do_not_make_checkpoints_take_more_than_cleaning_frees() {
+    [7, 150, 161, 167, 177].into_iter().for_each(|timing| weir_sim::run_full_with_other_timing(15, timing));
+}
+
+#[test]
 fn the_copies_of_the_metadata_leave_a_very_small_full_cell_its_reserves() {
     run_full(2086);
 }

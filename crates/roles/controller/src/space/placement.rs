@@ -227,7 +227,11 @@ impl SpaceAccounts {
         let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.is_tight())
             || open.purpose == Purpose::CopyingOut;
         let stripe = self.stripe_for(cx, policy, slots).filter(|_| is_cold);
-        let striped = stripe.and_then(|stripe| self.place(cx, (nodes, volumes), stripe, slots, open, limits));
+        let striped = stripe.and_then(|stripe| {
+            // The padding takes its room anyway, and a victim's garbage that became padding would never come back.
+            let with_padding = slots.next_multiple_of(stripe.data_pieces() as u32).min(open.slots);
+            self.place(cx, (nodes, volumes), stripe, slots.max(with_padding), open, limits)
+        });
         if striped.is_some() && !self.is_tight() {
             return striped;
         }

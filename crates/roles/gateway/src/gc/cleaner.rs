@@ -16,12 +16,12 @@ use weir_core::compat::Added;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{ExtentNumber, Heat};
 use weir_host::Instant;
-use weir_wire::control::Purpose;
+use weir_wire::control::{Grade, Purpose};
 use weir_wire::node::Class;
 
 use super::Checkpointer;
 use super::output::{Output, RUN_SLOTS};
-use super::victims::{Candidate, Group, by_output};
+use super::victims::{Candidate, Group, next_run};
 use crate::error::IoError;
 use crate::extents::{Extents, Location, OpenError};
 use crate::fetch::{ExtentReader, Failure, ReadOptions, SLICE_SLOTS};
@@ -117,9 +117,8 @@ struct Round<'a> {
 }
 
 enum Filled {
-    AsWished,
-    /// Room is short, and some of what the extent was meant for needs another.
-    Partly,
+    /// So many of the victims have no blocks left to move. If that is not all, some have been moved.
+    UpTo(usize),
     Nothing,
 }
 
@@ -176,12 +175,12 @@ impl Cleaner {
         Ok(has_begun)
     }
 
-    async fn clean_group(&self, victims: &[Candidate], most_slots: u32) -> Result<bool, IoError> {
-        let (mut runs, mut has_begun) = (by_output(victims, most_slots).into_iter().peekable(), false);
-        while let Some(run) = runs.peek() {
+    async fn clean_group(&self, mut victims: &[Candidate], most_slots: u32) -> Result<bool, IoError> {
+        let mut has_begun = false;
+        while !victims.is_empty() {
+            let run = next_run(victims, most_slots, |victim| self.live_slots(victim));
             match self.fill_extent(run, most_slots).await? {
-                Filled::AsWished => drop(runs.next()),
-                Filled::Partly => {}
+                Filled::UpTo(done) => victims = &victims[done..],
                 Filled::Nothing => break,
             }
             has_begun = true;
@@ -225,15 +224,22 @@ impl Cleaner {
                 return Ok(Filled::Nothing);
             }
         }
-        let is_too_small = |output: Output| {
+        let is_too_small = |output: &Output| {
             round.taken_victims < round.victims.len()
-                || (output.room() == 0 && output.slots() < round.slots_to_come.min(most_slots))
+                || (output.room() == 0 && output.slots() < round.slots_to_come)
         };
         match copied {
             // The victims that the output took had no blocks to move. Until a checkpoint, every try would end the same.
-            Ok(()) if round.moves.is_empty() => Ok(Filled::AsWished),
-            Ok(()) if round.output.is_some_and(is_too_small) => Ok(Filled::Partly),
-            Ok(()) => Ok(Filled::AsWished),
+            Ok(()) if round.moves.is_empty() => Ok(Filled::UpTo(victims.len())),
+            Ok(()) if round.output.as_ref().is_some_and(is_too_small) => {
+                let reached = BTreeSet::from_iter(round.moves.iter().map(|(moved, _)| moved.from.extent()));
+                let last = victims
+                    .iter()
+                    .rposition(|it| reached.contains(&it.number))
+                    .expect("the moves are of these victims");
+                Ok(Filled::UpTo(last + usize::from(self.live_slots(victims[last].number) == 0)))
+            }
+            Ok(()) => Ok(Filled::UpTo(victims.len())),
             Err(Stop::Failed) => Ok(Filled::Nothing),
             Err(Stop::Closed) => Err(IoError::Closed),
         }
@@ -553,9 +559,11 @@ impl Round<'_> {
         if !self.is_copying_out && cell.space().crowding() > 0.0 {
             output.is_urgent = Added::if_switched_on(cell.settings().cluster_version, ());
         }
-        // A stripe that has the full size is filled, since no cleaning gets back the padding of one that falls short.
+        // An output that has the full size is filled, since no cleaning gets back the headers and the padding of more
+        // and shorter ones. Only copies in the last reserve cannot afford that.
+        let data_pieces = placed.extent.layout.scheme().data_pieces() as u32;
         let is_filled = output.room() >= self.most_slots
-            && (placed.extent.layout.scheme().data_pieces() > 1 || !cell.space().under_pressure);
+            && (data_pieces > 1 || !cell.space().under_pressure || placed.grade > Grade::Gc);
         if !is_filled {
             let mut room = Some(output.room());
             let fits = |&&(_, slots): &&(ExtentNumber, u32)| {
@@ -563,6 +571,10 @@ impl Round<'_> {
                 room.is_some()
             };
             self.taken_victims = self.victims.iter().take_while(fits).count().max(1);
+            // A shorter stripe takes as much of the next victim as would be padding.
+            let taken: u32 = self.victims.iter().take(self.taken_victims).map(|&(_, slots)| slots).sum();
+            self.taken_victims +=
+                usize::from((1..data_pieces).contains(&output.room().saturating_sub(taken)));
         }
         Ok(())
     }

@@ -14,6 +14,8 @@ use crate::map::LivePages;
 const BLOCK: f64 = BLOCK_BYTES as f64;
 /// A round costs a checkpoint of a few slots, so less garbage than this is left alone, and never reported.
 const FLOOR_SLOTS: f64 = 16.0;
+/// The headers and the padding of one more stripe of 16 data pieces can take this much.
+const THIN_ROUND_SLOTS: f64 = 32.0;
 /// A round goes on beyond need until it has this much to write, since each piece of its output costs two seeks.
 const WORTHWHILE_SLOTS: u32 = 768;
 /// Where room is not short, it goes on to this much, but only with victims that are nearly as good as its first.
@@ -179,7 +181,9 @@ pub type Group = Vec<Candidate>;
 pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec<Group> {
     let holding =
         || candidates.iter().copied().filter(|extent| extent.live_bytes > 0 && extent.gain() >= 0.0);
-    let excess = stats.excess(params.allowance);
+    // Dead extents that are too few for a checkpoint have been reported with the rest, so writes may be waiting for both.
+    let excess =
+        stats.excess(params.allowance) + if params.is_room_short { stats.dead.min(stats.floor) } else { 0.0 };
     if excess > 0.0 {
         // Some extent has at least the average share, so this always leaves one.
         let least = (params.allowance / (1.0 + params.allowance) / 2.0).max(LEAST_SHARE);
@@ -194,6 +198,9 @@ pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec
         eligible.extend(of_pages);
         let mut groups = best_first(eligible.into_iter(), excess, params);
         groups.retain(|group| is_worth_a_round(group));
+        if params.is_room_short {
+            groups.iter_mut().for_each(|group| take_shortest_along(group, holding(), params));
+        }
         return groups;
     }
     let dying = best_first(holding().filter(|extent| params.at_rest && extent.is_dying()), f64::MAX, params);
@@ -263,24 +270,31 @@ fn top_up(group: &mut Group, ranked: &mut Vec<Candidate>, mut excess: f64, param
     }));
 }
 
+/// Each round leaves a short output, and often a short extent of the log. Their pieces' headers and padding are no garbage,
+/// and can take all that a round of thin garbage frees. So such a round merges as many short extents as it leaves.
+fn take_shortest_along(group: &mut Group, extents: impl Iterator<Item = Candidate>, params: GcParams) {
+    if group.iter().map(Candidate::dead_slots).sum::<f64>() < THIN_ROUND_SLOTS {
+        let is_victim = |extent: &Candidate| group.iter().any(|victim| victim.number == extent.number);
+        let is_short = |it: &Candidate| it.slots < params.most_slots && !page_victims::holds_mostly_pages(it);
+        let mut short = Vec::from_iter(extents.filter(|it| is_short(it) && !is_victim(it)));
+        short.sort_by_key(Candidate::live_slots);
+        group.extend(short.into_iter().take(2));
+    }
+}
+
 fn is_worth_a_round(victims: &[Candidate]) -> bool {
     victims.iter().map(Candidate::dead_slots).sum::<f64>() >= FLOOR_SLOTS / 2.0
 }
 
-/// Cuts a round's victims into runs whose survivors fill one extent each, since the padding of a stripe that
-/// falls short is room that no cleaning gets back. A victim that overflows one run also begins the next.
-pub fn by_output(victims: &[Candidate], most_slots: u32) -> Vec<&[Candidate]> {
-    let (mut runs, mut first, mut slots) = (Vec::new(), 0, 0);
-    for (last, victim) in victims.iter().enumerate() {
-        slots += victim.live_slots();
-        while slots >= most_slots.max(1) {
-            runs.push(&victims[first..=last]);
-            slots -= most_slots.max(1);
-            first = if slots == 0 { last + 1 } else { last };
-        }
-    }
-    runs.extend(Some(&victims[first..]).filter(|rest| !rest.is_empty()));
-    runs
+/// Returns the first victims, as many as it takes to fill one extent with the slots that are `left` in them. The padding of
+/// a stripe that falls short is room that no cleaning gets back. Pages of the map go into no output.
+pub fn next_run(victims: &[Candidate], most_slots: u32, left: impl Fn(ExtentNumber) -> u32) -> &[Candidate] {
+    let mut slots = 0;
+    let fills_it = |victim: &Candidate| {
+        slots += if page_victims::holds_mostly_pages(victim) { 0 } else { left(victim.number) };
+        slots >= most_slots
+    };
+    victims.iter().position(fills_it).map_or(victims, |last| &victims[..=last])
 }
 
 #[cfg(test)]

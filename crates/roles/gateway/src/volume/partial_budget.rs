@@ -10,7 +10,7 @@ use super::Volume;
 use crate::blocks::{BLOCK, blocks_of};
 use crate::map::FRAGMENT_OVERHEAD_BYTES;
 
-/// A volume may always have this much, whatever the others have and however full the cell is.
+/// Unless the cell is full, a volume may have this much whatever the others have.
 const LEAST_BYTES: u64 = 32 << 10;
 const MOST_BYTES_PER_VOLUME: u64 = 8 << 20;
 const MOST_BYTES_PER_THREAD: u64 = 64 << 20;
@@ -96,7 +96,8 @@ impl Volume {
         let total_bytes = budget.charge(if ownership.is_closed() { 0 } else { own_bytes });
         let share_of = |limit: u64| own_bytes as f64 / limit as f64;
         if !ownership.has_ample_room() {
-            return share_of(LEAST_BYTES);
+            // Each checkpoint would store the fragments again, and could take more than its round of cleaning frees.
+            return if own_bytes == 0 { 0.0 } else { f64::INFINITY };
         }
         let limit = self.most_partial_bytes().min(ownership.limits.size_bytes() / VOLUME_BYTES_PER_BYTE);
         share_of(limit).max(total_bytes as f64 / MOST_BYTES_PER_THREAD as f64).min(share_of(LEAST_BYTES))

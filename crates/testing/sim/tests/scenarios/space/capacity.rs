@@ -275,3 +275,16 @@ fn writes_are_refused_though_a_trim_is_waiting_for_an_extent_that_it_cannot_have
     cluster.world.run_for(SECOND);
     assert_eq!(guest.try_write(8..16), Outcome::NoSpace);
 }
+
+#[test]
+fn a_full_cell_does_not_turn_thin_garbage_into_the_padding_of_stripes() {
+    let cluster =
+        Cluster::new(1, Shape { max_extent_slots: 32, throttle: false, ..Shape::of_mebibytes(&[12; 6]) });
+    let guest =
+        cluster.attach(&cluster.create_volume("v", 15_360, Policy::with_usual_stripe(2).unwrap(), false), 0);
+    let blocks = guest.fill(15_360);
+    for _ in 0..4000 {
+        let block = (cluster.world.host().random() % u64::from(blocks)) as u32;
+        guest.write(block..block + 1);
+    }
+}
