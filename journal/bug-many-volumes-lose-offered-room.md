@@ -7,10 +7,10 @@
 **Fix.** Each volume that has been written is promised 24 slots for its overwrites, in the one sum that drains, snapshots and clones ask too. Status offers only what is left once every volume has been written and holds its overhead.
 
 **Cost.** The controller cannot see how much overhead a volume holds already, so it keeps the room again. Status offers up to 225 KiB less for each volume, and a full cell holds up to 96 KiB less.
-In an early form of the fix, that cell offered 107 MiB and took 208 MiB. Where extents have their full size, it costs nothing below about 10,000 volumes.
+That cell now offers only 41 MiB, and takes 217 MiB. Where extents have their full size, it costs nothing below about 10,000 volumes.
 
 **What failed.** Counting clones too made status offer only two thirds of what 20 of them then took. They have their 24 slots among the room for their trims.
 
 **Left.** So thousands of clones in a small cell can still get less than was offered. To be exact, gateways would have to report the garbage below their floor.
 
-**Test.** `many_volumes_get_all_that_was_offered_and_are_then_overwritten`.
+**Tests.** `many_volumes_get_all_that_was_offered_and_are_then_overwritten`. The same for clones is expected to fail.
