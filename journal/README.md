@@ -319,7 +319,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-waiting-write-ends-reads](bug-waiting-write-ends-reads.md): one waiting write ended a Linux host's reads after 30 s
 - [bug-eio-without-multipath](bug-eio-without-multipath.md): a shared volume gave EIO to Linux without native multipath
 - [bug-ended-attachment-keeps-disk](bug-ended-attachment-keeps-disk.md): Linux 6.1, and any host with TLS, kept the disk of an attachment that had ended
-- [bug-older-bytes-under-nvme-fuzzing](bug-older-bytes-under-nvme-fuzzing.md): a fuzzer of NVMe hosts reads zeros or older bytes, and the cause is not known
+- [bug-older-bytes-under-nvme-fuzzing](bug-older-bytes-under-nvme-fuzzing.md): a fuzzer of NVMe hosts read zeros or older bytes, through its own fault
 - [bug-evicted-host-writes-on](bug-evicted-host-writes-on.md): an evicted NVMe host stayed connected under a new number
 - [bug-old-size-without-a-lease](bug-old-size-without-a-lease.md): a gateway without a lease made Linux shrink a disk
 - [bug-old-tenants-guest](bug-old-tenants-guest.md): the old tenant's guest kept a volume after `set-tenant`

@@ -3,7 +3,7 @@
 //! Where an NBD client would be disconnected at a write, it has the session reopened instead. Meanwhile it holds that write
 //! and all that follow, without their data. Then it has the host send them again, over whichever path it prefers by then.
 //! To carry them out here would take the volume from a gateway that the host has just gone back to. The
-//! [`Ledger`] keeps track of all that.
+//! [`Ledger`] keeps track of all that, and of the exception for hosts without multipath.
 
 use std::cell::RefCell;
 use std::pin::pin;

@@ -22,7 +22,7 @@ use super::ledger::{Effect, Owed};
 use super::queue::{self, IoQueue, Unread};
 use crate::blocks::cut_at_multiples;
 use crate::budget::{LEAST_REQUEST_BYTES, room_for};
-use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket};
+use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket, with_own_data};
 use crate::route::Client;
 use crate::volume::{IoError, Reply, Request};
 
@@ -248,7 +248,15 @@ impl Reader<'_> {
             owed,
             if operation.writes() { Effect::Writes { room_bytes } } else { Effect::Reads { offset } },
         );
-        if let Err(room) = batch.take(tag, &request, reserved) {
+        let taken = if operation.writes() && ledger.keeps_writes() {
+            let room = reserved.or_else(|| Reservation::at_once(session, room_bytes)).ok_or(room_bytes);
+            room.map(|room| {
+                session.host().spawn(write_kept(self.queue.clone(), tag, with_own_data(&request), room))
+            })
+        } else {
+            batch.take(tag, &request, reserved)
+        };
+        if let Err(room) = taken {
             ledger.end(tag, None);
             io.data = request.data;
             return Err((io, room));
@@ -393,6 +401,15 @@ impl Reader<'_> {
     }
 }
 
+async fn write_kept(queue: Rc<IoQueue>, tag: u64, request: Request, room: Reservation) {
+    let (session, route, now) = (&queue.session, queue.session.volume.route(), queue.session.host().now());
+    route.busy_poll.note_request(&route.host, now);
+    let timed_from = (!route.limits.is_capped()).then_some(now);
+    let outcome = queue.association.ledger.write(&request).await;
+    session.answer(&*queue, Ticket { tag, offset: request.offset }, (request.operation, timed_from), outcome);
+    room.hold_until_sent(queue);
+}
+
 async fn deallocate(queue: &IoQueue, tag: u64, ranges: Vec<Range<u64>>) -> Result<Reply, IoError> {
     let (ledger, is_long) = (&queue.association.ledger, ranges.len() > 1);
     let trims = async {
@@ -404,7 +421,7 @@ async fn deallocate(queue: &IoQueue, tag: u64, ranges: Vec<Range<u64>>) -> Resul
                 bytes: (end - offset) as u32,
                 data: Bytes::new(),
             };
-            queue.session.volume.execute(&trim).await?;
+            ledger.write(&trim).await?;
         }
         Ok(Reply::Done)
     };

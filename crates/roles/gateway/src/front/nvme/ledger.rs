@@ -18,7 +18,7 @@ use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status};
 
 use crate::front::session::Session;
 use crate::route::Client;
-use crate::volume::IoError;
+use crate::volume::{IoError, Reply, Request};
 
 /// A host that keeps to its queues' sizes has no more commands outstanding.
 const MAX_HELD: usize = MAX_IO_QUEUES as usize * MAX_QUEUE_ENTRIES as usize;
@@ -54,6 +54,7 @@ pub struct Ledger {
     offsets_of_orphaned_reads: RefCell<Vec<u64>>,
     must_reopen: Cell<bool>,
     may_reopen: Signal,
+    reopened: Signal,
 }
 
 impl Ledger {
@@ -69,6 +70,7 @@ impl Ledger {
             offsets_of_orphaned_reads: RefCell::default(),
             must_reopen: Cell::default(),
             may_reopen: Signal::default(),
+            reopened: Signal::default(),
         }
     }
 
@@ -81,8 +83,13 @@ impl Ledger {
         self.has_multipath() && self.session.volume.route().cell.leased_session().is_some()
     }
 
+    /// Whether writes must go through [`Self::write`]. A shared volume's session is reopened at every conflict.
+    pub fn keeps_writes(&self) -> bool {
+        !self.has_multipath() && self.session.volume.route().limits.info().shared
+    }
+
     pub fn holds_writes(&self) -> bool {
-        self.orphaned_writes.get() > 0 || self.must_reopen.get()
+        self.orphaned_writes.get() > 0 || self.must_reopen.get() && !self.keeps_writes()
     }
 
     pub fn holds_read_at(&self, offset: u64) -> bool {
@@ -91,7 +98,7 @@ impl Ledger {
 
     /// Returns the command's tag.
     pub fn begin(&self, command: Owed, effect: Effect) -> u64 {
-        if matches!(effect, Effect::Writes { .. }) {
+        if matches!(effect, Effect::Writes { .. }) && !self.keeps_writes() {
             self.writes_under_way.update(|count| count + 1);
         }
         self.last_tag.update(|tag| tag + 1);
@@ -118,7 +125,9 @@ impl Ledger {
                     self.set_must_reopen(true);
                     owed.take().into_iter().for_each(|command| self.hold(command));
                 }
-                self.end_write();
+                if !self.keeps_writes() {
+                    self.end_write();
+                }
                 if is_orphan {
                     self.session.peer.budget.count_again(room_bytes);
                     self.orphaned_writes.update(|count| count - 1);
@@ -135,6 +144,28 @@ impl Ledger {
         self.writes_under_way.update(|count| count - 1);
         if self.must_reopen.get() {
             self.may_reopen.raise();
+        }
+    }
+
+    /// Carries out a write, or a part of one, that has begun. If [writes are kept](Self::keeps_writes), one that has certainly
+    /// not been applied is tried again after the reopening, as if it had lain in its socket until then.
+    pub async fn write(&self, request: &Request) -> Result<Reply, IoError> {
+        if !self.keeps_writes() {
+            return self.session.volume.execute(request).await;
+        }
+        loop {
+            self.reopened.until(|| !self.must_reopen.get()).await;
+            if self.session.peer.is_disconnected() {
+                return Err(IoError::Cancelled);
+            }
+            self.writes_under_way.update(|count| count + 1);
+            let outcome = self.session.volume.execute(request).await;
+            let is_refused = matches!(outcome, Err(IoError::ClaimAgain));
+            self.set_must_reopen(is_refused || self.must_reopen.get());
+            self.end_write();
+            if !is_refused {
+                return outcome;
+            }
         }
     }
 
@@ -186,7 +217,10 @@ impl Ledger {
         let must = must && !peer.is_disconnected();
         match (self.must_reopen.replace(must), must) {
             (false, true) => peer.budget.take(HOLDING_BYTES),
-            (true, false) => peer.budget.give_back(HOLDING_BYTES),
+            (true, false) => {
+                peer.budget.give_back(HOLDING_BYTES);
+                self.reopened.raise();
+            }
             _ => {}
         }
     }

@@ -85,7 +85,7 @@ impl<'a> Batch<'a> {
 }
 
 /// A request that may wait for long must keep no more memory than has been reserved for it.
-fn with_own_data(request: &Request) -> Request {
+pub fn with_own_data(request: &Request) -> Request {
     let data = match request.data.len() {
         ..=SHARING_WRITE_BYTES => Bytes::copy_from_slice(&request.data),
         _ => request.data.clone(),
@@ -127,7 +127,7 @@ impl Unanswered {
 }
 
 impl Session {
-    fn answer(
+    pub fn answer(
         &self,
         queue: &dyn Queue,
         ticket: Ticket,

@@ -17,7 +17,7 @@ use std::any::Any;
 use std::rc::Rc;
 
 pub use admission::{Admission, Admitted, Rights, admit};
-pub use batch::Batch;
+pub use batch::{Batch, with_own_data};
 use futures::future::LocalBoxFuture;
 pub use peer::Peer;
 pub use reservation::Reservation;

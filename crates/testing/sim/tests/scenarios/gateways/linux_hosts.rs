@@ -159,9 +159,7 @@ fn discards_of_many_ranges_end_one_after_another_under_a_cap() {
     within(&cluster, 80 * SECOND, join_all(discards));
 }
 
-// P13: every reopening sends the held writes back.
 #[test]
-#[should_panic(expected = "seed 0")]
 fn hosts_without_multipath_that_overwrite_each_others_blocks_use_up_no_retries() {
     for seed in 0..4 {
         let (cluster, volume, _) = attached(seed, true);
