@@ -23,3 +23,14 @@ A controller that was started by hand remembered nothing.
 | **Where it keeps revocations and the metadata's secrets** | Chosen. That place already has to outlive the store, and belongs to one cluster |
 
 Without credentials there is no such place, and the memory stays off.
+
+## Among several cells
+
+An independent test of the fixes for lost stores at 2acf4e48 found that one blank node ended all these guards in a cell with a directory. The cell denied its volumes, and turned its real nodes away.
+It answered the directory from its first node on. Each list takes a volume's number as its permit, so the store then seemed to have had volumes.
+
+The cell now answers the directory only once it would answer a lookup, or an operator has dismissed its former self. A separate mark for the first volume was rejected, since it needs a new format, and the directory would still have believed the empty list.
+The cost is that a new cell counts as down until its third failure domain joins, where its first node used to do.
+
+The tests are `an_erased_cell_that_a_blank_node_has_joined_gives_up_no_name_and_is_recovered` and `a_new_cell_holds_up_no_other_while_its_nodes_join_and_needs_no_command`.
+By the code, blank nodes of three failure domains still end the recovery there, although nobody creates a volume. That needs the mark, and has no test.

@@ -20,14 +20,16 @@ use weir_wire::{AdminError, refusal};
 use super::ControllerState;
 
 impl ControllerState {
-    /// An erased store looks like a new cell's until a node calls. The directory would deny its names, and give them out again.
+    /// An erased store looks like a new cell's until its nodes call. The directory would deny its names, and give them out again.
+    /// Its first list also takes a volume's number, after which the store counts as one that has had volumes.
     fn check_answers_as(&self, cell: CellId) -> Result<(), AdminError> {
         self.cell.check_answers_as(&self.cx, cell)?;
-        if self.nodes.iter().next().is_none() && !self.cell.is_known_to_be_new() {
+        let may_be_erased = !self.has_nodes() || !self.knows_all_names();
+        if may_be_erased && !self.cell.is_known_to_be_new() {
             return Err(refusal!(
                 StoreRefused,
-                "no node has joined it, so its metadata store may have been erased. Start its nodes, or if they are gone \
-                 for good, run `weir metadata dismiss {}`",
+                "nodes of three failure domains have yet to join it, so its metadata store may have been erased. Start its \
+                 nodes, or if they are gone for good, run `weir metadata dismiss {}`",
                 self.cell.name_of_former_self()
             )
             .cell(cell));

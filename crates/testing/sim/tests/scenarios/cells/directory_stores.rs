@@ -874,6 +874,46 @@ fn run_cell_1_on_an_empty_store_for_a_while(cluster: Cluster) {
     cluster.wait_until("the cell's names", || cluster.ask_front(&ListNames) == ["db", "other"]);
 }
 
+/// Cell 1 has lost its store and all memory of it. Only one of its nodes runs, which is blank.
+fn leave_cell_1_one_blank_node(cluster: &Cluster) {
+    cluster.world.run_for(30 * SECOND);
+    cluster.destroy(1);
+    cluster.erase_controllers_disks();
+    cluster.black_out();
+    cluster.stores[1].replace(Default::default());
+    cluster.heal_but_for(&Vec::from_iter((3..cluster.shape.nodes()).step_by(2)));
+    cluster.wait_until("the blank node to join", || cluster.ask_cell(1, &GetStatus).nodes.len() == 1);
+    cluster.world.run_for(30 * SECOND);
+}
+
+#[test]
+fn an_erased_cell_that_a_blank_node_has_joined_gives_up_no_name_and_is_recovered() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "a", 0) && create(&cluster, "b", 1));
+    leave_cell_1_one_blank_node(&cluster);
+    assert_eq!(opens(&cluster, "b"), None, "whether the volume is opened");
+    assert_eq!(opens(&cluster, "a"), Some(true));
+    cluster.heal();
+    cluster.wait_until("the volume to be opened", || opens(&cluster, "b") == Some(true));
+    assert_eq!(cluster.ask_front(&ListNames), ["a", "b"]);
+}
+
+#[test]
+fn a_new_cell_holds_up_no_other_while_its_nodes_join_and_needs_no_command() {
+    let cluster = Cluster::new(1, Shape { cells: 3, gateways: 1, ..Shape::roomy(12) });
+    cluster.world.run_for(10 * SECOND);
+    cluster.black_out();
+    [2, 5, 8, 11].into_iter().for_each(|node| cluster.destroy(node));
+    cluster.erase_controllers_disks();
+    cluster.stores[2].replace(Default::default());
+    cluster.heal_but_for(&[5, 8, 11]);
+    cluster.world.run_for(30 * SECOND);
+    assert!(create(&cluster, "a", 0));
+    assert_eq!(opens(&cluster, "a"), Some(true));
+    cluster.heal();
+    cluster.wait_until("the cell to take a volume", || create(&cluster, "b", 2));
+}
+
 #[test]
 fn a_directory_that_is_told_of_too_few_cells_gives_no_name_and_clears_no_restored_cell() {
     let cluster = two_cells();
