@@ -20,3 +20,11 @@ An independent test of the operator's tools at 1809a7e9 found two more cases.
 - A node with both spindles replaced had more new disks than known ones. One known disk is now enough, since its label lists all the others. The unit test has the case.
 
 If every file has been replaced, the node looks just like one on a full set of former stand-ins, and still needs `weir node rejoin`.
+
+## Two emptied nodes
+
+An independent test of the fixes for lost stores at 2acf4e48 emptied both holders of an open extent, and both could rejoin without `--lose-data`. 0.2.0 shows such a node as up and whole, and names it only in a warning.
+The check now reads that warning's words. Its look for extents with too few pieces had never worked, since it asked for a code, which 0.2.0 does not give. That goes by the words too.
+The cost is that the first of two emptied nodes needs `--lose-data` even if they share no extent. The test is `the_words_of_the_last_release_keep_a_node_from_giving_up_last_copies`.
+
+By the code, one case is left, without a test. If the second holder is emptied just after the first has rejoined, status names it alone, as it does a node whose loss is harmless.

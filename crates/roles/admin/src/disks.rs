@@ -166,9 +166,17 @@ pub(crate) fn check_others_are_whole(status: &Status, node: &str, disks: &str) -
             && !other.disks.is_empty()
             && !other.disks.iter().any(DiskReport::is_lacked)
     };
+    // The warnings of 0.2.0 have no codes, and nothing else shows that it has let a node in on other disks.
+    let texts = || status.warnings.iter().map(|it| &it.message);
+    let emptied = texts().find_map(|it| it.split_once(" came back on other disks")).map(|(names, _)| names);
     let doubt = match status.nodes.iter().find(|other| other.name != node && !is_whole(other)) {
         Some(other) => format!("{} is away or lacks a disk", other.name),
-        None if status.warns(WarningCode::TooFewPieces) => "some extents have too few good pieces".into(),
+        None if emptied.is_some_and(|names| names != node) => {
+            "another node has come back on other disks".into()
+        }
+        None if texts().any(|it| it.contains("too few good pieces")) => {
+            "some extents have too few good pieces".into()
+        }
         None => return Ok(()),
     };
     Err(refusal!(
@@ -176,4 +184,24 @@ pub(crate) fn check_others_are_whole(status: &Status, node: &str, disks: &str) -
         "{disks} of {node} may have the last copy of data, since {doubt}, and a controller of release 0.2.0 cannot tell: \
          bring back what is away, upgrade the controllers, or add --lose-data"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_wire::warning;
+
+    use super::*;
+
+    #[test]
+    fn the_words_of_the_last_release_keep_a_node_from_giving_up_last_copies() {
+        let allows = |text: &str| {
+            let status = Status { warnings: vec![warning!(Unknown, "{text}")], ..Status::default() };
+            check_others_are_whole(&status, "n2", "the former disks").is_ok()
+        };
+        let emptied = ["n2", "n2, n4", "n20"].map(|names| {
+            allows(&format!("{names} came back on other disks, which are not mounted as before"))
+        });
+        assert_eq!(emptied, [true, false, false]);
+        assert!(!allows("3 extents of disk have too few good pieces left to be rebuilt, so no bound holds"));
+    }
 }
