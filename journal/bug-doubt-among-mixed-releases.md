@@ -25,3 +25,13 @@ restore's own entry. It drops the recorded objections while every volume is stil
 
 The cost is that 0.3.0 stops for such a backup too. The command of 0.2.0 still restores as it did.
 The tests are in `last_release.rs`, and `only_an_earlier_release_refuses_what_was_seen_between_a_backup_and_its_restore`.
+
+## A node that returns late
+
+An independent test of the fixes for lost stores at 2acf4e48 kept a node down until the restore was finished and an earlier release led. That recorded the node's objection, and the cell stayed stopped under this release too,
+which dropped objections only while every volume was in doubt.
+
+It now also drops a node's objection once it has accepted that node's disks and all its versions, and the node shows a state between the backup and the restore. To be accepted is not enough, since a node that has lost its disks has forgotten why it objected.
+The test is `a_late_objection_ends_only_if_its_node_shows_what_the_restore_has_given_up_and_no_more`.
+
+The cell still stops for as long as the earlier release leads. A gateway's objection still needs a dismissal, and that has no test. It is recorded under a name that several processes may have had, such as `unknown-gateway`, so no later caller can withdraw it.

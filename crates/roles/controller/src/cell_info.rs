@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
-use weir_core::{CellId, MetadataVersion, PieceId, SessionId, StoreId, VolumeId};
+use weir_core::{CellId, MetadataVersion, PieceId, Restoration, SessionId, StoreId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 use weir_wire::directory::Permit;
@@ -41,6 +41,7 @@ pub struct CellInfo {
     history: History,
     /// This is kept while a cell without recorders has an unfinished restore, and until its store is validated.
     backup: Option<BackupFaith>,
+    restoration: Option<Restoration>,
     highest_revision_shown: u64,
     /// What callers had seen before this term, by their names.
     versions_shown: BTreeMap<String, MetadataVersion>,
@@ -80,7 +81,7 @@ impl CellInfo {
         cx: &mut Context,
         stored: Option<CellRecord>,
         history: History,
-        backup: Option<MetadataVersion>,
+        restoration: Option<Restoration>,
         former_store: Option<StoreId>,
     ) -> Self {
         let is_new = stored.is_none();
@@ -96,12 +97,14 @@ impl CellInfo {
         let has_witnesses = Gate::<10>::open(record.cluster_version).is_err();
         let former_store =
             former_store.filter(|&it| it != cx.metadata_version.store && record.next_volume == 0);
+        let backup = restoration.map(|it| it.backup);
         let mut cell = Self {
             stops_older_leaders: record.remove_objector(DOUBTS),
             former_store: former_store.map(|store| (store, cx.config.name.clone())),
             backup: backup.filter(|_| record.has_unfinished_restore() && has_witnesses).map(BackupFaith::new),
             record,
             history,
+            restoration,
             highest_revision_shown: 0,
             versions_shown: BTreeMap::new(),
             has_given_up_pieces: false,
@@ -295,6 +298,17 @@ impl CellInfo {
         if self.record.rolled_back.is_some() {
             (self.record.rolled_back, self.record.other_objectors) = Default::default();
             self.stops_older_leaders = true;
+            self.save(cx);
+        }
+    }
+
+    /// Call this for a node on its own disks, once all that it shows has been accepted. An earlier release records an objection
+    /// for a state that the restore has given up. A node that shows any other may have forgotten why it objected.
+    pub fn drop_objection_to_restore(&mut self, cx: &mut Context, node: &str, seen: MetadataVersion) {
+        let was_given_up =
+            |it: Restoration| it.backup.revision < seen.revision && seen.revision < it.first.revision;
+        if self.restoration.is_some_and(was_given_up) && self.record.remove_objector(node) {
+            tracing::info!(node, "the node had objected only to what the restore has given up");
             self.save(cx);
         }
     }

@@ -156,7 +156,7 @@ impl ControllerState {
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
         let nodes = records.nodes.into_values().zip(pieces);
         let tenants = Tenants::new(records.quotas, cx.config.has_directory);
-        let cell = CellInfo::new(&mut cx, records.cell, history, backup.map(|it| it.backup), former_store);
+        let cell = CellInfo::new(&mut cx, records.cell, history, backup, former_store);
         let space = SpaceAccounts::new(space_map, piece_ids, cell.kept_below());
         let has_recorders = records.roster.as_ref().is_some_and(|record| record.roster.is_some());
         let mut state = Self {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_core::compat::{self, Added, ClusterVersion};
-use weir_core::{SessionId, VolumeId};
+use weir_core::{MetadataVersion, Restoration, SessionId, TermNonce, VolumeId};
 
 use super::rig::{Rig, copies};
 use crate::records::{CellRecord, DOUBTS, Key, RecordError, VolumeRecord, check_readable_at};
@@ -71,6 +71,34 @@ fn the_objections_that_have_stopped_it_give_way_to_the_doubts() {
     });
     assert_eq!(doubts_of_next_term(&mut rig, volumes), [true, true]);
     assert!(stops_last_release(&rig));
+}
+
+#[test]
+fn a_late_objection_ends_only_if_its_node_shows_what_the_restore_has_given_up_and_no_more() {
+    let (mut rig, volumes) = restored();
+    let lost = rig.store.metadata_version;
+    let backup = MetadataVersion { revision: lost.revision - 1, ..lost };
+    doubts_of_next_term(&mut rig, volumes);
+    volumes.into_iter().for_each(|id| rig.accept_loss(id));
+    rig.flush();
+    let first = rig.store.metadata_version;
+    let unknown = MetadataVersion { revision: first.revision + 1000, term_nonce: TermNonce(999), ..first };
+    rig.store.restoration = Some(Restoration { backup, first });
+    edit(&mut rig, Key::Cell, |cell: &mut CellRecord| *cell = cell.with_objections(vec!["n3".into()]));
+    rig.fail_over();
+
+    let mut stands_after = |node: usize, seen, relayed| {
+        let mut beat = rig.nodes[node].beat.clone();
+        (beat.seen, beat.relayed) = (seen, relayed);
+        let _or_refused = rig.cell.heartbeat(beat);
+        rig.flush();
+        stops_last_release(&rig)
+    };
+    assert!(stands_after(2, Some(lost), vec![]));
+    assert!([None, Some(backup), Some(first)].into_iter().all(|seen| stands_after(3, seen, vec![])));
+    assert!(stands_after(3, Some(lost), vec![unknown]));
+    assert!(!stands_after(3, Some(lost), vec![]), "the cell stays stopped");
+    assert_eq!(doubts_of_next_term(&mut rig, volumes), [false, false]);
 }
 
 #[test]

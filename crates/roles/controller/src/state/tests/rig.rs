@@ -55,6 +55,7 @@ pub enum Misdeed {
 pub struct Store {
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub metadata_version: MetadataVersion,
+    pub restoration: Option<weir_core::Restoration>,
 }
 
 #[derive(Clone, Copy)]
@@ -105,7 +106,7 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Contro
             metadata_version,
             history,
             sure_history: Box::new(|_| true),
-            backup: None,
+            backup: store.restoration,
             former_store: None,
             leaderless_interval: Duration::ZERO,
             secrets,
@@ -142,7 +143,7 @@ impl Rig {
             ..Config::new("c0", "c0:1")
         };
         let metadata_version = MetadataVersion { store: StoreId(1), revision: 0, term_nonce: TermNonce(1) };
-        let store = Store { records: BTreeMap::new(), metadata_version };
+        let store = Store { records: BTreeMap::new(), metadata_version, restoration: None };
         let mut rig = Self {
             cell: begin_term(config, &store, Term(1), Instant(1)),
             store,
