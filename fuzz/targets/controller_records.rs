@@ -33,7 +33,7 @@ fuzz_target!(|damages: Vec<(u8, bool, Splice)>| {
         // Each restore moves the counters on, so one that was forged near its limit rightly stops the second.
         let again = weir_controller::restore(&mut backup);
         assert!(
-            matches!(again, Ok(()) | Err(RecordError::Exhausted(_))),
+            matches!(again, Ok(_) | Err(RecordError::Exhausted(_))),
             "what was restored is refused: {again:?}"
         );
     }

@@ -40,6 +40,10 @@ fn secrets(generation: u8) -> (u64, ConnectionTrafficSecrets) {
 struct Generation(u8);
 
 impl KeySchedule for Generation {
+    fn records_per_key(&self) -> u64 {
+        1 << 23
+    }
+
     fn next_sending_key(&mut self) -> Result<TrafficKey, Error> {
         unreachable!("nothing is sent")
     }
