@@ -18,3 +18,6 @@ Ending a kept attachment even if it has a client would take the disk of a guest 
 If the detaches go to different services, or a record lasts for over 25 s, a host that stays connected keeps its attachment. A restart of the service forgets it too.
 
 **Tests.** `test_a_guest_that_arrives_at_any_point_*` and `test_what_two_detaches_leave_*` in `drivers/cinder/tests/test_races.py` cover it, with `test_a_host_that_stays_connected_*`. `test_a_host_is_fenced_before_*` shows the gap, and is expected to fail.
+
+**The watch took a running guest's disk,** as an independent test of the drivers at 25b7263e showed. One guest left a host while another's record was still reserved, and an operator reset the volume's state within 25 s.
+The watch had not counted the arriving guest, and took all for detached. It now counts every record that may need the host. The test is `test_a_guest_that_arrived_during_another_s_detach_keeps_its_disk_when_its_record_is_reset`.

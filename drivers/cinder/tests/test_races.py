@@ -183,6 +183,17 @@ class RaceTest(DriverCase):
         while can(export, "write 0 4k"):
             self.assertLess(time.monotonic(), deadline)
 
+    def test_a_guest_that_arrived_during_another_s_detach_keeps_its_disk_when_its_record_is_reset(self) -> None:
+        volume = self.create("shared")
+        export, _ = (self.attach(volume, "h1", guest) for guest in ("vm1", "vm2"))
+        self.connect_guest(export)
+        arriving = volume.volume_attachment[-1]
+        arriving.connector, arriving.attach_status = None, "reserved"
+        self.driver.terminate_connection(volume, {"host": "h1"})
+        volume.volume_attachment.clear()
+        time.sleep(5)
+        self.assertTrue(can(export, "write 0 4k"))
+
     @unittest.expectedFailure
     def test_a_host_is_fenced_before_the_second_of_two_detaches_at_once_returns(self) -> None:
         volume = self.create("shared")

@@ -28,7 +28,7 @@ class _Suspect:
     name: str
     host: str
     records: ReadRecords
-    # For each detach that has kept the attachment, the identifiers of the host's records that came with it.
+    # For each detach that has kept the attachment, the identifiers of the records that may have needed it.
     detaches: list[set[str]] = field(default_factory=list)
 
     def have_all_left(self) -> bool:
@@ -47,7 +47,8 @@ class Leftovers:
     def watch_after_detach(self, name: str, host: str, sent: Sequence[Record], records: ReadRecords) -> None:
         suspect = self._suspects.setdefault((name, host), _Suspect(name, host, records))
         if own := {it.id for it in sent if it.host == host}:
-            suspect.detaches.append(own)
+            arriving = {it.id for it in (*sent, *records()) if may_need(host, [it])}
+            suspect.detaches.append(own | arriving)
             threading.Thread(target=self._watch, args=[suspect], daemon=True).start()
 
     def forget(self, name: str, host: str) -> None:
