@@ -25,6 +25,14 @@ In each row, every disk and message that the deciding processes can see is the s
 
 A counter that cannot go back, such as one in a machine's TPM, would tell the first two from their twins. Weir assumes no such hardware.
 
+**A second reader did not accept this as showing that no safe fix exists,** except for the third row. The others are open bugs with known fixes that have not been built:
+
+- In the first two, waiting for C until it is forgotten is safe, and costs only availability. In the first, the controller's state directory could also hold the last saved version, which would tell the twins apart while it survives.
+- The fourth needs the command that creates a cell.
+- Comparing the pieces of unsigned data would mend every case but that of a lone survivor.
+
+That reader accepted the arguments for the wait of five nodes and for `accept-loss`, and called the ENOSPC below a trade and no necessity.
+
 ## The same choice, made the other way
 
 Five nodes serve nothing after a blackout that destroys two, although 3 copies survive that. Its twin is a run in which A, B and C saved a write, the store and A went back, and B and C are late.
