@@ -25,3 +25,11 @@ Under a cap, discards of several ranges also go one after another. A command tha
 
 **Tests,** in the simulator's `gateways::linux_hosts`: `reads_go_on_without_controllers_however_long_writes_wait`, `no_command_times_out_behind_a_backlog_that_a_cap_takes_minutes_to_serve`,
 `discards_of_many_ranges_end_one_after_another_under_a_cap` and `a_write_that_has_been_sent_back_does_not_land_on_later_ones_of_either_path`. `a_waiting_write_does_not_cost_a_host_without_multipath_its_path` is expected to fail.
+
+## An orphan could end its gateway
+
+An independent test of NVMe hosts at 25b7263e found this. A command past the volume's end waited for room under a cap, with only the 16 KiB of a refusal reserved. A growth made it valid, and it began under that reservation.
+When it was sent back, the room of its full size was set aside, and the budget's count overflowed. The ledger now notes what was really reserved.
+The test is `a_command_that_a_growth_has_made_valid_while_it_waited_can_be_sent_back`.
+
+That test of hosts also saw a backlog of 20 s lose about a tenth of its cap, and once 28%, to commands that were carried out twice. By reading, an orphan's error is dropped, so a refusal that always took over 25 s would never reach the host.

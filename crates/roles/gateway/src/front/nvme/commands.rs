@@ -243,7 +243,8 @@ impl Reader<'_> {
             }
         };
         let request = Request { operation, offset, bytes, data: std::mem::take(&mut io.data) };
-        let room_bytes = room_for(operation, bytes);
+        // Less has been reserved for a command that was past the end until a growth.
+        let room_bytes = reserved.as_ref().map_or_else(|| room_for(operation, bytes), Reservation::bytes);
         let tag = ledger.begin(
             owed,
             if operation.writes() { Effect::Writes { room_bytes } } else { Effect::Reads { offset } },

@@ -38,6 +38,10 @@ impl Reservation {
         .then(|| Self::take(session, bytes))
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// Waits for room, or until the session is disconnected. A queue that is not read does not come to its end, so it
     /// must look for a `hang_up` meanwhile.
     pub async fn wait_for(session: &Rc<Session>, bytes: u64, hang_up: impl Future<Output = ()>) -> Self {

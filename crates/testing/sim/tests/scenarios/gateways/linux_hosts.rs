@@ -15,7 +15,7 @@ use weir_wire::admin::{AttachMode, CapVolume};
 use weir_wire::usage::Caps;
 
 use crate::SECOND;
-use crate::writers::nvme::{attach, attached, unchecked};
+use crate::writers::nvme::{attach, attached, grow, unchecked};
 
 const KIB: u32 = 1024;
 
@@ -60,6 +60,25 @@ fn under_a_cap_a_large_read_gets_its_turn_beside_a_queue_of_small_ones() {
     let small_reads = |count| Vec::from_iter((0..count).map(|_| path.read(0, 64 * KIB)));
     let (_before, large, _after) = (small_reads(101), path.read(0, 256 * KIB), small_reads(8000));
     within(&cluster, 5 * SECOND, large).unwrap();
+}
+
+#[test]
+fn a_command_that_a_growth_has_made_valid_while_it_waited_can_be_sent_back() {
+    let (cluster, _, uris) = attached(0, false);
+    grow(&cluster, 512);
+    let path = connect(&cluster, &uris[0], Options { queues: 1, ..Options::default() });
+    cluster.wait("a write", insist(&cluster, || path.write(0, filled(1, 4 * KIB))));
+    let caps = Caps::new(None, u64::from(256 * KIB).try_into().ok());
+    cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+    cluster.world.run_for(2 * SECOND);
+    let _ahead = path.zero(0, 256 * KIB, true);
+    let _filling_the_room = Vec::from_iter((0..44).map(|_| path.read(0, 64 * KIB)));
+    let past_the_end = path.zero(2 << 20, 8192 * KIB, true);
+    cluster.world.run_for(SECOND);
+    grow(&cluster, 4096);
+    assert_eq!(within(&cluster, 30 * SECOND, past_the_end), Err(HostError::Failed(Status::PATH_ERROR)));
+    let read = within(&cluster, 120 * SECOND, insist(&cluster, || path.read(0, 4 * KIB))).0;
+    assert_eq!(read, filled(0, 4 * KIB));
 }
 
 /// After this, only a controller can let the paths that are connected by now write.
