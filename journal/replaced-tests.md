@@ -576,3 +576,22 @@ and also that the copy vouches for nothing once it has come back short, over two
 | Faults that were kept apart | A late spindle no longer returns early. An erased store meets harm as an old one does. `--commands` loses the store together with nodes in healthy cells of any size. A wrong name meets late flash | Amid other faults, a lost store meets harm only in large cells. A wrong name meets no late spindle, since the node would be a new one |
 | The operator | Gives no `--lose-data`, and `--overwrite` only after a disk has been refused. While faults last, older disks get a rejoin only if status advises it. A dismissal needs that advice too, and a healthy cell of six failure domains gets none | After the faults every node gets a plain rejoin |
 | A forced deletion of a snapshot | It may be refused with an error that asks for a repeat, since it now waits for a silent gateway. It must still succeed in the end. In seed 0 with `--snapshots` the leader had been without its store for 10 s, and could tell no gateway | That refusal names the gateway, which was not at fault |
+
+## The simulated operator gave up disks that were only late
+
+At baa4d157, seed 129 lost 224 KiB of a volume that tolerates one loss. The run had dealt two losses, and counted one.
+
+| Second | Event |
+|---|---|
+| 153 | The disks of n2 are rolled back. The operator notes that n2 may need `weir node rejoin` |
+| 163 | The node joins without it, and the cell settles, so n2 no longer counts as harmed. The note stays |
+| 183 | The one node that may be harmed is now n3 |
+| 185 | The spindle of n2 is mounted late. Status advises a rejoin "if it is gone for good". The operator acts on the old note, and the blank disk beneath the mount takes its place. Weir accepts that, since everything can be read without it |
+| 188 | The disks of n3 are rolled back before the rebuild has ended |
+
+The manual says to check the mounts first. The operator now gives no rejoin for older disks that have since been adopted. No check, limit or seed has changed.
+The operator reads status as often as before, so that a seed keeps its course up to such a command. With only this change on baa4d157, the log of seed 129 is the same up to that command, n3 is rolled back as before, and the seed passes.
+The test is `the_simulated_operator_gives_up_no_late_disk_of_a_node_that_was_once_rolled_back`. The change has not yet been reviewed.
+
+**What is left.** After such a mistake and a second loss, the former spindle was back at its path with its data. But `weir disk add` did not take it and `weir node rejoin` was refused, since the disk that was now hidden beneath it might have a last copy too.
+Status said to bring that disk back, and did not say where it was. Adding the former spindle at another path was not tried.

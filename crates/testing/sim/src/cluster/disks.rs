@@ -16,6 +16,15 @@ const REJOIN_PAUSE: Duration = Duration::from_millis(200);
 const REJOIN_ANSWERED_WITHIN: Duration = Duration::from_secs(2);
 const ADDED_WITHIN: Duration = Duration::from_secs(10);
 
+/// The disks that a node has been given in the place of its own.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Replacement {
+    Blank,
+    Older,
+    /// Older ones that have become its own again. If it lacks them later, they are late, and not gone for good.
+    Adopted,
+}
+
 fn command(node: usize, path: &str, action: DiskAction) -> CommandDisk {
     tracing::info!("{action:?} for {path} of n{node}");
     let command = DiskCommand { path: path.into(), action };
@@ -57,7 +66,8 @@ impl Cluster {
 
     /// Whoever has replaced a node's disks gives the command when they start it, and repeats it until it is carried out.
     pub(super) fn rejoin_if_replaced(&self, node: usize, process: &Process) {
-        let Some(&are_gone) = self.replaced.borrow().get(&node) else { return };
+        let Some(&replacement) = self.replaced.borrow().get(&node) else { return };
+        let are_gone = replacement == Replacement::Blank;
         let (host, controllers) = (self.world.host(), self.cells[self.shape.cell_of(node)].clone());
         let (replaced, process, is_wary) =
             (self.replaced.clone(), process.clone(), self.is_operator_wary.get());
@@ -71,6 +81,7 @@ impl Cluster {
                     status.is_ok_and(|status| status.warnings.iter().any(|it| it.message.contains(&advice)))
                 };
                 if (!is_wary || are_gone || is_advised().await)
+                    && replaced.borrow().get(&node) != Some(&Replacement::Adopted)
                     && let Ok(Ok(_)) = controllers.try_each(&call, REJOIN_ANSWERED_WITHIN).await
                     && process.is_alive()
                 {
@@ -152,6 +163,9 @@ impl Cluster {
                 let refusals = outcome.unwrap_or_else(|why| vec![why]);
                 call.overwrite |= refusals.iter().any(|why| why.code == ErrorCode::DiskRefused);
                 self.world.host().sleep(REJOIN_PAUSE).await;
+            }
+            if let Some(replacement @ Replacement::Older) = self.replaced.borrow_mut().get_mut(&node) {
+                *replacement = Replacement::Adopted;
             }
         };
         self.wait("the blank disks to be added", join_all((0..self.disks.len()).map(rejoin)));

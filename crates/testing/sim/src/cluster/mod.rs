@@ -45,8 +45,8 @@ pub struct Cluster {
     guises: RefCell<guises::Guises>,
     /// The nodes' flags have this before each path.
     prefix_in_flags: Cell<&'static str>,
-    /// The nodes whose disks have been replaced and that have yet to rejoin, each with whether all that it had is gone.
-    replaced: Rc<RefCell<BTreeMap<usize, bool>>>,
+    /// The nodes whose disks have been replaced, until whoever replaced them has had them rejoin.
+    replaced: Rc<RefCell<BTreeMap<usize, disks::Replacement>>>,
     /// See [`Cluster::keep_to_the_manual`].
     is_operator_wary: Cell<bool>,
     /// What each controller keeps on its own disk.
@@ -153,7 +153,7 @@ impl Cluster {
     /// The node loses power and all its disks. If it is started again, an operator has it rejoin empty.
     pub fn destroy(&self, node: usize) {
         self.roll_back(node, &Default::default());
-        self.replaced.borrow_mut().insert(node, true);
+        self.replaced.borrow_mut().insert(node, disks::Replacement::Blank);
     }
 
     /// Returns the node's drives whose paths start with `prefix`, such as "slow" or "flash".
@@ -181,7 +181,7 @@ impl Cluster {
     pub fn roll_back(&self, node: usize, image: &DrivesImage) {
         self.process(Machine::Node(node)).lose_power();
         self.disks[node].restore(image);
-        self.replaced.borrow_mut().insert(node, false);
+        self.replaced.borrow_mut().insert(node, disks::Replacement::Older);
     }
 
     pub fn partition(&self, one: Machine, other: Machine) {

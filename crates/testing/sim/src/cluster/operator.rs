@@ -191,7 +191,7 @@ impl Cluster {
     }
 
     /// From now on the operator gives no command or flag that status does not advise, and never `--lose-data`.
-    pub(crate) fn keep_to_the_manual(&self, may_dismiss: Rc<Cell<bool>>) -> Task {
+    pub fn keep_to_the_manual(&self, may_dismiss: Rc<Cell<bool>>) -> Task {
         self.is_operator_wary.set(true);
         self.keep_dismissing(move |name, advice| {
             let blank =

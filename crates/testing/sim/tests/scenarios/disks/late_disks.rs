@@ -2,6 +2,7 @@
 
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape};
+use weir_wire::disk::DiskState;
 use weir_world::Drive;
 
 use crate::{SECOND, replicated};
@@ -54,5 +55,24 @@ fn nodes_still_vouch_for_an_open_extent_after_more_starts_than_they_remember() {
         cluster.heal();
         let outcome = cluster.world.try_block_on(60 * SECOND, cluster.attach(&volume, 0).begin_read(0..16));
         assert_eq!(outcome, Some(Outcome::Done), "{:?}", cluster.status().warnings);
+    }
+}
+
+/// That would be a loss which the seeds do not count against the policy.
+#[test]
+fn the_simulated_operator_gives_up_no_late_disk_of_a_node_that_was_once_rolled_back() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape::roomy(5));
+        let _operator = cluster.keep_to_the_manual(Default::default());
+        cluster.roll_back(0, &cluster.image_of(0));
+        cluster.heal();
+        cluster.adopt_blank_disks();
+
+        cluster.process(Node(0)).lose_power();
+        cluster.drives_of(0, "slow").iter().for_each(Drive::unmount);
+        cluster.ensure_running(Node(0));
+        cluster.world.run_for(5 * SECOND);
+        let disks = cluster.disks_of(0);
+        assert!(disks.iter().any(|disk| disk.state == DiskState::Missing), "{disks:?}");
     }
 }
