@@ -193,11 +193,10 @@ impl Ending {
     }
 
     /// The network holds a write that the gateway has sent to the nodes, and delivers it after the end has been confirmed.
-    fn lets_a_sent_write_land(self, shared: bool, trouble: Trouble) -> bool {
+    fn lets_a_sent_write_land(self, kind: Kind, shared: bool, trouble: Trouble) -> bool {
         let cluster = Cluster::new(0, Shape { gateways: 3, keep_deleted: 3600 * SECOND, ..Shape::roomy(4) });
         let volume = cluster.create_volume("disk", BLOCKS, copies(3), shared);
-        let (id, old) =
-            (cluster.report_on(&volume).info.id, Client::at_g0(&cluster, &volume, Kind::AttachedOverNbd));
+        let (id, old) = (cluster.report_on(&volume).info.id, Client::at_g0(&cluster, &volume, kind));
         assert!(cluster.wait("a write", old.writes(1, 1)));
         let end = self.prepare(&cluster, &volume);
         (0..cluster.shape.nodes()).for_each(|node| cluster.partition(Gateway(0), Node(node)));
@@ -243,10 +242,14 @@ fn a_write_that_is_on_its_way_to_the_nodes_lands_after_no_end() {
         for trouble in [Trouble::OnlyNodes, Trouble::ControllerToo, Trouble::Failover] {
             // An owner that lives keeps the write, and so the eviction is not confirmed.
             if (ending, trouble) != (Eviction, Trouble::OnlyNodes) {
-                println!("{ending:?}, shared: {shared}, {trouble:?}");
-                landed.extend(
-                    ending.lets_a_sent_write_land(shared, trouble).then_some((ending, shared, trouble)),
-                );
+                for kind in ATTACHED {
+                    println!("{ending:?}, {kind:?}, shared: {shared}, {trouble:?}");
+                    landed.extend(
+                        ending
+                            .lets_a_sent_write_land(kind, shared, trouble)
+                            .then_some((ending, kind, shared, trouble)),
+                    );
+                }
             }
         }
     }

@@ -16,7 +16,7 @@ use weir_wire::guarded::{RemoveVolumes, Revisions};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::snapshots::{CreateSnapshots, DeleteSnapshots, FindSnapshots};
 use weir_wire::tenants::SetTenant;
-use weir_wire::writers::Whom;
+use weir_wire::writers::{Attachment, AttachmentId, Whom};
 
 use super::nvme::{attach, attached, grow, patient, unchecked};
 use crate::{SECOND, copies, plain_client};
@@ -261,7 +261,10 @@ fn nothing_calls_off_a_forced_deletion_that_has_begun_to_disconnect_the_guest() 
         assert!(cluster.world.try_block_on(wait, &mut outcome).is_none());
 
         let names = vec!["disk@now".into()];
+        let target = Attachment::at(AttachmentId(1), Gateway(2).to_string(), String::new(), false);
+        let change = AttachmentChange::Attach(target, AttachMode::Migrate);
         let others = [
+            cluster.ask(&ChangeAttachments { volume: report.info.id, revision, change }).err(),
             cluster
                 .ask(&ChangeAttachments {
                     volume: report.info.id,
@@ -279,7 +282,7 @@ fn nothing_calls_off_a_forced_deletion_that_has_begun_to_disconnect_the_guest() 
         ];
         cluster.process(Gateway(1)).resume();
         assert_eq!(cluster.wait("the deletion", outcome), Ok(()));
-        assert_eq!(others.map(|why| Some(why?.code)), [Some(ErrorCode::Busy); 6]);
+        assert_eq!(others.map(|why| Some(why?.code)), [Some(ErrorCode::Busy); 7]);
     }
 }
 
