@@ -46,11 +46,12 @@ pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
 pub use full::{run_full, run_full_with_other_timing};
 pub use guest::{Guest, Lag, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume};
-pub use outages::{OutageTally, run_with_outages};
+pub use outages::{OutageTally, run_with_outages, run_with_outages_excusing_no_move};
 pub use promised_room::{RoomTally, run_with_promised_room};
 pub use run::{
     Report, replay_command, run, run_crowded, run_lifelike, run_with_bad_sectors, run_with_checked_jobs,
-    run_with_commands, run_with_late_signatures, run_with_nvme_hosts, run_with_snapshots, run_with_upgrade,
+    run_with_commands, run_with_late_signatures, run_with_nvme_hosts, run_with_snapshots,
+    run_with_snapshots_on_sound_disks, run_with_upgrade,
 };
 pub use snapshots::{Snapshot, SnapshotTally};
 pub use trials::{

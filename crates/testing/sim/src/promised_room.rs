@@ -66,6 +66,7 @@ pub fn run_with_promised_room(seed: u64) -> RoomTally {
     let mut rng = SmallRng::seed_from_u64(seed);
     // The extents of the smallest real cells have 256 slots.
     let scale = if rng.random_bool(0.1) { 8 } else { 1 };
+    let slots = if scale == 1 && seed % 32 >= 20 { 16 } else { 32 };
     let capacities =
         (0..rng.random_range(5..9)).map(|_| rng.one_of([4, 8, 8, 8, 16]) * scale * MIB).collect();
     let shape = Shape {
@@ -73,7 +74,7 @@ pub fn run_with_promised_room(seed: u64) -> RoomTally {
         nodes_per_machine: 1,
         keep_deleted: Shape::TIMES_TO_KEEP_DELETED[1],
         map_cache_bytes: MIB,
-        max_extent_slots: 32 * scale as u32,
+        max_extent_slots: slots * scale as u32,
         ..Shape::random(&mut rng, true)
     };
     let mut commands = vec![Grow, ChangePolicy, DeleteOrUndelete, Drain, Snapshot, RollBack];

@@ -53,6 +53,11 @@ pub fn run_with_snapshots(seed: u64) -> Report {
     run_seed(seed, true, Credentials::Never, None)
 }
 
+/// Deals no bad sectors and no returning disks, for a seed that was pinned without them.
+pub fn run_with_snapshots_on_sound_disks(seed: u64) -> Report {
+    run_seed(seed, true, Credentials::Never, Some(Twist::NoWornDisks))
+}
+
 /// Runs a cluster whose controllers check the work of jobs, as they do with credentials. Odd seeds use snapshots.
 pub fn run_with_checked_jobs(seed: u64) -> Report {
     run_seed(seed, seed % 2 == 1, Credentials::Always, None)
@@ -105,6 +110,7 @@ enum Twist {
     Commands,
     Lifelike,
     BadSectors,
+    NoWornDisks,
     NvmeHosts,
     Upgrade,
     Crowded,
@@ -144,7 +150,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     }
     if twist == Some(Twist::BadSectors) {
         faults.extend(Fault::OF_WORN_DISKS.repeat(faults.len() / 3 + 1));
-    } else {
+    } else if twist != Some(Twist::NoWornDisks) {
         let mut rng = SmallRng::seed_from_u64(!seed);
         faults.extend(Fault::OF_WORN_DISKS.into_iter().filter(|_| rng.random_bool(fault_share)));
     }

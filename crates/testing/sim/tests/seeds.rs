@@ -47,7 +47,7 @@ fn clusters_of_several_cells_keep_every_promise() {
 
 #[test]
 fn clusters_with_sectors_that_give_read_errors_keep_every_promise() {
-    for seed in drawn(0..4) {
+    for seed in drawn(0..10) {
         let report = std::panic::catch_unwind(|| weir_sim::run_with_bad_sectors(seed));
         assert!(report.is_ok(), "replay with: {} --bad-sectors", replay_command(seed));
     }
@@ -197,9 +197,18 @@ fn connected_clients_go_on_whenever_the_controllers_are_lost() {
     assert!(went_on > 2 * waited, "the limits cover too much: {tallies:?}");
 }
 
+/// These seeds are never drawn anew, since a real move may make a request wait.
+#[test]
+fn no_wait_in_the_first_outages_is_put_down_to_a_move_between_threads() {
+    for seed in 0..6 {
+        println!("seed {seed}");
+        weir_sim::run_with_outages_excusing_no_move(seed);
+    }
+}
+
 #[test]
 fn no_accepted_command_takes_promised_room() {
-    let tallies = outcomes_of("--promised-room", 0..20, weir_sim::run_with_promised_room);
+    let tallies = outcomes_of("--promised-room", 0..32, weir_sim::run_with_promised_room);
     assert!(tallies.map(|tally| tally.reservations_used).sum::<u32>() > 0, "no reservation has been tried");
 }
 
@@ -243,6 +252,7 @@ fn no_new_blocks_are_admitted_against_room_that_a_node_has_yet_to_give_back_when
 // `journal/bug-no-room-for-a-checkpoint.md`.
 #[test]
 fn a_clone_is_flattened_in_the_end() {
+    weir_sim::run_with_snapshots_on_sound_disks(95000211);
     run_with_snapshots(95000211);
 }
 
