@@ -595,3 +595,19 @@ The test is `the_simulated_operator_gives_up_no_late_disk_of_a_node_that_was_onc
 
 **What is left.** After such a mistake and a second loss, the former spindle was back at its path with its data. But `weir disk add` did not take it and `weir node rejoin` was refused, since the disk that was now hidden beneath it might have a last copy too.
 Status said to bring that disk back, and did not say where it was. Adding the former spindle at another path was not tried.
+
+## A second reading
+
+A second reader checked the changes to tests since 1809a7e9, and four older ones that had lacked one: the cases of hidden disks, the unnamed abort, `long_stripes` and Cinder's helpers. Those four are as strict as before. Nine checks were weaker.
+
+| What was weaker | Now |
+|---|---|
+| Seeds 0 and 2 of `--bad-sectors` dealt no bad sector since 32a09c7d | Restored. The suite runs ten seeds in place of four |
+| That commit also changed the pinned seed 95000211 | Restored. It runs with worn disks and without |
+| `lets_a_sent_write_land` used only NBD | Restored. It uses NVMe too |
+| `nothing_calls_off_a_forced_deletion…` tried no attach | Restored. A migration's attach must get `busy` |
+| `--promised-room` had dropped extents of 16 slots | Restored for seeds 20 to 31 of every 32, and the suite runs the first 32. No seed is pinned: 1052 passes now, as did 73 others. Its old failure is still unexplained |
+| `--outages` excuses a wait by a move between threads that it has not seen | Seeds 0 to 5 also run without that excuse. **Still weaker** in sweeps, since a gateway neither counts nor logs a move |
+| One wait of 12 s excuses every later read that is sent back on that connection | **Still weaker.** A limit of 25 s held in 24 of the first 25 seeds of `--nvme`. Seed 5, and seed 2 of `--lifelike`, fail for another reason: a connecting host gets a path error |
+| A suspect node counts as lost because a warning of a loss names it | **Still weaker.** It should also need a reserve of 0. That has not been run on all the suite's seeds |
+| A forced deletion of a snapshot may get any error that is worth a repeat, and the seeds evict for it after 60 s | **Still weaker.** It should get only `gateway_silent`, and no eviction. That has not been run on all the suite's seeds |
