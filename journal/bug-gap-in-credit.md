@@ -43,3 +43,9 @@ With fewer excuses, 210 of 212 seeds with `--outages` were clean, on a build jus
 
 - In seed 55 a resting reader's volume had changed owners 25 s before. Its route kept moving between threads, and each move begins the 15 s to the next inquiry anew.
 - In seed 117 the store failed 17 ms into a new term, after two failovers in 5 s.
+
+## A pending revision outlived its premises
+
+An independent test of credit at ec4cb399 found two cases. A volume went from 3 copies to 2 and back during a revision, and the last command was confirmed. The revision for two copies was recorded afterwards, so an outage's writes had two.
+And a drain ended although an offered edition had a group on its node. Both checks looked only at the recorded edition. They now also look at those that are still to come, so the command or the drain waits for the next revision.
+The test of the first is `a_third_copy_is_not_confirmed_while_a_revision_for_two_is_pending`. The second has only its script.

@@ -98,6 +98,13 @@ impl OpenCredit {
         self.revision.as_ref().filter(|_| self.is_revisable())
     }
 
+    /// Returns the recorded edition, and those that may yet be recorded with no new look at the cell.
+    pub fn present_and_coming(&self) -> impl Iterator<Item = &Credit> {
+        let coming =
+            self.revision().into_iter().flat_map(|it| [&it.offer.1].into_iter().chain(&it.last_step));
+        [&self.record.credit].into_iter().chain(coming)
+    }
+
     pub fn editions(&self) -> Editions {
         Editions { recorded: self.record.credit.clone(), offer: self.revision().map(|it| it.offer.clone()) }
     }
@@ -184,8 +191,16 @@ impl Credits {
             .flat_map(|(_, open)| &open.record.credit.groups)
     }
 
+    pub fn present_and_coming_groups(&self) -> impl Iterator<Item = &Group> {
+        self.all.values().flat_map(OpenCredit::present_and_coming).flat_map(|credit| &credit.groups)
+    }
+
+    /// During a revision this counts each edition.
     pub fn bytes_on(&self, node: NodeId) -> u64 {
-        self.groups().filter(|group| group.nodes.contains(&node)).map(|group| group.piece_bytes).sum()
+        self.present_and_coming_groups()
+            .filter(|group| group.nodes.contains(&node))
+            .map(|group| group.piece_bytes)
+            .sum()
     }
 
     pub fn give(

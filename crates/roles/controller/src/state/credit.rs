@@ -219,7 +219,9 @@ impl ControllerState {
     /// Whether the volume's owner could open an extent on credit with fewer copies than a new policy asks for.
     pub(super) fn has_credit_for_old_policy(&self, id: VolumeId) -> bool {
         let open = self.volumes.owner_of(&self.sessions, id).and_then(|owner| self.credits.get(&owner));
-        open.is_some_and(|open| self.is_widened(id) && !open.record.credit.widened.contains(&id))
+        open.is_some_and(|open| {
+            self.is_widened(id) && open.present_and_coming().any(|it| !it.widened.contains(&id))
+        })
     }
 
     pub(super) fn is_widened(&self, id: VolumeId) -> bool {
@@ -233,7 +235,8 @@ impl ControllerState {
     }
 
     pub fn nodes_on_credit(&self) -> Vec<String> {
-        let nodes = BTreeSet::from_iter(self.credits.groups().flat_map(|group| &group.nodes));
+        let nodes =
+            BTreeSet::from_iter(self.credits.present_and_coming_groups().flat_map(|group| &group.nodes));
         nodes.into_iter().map(|&node| self.nodes[node].record.profile.name.clone()).collect()
     }
 

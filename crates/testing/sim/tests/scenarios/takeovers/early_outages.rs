@@ -149,6 +149,25 @@ fn nothing_stops_or_is_lost_while_a_credit_gets_a_holder_back() {
     assert_nothing_is_lost(6, be_away, (0..1200).step_by(40));
 }
 
+#[test]
+fn a_third_copy_is_not_confirmed_while_a_revision_for_two_is_pending() {
+    for delay in (800..1400).step_by(200).map(|count| count * MILLISECOND) {
+        let cluster = Cluster::new(1, shape(7));
+        let volume = replicated(&cluster, 2, BLOCKS);
+        let _guest = writer(&cluster, &volume);
+        new_policy(&cluster, &volume);
+        cluster.world.run_for(5000 * MILLISECOND);
+        cluster.process(Gateway(0)).pause();
+        cluster.tell(ChangePolicy { policy: crate::copies(2), ..call_for_new_policy(&volume) });
+        cluster.restart(Node(1));
+        cluster.world.run_for(delay);
+        let answer = cluster.ask_within(300 * MILLISECOND, &call_for_new_policy(&volume));
+        assert!(answer.is_none_or(|it| it.is_err()), "it is confirmed after {delay:?}");
+        cluster.process(Gateway(0)).resume();
+        new_policy(&cluster, &volume);
+    }
+}
+
 /// C1
 #[test]
 #[should_panic(expected = "has stopped the guest")]
