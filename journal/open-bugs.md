@@ -9,9 +9,26 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`a_gateway_with_a_slow_link_does_not_waste_its_first_appends`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
 | P16 | For a few seconds after a spindle with an open piece is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards`](../crates/roles/node/tests/node/disks.rs) |
 | H1 | What is left of it: the start of a term visits every extent, and the space map is copied in one step. See [the rest](bug-long-steps.md#grants-and-policies). | [`a_term_takes_up_the_extents_of_a_large_cell_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
-| Look-alikes | Four runs beyond the tolerance [cannot be told from others](bug-look-alikes.md#wrong-answers) in which the cell must serve. | [`look_alikes.rs`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs) |
+| Look-alikes | Four runs beyond the tolerance [are not told from others](bug-look-alikes.md#wrong-answers) in which the cell serves. Three have known fixes. | [`look_alikes.rs`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs) |
 | Unsigned | A read [believes the piece that it gets](bug-look-alikes.md#what-has-no-twin) until the data has been rewritten. | [`a_false_piece_of_data_that_was_written_unsigned_is_read_around_before_that_has_been_rewritten`](../crates/testing/sim/tests/scenarios/redundancy/unsigned_data.rs) |
 | Few recorders | A new leader [needs both sets of recorders](bug-up-before-recording.md#the-long-window) while they are being changed, and [four of five](bug-look-alikes.md#the-same-choice-made-the-other-way) after a blackout. | [`five_nodes_serve_three_copies_unaided_after_a_blackout_that_destroys_two`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs), [`a_new_leader_finishes_a_change_of_recorders_although_the_former_ones_can_no_longer_save`](../crates/testing/sim/tests/scenarios/metadata/changing_recorders.rs) |
+
+What is left of the bugs that were found at 4c34823a and later is in their own files. These tests are expected to fail for them:
+
+- [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
+- [`a_deletion_with_a_purge_in_several_cells_does_all_or_nothing`](../crates/testing/sim/tests/scenarios/commands/interruptions.rs)
+- [`a_forced_deletion_without_a_revision_that_is_held_up_spares_a_volume_that_has_been_attached_since`](../crates/testing/sim/tests/scenarios/commands/interruptions.rs)
+- [`a_waiting_write_does_not_cost_a_host_without_multipath_its_path`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
+- [`many_clones_get_all_that_was_offered_and_are_then_overwritten`](../crates/testing/sim/tests/scenarios/space/many_volumes.rs)
+- [`a_resting_guest_goes_on_beside_a_newer_connection_that_stays_open`](../crates/testing/sim/tests/scenarios/takeovers/ready_writers.rs)
+- [`a_write_that_is_on_its_way_to_silent_nodes_does_not_land_after_a_deletion`](../crates/testing/sim/tests/scenarios/writers/fences.rs)
+- [`a_gateway_that_is_gone_holds_up_no_deletion_of_a_shared_volume_that_it_served_only_for_an_attachment`](../crates/testing/sim/tests/scenarios/writers/fences.rs)
+- [`a_forced_deletion_that_is_refused_after_a_failover_has_disconnected_nobody`](../crates/testing/sim/tests/scenarios/writers/fences.rs)
+- [`an_nvme_host_keeps_its_attachment_while_it_is_between_connections`](../crates/testing/sim/tests/scenarios/writers/fences.rs)
+- [`a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
+- [`a_purge_without_an_id_can_be_repeated_while_an_older_namesake_is_kept`](../crates/weir/tests/real/api/late_requests.rs)
+- [`a_clone_can_be_repeated_after_its_source_has_been_renamed`](../crates/weir/tests/real/api/volumes.rs)
+- Two of [the Cinder driver's tests](../drivers/cinder/tests/test_races.py)
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.
