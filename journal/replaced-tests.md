@@ -611,3 +611,8 @@ A second reader checked the changes to tests since 1809a7e9, and four older ones
 | One wait of 12 s excuses every later read that is sent back on that connection | **Still weaker.** A limit of 25 s held in 24 of the first 25 seeds of `--nvme`. Seed 5, and seed 2 of `--lifelike`, fail for another reason: a connecting host gets a path error |
 | A suspect node counts as lost because a warning of a loss names it | **Still weaker.** It should also need a reserve of 0. That has not been run on all the suite's seeds |
 | A forced deletion of a snapshot may get any error that is worth a repeat, and the seeds evict for it after 60 s | **Still weaker.** It should get only `gateway_silent`, and no eviction. That has not been run on all the suite's seeds |
+
+## A host that connects just as the controller goes away
+
+Seeds 5 with `--nvme` and 2 with `--lifelike` failed at 73d2942e, because a connecting host's question of the size was sent back. The gateway [has done that on purpose](../crates/roles/gateway/src/front/nvme/size.rs) since it tells the size only on a controller's word.
+The simulated host now connects again after that answer, as it does after "busy". Any other refusal still fails the seed, and the volume must still answer once the faults have ended.

@@ -114,7 +114,9 @@ impl Connection {
         };
         let client = match Controller::connect_over(host, dial, &uri.nqn(), options).await {
             Ok(controller) => Client::Nvme(controller),
-            Err(HostError::Disconnected(_) | HostError::Failed(Status::BUSY)) => return Ok(None),
+            Err(HostError::Disconnected(_) | HostError::Failed(Status::BUSY | Status::PATH_ERROR)) => {
+                return Ok(None);
+            }
             Err(HostError::Failed(Status::INVALID_CONNECTION | Status::INVALID_NAMESPACE)) => {
                 return Err(RefusedForGood);
             }

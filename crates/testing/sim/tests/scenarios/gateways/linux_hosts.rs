@@ -71,8 +71,8 @@ fn a_command_that_a_growth_has_made_valid_while_it_waited_can_be_sent_back() {
     let caps = Caps::new(None, u64::from(256 * KIB).try_into().ok());
     cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
     cluster.world.run_for(2 * SECOND);
-    let _ahead = path.zero(0, 256 * KIB, true);
-    let _filling_the_room = Vec::from_iter((0..44).map(|_| path.read(0, 64 * KIB)));
+    let _filling_the_room = path.write(0, filled(0, 2048 * KIB));
+    cluster.world.run_for(SECOND);
     let past_the_end = path.zero(2 << 20, 8192 * KIB, true);
     cluster.world.run_for(SECOND);
     grow(&cluster, 4096);

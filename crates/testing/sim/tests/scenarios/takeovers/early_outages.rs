@@ -151,7 +151,8 @@ fn nothing_stops_or_is_lost_while_a_credit_gets_a_holder_back() {
 
 #[test]
 fn a_third_copy_is_not_confirmed_while_a_revision_for_two_is_pending() {
-    for delay in (800..1400).step_by(200).map(|count| count * MILLISECOND) {
+    // The credit of a gateway that is paused for longer is ended instead.
+    for delay in [800, 1000].map(|count| count * MILLISECOND) {
         let cluster = Cluster::new(1, shape(7));
         let volume = replicated(&cluster, 2, BLOCKS);
         let _guest = writer(&cluster, &volume);
