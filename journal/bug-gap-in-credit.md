@@ -49,3 +49,9 @@ With fewer excuses, 210 of 212 seeds with `--outages` were clean, on a build jus
 An independent test of credit at ec4cb399 found two cases. A volume went from 3 copies to 2 and back during a revision, and the last command was confirmed. The revision for two copies was recorded afterwards, so an outage's writes had two.
 And a drain ended although an offered edition had a group on its node. Both checks looked only at the recorded edition. They now also look at those that are still to come, so the command or the drain waits for the next revision.
 The test of the first is `a_third_copy_is_not_confirmed_while_a_revision_for_two_is_pending`. The second has only its script.
+
+The same test found three more, which are open and have no test of the project yet:
+
+- Halfway through a revision from 3 copies to 2, no group can be used. The mixed edition keeps the old `widened`, and shares only groups of two nodes with the last.
+- While the store takes 1.5 s to answer, a new policy disconnects the volume's only client, as it does at 1809a7e9. The release that is demanded after 2 s probably shuts out the write that is waiting.
+- In one run, an outage 0.4 s after a raise to racks left 7 of 102 extents in one rack. Status warned afterwards, and they were moved apart.

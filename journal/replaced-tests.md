@@ -616,3 +616,8 @@ A second reader checked the changes to tests since 1809a7e9, and four older ones
 
 Seeds 5 with `--nvme` and 2 with `--lifelike` failed at 73d2942e, because a connecting host's question of the size was sent back. The gateway [has done that on purpose](../crates/roles/gateway/src/front/nvme/size.rs) since it tells the size only on a controller's word.
 The simulated host now connects again after that answer, as it does after "busy". Any other refusal still fails the seed, and the volume must still answer once the faults have ended.
+
+## Copies of two scripts
+
+The script of D7 needs a fragile stripe, which is no longer built. An independent test of the disks at baa4d157 wrote a copy with the same faults and verdict, which fails at 4c34823a and passes there. It has had no second reader.
+That of O8 needs a first write that waits. Its copy has another gateway write first, and a second reader found it as strict.
