@@ -615,7 +615,8 @@ A second reader checked the changes to tests since 1809a7e9, and four older ones
 ## A host that connects just as the controller goes away
 
 Seeds 5 with `--nvme` and 2 with `--lifelike` failed at 73d2942e, because a connecting host's question of the size was sent back. The gateway [has done that on purpose](../crates/roles/gateway/src/front/nvme/size.rs) since it tells the size only on a controller's word.
-The simulated host now connects again after that answer, as it does after "busy". Any other refusal still fails the seed, and the volume must still answer once the faults have ended.
+The first met it 10 s into an outage, and the second just after its attachment had been ended by force. The simulated host now comes back later if it has waited those 10 s.
+If the error comes sooner, it connects again at once, and that must neither succeed nor end in the same way. A second reader has checked this, and the operator that gives up no late disk.
 
 ## Copies of two scripts
 

@@ -24,6 +24,8 @@ use crate::check::history::{Moment, NEVER};
 
 /// No read is sent back to an NVMe host until one has waited this long.
 const OVERDUE_AFTER: Duration = Duration::from_secs(12);
+/// A gateway waits 10 s, by its own clock, for a controller to tell it the size that an NVMe host has asked for.
+const SIZE_PUT_OFF_AFTER: Duration = Duration::from_millis(9900);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -112,11 +114,24 @@ impl Connection {
             lags.borrow_mut().push(lag.clone());
             Ok(lag as Rc<dyn Stream>)
         };
-        let client = match Controller::connect_over(host, dial, &uri.nqn(), options).await {
-            Ok(controller) => Client::Nvme(controller),
-            Err(HostError::Disconnected(_) | HostError::Failed(Status::BUSY | Status::PATH_ERROR)) => {
-                return Ok(None);
+        let connect = async || {
+            let began = host.now();
+            match Controller::connect_over(host, &dial, &uri.nqn(), options).await {
+                Err(HostError::Failed(Status::PATH_ERROR)) if host.now() - began >= SIZE_PUT_OFF_AFTER => {
+                    Err(HostError::Failed(Status::BUSY))
+                }
+                outcome => outcome,
             }
+        };
+        let mut outcome = connect().await;
+        if let Err(HostError::Failed(Status::PATH_ERROR)) = outcome {
+            // The size is withheld any sooner only from an attachment that has just ended.
+            outcome = connect().await;
+            assert!(outcome.is_err(), "g{gateway} has withheld the size of {} for no reason", volume.name);
+        }
+        let client = match outcome {
+            Ok(controller) => Client::Nvme(controller),
+            Err(HostError::Disconnected(_) | HostError::Failed(Status::BUSY)) => return Ok(None),
             Err(HostError::Failed(Status::INVALID_CONNECTION | Status::INVALID_NAMESPACE)) => {
                 return Err(RefusedForGood);
             }
