@@ -13,3 +13,19 @@ No run had an error or a wrong answer, and each carried 299,900 op/s. The figure
 | 36bedecc | 69.1 | 7.3 | 15.2 | 0.78% | 0.05 | Passed |
 
 Processor time has not changed. The new build had more slow reads in every pair, but the host also withheld more from it in every pair. So a small cost in latency is neither shown nor ruled out.
+
+## With the fixes for outages, room and gateways
+
+The same runs were made with ec4cb399, which also checks overflow in every crate. None had an error or a wrong answer.
+
+| Build | µs for an operation | Read p99, ms | Write p99, ms | Reads over 10 ms just after the loss | Cores that the host withheld | Verdict |
+|---|---|---|---|---|---|---|
+| 4c34823a | 69.7 | 8.1 | 16.6 | 1.002% | 0.03 | Failed |
+| ec4cb399 | 68.6 | 6.7 | 14.1 | 0.65% | 0.06 | Passed |
+| 4c34823a | 68.1 | 6.6 | 13.8 | 0.67% | 0.03 | Passed |
+| ec4cb399 | 68.9 | 7.0 | 14.6 | 0.81% | 0.01 | Passed |
+| 4c34823a | 67.8 | 6.5 | 13.3 | 0.68% | 0.01 | Passed |
+| ec4cb399 | 68.4 | 7.0 | 14.6 | 0.76% | 0.02 | Passed |
+
+The medians of processor time and latency are a little higher, and within the old build's range. Memory was higher in every run, at 4,573 to 4,694 MiB against 4,434 to 4,492.
+The job does not measure what NVMe's ledger of commands costs, nor cleaning in a full cell.
