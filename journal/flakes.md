@@ -76,3 +76,8 @@ and a count of one becomes none. By calculation it reaches that block's set 35.1
 
 `two_lost_members_are_replaced_by_the_runbook_and_can_then_stand_in_for_two_others` failed twice on an overloaded machine, with a deposed leader. The kept log showed that the restarted member had found its port in use, so etcd had no majority.
 The test's stand-in for `systemctl stop` returned once the main thread was a zombie, while other threads still held the sockets. It now waits for all of them, as systemd does. No check has changed.
+
+## A restart that was cut short at once
+
+The script of U7 failed in 2 runs of 8 at 1809a7e9, and as often later. If the cluster was stopped before any of a node's 300 s of maintenance had been counted, status showed 301, and the next restart took that for an operator's longer period.
+It now allows for that second. `a_restart_ends_the_maintenance_that_an_earlier_one_has_left` has the same scene, and meets that moment only by chance.

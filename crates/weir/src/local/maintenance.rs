@@ -42,7 +42,8 @@ impl Maintenance {
         let Ok(name) = fs::read_to_string(&self.note) else { return Ok(()) };
         let node = client.status().await?.nodes.into_iter().find(|it| it.name == name && !it.draining);
         match node.and_then(|it| it.maintenance_seconds) {
-            Some(left) if left <= PERIOD.as_secs() => self.end(client, &name).await,
+            // Status shows a second more than the whole ones that are left.
+            Some(left) if left <= PERIOD.as_secs() + 1 => self.end(client, &name).await,
             _ => self.forget(),
         }
     }
