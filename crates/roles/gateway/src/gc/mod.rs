@@ -21,6 +21,7 @@ mod output;
 mod pace;
 mod page_victims;
 mod refit;
+mod round;
 mod scatter;
 mod sorting;
 mod squeeze_plan;
