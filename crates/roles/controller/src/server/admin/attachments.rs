@@ -1,0 +1,54 @@
+//! The calls that change attachments, and wait for the fence.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::VolumeId;
+use weir_wire::admin::{ChangeAttachments, Fence, Outcome};
+use weir_wire::guarded::DetachOthers;
+use weir_wire::{AdminError, refusal};
+
+use super::client_polls::after_client_poll;
+use crate::server::leader::Leader;
+use crate::state::ControllerState;
+
+/// A fence that takes longer is reported as pending, and the caller asks again.
+const HOLD_FOR_FENCE: Duration = Duration::from_secs(1);
+
+pub async fn change_attachments(leader: Rc<Leader>, call: ChangeAttachments) -> Outcome<Fence> {
+    let outcome = leader.confirmed(leader.decide(|state| state.change_attachments(&call))).await?;
+    fence_after(leader, call.volume, outcome).await
+}
+
+pub async fn detach_others(leader: Rc<Leader>, call: DetachOthers) -> Outcome<Fence> {
+    let outcome = leader.confirmed(leader.decide(|state| state.detach_others(&call))).await?;
+    fence_after(leader, call.volume, outcome).await
+}
+
+pub async fn detach_if_unused(leader: Rc<Leader>, call: ChangeAttachments) -> Outcome<Fence> {
+    let detach = |state: &mut ControllerState, poll| state.detach_if_unused(poll, &call);
+    let outcome = after_client_poll(&leader, vec![call.volume], detach).await?;
+    fence_after(leader, call.volume, outcome).await
+}
+
+/// As with a grant, nodes must know of the change, so that a rollback of the store cannot undo it unnoticed. And a new
+/// leader must wait for the owners that its store may have forgotten.
+async fn fence_after(leader: Rc<Leader>, volume: VolumeId, change: Result<(), AdminError>) -> Outcome<Fence> {
+    if let Err(refusal) = change {
+        return Ok(Err(refusal));
+    }
+    let fenced = async {
+        leader.wake.until(|| leader.look(|state| state.is_fenced(volume))).await;
+        // It is too late to call off a change of tenant that has begun, so it must not seem to come after this.
+        leader.wake.until(|| leader.look(|state| state.volumes().next_tenant_of(volume).is_none())).await;
+        leader.durable(()).await?;
+        leader.recorded_by_quorum().await;
+        leader.confirmed(()).await
+    };
+    let is_fenced = leader.host.timeout(HOLD_FOR_FENCE, fenced).await.ok().transpose()?.is_some();
+    Ok(Ok(if is_fenced && !leader.decide(ControllerState::wait_for_grace_period) {
+        Fence::Complete
+    } else {
+        Fence::Pending
+    }))
+}

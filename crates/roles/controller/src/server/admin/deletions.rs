@@ -1,0 +1,76 @@
+//! The calls that delete volumes.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use weir_wire::admin::Outcome;
+use weir_wire::directory::{MarkForDeletion, Marking};
+use weir_wire::guarded::RemoveVolumes;
+use weir_wire::refusal;
+use weir_wire::seen::no_longer_the_same;
+
+use super::client_polls::after_client_poll;
+use super::queries::find;
+use crate::server::evictions::{hold_for_fences_of_deleted, once_vacated};
+use crate::server::leader::Leader;
+use crate::state::ControllerState;
+
+const OR_FORCE: &str = ", or give --force";
+
+pub async fn delete_volumes(leader: Rc<Leader>, call: RemoveVolumes) -> Outcome<()> {
+    match leader.look(ControllerState::check_stands_alone) {
+        Ok(()) => remove_volumes(leader, call).await,
+        Err(refusal) => leader.confirmed(Err(refusal)).await,
+    }
+}
+
+/// A repeat that finds the volumes gone waits for their fences too, since its caller takes that for a confirmation.
+pub async fn remove_volumes(leader: Rc<Leader>, call: RemoveVolumes) -> Outcome<()> {
+    let names = call.deletion.names.clone();
+    let outcome = check_and_remove(leader.clone(), call).await?;
+    hold_for_fences_of_deleted(&leader, &names).await?;
+    Ok(outcome)
+}
+
+/// The check and the deletion are one step, so no use can begin between them.
+async fn check_and_remove(leader: Rc<Leader>, call: RemoveVolumes) -> Outcome<()> {
+    let find = |state: &ControllerState| {
+        let with_tenant = |id| (id, state.volumes()[id].record.info.tenant.clone());
+        state.find_to_remove(&call).map(|ids| BTreeMap::from_iter(ids.into_iter().map(with_tenant)))
+    };
+    let polled = match leader.look(find) {
+        Ok(found) => found,
+        Err(why) if call.deletion.force => {
+            let ids = leader.look(|state| state.named_by(&call));
+            return leader
+                .confirmed(Err(leader.decide(|state| state.refuse_forced_deletion(&ids, why))))
+                .await;
+        }
+        Err(refusal) => return leader.confirmed(Err(refusal)).await,
+    };
+    let remove = |state: &mut ControllerState| {
+        // The poll and the check of the caller's scope hold only for what was there when they began.
+        let other = find(state)?.into_iter().find(|(id, tenant)| polled.get(id) != Some(tenant));
+        match other.map(|(id, _)| &state.volumes()[id].record.info) {
+            Some(new) if new.is_snapshot => {
+                Err(refusal!(Busy, "{} has just been taken", new.title()).volume(&new.name))
+            }
+            Some(other) => Err(no_longer_the_same(&other.name)),
+            None => state.remove_volumes(&call),
+        }
+    };
+    let ids = polled.keys().copied().collect();
+    if call.deletion.force {
+        return once_vacated(&leader, ids, remove).await;
+    }
+    after_client_poll(&leader, ids, |state, poll| state.if_unused(poll, OR_FORCE, remove)).await
+}
+
+pub async fn mark_for_deletion(leader: Rc<Leader>, call: MarkForDeletion) -> Outcome<Marking> {
+    let MarkForDeletion { permit, names } = call;
+    let volumes = leader.look(|state| state.volumes().existing(&names));
+    let mark = |state: &mut ControllerState, poll| {
+        state.if_unused(poll, OR_FORCE, |state| state.mark_for_deletion(&volumes, permit))
+    };
+    after_client_poll(&leader, volumes.clone(), mark).await
+}

@@ -1,0 +1,270 @@
+//! The calls of operators and the directory. Each is confirmed, so that nobody is shown the past by a deposed controller.
+
+mod attachments;
+mod client_polls;
+mod deletions;
+mod nodes;
+mod queries;
+mod settings;
+mod snapshots;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use weir_wire::AdminError;
+use weir_wire::admin::{AdminCall, Outcome, SavedStatus};
+use weir_wire::control::NotActive;
+use weir_wire::directory::CellCall;
+use weir_wire::guarded::Revisions;
+use weir_wire::rpc::{Call, Responder};
+use weir_wire::scope::Scope;
+use weir_wire::seen::Bearer;
+use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn};
+
+use self::attachments::{change_attachments, detach_if_unused, detach_others};
+use self::client_polls::{announce, evict_clients, list_clients};
+use self::deletions::{delete_volumes, mark_for_deletion, remove_volumes};
+pub(super) use self::nodes::pass_on;
+use self::nodes::throttle;
+use self::queries::{find, list, list_in_scope, look_up, query, query_ahead};
+use self::settings::{change_admitted, change_if_unchanged};
+use self::snapshots::{create_snapshots, delete_snapshots, roll_back};
+use super::commands::Commands;
+use super::cordons::{drain, once_recorders_have_followed, withdraw};
+use super::disks::{command_disk, rejoin_node};
+use super::evictions::{change_tenant, change_volumes, set_tenant, undelete_volume};
+use super::leader::Leader;
+use super::policies::change_policy;
+use crate::state::ControllerState;
+
+const HOLD_FOR_FIRST_COPIES: Duration = Duration::from_secs(5);
+
+pub fn serve(dispatcher: &Commands, call: AdminCall) {
+    let Some(call) = super::scope::restrict(dispatcher, call) else { return };
+    match call {
+        // These take a volume that is not there for one that has been deleted.
+        AdminCall::AnnounceVolume(call, to) if dispatcher.may_have_lost(&[call.volume]) => {
+            to.reply(Err(NotActive))
+        }
+        AdminCall::DeleteSnapshots(call, to) if dispatcher.may_have_lost(&call.snapshots) => {
+            to.reply(Err(NotActive))
+        }
+        AdminCall::PurgeVolumes(call, to) if dispatcher.may_have_lost(&call.volumes) => {
+            to.reply(Err(NotActive))
+        }
+        AdminCall::ListClients(call, to) if dispatcher.may_have_lost(&call.volumes) => {
+            to.reply(Err(NotActive))
+        }
+        AdminCall::EvictClients(call, to) if dispatcher.may_have_lost(&call.volumes) => {
+            to.reply(Err(NotActive))
+        }
+        AdminCall::GetStatus(_, to) => {
+            dispatcher.answer_on_any_store(to, |leader| leader.decide(ControllerState::status))
+        }
+        AdminCall::GetSavedStatus(_, to) => list(dispatcher, to, |state| SavedStatus {
+            nodes_on_credit: [state.nodes_on_credit(), state.departing_recorders()].concat(),
+            status: state.status(),
+        }),
+        AdminCall::GetSoftware(_, to) => {
+            to.reply(ProcessReport::of_this_process(ProcessRole::Controller, &dispatcher.0.name));
+        }
+        AdminCall::SwitchOn(call, to) => dispatcher.answer(to, |leader| switch_on(leader, call)),
+        AdminCall::ListExtents(call, to) => {
+            query_ahead(dispatcher, to, |state| state.list_extents(call.after))
+        }
+        AdminCall::GetClusterVersion(_, to) => {
+            query_ahead(dispatcher, to, |state| state.cell().cluster_version())
+        }
+        AdminCall::ListCells(_, to) => to.reply(Ok(Vec::new())),
+        AdminCall::CreateVolumes(call, to) => answer(dispatcher, to, |state| {
+            state.check_stands_alone().and_then(|()| state.create_volumes(call))
+        }),
+        AdminCall::ListVolumes(_, to) => list_in_scope(dispatcher, to, |state, scope| {
+            state.list_volumes().into_iter().filter_map(|report| state.limit_report(&scope, report)).collect()
+        }),
+        AdminCall::ListVolumePage(call, to) => list_in_scope(dispatcher, to, |state, scope| {
+            let reports = scope.window(call.window).map(|window| state.list_volume_page(&window));
+            reports.into_iter().flatten().filter_map(|report| state.limit_report(&scope, report)).collect()
+        }),
+        AdminCall::ListSnapshotPage(call, to) => list_in_scope(dispatcher, to, |state, scope| {
+            scope
+                .window(call.window)
+                .map_or(Vec::new(), |window| state.list_snapshot_page(&window, &call.prefix))
+        }),
+        AdminCall::GetProvisioned(_, to) => list(dispatcher, to, |state| state.provisioned()),
+        AdminCall::AnnounceVolume(call, to) => {
+            dispatcher.answer_query(to, |leader| announce(leader, call.volume))
+        }
+        AdminCall::DeleteVolumes(call, to) => {
+            dispatcher.answer(to, |leader| delete_volumes(leader, call.into()))
+        }
+        AdminCall::DescribeVolume(call, to) => list_in_scope(dispatcher, to, |state, scope| {
+            state.limit_report(&scope, state.describe_volume(&call.name)?)
+        }),
+        AdminCall::ListClients(call, to) => {
+            let scope = Scope::of(to.caller());
+            dispatcher.answer_query(to, |leader| list_clients(leader, call, scope))
+        }
+        // It ends the sessions of gateways that it cannot reach, which a rollback would bring back.
+        AdminCall::EvictClients(call, to) => {
+            dispatcher.answer_when_saved(to, |_| None, |leader| evict_clients(leader, call))
+        }
+        AdminCall::ChangeAttachments(call, to) => {
+            dispatcher.answer(to, |leader| change_attachments(leader, call))
+        }
+        AdminCall::FindGateway(call, to) => {
+            look_up(dispatcher, to, |state| state.sessions().client_address_of(&call.name))
+        }
+        AdminCall::ListGateways(_, to) => dispatcher.answer_query(to, |leader| {
+            leader.confirmed(leader.decide(|state| state.running_gateways())).map(|it| it?.ok_or(NotActive))
+        }),
+        AdminCall::FindPortal(call, to) => {
+            look_up(dispatcher, to, |state| state.sessions().portal_of(&call.gateway))
+        }
+        AdminCall::GrowVolume(call, to) => answer(dispatcher, to, |state| {
+            state.check_admitted_growth(&call, None).and_then(|()| state.grow_volume(call))
+        }),
+        AdminCall::ChangePolicy(call, to) => dispatcher.answer(to, |leader| change_policy(leader, call)),
+        AdminCall::ReserveSpace(call, to) => answer(dispatcher, to, |state| state.reserve_space(call)),
+        AdminCall::CapVolume(call, to) => answer(dispatcher, to, |state| state.cap_volume(call)),
+        AdminCall::ThrottleNode(call, to) => dispatcher.answer_ahead(to, |leader| throttle(leader, call)),
+        AdminCall::RejoinNode(call, to) => dispatcher.force(to, |leader| rejoin_node(leader, call)),
+        AdminCall::CommandDisk(call, to) => dispatcher.answer_ahead(to, |leader| command_disk(leader, call)),
+        AdminCall::DrainNode(call, to) => dispatcher.answer(to, |leader| drain(leader, call)),
+        AdminCall::MaintainNode(call, to) => {
+            dispatcher.answer(to, |leader| withdraw(leader, |state| state.maintain_node(call)))
+        }
+        AdminCall::ResumeNode(call, to) => dispatcher.answer(to, |leader| {
+            let outcome = leader.decide(|state| state.resume_node(&call.name));
+            once_recorders_have_followed(leader, outcome)
+        }),
+        AdminCall::ForgetNode(call, to) => dispatcher.force(to, |leader| {
+            let even_with_last_copies = call.even_with_last_copies.get() == Some(&true);
+            leader.confirmed(leader.decide(|state| state.forget_node(&call.name, even_with_last_copies)))
+        }),
+        AdminCall::AcceptLoss(call, to) => answer(dispatcher, to, |state| state.accept_loss(call)),
+        AdminCall::FinishRestore(call, to) => answer(dispatcher, to, |state| state.finish_restore(call)),
+        AdminCall::RecoverMetadata(call, to) => {
+            dispatcher.answer_on_any_store(to, |leader| leader.decide(|state| state.recover_metadata(call)))
+        }
+        // No node can save this before it has been made. If it is lost, the cell only stops again.
+        AdminCall::DismissObjection(call, to) => dispatcher.answer_ahead(to, |leader| {
+            leader.confirmed(Ok(leader.decide(|state| state.dismiss_objection(&call.name))))
+        }),
+        AdminCall::CreateSnapshots(call, to) => {
+            dispatcher.answer(to, |leader| create_snapshots(leader, call))
+        }
+        AdminCall::ListSnapshots(call, to) => list_in_scope(dispatcher, to, |state, scope| {
+            Ok(state.list_snapshots(&call.volumes)?.into_iter().filter(|it| scope.sees(&it.info)).collect())
+        }),
+        AdminCall::FindSnapshots(call, to) => find(dispatcher, to, |state| state.find_snapshots(&call.names)),
+        AdminCall::DeleteSnapshots(call, to) => {
+            dispatcher.answer(to, |leader| delete_snapshots(leader, call))
+        }
+        AdminCall::RollBack(call, to) => {
+            dispatcher.answer(to, |leader| roll_back(leader, call, Revisions::default()))
+        }
+        AdminCall::RollBackIfUnchanged(call, to) => {
+            dispatcher.answer(to, |leader| roll_back(leader, call.rollback, call.revisions))
+        }
+        AdminCall::RemoveVolumes(call, to) => dispatcher.answer(to, |leader| delete_volumes(leader, call)),
+        AdminCall::RemoveFromCell(call, to) => {
+            dispatcher.answer(to, |leader| remove_volumes(leader, call.removal))
+        }
+        AdminCall::IfUnchanged(call, to) => dispatcher.answer(to, |leader| change_if_unchanged(leader, call)),
+        AdminCall::DetachIfUnused(it, to) => {
+            dispatcher.answer(to, |leader| detach_if_unused(leader, it.call))
+        }
+        AdminCall::AttachWithSeed(it, to) => {
+            dispatcher.answer(to, |leader| change_attachments(leader, it.call))
+        }
+        AdminCall::DetachOthers(call, to) => dispatcher.answer(to, |leader| detach_others(leader, call)),
+        AdminCall::AdjustQuota(call, to) => answer(dispatcher, to, |state| state.adjust_quota(&call)),
+        AdminCall::CloneSnapshot(call, to) => answer(dispatcher, to, |state| {
+            state.check_stands_alone().and_then(|()| state.clone_snapshot(call))
+        }),
+        AdminCall::FlattenVolume(call, to) => answer(dispatcher, to, |state| {
+            state.volumes().check_seen(&call.seen, [&*call.name])?;
+            match call.cancel {
+                true => state.stop_flattening(&call.name),
+                false => state.flatten_volume(&call.name),
+            }
+        }),
+        AdminCall::FindBearers(call, to) => find(dispatcher, to, |state| {
+            Ok(state.volumes().find_volumes(&call.names)?.into_iter().map(Bearer::Volume).collect())
+        }),
+        AdminCall::RenameVolume(call, to) => answer(dispatcher, to, |state| {
+            state.check_stands_alone().and_then(|()| state.rename_volume(&call))
+        }),
+        AdminCall::ListDeleted(_, to) => list_in_scope(dispatcher, to, |state, scope| {
+            state.list_deleted().into_iter().filter(|deleted| scope.sees(&deleted.info)).collect()
+        }),
+        AdminCall::UndeleteVolume(call, to) => dispatcher.answer(to, |leader| undelete_volume(leader, call)),
+        AdminCall::PurgeVolumes(call, to) => {
+            answer(dispatcher, to, |state| state.purge_volumes(&call.volumes))
+        }
+        AdminCall::SetTenant(call, to) => dispatcher.answer(to, |leader| set_tenant(leader, call, None)),
+        AdminCall::SetQuota(call, to) => {
+            answer(dispatcher, to, |state| state.check_stands_alone().and_then(|()| state.set_quota(call)))
+        }
+        AdminCall::ListQuotas(_, to) => {
+            let scope = Scope::of(to.caller());
+            list(dispatcher, to, |state| scope.tenants(state.tenants().quotas().clone()))
+        }
+        AdminCall::ListAllocations(_, to) => {
+            let scope = Scope::of(to.caller());
+            list(dispatcher, to, |state| scope.tenants(state.volumes().allocations()))
+        }
+        AdminCall::StartScrub(_, to) => query_ahead(dispatcher, to, ControllerState::start_scrub),
+    }
+}
+
+pub fn serve_directory(dispatcher: &Commands, call: CellCall) {
+    match call {
+        CellCall::GetRoom(call, to) => query_ahead(dispatcher, to, |state| state.room_for_volumes(call)),
+        CellCall::GetVolumeList(call, to) => answer(dispatcher, to, |state| state.get_volume_list(call)),
+        CellCall::CosignDirectory(call, to) => answer(dispatcher, to, |state| state.cosign_directory(call)),
+        CellCall::WatchCell(call, to) => dispatcher
+            .answer_ahead(to, |leader| std::future::ready(leader.decide(|state| state.answer_watch(call)))),
+        CellCall::IdentifyCell(call, to) => query_ahead(dispatcher, to, |state| state.identify_as(call.cell)),
+        CellCall::CheckClone(call, to) => list(dispatcher, to, |state| {
+            state.check_clones(&call.snapshot, call.count.get().map_or(1, |&count| count as usize))
+        }),
+        CellCall::CheckDeletion(call, to) => query(dispatcher, to, |state| state.check_deletion(&call.names)),
+        CellCall::ChangeVolumes(call, to) => dispatcher.answer(to, |leader| change_volumes(leader, call)),
+        CellCall::ChangeTenant(change, to) => dispatcher.answer(to, move |leader| {
+            change_tenant(leader, change.call, Some((change.permit, change.checked)), None)
+        }),
+        CellCall::ChangeAdmitted(call, to) => dispatcher.answer(to, |leader| change_admitted(leader, call)),
+        CellCall::GrowAdmitted(call, to) => answer(dispatcher, to, |state| state.grow_admitted(call)),
+        CellCall::MarkForDeletion(call, to) => {
+            dispatcher.answer(to, |leader| mark_for_deletion(leader, call))
+        }
+    }
+}
+
+/// An operator relies on the nodes' copies as soon as this is confirmed.
+fn switch_on(leader: Rc<Leader>, call: SwitchOn) -> impl Future<Output = Outcome<()>> {
+    let outcome = leader.decide(|state| state.switch_on(call));
+    async move {
+        let has_copies =
+            leader.wake.until(|| outcome.is_err() || !leader.look(ControllerState::lacks_first_copies));
+        leader
+            .unless_deposed(leader.host.timeout(HOLD_FOR_FIRST_COPIES, has_copies))
+            .await?
+            .or(Err(NotActive))?;
+        leader.confirmed(outcome).await
+    }
+}
+
+/// Answers a call that changes something in one step.
+fn answer<C, T: 'static>(
+    dispatcher: &Commands,
+    to: Responder<C>,
+    step: impl FnOnce(&mut ControllerState) -> Result<T, AdminError>,
+) where
+    C: Call<Reply = Outcome<T>>,
+{
+    dispatcher.answer(to, |leader| leader.confirmed(leader.decide(step)));
+}

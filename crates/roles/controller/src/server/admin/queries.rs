@@ -1,0 +1,85 @@
+//! The ways to answer a call that changes nothing, by what its answer must be sure of.
+
+use std::rc::Rc;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use weir_wire::AdminError;
+use weir_wire::admin::Outcome;
+use weir_wire::control::{Answer, NotActive};
+use weir_wire::rpc::{Call, Responder};
+use weir_wire::scope::Scope;
+
+use crate::server::commands::{Commands, unless_denied_blindly};
+use crate::server::leader::Leader;
+use crate::state::ControllerState;
+
+/// Answers a call that asks which volumes or snapshots there are, which only a validated store can say.
+pub fn list<C, T: 'static>(
+    dispatcher: &Commands,
+    to: Responder<C>,
+    look: impl FnOnce(&mut ControllerState) -> T,
+) where
+    C: Call<Reply = Answer<T>>,
+{
+    dispatcher.answer_query(to, |leader| if_validated(leader, look));
+}
+
+/// Does the same for a call whose answer depends on who asks.
+pub fn list_in_scope<C: Call<Reply = Answer<T>>, T: 'static>(
+    dispatcher: &Commands,
+    to: Responder<C>,
+    look: impl FnOnce(&mut ControllerState, Scope) -> T,
+) {
+    let scope = Scope::of(to.caller());
+    look_up(dispatcher, to, |state| look(state, scope));
+}
+
+/// Does the same for a call that names some.
+pub fn find<C: Call<Reply = Outcome<T>>, T: 'static>(
+    dispatcher: &Commands,
+    to: Responder<C>,
+    look: impl FnOnce(&mut ControllerState) -> Result<T, AdminError>,
+) {
+    dispatcher.answer_query(to, |leader| {
+        if_validated(leader.clone(), look).map(move |it| unless_denied_blindly(&leader, it))
+    });
+}
+
+/// Does the same for a call whose answer says what does not exist. A store that may be an erased one gives none.
+pub fn look_up<C: Call<Reply = Answer<T>>, T: 'static>(
+    dispatcher: &Commands,
+    to: Responder<C>,
+    look: impl FnOnce(&mut ControllerState) -> T,
+) {
+    let unless_blind = |state: &mut ControllerState| state.knows_all_names().then(|| look(state));
+    dispatcher.answer_query(to, |leader| if_validated(leader, unless_blind).map(|it| it?.ok_or(NotActive)));
+}
+
+fn if_validated<T: 'static>(
+    leader: Rc<Leader>,
+    look: impl FnOnce(&mut ControllerState) -> T,
+) -> LocalBoxFuture<'static, Answer<T>> {
+    let listed = leader.decide(|state| state.speaks_for_cell().then(|| look(state)));
+    leader.confirmed(listed).map(|listed| listed?.ok_or(NotActive)).boxed_local()
+}
+
+/// Answers a call that changes nothing in the store.
+pub fn query<C, T: 'static>(
+    dispatcher: &Commands,
+    to: Responder<C>,
+    step: impl FnOnce(&mut ControllerState) -> T,
+) where
+    C: Call<Reply = Answer<T>>,
+{
+    dispatcher.answer_query(to, |leader| leader.confirmed(leader.decide(step)));
+}
+
+/// Does the same without waiting for the recorders.
+pub fn query_ahead<C: Call<Reply = Answer<T>>, T: 'static>(
+    dispatcher: &Commands,
+    to: Responder<C>,
+    step: impl FnOnce(&mut ControllerState) -> T,
+) {
+    dispatcher.answer_ahead(to, |leader| leader.confirmed(leader.decide(step)));
+}

@@ -1,0 +1,64 @@
+//! The calls that take and delete snapshots, and roll volumes back to them.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::VolumeId;
+use weir_wire::admin::Outcome;
+use weir_wire::guarded::Revisions;
+use weir_wire::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, RollBack};
+
+use super::client_polls::after_client_poll;
+use crate::server::evictions::once_vacated;
+use crate::server::leader::Leader;
+use crate::state::ControllerState;
+
+/// Snapshots that take longer are reported as pending, and the caller asks again.
+const HOLD_FOR_SNAPSHOTS: Duration = Duration::from_secs(1);
+/// The answer to a deletion waits this long for the heirs' reviews, so that the space is usually on its way back.
+const HOLD_FOR_REVIEWS: Duration = Duration::from_millis(500);
+const OR_FORCE: &str = ", or give --force";
+
+pub async fn create_snapshots(leader: Rc<Leader>, call: CreateSnapshots) -> Outcome<Creation> {
+    let mut outcome = leader.decide(|state| state.create_snapshots(&call));
+    if outcome == Ok(Creation::Pending) {
+        let ended =
+            leader.wake.until(|| !leader.look(|state| state.versions().is_taking_snapshots(call.request)));
+        let _ = leader.host.timeout(HOLD_FOR_SNAPSHOTS, ended).await;
+        outcome = leader.decide(|state| state.create_snapshots(&call));
+    }
+    leader.confirmed(outcome).await
+}
+
+pub async fn delete_snapshots(
+    leader: Rc<Leader>,
+    DeleteSnapshots { snapshots, force }: DeleteSnapshots,
+) -> Outcome<()> {
+    // A repeat must not be refused because of a hidden snapshot's owner.
+    let is_listed = |id: &VolumeId| leader.look(|state| state.volumes().listed_snapshot(*id).is_some());
+    let listed = snapshots.iter().copied().filter(is_listed).collect();
+    let outcome = if force {
+        once_vacated(&leader, listed, |state| state.delete_snapshots(&snapshots)).await?
+    } else {
+        let delete = |state: &mut ControllerState, poll| {
+            state.if_unused(poll, OR_FORCE, |state| state.delete_snapshots(&snapshots))
+        };
+        after_client_poll(&leader, listed, delete).await?
+    };
+    if outcome.is_ok() {
+        let reviewed = leader.wake.until(|| leader.look(ControllerState::are_all_measured));
+        let _ = leader.host.timeout(HOLD_FOR_REVIEWS, reviewed).await;
+    }
+    Ok(outcome)
+}
+
+pub async fn roll_back(leader: Rc<Leader>, call: RollBack, revisions: Revisions) -> Outcome<()> {
+    let volumes = Vec::from_iter(call.targets.iter().map(|target| target.volume));
+    let roll_back = |state: &mut ControllerState| {
+        // A repeat finds none of them.
+        let mut remaining = volumes.iter().filter(|&&id| state.volumes().get(id).is_some());
+        remaining.try_for_each(|&id| state.check_unchanged(id, revisions))?;
+        state.roll_back(&call)
+    };
+    after_client_poll(&leader, volumes.clone(), |state, poll| state.if_unused(poll, "", roll_back)).await
+}
