@@ -11,6 +11,6 @@ So whoever relies on what it finds first raises the revision, by detaching a key
 
 An independent test of the clients and drivers at 1809a7e9 read that a detach from all hosts, once it had been held up, looked again and ended a newer attachment too. If a record has appeared since the call was sent, it now ends only the hosts that it had known.
 
-**Cost.** Most calls make one to three more requests. A late creation can still bring back a volume that Cinder has deleted, [as in Proxmox](bug-proxmox-late-requests.md), and a test that is expected to fail shows that. That wastes space, and harms no data, since Cinder never uses a name twice.
+**Cost.** Most calls make one to three more requests. A creation has no revision to name, so a late one is stopped [by Weir itself](bug-late-unguarded-requests.md).
 
 **Tests.** In `drivers/cinder/tests/test_races.py`, those with `late` or `given_up` in their names hold requests back, and deliver them afterwards.

@@ -1,17 +1,37 @@
 # A late request without guards undid later ones
 
 This was a known limit at 4c34823a. A caller that gave no `?id=` or revision gave up on a paused API server, and went on through another. The first server then carried its request out, and deleted a newer volume of that name.
-A command's call could be held up on its way to the controller in the same way, and put back an old policy, reservation, cap or tenant.
+A command's call could be held up on its way to the controller in the same way. It put back an old setting, made a deleted volume or snapshot again, or deleted by force a volume that had been attached since.
 
-**Cause.** The server did not look whether its caller was still there. A change that replaced a whole setting named no revision unless its caller had given one.
+**Cause.** Nothing tied a change to a moment at which its caller still wanted it.
 
-**Fix.** A server does not begin a change whose connection has been closed. Every change of a setting names the revision that the command has just read, and is planned again if that has changed.
+**The first fix** had the API server look once for a hang-up, and had each change of a setting name a revision. It missed all that was held up behind the server and had no revision to name, such as a creation.
 
-**Cost.** A client that closes its sending direction before the answer can be refused.
+**The fix** is in `wire/turns`. A leader answers the first try of every change with a stamp. The sender checks that its caller is still there, and sends the change again with the stamp.
+The leader acts only if no command about the same names has begun since, and otherwise gives a new stamp. A caller gives up after the last stamp, and its next command begins after that, so that command voids the stamp.
 
-**What is left.** A request that is held up together with its hang-up, as in a proxy, has the same bytes as one that has just been sent, so no server can tell them apart. Only the guards can. To require them would break every caller that follows the manual of 0.3.0.
-A deletion or a rename whose call is held up takes no other volume, but still lands on its own.
+- A command that finds nothing to do must void stamps too, and so must one that a cell decides while the late one goes to the directory. So the lookups of a changing command count, at both.
+- A change that waits, for a poll of clients or for another cell, checks again as it acts. A changing command that looks for a snapshot waits while that is being taken.
+- A stamp lasts for 5 s, and only in its term. So nothing is stored, and freed names need no record.
+- A hang-up can be lost. So the API server also sends no change after 18 s. For a connection's first request it counts from the connection's start, which covers a request that the network has held up.
 
-The repeat of a purge without `?id=` is [refused](bug-late-purge.md) for the same reason while an older namesake is kept.
+| Option | Verdict |
+|---|---|
+| A deadline alone | A caller that gives up sooner is unprotected until it has passed |
+| Every read voids stamps | A monitor that polls a volume could keep its deletion from ever landing |
+| Every try voids stamps | Two deletions that each wait for a poll would void each other for ever. Only the first try does |
+| One book of names for all callers | A tenant's admin could keep an operator's change from landing. Callers with a narrow scope void only their own stamps |
+| A new call that wraps the change | An older leader would refuse every command. It ignores a payload, and acts as it always has |
+| Refusing a request if its volume has changed since the connection's last answer | Every client with a pool of connections would get refusals, and so would every request that waits through a failover |
 
-**Tests.** `real::api::late_requests::a_request_without_guards_is_dropped_if_its_caller_has_hung_up_while_the_server_stood_still`, and `commands::interruptions` in the simulator. Each of the two files also has a test of what is left, which is expected to fail.
+The protocol has no model. It rests on the argument above, and on a test that holds up each call of each command.
+
+**Cost.** Each change takes one more round trip, without a commit. A request that has waited for 18 s gets 503 and must be repeated. A clone whose caller hangs up may keep the size of its source until the repeat.
+A client that closes its sending direction before the answer can be refused.
+
+**What no server can do.** If a request arrives and its hang-up does not, the server sees exactly what it sees of a caller that is waiting, and must serve that one. Only the age can tell them apart.
+So a request can still land if its hang-up is lost and its caller has waited for less than 18 s. It can also land if the network holds it up on a connection that has been used before, and then delivers it without the hang-up, since nothing shows that age.
+The guards cover both cases, but for a creation. A leader or an API server of an earlier release has no stamps.
+
+**Tests.** `commands::interruptions::no_command_that_has_been_given_up_lands_after_later_ones` and the tests beside it, in the simulator. With real processes, the two of a caller that hangs up in `real::api::late_requests`,
+and the Cinder driver's `test_a_late_request_does_not_create_a_deleted_volume_again`.

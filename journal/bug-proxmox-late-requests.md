@@ -10,7 +10,7 @@ Guards alone were not enough. If a detach is given up at every server, the next 
 
 A resize and a snapshot at first named only the volume, so a late one could grow a disk again after a rollback, or take a snapshot that had been deleted. They name the revisions now, and a snapshot's deletion raises one.
 
-**What remains.** A late creation can bring back an empty disk, since there is no revision to name. To refuse it, Weir would have to remember freed names, which is a new kind of record. A snapshot's guards are checked by the API server, so they miss a call that is held up behind it.
+A creation has no revision to name, and a snapshot's guards miss a call that is held up behind the API server. Both are now stopped [by Weir itself](bug-late-unguarded-requests.md).
 
 **The test.** "a request that arrives late harms nothing that was made since" in `drivers/proxmox/t/plugin.t`.
 

@@ -17,7 +17,6 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 
 - [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
 - [`a_deletion_with_a_purge_in_several_cells_does_all_or_nothing`](../crates/testing/sim/tests/scenarios/commands/interruptions.rs)
-- [`a_forced_deletion_without_a_revision_that_is_held_up_spares_a_volume_that_has_been_attached_since`](../crates/testing/sim/tests/scenarios/commands/interruptions.rs)
 - [`a_waiting_write_does_not_cost_a_host_without_multipath_its_path`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
 - [`many_clones_get_all_that_was_offered_and_are_then_overwritten`](../crates/testing/sim/tests/scenarios/space/many_volumes.rs)
 - [`a_resting_guest_goes_on_beside_a_newer_connection_that_stays_open`](../crates/testing/sim/tests/scenarios/takeovers/ready_writers.rs)
@@ -28,7 +27,7 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
 - [`a_purge_without_an_id_can_be_repeated_while_an_older_namesake_is_kept`](../crates/weir/tests/real/api/late_requests.rs)
 - [`a_clone_can_be_repeated_after_its_source_has_been_renamed`](../crates/weir/tests/real/api/volumes.rs)
-- Two of [the Cinder driver's tests](../drivers/cinder/tests/test_races.py)
+- One of [the Cinder driver's tests](../drivers/cinder/tests/test_races.py)
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.

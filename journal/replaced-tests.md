@@ -622,3 +622,8 @@ If the error comes sooner, it connects again at once, and that must neither succ
 
 The script of D7 needs a fragile stripe, which is no longer built. An independent test of the disks at baa4d157 wrote a copy with the same faults and verdict, which fails at 4c34823a and passes there. It has had no second reader.
 That of O8 needs a first write that waits. Its copy has another gateway write first, and a second reader found it as strict.
+
+## The Cinder driver's late creation
+
+`test_a_late_request_does_not_create_a_deleted_volume_again` sent a copy of the request over a new connection after the deletion, and waited for the answer. That is a new request, and with TLS no server or network can make such a copy.
+It now holds up the driver's own first try on its own connection, for half as long as the driver waits, and hides the hang-up. The verdict is the same.

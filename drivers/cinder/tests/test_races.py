@@ -3,15 +3,20 @@
 import os
 import signal
 import subprocess
+import threading
 import time
 import unittest
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from http.client import HTTPConnection
+from typing import Any
+from unittest.mock import patch
 
 import stand_ins
 from stand_ins import VolumeBackendAPIException, VolumeIsBusy
 from support import BACK_END, PROCESSES, DriverCase, Send, can, intercepted, qemu_io, reserve, start_driver, weir
-from weir_cinder.api import Json, WeirError
+from weir_cinder.api import ANSWER_SECONDS, Json, WeirError
 
 
 def copies_of_requests(call: Callable[[], object]) -> list[Send]:
@@ -93,13 +98,32 @@ class RaceTest(DriverCase):
         deliver(late)
         self.assertEqual(weir("volume", "show", volume.name)["snapshots"], 0)
 
-    @unittest.expectedFailure
     def test_a_late_request_does_not_create_a_deleted_volume_again(self) -> None:
-        made = []
-        late = copies_of_requests(lambda: made.append(self.create()))
-        self.driver.delete_volume(made[0])
-        deliver(late)
-        self.assertFalse(can(made[0].name, "read 0 4k"))
+        """The network holds the first try up, and the server never learns that the driver has hung up."""
+        is_held, may_arrive, request = threading.Event(), threading.Event(), HTTPConnection.request
+
+        def hold(*arguments: Any) -> None:
+            is_held.set()
+            may_arrive.wait(2 * ANSWER_SECONDS)
+            request(*arguments)
+
+        def handle(_method: str, _target: str, send: Send) -> Json:
+            if is_held.is_set():
+                return send()
+            with patch.object(HTTPConnection, "request", hold):
+                late.append(network.submit(send))
+                is_held.wait(ANSWER_SECONDS)
+            time.sleep(ANSWER_SECONDS / 2)
+            raise TimeoutError
+
+        late: list[Future[Json]] = []
+        with ThreadPoolExecutor() as network:
+            with intercepted(handle):
+                volume = self.create()
+            self.driver.delete_volume(volume)
+            may_arrive.set()
+            late[0].result()
+        self.assertFalse(can(volume.name, "read 0 4k"))
 
     def test_a_forced_detach_that_is_held_up_spares_a_guest_that_has_come_since(self) -> None:
         volume, exports, awaited = self.create("shared"), [], {"DELETE"}

@@ -14,7 +14,7 @@ use crate::directory::DirectoryCall;
 use crate::guarded::{RemoveFromCell, VolumeChange};
 use crate::names::{RenameVolume, UndeleteVolume};
 use crate::rpc::{Call, Replier, Responder};
-use crate::snapshots::{CloneSnapshot, RollBack};
+use crate::snapshots::{CloneSnapshot, RollBack, volume_name_of};
 use crate::tenants::{AdjustQuota, SetQuota, SetTenant};
 
 /// A call with more names than this takes several lines.
@@ -27,6 +27,8 @@ const MAX_TEXT_CHARS: usize = 600;
 pub struct Change {
     /// The volumes, snapshots, tenants or nodes that it is about.
     names: Vec<String>,
+    /// A name that it gives or relies on besides, which only the details show.
+    other_name: Option<String>,
     details: String,
     /// A guarded call is logged under the name of the plain one, so that one search finds both.
     plain_call: Option<&'static str>,
@@ -53,7 +55,18 @@ fn bounded(text: &str) -> String {
 impl Change {
     fn of(names: impl IntoIterator<Item: AsRef<str>>, details: impl AsRef<str>) -> Self {
         let names = names.into_iter().map(|name| bounded(name.as_ref())).collect();
-        Self { names, details: bounded(details.as_ref()), plain_call: None }
+        Self { names, other_name: None, details: bounded(details.as_ref()), plain_call: None }
+    }
+
+    /// Returns the names for its [turn](crate::turns).
+    pub fn subjects(&self) -> Vec<String> {
+        let is_rollback = self.plain_call == Some(RollBack::NAME);
+        let subject = |name: &String| if is_rollback { volume_name_of(name).into() } else { name.clone() };
+        self.names.iter().chain(&self.other_name).map(subject).collect()
+    }
+
+    fn also_about(self, name: &str) -> Self {
+        Self { other_name: Some(bounded(name)), ..self }
     }
 
     fn logged_as(self, call: &'static str) -> Self {
@@ -87,6 +100,15 @@ impl Logged {
 }
 
 impl AdminCall {
+    pub fn names_looked_up(&self) -> &[String] {
+        match self {
+            Self::DescribeVolume(call, _) => std::slice::from_ref(&call.name),
+            Self::FindSnapshots(call, _) => &call.names,
+            Self::FindBearers(call, _) => &call.names,
+            _ => &[],
+        }
+    }
+
     /// Returns `None` for a call that changes nothing, or of which there is no more to say than its name.
     pub fn change(&self, name_of: impl Fn(VolumeId) -> String) -> Option<Change> {
         let named = |ids: &[VolumeId]| Vec::from_iter(ids.iter().copied().map(&name_of));
@@ -107,7 +129,7 @@ impl AdminCall {
             Self::ChangeAttachments(call, _) => Change::of([name_of(call.volume)], attaching(&call.change)),
             Self::CreateSnapshots(call, _) => Change::of(&call.names, flag("together", call.together)),
             Self::DeleteSnapshots(call, _) => Change::of(named(&call.snapshots), flag("force", call.force)),
-            Self::RollBack(call, _) => rollback(call),
+            Self::RollBack(call, _) => rollback(call).logged_as(RollBack::NAME),
             Self::RollBackIfUnchanged(call, _) => rollback(&call.rollback).logged_as(RollBack::NAME),
             Self::RemoveVolumes(call, _) | Self::RemoveFromCell(RemoveFromCell { removal: call, .. }, _) => {
                 let flags = [
@@ -151,6 +173,14 @@ impl AdminCall {
 }
 
 impl DirectoryCall {
+    pub fn names_looked_up(&self) -> &[String] {
+        match self {
+            Self::FindCell(call, _) => std::slice::from_ref(&call.name),
+            Self::FindBearers(call, _) => &call.names,
+            _ => &[],
+        }
+    }
+
     /// Returns `None` for a call that changes nothing.
     pub fn change(&self) -> Option<Change> {
         Some(match self {
@@ -189,10 +219,11 @@ fn deletion(call: &DeleteVolumes) -> Change {
 fn cloning(call: &CloneSnapshot) -> Change {
     let tenant = call.tenant.as_ref().map(|tenant| format!(", tenant {tenant}"));
     Change::of(&call.names, format!("from {}{}", call.snapshot, tenant.unwrap_or_default()))
+        .also_about(&call.snapshot)
 }
 
 fn renaming(call: &RenameVolume) -> Change {
-    Change::of([&call.from], format!("to {}", call.to))
+    Change::of([&call.from], format!("to {}", call.to)).also_about(&call.to)
 }
 
 fn undeletion(call: &UndeleteVolume) -> Change {

@@ -41,6 +41,7 @@ pub mod snapshots;
 pub mod spares;
 pub mod status;
 pub mod tenants;
+pub mod turns;
 pub mod upgrade;
 pub mod usage;
 pub mod versions;

@@ -15,6 +15,7 @@ use weir_wire::refusal;
 use weir_wire::scope::Scope;
 
 use crate::failure::Failure;
+use crate::patience::Patience;
 
 /// Each has a connection to every controller that it has asked. Beyond this many, the oldest is dropped.
 const MAX_CLIENTS: usize = 64;
@@ -33,7 +34,7 @@ impl Callers {
         Self { own: Client::at(host, &cluster), cluster, clients: RefCell::default() }
     }
 
-    pub async fn admit(&self, identity: &Identity) -> Result<Session, Failure> {
+    pub async fn admit(&self, identity: &Identity, patience: Patience) -> Result<Session, Failure> {
         if !identity.role().gives_commands() {
             return Err(refusal!(Forbidden, "{identity} may not use the API").into());
         }
@@ -46,7 +47,7 @@ impl Callers {
         }
         let connect = || Client::at(&host.clone().acting_for(identity.clone()), &self.cluster).knowing(gate);
         let (_, client) = clients.entry(identity.clone()).or_insert_with(|| (host.now(), Rc::new(connect())));
-        Ok(Session(SendWrapper::new(client.clone())))
+        Ok(Session(SendWrapper::new(client.clone()), SendWrapper::new(patience)))
     }
 }
 
@@ -55,16 +56,17 @@ pub type Caller = Extension<Session>;
 
 /// The router wants all to be `Send`, though nothing leaves the server's one thread.
 #[derive(Clone)]
-pub struct Session(SendWrapper<Rc<Client>>);
+pub struct Session(SendWrapper<Rc<Client>>, SendWrapper<Patience>);
 
 impl Session {
-    /// Runs `command` to its end, whatever becomes of the connection.
+    /// Runs `command` in a task of its own, so that it can tidy up whatever becomes of the connection.
     pub fn run<T: Send + 'static, F: AsyncFnOnce(&Client) -> weir_admin::Result<T> + 'static>(
         &self,
         command: F,
     ) -> impl Future<Output = Result<T, Failure>> + Send + use<T, F> {
         let (client, (done, outcome)) = (Rc::clone(&self.0), oneshot::channel());
-        self.0.host().spawn(async move { drop(done.send(command(&client).await)) });
+        let patience = Patience::clone(&self.1);
+        self.0.host().spawn(async move { drop(done.send(patience.run(&client, command(&client)).await)) });
         async { Ok(outcome.await.expect("a task runs to its end")?) }
     }
 

@@ -7,6 +7,7 @@ mod caller;
 mod document;
 mod failure;
 mod input;
+mod patience;
 mod routes;
 mod server;
 mod transport;

@@ -22,6 +22,7 @@ use weir_wire::refusal;
 
 use crate::caller::Callers;
 use crate::failure::Failure;
+use crate::patience::Patience;
 use crate::transport::Transport;
 
 const MAX_CONNECTIONS: usize = 8192;
@@ -71,15 +72,22 @@ impl Server {
     }
 
     async fn serve_connection(self: Rc<Self>, stream: Rc<dyn Stream>) {
+        // The first request cannot have been sent before this, however long it is held up. Of the others, that is not known.
+        let accepted_at = Cell::new(Some(self.host.now()));
         let Some((stream, caller)) = self.identify(stream).await else { return };
         let _permit = match self.quota.take(caller.clone(), MAX_CONNECTIONS_PER_CALLER) {
             Ok(permit) => permit,
             Err(why) => return tracing::warn!(%caller, %why, "refusing a client"),
         };
         let idle_since = Cell::new(Some(self.host.now()));
-        let service = service_fn(|request| async {
+        let service = service_fn(|request: Request<Incoming>| async {
             idle_since.set(None);
-            let response = self.answer(&caller, &*stream, request).await;
+            let patience = Patience {
+                is_change: !request.method().is_safe(),
+                stream: stream.clone(),
+                sent_at: accepted_at.take().unwrap_or(self.host.now()),
+            };
+            let response = self.answer(&caller, patience, request).await;
             idle_since.set(Some(self.host.now()));
             Ok::<_, Infallible>(response)
         });
@@ -97,9 +105,9 @@ impl Server {
         select(pin!(exchange), pin!(idle)).await;
     }
 
-    async fn answer(&self, caller: &Identity, stream: &dyn Stream, request: Request<Incoming>) -> Response {
+    async fn answer(&self, caller: &Identity, patience: Patience, request: Request<Incoming>) -> Response {
         let (method, path) = (request.method().clone(), request.uri().path().to_owned());
-        let response = self.pass_on(caller, stream, request).await.into_response();
+        let response = self.pass_on(caller, patience, request).await.into_response();
         // The cluster logs the changes. It never hears of most that are forbidden.
         if response.status() == StatusCode::FORBIDDEN {
             tracing::warn!(target: "weir::changes", caller = caller.to_string(), %method, path, "request forbidden");
@@ -110,7 +118,7 @@ impl Server {
     async fn pass_on(
         &self,
         caller: &Identity,
-        stream: &dyn Stream,
+        patience: Patience,
         request: Request<Incoming>,
     ) -> Result<Response, Failure> {
         let (mut head, body) = request.into_parts();
@@ -122,12 +130,7 @@ impl Server {
             );
             return Err(why.into());
         };
-        head.extensions.insert(self.callers.admit(caller).await?);
-        // The caller may have repeated the request elsewhere, and gone on to later ones.
-        if !head.method.is_safe() && stream.peer_has_closed() {
-            tracing::warn!(%caller, method = %head.method, path = head.uri.path(), "dropping a request whose caller has hung up");
-            return Err(refusal!(InvalidRequest, "keep the connection open until the answer has come").into());
-        }
+        head.extensions.insert(self.callers.admit(caller, patience).await?);
         let Ok(response) = self.router.call(Request::from_parts(head, Body::from(body))).await;
         Ok(response)
     }

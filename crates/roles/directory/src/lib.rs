@@ -31,6 +31,7 @@ use weir_wire::rpc::{self, Call, Responder};
 use weir_wire::scope::Scope;
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::spares::{Duty, Readiness};
+use weir_wire::turns::Turn;
 use weir_wire::upgrade::{ProcessReport, ProcessRole};
 
 use crate::leader::Leader;
@@ -86,8 +87,9 @@ pub async fn run_monitored(
         leader: RefCell::new(None),
     });
     let serving = dispatcher.clone();
-    let _server =
-        host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _| serving.dispatch(call)));
+    let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, payload| {
+        serving.dispatch(call, &payload)
+    }));
 
     let monitored = dispatcher.clone();
     monitor.attach(move || {
@@ -123,8 +125,9 @@ struct Dispatcher {
 }
 
 impl Dispatcher {
-    fn dispatch(&self, call: DirectoryCall) {
+    fn dispatch(&self, call: DirectoryCall, payload: &[u8]) {
         let change = call.change();
+        let turn = Rc::new(Turn::new(payload, change.as_ref().map(Change::subjects), call.names_looked_up()));
         match call {
             // This needs no store, so that a gateway can start while the directory has no leader.
             DirectoryCall::ListCells(_, to) => to.reply(Ok(self.cells.clone())),
@@ -136,83 +139,95 @@ impl Dispatcher {
                 to.reply(Readiness { name: self.address.clone(), duty });
             }
             DirectoryCall::SwitchOn(call, to) => {
-                self.carry_out(change, to, async move |leader, _| {
+                self.carry_out(change, turn.clone(), to, async move |leader, _| {
                     Ok(leader.wait_for_version(call.version).await)
                 });
             }
-            DirectoryCall::Ping(_, to) => self.answer(to, async |_| Ok(())),
+            DirectoryCall::Ping(_, to) => self.answer(&turn, to, async |_| Ok(())),
             DirectoryCall::FindCell(call, to) => {
                 let scope = Scope::of(to.caller());
-                self.answer(to, async move |leader| {
+                self.answer(&turn, to, async move |leader| {
                     leader.find_cell(volume_name_of(&call.name), scope.tenant()).await
                 });
             }
             DirectoryCall::FindCellFor(call, to) => {
-                self.answer(to, async move |leader| {
+                self.answer(&turn, to, async move |leader| {
                     leader.find_cell(volume_name_of(&call.name), Some(&call.tenant)).await
                 });
             }
             DirectoryCall::ListCellStores(_, to) => {
-                self.answer(to, async |leader| leader.read(|volume_index| volume_index.stores()).await);
+                self.answer(&turn, to, async |leader| {
+                    leader.read(|volume_index| volume_index.stores()).await
+                });
             }
             DirectoryCall::ListNames(_, to) => {
-                self.answer(to, async |leader| leader.names().await);
+                self.answer(&turn, to, async |leader| leader.names().await);
             }
             DirectoryCall::FindBearers(call, to) => {
                 let scope = Scope::of(to.caller());
-                self.answer(to, async move |leader| match leader.check_sees(&scope, &call.names).await {
-                    Ok(()) => leader.find_bearers(&call.names).await,
-                    Err(unseen) => Ok(Err(unseen)),
+                self.answer(&turn, to, async move |leader| {
+                    match leader.check_sees(&scope, &call.names).await {
+                        Ok(()) => leader.find_bearers(&call.names).await,
+                        Err(unseen) => Ok(Err(unseen)),
+                    }
                 });
             }
             DirectoryCall::CreateVolumes(call, to) => {
-                self.carry_out(change, to, async move |leader, scope| {
+                self.carry_out(change, turn.clone(), to, async move |leader, scope| {
                     scope.check_creates_for(call.tenant.as_deref())?;
-                    Ok(leader.create(&call).await)
+                    Ok(leader.create(&turn, &call).await)
                 })
             }
             DirectoryCall::CloneSnapshot(mut call, to) => {
-                self.carry_out(change, to, async move |leader, scope| {
+                self.carry_out(change, turn.clone(), to, async move |leader, scope| {
                     leader.restrict_cloning(&scope, &mut call).await?;
-                    Ok(leader.clone_snapshot(&call).await)
+                    Ok(leader.clone_snapshot(&turn, &call).await)
                 })
             }
             DirectoryCall::RenameVolume(call, to) => {
-                self.carry_out(change, to, async move |leader, _| Ok(leader.rename(&call).await));
+                self.carry_out(change, turn.clone(), to, async move |leader, _| {
+                    Ok(leader.rename(&turn, &call).await)
+                });
             }
             DirectoryCall::UndeleteVolume(call, to) => {
-                self.carry_out(change, to, async move |leader, _| Ok(leader.undelete(&call).await));
+                self.carry_out(change, turn.clone(), to, async move |leader, _| {
+                    Ok(leader.undelete(&turn, &call).await)
+                });
             }
             DirectoryCall::GrowVolume(mut call, to) => {
-                self.carry_out(change, to, async move |leader, scope| {
+                self.carry_out(change, turn.clone(), to, async move |leader, scope| {
                     leader.restrict_growth(&scope, &mut call).await?;
-                    Ok(leader.grow(&call).await)
+                    Ok(leader.grow(&turn, &call).await)
                 })
             }
             DirectoryCall::SetTenant(call, to) => {
-                self.carry_out(change, to, async move |leader, _| Ok(leader.set_tenant(&call, None).await));
+                self.carry_out(change, turn.clone(), to, async move |leader, _| {
+                    Ok(leader.set_tenant(&turn, &call, None).await)
+                });
             }
             DirectoryCall::SetQuota(call, to) => {
-                self.carry_out(change, to, async move |leader, _| {
-                    Ok(leader.set_quota(|_, _| Ok(call.clone())).await.map(|set| set.map(drop)))
+                self.carry_out(change, turn.clone(), to, async move |leader, _| {
+                    Ok(leader.set_quota(&turn, |_, _| Ok(call.clone())).await.map(|set| set.map(drop)))
                 });
             }
             DirectoryCall::AdjustQuota(call, to) => {
-                self.carry_out(change, to, async move |leader, _| {
-                    Ok(leader.set_quota(|quotas, version| call.merged(quotas, version)).await)
+                self.carry_out(change, turn.clone(), to, async move |leader, _| {
+                    Ok(leader.set_quota(&turn, |quotas, version| call.merged(quotas, version)).await)
                 });
             }
             DirectoryCall::IfUnchanged(call, to) => {
-                self.carry_out(change, to, async move |leader, _| leader.change_if_unchanged(&call).await);
+                self.carry_out(change, turn.clone(), to, async move |leader, _| {
+                    leader.change_if_unchanged(&turn, &call).await
+                });
             }
             DirectoryCall::ListQuotas(_, to) => {
                 let scope = Scope::of(to.caller());
-                self.answer(to, async move |leader| Ok(scope.tenants(leader.list_quotas().await?)));
+                self.answer(&turn, to, async move |leader| Ok(scope.tenants(leader.list_quotas().await?)));
             }
             DirectoryCall::DeleteVolumes(mut call, to) => {
-                self.carry_out(change, to, async move |leader, scope| {
+                self.carry_out(change, turn.clone(), to, async move |leader, scope| {
                     leader.restrict_deletion(&scope, &mut call).await?;
-                    Ok(leader.delete(&call).await)
+                    Ok(leader.delete(&turn, &call).await)
                 })
             }
         }
@@ -222,19 +237,24 @@ impl Dispatcher {
     fn carry_out<C: Call<Reply = Outcome<T>>, T>(
         &self,
         change: Option<Change>,
+        turn: Rc<Turn>,
         to: Responder<C>,
         work: impl AsyncFnOnce(&Leader, Scope) -> Result<Outcome<T>, AdminError> + 'static,
     ) {
         let (asked, scope) = (change.unwrap_or_default().asked_in(&to), Scope::of(to.caller()));
-        self.answer(to, async move |leader| {
+        self.answer(&turn, to, async move |leader| {
             let logged = asked.log();
             let outcome = work(leader, scope).await.unwrap_or_else(|refusal| Ok(Err(refusal)))?;
             Ok(outcome.inspect_err(|why| logged.note_refusal(why)))
         });
     }
 
-    fn answer<C, T>(&self, responder: Responder<C>, work: impl AsyncFnOnce(&Leader) -> Answer<T> + 'static)
-    where
+    fn answer<C, T>(
+        &self,
+        turn: &Turn,
+        responder: Responder<C>,
+        work: impl AsyncFnOnce(&Leader) -> Answer<T> + 'static,
+    ) where
         C: Call<Reply = Answer<T>>,
     {
         // Every task that waits has one reference.
@@ -244,7 +264,7 @@ impl Dispatcher {
             Some(cluster) => responder.if_caller_fits(cluster),
             None => Some(responder),
         };
-        if let Some(responder) = responder {
+        if let Some(responder) = responder.and_then(|to| turn.admit(&leader.turns, to)) {
             self.host.spawn(async move { responder.reply(work(&leader).await) });
         }
     }

@@ -1,7 +1,7 @@
 //! How an operator's command reaches the active controller.
 
 mod cells;
-
+mod errand;
 mod software;
 mod tries;
 
@@ -23,8 +23,10 @@ use weir_wire::directory::ListCellStores;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::spares::{Duty, GetReadiness, Readiness};
 use weir_wire::status::Status;
+use weir_wire::turns::{Preface, Stamp};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
+use self::errand::Errand;
 use self::tries::Tries;
 use crate::Result;
 
@@ -74,6 +76,8 @@ pub struct Client {
     keeps_to_stores: OnceCell<()>,
     /// This is set once this release's version is known to have been switched on.
     gate: Cell<Option<Gate<10>>>,
+    /// That of the command which is running now. The clients of the cells share this.
+    errand: Rc<RefCell<Option<Rc<Errand>>>>,
 }
 
 impl Client {
@@ -101,6 +105,7 @@ impl Client {
             cells: OnceCell::new(),
             keeps_to_stores: OnceCell::new(),
             gate: Cell::new(None),
+            errand: Rc::default(),
         }
     }
 
@@ -248,11 +253,27 @@ impl Client {
         let absent = vec![Cell::new(false); self.controllers.len()];
         let refusing = vec![Cell::new(false); self.controllers.len()];
         let started = self.host.now();
+        let look = (!is_change && self.is_first_look_before_change(call)).then_some(Preface::Look);
+        let stamps = vec![Cell::new(None); self.controllers.len()];
         let pester = async |index: usize| loop {
-            tries.note_begun(index);
             // A server that lacks the call closes the connection, which must not fail the calls beside it.
             let own_link = C::IS_RECENT.then(|| self.controllers[index].another());
-            let outcome = own_link.as_ref().unwrap_or(&self.controllers[index]).call(call).await;
+            let link = own_link.as_ref().unwrap_or(&self.controllers[index]);
+            let outcome = loop {
+                // This must come after the stamp has been given.
+                if is_change && !self.is_wanted() {
+                    return Some(Err(refusal!(Busy, "the request may have been given up: repeat it")));
+                }
+                let preface = look.or(is_change.then(|| Preface::Change(stamps[index].get())));
+                tries.note_begun(index);
+                match link.call_with(call, preface.map(Preface::payload).unwrap_or_default()).await {
+                    Ok((Err(_), payload)) if Stamp::given_with(&payload).is_some() => {
+                        stamps[index].set(Stamp::given_with(&payload));
+                        tries.note_stamp(index);
+                    }
+                    outcome => break outcome.map(|(reply, _)| reply),
+                }
+            };
             if let Err(why) = &outcome {
                 tries.note_failure(index, why);
             }

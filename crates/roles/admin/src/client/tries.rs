@@ -23,6 +23,11 @@ impl Tries {
         self.sent[at].update(|sent| sent + 1);
     }
 
+    /// A try that is answered with a stamp has done nothing.
+    pub fn note_stamp(&self, at: usize) {
+        self.sent[at].update(|sent| sent - 1);
+    }
+
     pub fn note_failure(&self, at: usize, why: &LinkError) {
         use LinkError::{Misfit, NoHandshake, Rejected, Unreachable, Untrusted};
         match why {

@@ -125,10 +125,11 @@ impl Client {
             return Err(why.in_part());
         }
         // A plain refusal is not repeated, even if it has followed an earlier try.
-        let is_settled = !made
-            .as_ref()
-            .is_err_and(|why| why.class == ErrorClass::Uncertain || why.code.class().may_have_changed());
-        let tidied = if is_settled { self.delete_passing_snapshots(&wanted).await } else { Ok(()) };
+        let is_settled = !made.as_ref().is_err_and(|why| {
+            why.class == ErrorClass::Uncertain || why.code.class().may_have_changed() || !self.is_wanted()
+        });
+        let tidy = self.changing(|| true, self.delete_passing_snapshots(&wanted));
+        let tidied = if is_settled { tidy.await } else { Ok(()) };
         let is_new = match made {
             // Another try that has ended meanwhile has deleted this one's snapshot.
             Err(_) if is_settled && self.volume_if_any(&(&wanted.name).into()).await?.is_some() => false,
@@ -182,14 +183,21 @@ impl Client {
                 together: false,
                 unix_seconds,
             };
-            self.take_snapshots(&self.new_request(), take).await?;
+            // Nobody else has this name, so it does no harm if it is late. Half taken, it would be left behind.
+            self.changing(|| true, self.take_snapshots(&self.new_request(), take)).await?;
             passing
         };
         let found = self.snapshot(&snapshot.into(), unix_seconds).await?;
         check_fits(found.size_bytes)?;
         let clones =
             MakeClones { snapshot: Named::with_id(&found.name, found.id), names: vec![name], shared, tenant };
-        self.clone_snapshot(&self.new_request(), clones).await.map(drop)
+        let outcome = self.clone_snapshot(&self.new_request(), clones).await.map(drop);
+        let is_unused = outcome.as_ref().is_err_and(|why| !why.class.may_have_changed());
+        // A repeat may be under way elsewhere, so only this try's snapshot goes.
+        if is_unused && !source.contains('@') && !self.is_wanted() {
+            let _ = self.changing(|| true, self.delete_snapshots(&[found.found()], true)).await;
+        }
+        outcome
     }
 
     async fn delete_passing_snapshots(&self, wanted: &WantedClone) -> Result<()> {

@@ -18,6 +18,7 @@ use weir_wire::change_log::{Asked, Change};
 use weir_wire::codes::UNSAVED;
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::rpc::{Call, Responder, Role};
+use weir_wire::turns::Turn;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::Dispatcher;
@@ -32,21 +33,24 @@ const HOLD_STATUS_IF_ASTRAY: Duration = Duration::from_millis(500);
 
 /// Answers the calls of operators and the directory. A call counts as a change unless it is said to be something else.
 /// The second field is what the log has yet to say of the call.
-pub struct Commands<'a>(pub(super) &'a Dispatcher, Cell<Option<Change>>);
+pub struct Commands<'a>(pub(super) &'a Dispatcher, Cell<Option<Change>>, Rc<Turn>);
 
 impl<'a> Commands<'a> {
     pub(super) fn new(dispatcher: &'a Dispatcher) -> Self {
-        Self(dispatcher, Cell::new(None))
+        Self(dispatcher, Cell::new(None), Rc::default())
     }
 
-    pub(super) fn for_call(dispatcher: &'a Dispatcher, call: &AdminCall) -> Self {
+    pub(super) fn for_call(dispatcher: &'a Dispatcher, call: &AdminCall, payload: &[u8]) -> Self {
         let describe = |state: &ControllerState| {
             call.change(|id| state.volumes().get(id).map_or(id.to_string(), |it| it.record.info.name.clone()))
         };
-        Self(
-            dispatcher,
-            Cell::new(dispatcher.leader.borrow().as_ref().and_then(|leader| leader.look(describe))),
-        )
+        let change = dispatcher.leader.borrow().as_ref().and_then(|leader| leader.look(describe));
+        let turn = Turn::new(payload, change.as_ref().map(Change::subjects), call.names_looked_up());
+        Self(dispatcher, Cell::new(change), Rc::new(turn))
+    }
+
+    pub fn turn(&self) -> Rc<Turn> {
+        self.2.clone()
     }
 
     /// Every change that an operator could ask for is logged. The directory logs those that it passes on.
@@ -77,6 +81,13 @@ impl<'a> Commands<'a> {
     pub fn may_have_lost(&self, volumes: &[VolumeId]) -> bool {
         let is_blind = |leader: &Rc<Leader>| !leader.look(ControllerState::knows_all_names);
         !volumes.is_empty() && self.0.leader.borrow().as_ref().is_some_and(is_blind)
+    }
+
+    pub fn is_taking_any(&self, snapshots: &[String]) -> bool {
+        let is_taking = |state: &ControllerState| {
+            snapshots.iter().any(|name| state.versions().is_taking_snapshot(state.volumes(), name))
+        };
+        self.0.leader.borrow().as_ref().is_some_and(|leader| leader.look(is_taking))
     }
 
     /// Status is how an operator learns that every controller has the wrong store. So it is answered even then, but
@@ -196,7 +207,12 @@ impl<'a> Commands<'a> {
             asked.map(Asked::log);
             take(leader)
         };
-        if self.is_astray() { to.reply(Err(NotActive)) } else { self.0.answer(to, take) }
+        let Some(leader) = self.0.leader_for(&to).filter(|_| !self.is_astray()) else {
+            return to.reply(Err(NotActive));
+        };
+        if let Some(to) = self.2.admit(&leader.turns, to) {
+            self.0.answer(to, take);
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use weir_wire::directory::{ChangeVolumes, Checked, Declined, Marking, Permit};
 use weir_wire::guarded::Revisions;
 use weir_wire::names::UndeleteVolume;
 use weir_wire::tenants::SetTenant;
+use weir_wire::turns::Turn;
 use weir_wire::{AdminError, refusal};
 
 use super::leader::Leader;
@@ -80,6 +81,7 @@ pub async fn undelete_volume(leader: Rc<Leader>, call: UndeleteVolume) -> Outcom
 /// Takes the step that deletes these volumes and snapshots by force, once they have no clients.
 pub async fn once_vacated(
     leader: &Rc<Leader>,
+    turn: &Turn,
     mut ids: Vec<VolumeId>,
     delete: impl FnOnce(&mut ControllerState) -> Result<(), AdminError>,
 ) -> Outcome<()> {
@@ -92,6 +94,7 @@ pub async fn once_vacated(
     let mut awaited = vacate();
     if let Ok(Some(ids)) = awaited {
         hold_while(leader, |state| !state.are_vacated(&ids)).await;
+        turn.check()?;
         awaited = vacate();
     }
     let outcome = match awaited {

@@ -85,7 +85,9 @@ pub async fn run_monitored(
         Either::<ControlCall, Either<AdminCall, CellCall>>::Left(call) => {
             control::serve(&serving, call, &payload)
         }
-        Either::Right(Either::Left(call)) => admin::serve(&Commands::for_call(&serving, &call), call),
+        Either::Right(Either::Left(call)) => {
+            admin::serve(&Commands::for_call(&serving, &call, &payload), call)
+        }
         Either::Right(Either::Right(call)) => admin::serve_directory(&Commands::new(&serving), call),
     }));
 

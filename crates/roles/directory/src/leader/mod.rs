@@ -23,6 +23,7 @@ use weir_wire::directory::{CheckClone, Room};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::{CloneSnapshot, volume_name_of};
 use weir_wire::tenants::Allocation;
+use weir_wire::turns::{Turn, Turns};
 use weir_wire::{AdminError, refusal};
 
 use crate::reconciler::{NoRoom, Reconciler};
@@ -39,6 +40,7 @@ const BETWEEN_ROOM_QUERIES: Duration = Duration::from_millis(100);
 
 pub struct Leader {
     pub host: Host,
+    pub turns: Rc<Turns>,
     leadership: Leadership,
     volume_index: RefCell<VolumeIndex>,
     changed: Signal,
@@ -62,6 +64,7 @@ impl Leader {
         let (volume_index, changed) = (RefCell::new(volume_index), Signal::default());
         Rc::new(Self {
             host: host.clone(),
+            turns: Turns::of_new_term(host),
             leadership,
             volume_index,
             changed,
@@ -181,7 +184,7 @@ impl Leader {
         self.confirmed(lagging_cells().map(reason).map_or(Ok(()), Err)).await
     }
 
-    pub async fn create(&self, call: &CreateVolumes) -> Outcome<()> {
+    pub async fn create(&self, turn: &Turn, call: &CreateVolumes) -> Outcome<()> {
         if let Err(malformed) = call.check() {
             return Ok(Err(malformed));
         }
@@ -205,10 +208,10 @@ impl Leader {
         let too_late =
             refusal!(VolumeChanged, "a volume has been deleted or given up while it was being created")
                 .in_part();
-        self.give_names(call.request, &call.names, "created", too_late, record).await
+        self.give_names(turn, call.request, &call.names, "created", too_late, record).await
     }
 
-    pub async fn clone_snapshot(&self, call: &CloneSnapshot) -> Outcome<()> {
+    pub async fn clone_snapshot(&self, turn: &Turn, call: &CloneSnapshot) -> Outcome<()> {
         if let Err(malformed) = call.check() {
             return Ok(Err(malformed));
         }
@@ -234,13 +237,14 @@ impl Leader {
         };
         let too_late = refusal!(VolumeChanged, "snapshot '{}' has just been deleted", call.snapshot)
             .volume(&call.snapshot);
-        self.give_names(call.request, &call.names, "created", too_late, record).await
+        self.give_names(turn, call.request, &call.names, "created", too_late, record).await
     }
 
     /// Calls `record` to reserve the names, unless the request is a repeat, and waits for their cell to apply them. If
     /// the snapshot or volume that they were meant for has gone meanwhile, the error is `too_late`.
     async fn give_names(
         &self,
+        turn: &Turn,
         request: u64,
         names: &[String],
         verb: &str,
@@ -253,6 +257,7 @@ impl Leader {
             }
             self.check_knows_all_names(volume_index).and_then(|()| record(volume_index))
         };
+        turn.check()?;
         let outcome = match self.change(record).await? {
             Ok(()) => self.wait_for_cells(names, verb, CELL_TIMEOUT).await?,
             refused => refused,
@@ -261,7 +266,11 @@ impl Leader {
         Ok(outcome.and(given))
     }
 
-    pub async fn delete(&self, DeleteVolumes { names, force, seen }: &DeleteVolumes) -> Outcome<()> {
+    pub async fn delete(
+        &self,
+        turn: &Turn,
+        DeleteVolumes { names, force, seen }: &DeleteVolumes,
+    ) -> Outcome<()> {
         let is_known = |index: &VolumeIndex| {
             names.iter().all(|name| index.cell_of(name).is_some_and(|cell| index.has_listed(cell)))
         };
@@ -270,8 +279,8 @@ impl Leader {
         }
         let targets = self.volume_index.borrow().identify(names);
         let recorded = match force {
-            true => self.record_forced_deletion(names, seen).await?,
-            false => self.record_deletion_if_unused(names, seen).await?,
+            true => self.record_forced_deletion(turn, names, seen).await?,
+            false => self.record_deletion_if_unused(turn, names, seen).await?,
         };
         let outcome = match recorded {
             Ok(()) => {
@@ -291,12 +300,13 @@ impl Leader {
     }
 
     /// Records a deletion even while a cell is down. If a volume there turns out to have a snapshot, it is kept.
-    async fn record_forced_deletion(&self, names: &[String], seen: &Seen) -> Outcome<()> {
+    async fn record_forced_deletion(&self, turn: &Turn, names: &[String], seen: &Seen) -> Outcome<()> {
         let by_cell = self.volume_index.borrow().by_cell(names);
         let checks = by_cell
             .into_iter()
             .map(|(cell, names)| self.reconciler(cell).check_deletion(names, ROOM_TIMEOUT));
         let checked: Result<(), AdminError> = join_all(checks).await.into_iter().collect();
+        turn.check()?;
         self.change(|volume_index| {
             volume_index.check_seen(seen, names).and(checked).and_then(|()| volume_index.delete(names))
         })
@@ -305,7 +315,7 @@ impl Leader {
 
     /// This is a commit in two phases. Each cell marks its volumes if they are unused, which keeps them so, and the
     /// deletion is recorded if all have. Otherwise the next volume list takes the marks off, in this term or a later one.
-    async fn record_deletion_if_unused(&self, names: &[String], seen: &Seen) -> Outcome<()> {
+    async fn record_deletion_if_unused(&self, turn: &Turn, names: &[String], seen: &Seen) -> Outcome<()> {
         let is_same = self.volume_index.borrow().check_seen(seen, names);
         let begun = is_same.and_then(|()| self.volume_index.borrow_mut().begin_deletion(names));
         let deletion = match begun {
@@ -316,10 +326,12 @@ impl Leader {
         let markings = by_cell
             .iter()
             .map(|(&cell, names)| self.reconciler(cell).mark_for_deletion(self, names, CELL_TIMEOUT));
-        let marked = join_all(markings).await.into_iter().collect();
+        let marked: Result<(), AdminError> = join_all(markings).await.into_iter().collect();
+        let in_turn = turn.check();
+        let marked = marked.and(in_turn.map_err(AdminError::from));
         let recorded = self.change(|volume_index| volume_index.end_deletion(deletion, marked)).await;
         by_cell.keys().for_each(|&cell| self.reconciler(cell).wake());
-        recorded
+        in_turn.and(recorded)
     }
 
     async fn learn_all_names(&self) -> Result<(), AdminError> {

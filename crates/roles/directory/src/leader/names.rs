@@ -9,6 +9,7 @@ use weir_wire::guarded::IfUnchanged;
 use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_wire::seen::Bearer;
 use weir_wire::tenants::Allocation;
+use weir_wire::turns::Turn;
 use weir_wire::{AdminError, refusal};
 
 use super::{CELL_TIMEOUT, Leader};
@@ -32,12 +33,12 @@ impl Leader {
         .await
     }
 
-    pub async fn rename(&self, call: &RenameVolume) -> Outcome<()> {
+    pub async fn rename(&self, turn: &Turn, call: &RenameVolume) -> Outcome<()> {
         if let Err(refusal) = call.check().and(self.learn_all_names().await) {
             return Ok(Err(refusal));
         }
         let too_late = refusal!(NoSuchVolume, "there is no volume '{}'", call.from).volume(&call.from);
-        self.give_names(call.request, slice::from_ref(&call.to), "renamed", too_late, |volume_index| {
+        self.give_names(turn, call.request, slice::from_ref(&call.to), "renamed", too_late, |volume_index| {
             volume_index.rename(call)
         })
         .await
@@ -46,6 +47,7 @@ impl Leader {
     /// `guarded` is the same call with its revisions.
     pub(super) async fn rename_if_unchanged(
         &self,
+        turn: &Turn,
         call: &RenameVolume,
         guarded: &IfUnchanged,
     ) -> Result<Outcome<()>, AdminError> {
@@ -59,16 +61,19 @@ impl Leader {
                     self.check_knows_all_names(index).and_then(|()| index.hold_for_rename(cell.cell, call))
                 }
             };
+            if let Err(overtaken) = turn.check() {
+                return Ok(Err(overtaken));
+            }
             refusal = cell.try_to_rename(self, guarded, (&volume.info).into(), hold).await?;
         }
         let not_done = refusal.unwrap_or_else(|| {
             refusal!(NoAnswer, "the cell of '{}' has not confirmed the rename: repeat it", call.from)
                 .volume(&call.from)
         });
-        Ok(self.give_names(call.request, to, "renamed", not_done.clone(), |_| Err(not_done)).await)
+        Ok(self.give_names(turn, call.request, to, "renamed", not_done.clone(), |_| Err(not_done)).await)
     }
 
-    pub async fn undelete(&self, call: &UndeleteVolume) -> Outcome<()> {
+    pub async fn undelete(&self, turn: &Turn, call: &UndeleteVolume) -> Outcome<()> {
         if let Err(malformed) = call.check() {
             return Ok(Err(malformed));
         }
@@ -83,8 +88,15 @@ impl Leader {
             volume_index.undelete(call, info);
             Ok(())
         };
-        self.give_names(call.request, slice::from_ref(&call.name), "brought back", call.too_late(), record)
-            .await
+        self.give_names(
+            turn,
+            call.request,
+            slice::from_ref(&call.name),
+            "brought back",
+            call.too_late(),
+            record,
+        )
+        .await
     }
 
     /// Whether any deleted volume could be brought back now. That takes the store, and may take every cell: to find the

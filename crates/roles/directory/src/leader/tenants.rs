@@ -10,6 +10,7 @@ use weir_wire::control::{Answer, NotActive, VolumeInfo};
 use weir_wire::directory::Checked;
 use weir_wire::guarded::{IfUnchanged, VolumeChange};
 use weir_wire::tenants::{Allocation, Quotas, SetQuota, SetTenant, TenantQuota};
+use weir_wire::turns::Turn;
 use weir_wire::{AdminError, refusal};
 
 use super::{CELL_TIMEOUT, Leader};
@@ -35,6 +36,7 @@ impl Leader {
     /// `merge` says what becomes of the tenant's quota, given all of them.
     pub async fn set_quota(
         &self,
+        turn: &Turn,
         merge: impl Fn(&Quotas, ClusterVersion) -> Result<SetQuota, AdminError>,
     ) -> Outcome<TenantQuota> {
         let _checked_again_below = self.learn_names_until(|_| false).await;
@@ -44,6 +46,7 @@ impl Leader {
             let call = merge(index.quotas(), version)?;
             call.check().map(|()| (index.set_quota(&call.tenant, call.limits()), version, call))
         };
+        turn.check()?;
         let (revision, version, call) = match self.change(set).await? {
             Ok(set) => set,
             Err(refusal) => return Ok(Err(refusal)),
@@ -85,16 +88,21 @@ impl Leader {
         quota.admit(tenant, held, more).map(|()| Admission { _guard: Some(guard) })
     }
 
-    pub async fn grow(&self, call: &GrowVolume) -> Outcome<()> {
+    pub async fn grow(&self, turn: &Turn, call: &GrowVolume) -> Outcome<()> {
         let wanted =
             |info: VolumeInfo| (info.tenant, Allocation::of_growth(info.size_bytes, call.size_bytes));
         self.confirmed(()).await?;
         let pass_on = async |cell: &Reconciler, checked| cell.grow(self, call, checked, CHANGE_TIMEOUT).await;
-        Ok(self.pass_on_if_admitted(&call.name, wanted, pass_on).await)
+        self.pass_on_if_admitted(turn, &call.name, wanted, pass_on).await
     }
 
     /// `guarded` is the same call with its revisions, if it has any.
-    pub async fn set_tenant(&self, call: &SetTenant, guarded: Option<&IfUnchanged>) -> Outcome<()> {
+    pub async fn set_tenant(
+        &self,
+        turn: &Turn,
+        call: &SetTenant,
+        guarded: Option<&IfUnchanged>,
+    ) -> Outcome<()> {
         let wanted = |info: VolumeInfo| {
             (call.tenant.clone(), Allocation::of(usize::from(info.tenant != call.tenant), info.size_bytes))
         };
@@ -102,13 +110,17 @@ impl Leader {
         let pass_on = async |cell: &Reconciler, checked| {
             cell.change_tenant(self, call, guarded, checked, CHANGE_TIMEOUT).await
         };
-        Ok(self.pass_on_if_admitted(&call.name, wanted, pass_on).await)
+        self.pass_on_if_admitted(turn, &call.name, wanted, pass_on).await
     }
 
-    pub async fn change_if_unchanged(&self, call: &IfUnchanged) -> Result<Outcome<()>, AdminError> {
+    pub async fn change_if_unchanged(
+        &self,
+        turn: &Turn,
+        call: &IfUnchanged,
+    ) -> Result<Outcome<()>, AdminError> {
         match &call.change {
-            VolumeChange::Tenant(change) => Ok(self.set_tenant(change, Some(call)).await),
-            VolumeChange::Name(change) => self.rename_if_unchanged(change, call).await,
+            VolumeChange::Tenant(change) => Ok(self.set_tenant(turn, change, Some(call)).await),
+            VolumeChange::Name(change) => self.rename_if_unchanged(turn, change, call).await,
             _ => Err(refusal!(InvalidRequest, "that change is for the volume's cell")),
         }
     }
@@ -125,14 +137,23 @@ impl Leader {
     /// how much.
     async fn pass_on_if_admitted(
         &self,
+        turn: &Turn,
         name: &str,
         wanted: impl FnOnce(VolumeInfo) -> (Option<String>, Allocation),
         pass_on: impl AsyncFnOnce(&Reconciler, Checked) -> Result<(), AdminError>,
-    ) -> Result<(), AdminError> {
-        let (reconciler, VolumeReport { info, .. }) = self.describe(name).await?;
-        let checked = Checked::from(&info);
-        let (tenant, more) = wanted(info);
-        let _admission = self.admit(tenant.as_deref(), more).await?;
-        pass_on(reconciler, checked).await
+    ) -> Outcome<()> {
+        let admitted = async {
+            let (reconciler, VolumeReport { info, .. }) = self.describe(name).await?;
+            let checked = Checked::from(&info);
+            let (tenant, more) = wanted(info);
+            Ok((reconciler, checked, self.admit(tenant.as_deref(), more).await?))
+        };
+        match admitted.await {
+            Ok((reconciler, checked, _admission)) => {
+                turn.check()?;
+                Ok(pass_on(reconciler, checked).await)
+            }
+            Err(refusal) => Ok(Err(refusal)),
+        }
     }
 }

@@ -55,6 +55,12 @@ pub fn snapshot_name(text: &str) -> Result<String> {
 
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let only_looks = matches!(self, Self::List { .. });
+        let command = self.carry_out(client, output);
+        if only_looks { command.await } else { client.changing(|| true, command).await }
+    }
+
+    async fn carry_out(self, client: &Client, output: Output) -> Result<()> {
         match self {
             Self::Create(create) => create.run(client, output).await,
             Self::List { volumes } => list::run(client, &volumes, output).await,

@@ -158,14 +158,7 @@ connection.request("DELETE", "/v1/volumes/disk")
     let cluster = start(1, "");
     let user = User::new(&cluster, "platform", "cloud");
     user.create("disk", "");
-    let mut python = Command::new("python3");
-    python
-        .args(["-c", CALLER, cluster.process("a1")["address"].as_str().unwrap()])
-        .current_dir(&user.credentials);
-    let mut caller = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    caller.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-    cluster.freeze("a1");
-    assert!(caller.wait().unwrap().success());
+    call_and_hang_up(&cluster, &user, CALLER, "a1");
 
     user.expect(204, "DELETE volumes/disk");
     user.create("disk", "");
@@ -176,6 +169,43 @@ connection.request("DELETE", "/v1/volumes/disk")
         std::fs::read_to_string(&log).unwrap().contains("has hung up")
     });
     user.get("volumes/disk");
+}
+
+#[test]
+fn a_request_is_dropped_if_its_caller_hangs_up_while_the_server_waits_for_the_controller() {
+    const CALLER: &str = r#"
+import http.client, ssl, sys, time
+context = ssl.create_default_context(cafile="ca-cert.pem")
+context.load_cert_chain("client-cert.pem", "client-key.pem")
+connection = http.client.HTTPSConnection(sys.argv[1], context=context)
+connection.request("GET", "/v1/volumes")
+print(len(connection.getresponse().read()), flush=True)
+sys.stdin.read()
+connection.request("PUT", "/v1/volumes/disk", '{"size_bytes": 4096}', {"Content-Type": "application/json"})
+time.sleep(0.5)
+"#;
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    call_and_hang_up(&cluster, &user, CALLER, "c0");
+    cluster.thaw("c0");
+    let log = cluster.path("cluster/logs/a1.log");
+    eventually("the request is dropped", || {
+        let is_dropped = std::fs::read_to_string(&log).unwrap().contains("has hung up");
+        user.is_refused(404, "no_such_volume", "GET volumes/disk");
+        is_dropped
+    });
+}
+
+/// Runs a script against `a1`. Once that has printed something, this freezes a process and ends the script's input.
+fn call_and_hang_up(cluster: &Cluster, user: &User, script: &str, frozen: &str) {
+    let mut python = Command::new("python3");
+    python
+        .args(["-c", script, cluster.process("a1")["address"].as_str().unwrap()])
+        .current_dir(&user.credentials);
+    let mut caller = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    caller.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    cluster.freeze(frozen);
+    assert!(caller.wait().unwrap().success());
 }
 
 #[test]

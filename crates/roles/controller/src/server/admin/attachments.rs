@@ -4,11 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::VolumeId;
+use weir_wire::AdminError;
 use weir_wire::admin::{ChangeAttachments, Fence, Outcome};
 use weir_wire::guarded::DetachOthers;
-use weir_wire::{AdminError, refusal};
+use weir_wire::turns::Turn;
 
-use super::client_polls::after_client_poll;
+use super::client_polls::change_after_client_poll;
 use crate::server::leader::Leader;
 use crate::state::ControllerState;
 
@@ -25,9 +26,9 @@ pub async fn detach_others(leader: Rc<Leader>, call: DetachOthers) -> Outcome<Fe
     fence_after(leader, call.volume, outcome).await
 }
 
-pub async fn detach_if_unused(leader: Rc<Leader>, call: ChangeAttachments) -> Outcome<Fence> {
+pub async fn detach_if_unused(leader: Rc<Leader>, turn: Rc<Turn>, call: ChangeAttachments) -> Outcome<Fence> {
     let detach = |state: &mut ControllerState, poll| state.detach_if_unused(poll, &call);
-    let outcome = after_client_poll(&leader, vec![call.volume], detach).await?;
+    let outcome = change_after_client_poll(&leader, &turn, vec![call.volume], detach).await?;
     fence_after(leader, call.volume, outcome).await
 }
 

@@ -11,6 +11,7 @@ use weir_wire::admin::{EvictClients, ListClients, Outcome};
 use weir_wire::control::{Answer, NotActive, PollId};
 use weir_wire::refusal;
 use weir_wire::scope::Scope;
+use weir_wire::turns::Turn;
 use weir_wire::writers::ClientList;
 
 use crate::server::leader::Leader;
@@ -27,6 +28,19 @@ pub async fn after_client_poll<T>(
 ) -> Answer<T> {
     let poll = leader.decide(|state| state.begin_client_poll(volumes));
     after_answers(leader, poll, step).await
+}
+
+/// Does the same for a step that changes something, which it takes only if no later command has begun meanwhile.
+pub async fn change_after_client_poll<T>(
+    leader: &Rc<Leader>,
+    turn: &Turn,
+    volumes: Vec<VolumeId>,
+    step: impl FnOnce(&mut ControllerState, PollId) -> T,
+) -> Answer<T> {
+    let in_turn = |state: &mut ControllerState, poll| {
+        turn.check().inspect_err(|_| _ = state.end_client_poll(poll)).map(|()| step(state, poll))
+    };
+    after_client_poll(leader, volumes, in_turn).await?
 }
 
 async fn after_answers<T>(

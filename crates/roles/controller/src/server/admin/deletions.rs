@@ -8,32 +8,32 @@ use weir_wire::directory::{MarkForDeletion, Marking};
 use weir_wire::guarded::RemoveVolumes;
 use weir_wire::refusal;
 use weir_wire::seen::no_longer_the_same;
+use weir_wire::turns::Turn;
 
-use super::client_polls::after_client_poll;
-use super::queries::find;
+use super::client_polls::{after_client_poll, change_after_client_poll};
 use crate::server::evictions::{hold_for_fences_of_deleted, once_vacated};
 use crate::server::leader::Leader;
 use crate::state::ControllerState;
 
 const OR_FORCE: &str = ", or give --force";
 
-pub async fn delete_volumes(leader: Rc<Leader>, call: RemoveVolumes) -> Outcome<()> {
+pub async fn delete_volumes(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolumes) -> Outcome<()> {
     match leader.look(ControllerState::check_stands_alone) {
-        Ok(()) => remove_volumes(leader, call).await,
+        Ok(()) => remove_volumes(leader, turn, call).await,
         Err(refusal) => leader.confirmed(Err(refusal)).await,
     }
 }
 
 /// A repeat that finds the volumes gone waits for their fences too, since its caller takes that for a confirmation.
-pub async fn remove_volumes(leader: Rc<Leader>, call: RemoveVolumes) -> Outcome<()> {
+pub async fn remove_volumes(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolumes) -> Outcome<()> {
     let names = call.deletion.names.clone();
-    let outcome = check_and_remove(leader.clone(), call).await?;
+    let outcome = check_and_remove(leader.clone(), turn, call).await?;
     hold_for_fences_of_deleted(&leader, &names).await?;
     Ok(outcome)
 }
 
 /// The check and the deletion are one step, so no use can begin between them.
-async fn check_and_remove(leader: Rc<Leader>, call: RemoveVolumes) -> Outcome<()> {
+async fn check_and_remove(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolumes) -> Outcome<()> {
     let find = |state: &ControllerState| {
         let with_tenant = |id| (id, state.volumes()[id].record.info.tenant.clone());
         state.find_to_remove(&call).map(|ids| BTreeMap::from_iter(ids.into_iter().map(with_tenant)))
@@ -61,9 +61,9 @@ async fn check_and_remove(leader: Rc<Leader>, call: RemoveVolumes) -> Outcome<()
     };
     let ids = polled.keys().copied().collect();
     if call.deletion.force {
-        return once_vacated(&leader, ids, remove).await;
+        return once_vacated(&leader, &turn, ids, remove).await;
     }
-    after_client_poll(&leader, ids, |state, poll| state.if_unused(poll, OR_FORCE, remove)).await
+    change_after_client_poll(&leader, &turn, ids, |state, poll| state.if_unused(poll, OR_FORCE, remove)).await
 }
 
 pub async fn mark_for_deletion(leader: Rc<Leader>, call: MarkForDeletion) -> Outcome<Marking> {

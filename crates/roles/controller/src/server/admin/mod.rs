@@ -42,6 +42,7 @@ const HOLD_FOR_FIRST_COPIES: Duration = Duration::from_secs(5);
 
 pub fn serve(dispatcher: &Commands, call: AdminCall) {
     let Some(call) = super::scope::restrict(dispatcher, call) else { return };
+    let turn = dispatcher.turn();
     match call {
         // These take a volume that is not there for one that has been deleted.
         AdminCall::AnnounceVolume(call, to) if dispatcher.may_have_lost(&[call.volume]) => {
@@ -57,6 +58,12 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             to.reply(Err(NotActive))
         }
         AdminCall::EvictClients(call, to) if dispatcher.may_have_lost(&call.volumes) => {
+            to.reply(Err(NotActive))
+        }
+        // Its caller may have given it up, and it must not appear after a deletion has found nothing.
+        AdminCall::FindSnapshots(call, to)
+            if turn.is_look_before_change() && dispatcher.is_taking_any(&call.names) =>
+        {
             to.reply(Err(NotActive))
         }
         AdminCall::GetStatus(_, to) => {
@@ -97,7 +104,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             dispatcher.answer_query(to, |leader| announce(leader, call.volume))
         }
         AdminCall::DeleteVolumes(call, to) => {
-            dispatcher.answer(to, |leader| delete_volumes(leader, call.into()))
+            dispatcher.answer(to, |leader| delete_volumes(leader, turn, call.into()))
         }
         AdminCall::DescribeVolume(call, to) => list_in_scope(dispatcher, to, |state, scope| {
             state.limit_report(&scope, state.describe_volume(&call.name)?)
@@ -160,21 +167,23 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         }),
         AdminCall::FindSnapshots(call, to) => find(dispatcher, to, |state| state.find_snapshots(&call.names)),
         AdminCall::DeleteSnapshots(call, to) => {
-            dispatcher.answer(to, |leader| delete_snapshots(leader, call))
+            dispatcher.answer(to, |leader| delete_snapshots(leader, turn, call))
         }
         AdminCall::RollBack(call, to) => {
-            dispatcher.answer(to, |leader| roll_back(leader, call, Revisions::default()))
+            dispatcher.answer(to, |leader| roll_back(leader, turn, call, Revisions::default()))
         }
         AdminCall::RollBackIfUnchanged(call, to) => {
-            dispatcher.answer(to, |leader| roll_back(leader, call.rollback, call.revisions))
+            dispatcher.answer(to, |leader| roll_back(leader, turn, call.rollback, call.revisions))
         }
-        AdminCall::RemoveVolumes(call, to) => dispatcher.answer(to, |leader| delete_volumes(leader, call)),
+        AdminCall::RemoveVolumes(call, to) => {
+            dispatcher.answer(to, |leader| delete_volumes(leader, turn, call))
+        }
         AdminCall::RemoveFromCell(call, to) => {
-            dispatcher.answer(to, |leader| remove_volumes(leader, call.removal))
+            dispatcher.answer(to, |leader| remove_volumes(leader, turn, call.removal))
         }
         AdminCall::IfUnchanged(call, to) => dispatcher.answer(to, |leader| change_if_unchanged(leader, call)),
         AdminCall::DetachIfUnused(it, to) => {
-            dispatcher.answer(to, |leader| detach_if_unused(leader, it.call))
+            dispatcher.answer(to, |leader| detach_if_unused(leader, turn, it.call))
         }
         AdminCall::AttachWithSeed(it, to) => {
             dispatcher.answer(to, |leader| change_attachments(leader, it.call))

@@ -7,8 +7,9 @@ use weir_core::VolumeId;
 use weir_wire::admin::Outcome;
 use weir_wire::guarded::Revisions;
 use weir_wire::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, RollBack};
+use weir_wire::turns::Turn;
 
-use super::client_polls::after_client_poll;
+use super::client_polls::change_after_client_poll;
 use crate::server::evictions::once_vacated;
 use crate::server::leader::Leader;
 use crate::state::ControllerState;
@@ -32,18 +33,19 @@ pub async fn create_snapshots(leader: Rc<Leader>, call: CreateSnapshots) -> Outc
 
 pub async fn delete_snapshots(
     leader: Rc<Leader>,
+    turn: Rc<Turn>,
     DeleteSnapshots { snapshots, force }: DeleteSnapshots,
 ) -> Outcome<()> {
     // A repeat must not be refused because of a hidden snapshot's owner.
     let is_listed = |id: &VolumeId| leader.look(|state| state.volumes().listed_snapshot(*id).is_some());
     let listed = snapshots.iter().copied().filter(is_listed).collect();
     let outcome = if force {
-        once_vacated(&leader, listed, |state| state.delete_snapshots(&snapshots)).await?
+        once_vacated(&leader, &turn, listed, |state| state.delete_snapshots(&snapshots)).await?
     } else {
         let delete = |state: &mut ControllerState, poll| {
             state.if_unused(poll, OR_FORCE, |state| state.delete_snapshots(&snapshots))
         };
-        after_client_poll(&leader, listed, delete).await?
+        change_after_client_poll(&leader, &turn, listed, delete).await?
     };
     if outcome.is_ok() {
         let reviewed = leader.wake.until(|| leader.look(ControllerState::are_all_measured));
@@ -52,7 +54,12 @@ pub async fn delete_snapshots(
     Ok(outcome)
 }
 
-pub async fn roll_back(leader: Rc<Leader>, call: RollBack, revisions: Revisions) -> Outcome<()> {
+pub async fn roll_back(
+    leader: Rc<Leader>,
+    turn: Rc<Turn>,
+    call: RollBack,
+    revisions: Revisions,
+) -> Outcome<()> {
     let volumes = Vec::from_iter(call.targets.iter().map(|target| target.volume));
     let roll_back = |state: &mut ControllerState| {
         // A repeat finds none of them.
@@ -60,5 +67,8 @@ pub async fn roll_back(leader: Rc<Leader>, call: RollBack, revisions: Revisions)
         remaining.try_for_each(|&id| state.check_unchanged(id, revisions))?;
         state.roll_back(&call)
     };
-    after_client_poll(&leader, volumes.clone(), |state, poll| state.if_unused(poll, "", roll_back)).await
+    change_after_client_poll(&leader, &turn, volumes.clone(), |state, poll| {
+        state.if_unused(poll, "", roll_back)
+    })
+    .await
 }

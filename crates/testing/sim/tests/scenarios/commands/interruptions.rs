@@ -79,8 +79,12 @@ fn attaching(volume: &Named, key: &str, mode: AttachMode) -> Attach {
 }
 
 impl Command {
-    /// Whatever it makes has a name that begins with the volume's.
     async fn give(self, client: &Client, volume: &Named) -> Result<(), AdminError> {
+        client.changing(|| true, Box::pin(self.carry_out(client, volume))).await
+    }
+
+    /// Whatever it makes has a name that begins with the volume's.
+    async fn carry_out(self, client: &Client, volume: &Named) -> Result<(), AdminError> {
         let (name, seven) = (&volume.name, Some(NonZeroU64::new(7 * MIB)));
         let cap = async |change| client.cap_volume(volume, change).await.map(drop);
         let attach = async |key, mode| client.ensure_attachment(attaching(volume, key, mode)).await.map(drop);
@@ -160,24 +164,35 @@ impl Desk {
         self.cluster.wait("a part of a command", until_then)
     }
 
-    /// Describes all that has become of a volume, in words that are the same for any other. Then it clears that away.
-    fn take_result(&self, Named { name, .. }: &Named) -> Vec<String> {
+    /// Describes all that has become of a volume, in words that are the same for any other.
+    fn result(&self, Named { name, .. }: &Named) -> Vec<String> {
         let look = async {
             let (client, mut lines) = (&self.client, Vec::new());
             let snapshots = client.list_snapshots(&[], 0).await?.items;
             lines.extend(snapshots.iter().map(|it| format!("{} of {:?}", it.name, it.tenant)));
             let kept = client.list_deleted(&[]).await?.items;
             lines.extend(kept.iter().map(|it| format!("{} is kept", it.name)));
-            client.purge_volumes(&kept).await?;
             for it in client.list_volumes().await?.items {
                 let keys = Vec::from_iter(it.attachments().map(|it| &it.key));
                 let settings = (it.size_bytes, it.copies, it.caps, it.reserved_bytes, &it.tenant);
                 lines.push(format!("{} {settings:?} {keys:?}", it.name));
-                Command::Purge.settle(client, &it.named()).await?;
             }
             Ok::<_, AdminError>(lines)
         };
         self.cluster.wait("the lists", look).unwrap().iter().map(|line| line.replace(name, "disk")).collect()
+    }
+
+    /// Does the same, and then clears all away.
+    fn take_result(&self, volume: &Named) -> Vec<String> {
+        let (result, client) = (self.result(volume), &self.client);
+        let clear = async {
+            client.purge_volumes(&client.list_deleted(&[]).await?.items).await?;
+            for it in client.list_volumes().await?.items {
+                Command::Purge.settle(client, &it.named()).await?;
+            }
+            Ok::<_, AdminError>(result)
+        };
+        self.cluster.wait("an empty cluster", clear).unwrap()
     }
 
     fn in_turn(&self, commands: &[Command]) -> (Vec<bool>, Vec<String>) {
@@ -301,7 +316,6 @@ fn a_change_of_a_setting_that_is_held_up_undoes_no_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "it has landed")]
 fn a_forced_deletion_without_a_revision_that_is_held_up_spares_a_volume_that_has_been_attached_since() {
     let attach = |desk: &Desk, volume: &Named| {
         if desk.settle(Command::ForceAttach, volume).is_ok() {
@@ -311,6 +325,88 @@ fn a_forced_deletion_without_a_revision_that_is_held_up_spares_a_volume_that_has
         }
     };
     harm_done_by(Command::Delete, attach);
+}
+
+/// Some of the later commands find nothing to do, and some are decided by a cell while the late one goes to the directory.
+#[test]
+fn no_command_that_has_been_given_up_lands_after_later_ones() {
+    let mut wrong = Vec::new();
+    for (cells, late) in [1, 2].into_iter().flat_map(|cells| COMMANDS.map(|it| (cells, it))) {
+        let desk = Desk::new(cells);
+        let Desk { cluster, client } = &desk;
+        let (world, far) = (&cluster.world, cluster.world.start("far"));
+        for nth in 0.. {
+            let (volume, own) =
+                (desk.new_volume(), Client::at(&far.host(), &cluster.shape.front_addresses()));
+            let mut command = Box::pin(late.give(&own, &volume));
+            if !desk.interrupt(nth, &mut command) {
+                break;
+            }
+            let servers = if cells == 1 { &["c0"][..] } else { &["c0", "c1", "d0"] };
+            servers.iter().for_each(|server| world.partition_one_way("far", server));
+            world.try_block_on(MILLISECOND, command);
+            let named = |end: &str| Named::from(format!("{}{end}", volume.name));
+            let later = async {
+                match late {
+                    Command::Create => client.ensure_deleted(&named("-new"), false, false, false).await,
+                    Command::Clone => client.ensure_deleted(&named("-clone"), false, false, false).await,
+                    Command::Snapshot => client.ensure_snapshot_deleted(&named("@now"), false).await,
+                    _ => {
+                        let as_it_is = attaching(&volume, "first", AttachMode::Exclusive);
+                        client.ensure_attachment(as_it_is).await.map(drop)
+                    }
+                }
+            };
+            let is_confirmed = cluster.wait("a later command", client.changing(|| true, later)).is_ok();
+            let without_passing =
+                |lines: Vec<String>| Vec::from_iter(lines.into_iter().filter(|it| !it.contains("@cloning-")));
+            let before = without_passing(desk.result(&volume));
+            world.heal();
+            world.run_for(2 * SECOND);
+            let after = without_passing(desk.take_result(&volume));
+            if is_confirmed && after != before {
+                wrong.push(format!("{late:?} in {cells} cells, at wait {nth}: {before:?} became {after:?}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn a_command_that_has_been_given_up_does_not_land_much_later_even_if_no_other_comes() {
+    let desk = Desk::new(1);
+    let (world, far) = (&desk.cluster.world, desk.cluster.world.start("far"));
+    for nth in 0.. {
+        let (volume, own) =
+            (desk.new_volume(), Client::at(&far.host(), &desk.cluster.shape.front_addresses()));
+        let mut command = Box::pin(Command::Purge.give(&own, &volume));
+        if !desk.interrupt(nth, &mut command) {
+            break;
+        }
+        world.partition_one_way("far", "c0");
+        world.try_block_on(MILLISECOND, command);
+        world.run_for(6 * SECOND);
+        let before = desk.result(&volume);
+        world.heal();
+        world.run_for(10 * SECOND);
+        assert_eq!(desk.take_result(&volume), before, "at wait {nth}");
+    }
+}
+
+#[test]
+fn a_snapshot_that_is_given_up_while_it_is_being_taken_does_not_appear_after_its_deletion() {
+    let desk = Desk::new(1);
+    let (Desk { cluster, client }, volume) = (&desk, desk.new_volume());
+    let gateways = || (0..cluster.shape.gateways).map(|nth| cluster.process(Machine::Gateway(nth)));
+    gateways().for_each(|it| it.pause());
+    assert!(cluster.world.try_block_on(SECOND / 10, Command::Snapshot.give(client, &volume)).is_none());
+    let snapshot = Named::from(format!("{}@now", volume.name));
+    let mut deletion = pin!(client.changing(|| true, client.ensure_snapshot_deleted(&snapshot, false)));
+    let early = cluster.world.try_block_on(SECOND / 10, &mut deletion);
+    gateways().for_each(|it| it.resume());
+    early.unwrap_or_else(|| cluster.wait("the deletion", deletion)).unwrap();
+    cluster.world.run_for(5 * SECOND);
+    assert!(!desk.result(&volume).concat().contains("@now"));
 }
 
 #[test]

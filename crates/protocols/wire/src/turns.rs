@@ -1,0 +1,163 @@
+//! Keeps a change that its caller has given up from landing after a later command, wherever it has been held up.
+//!
+//! A leader does not carry out a change at its first try. It answers with a [`Stamp`], and the caller sends the change again
+//! with that, if it is still wanted. The leader acts only if no command about the same names has begun since it gave the
+//! stamp. Otherwise it gives a new one. Whoever gives up does so after the last stamp, so any later command voids it.
+//!
+//! Nothing here is durable, since a stamp is good only in the term that gave it. All of it is sent as the payloads of calls
+//! and replies. A release that knows no stamps ignores those and acts at once, so this needs no version to be switched on.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_core::{Identity, compat};
+use weir_host::{Host, Instant};
+
+use crate::control::{Answer, NotActive};
+use crate::rpc::{Call, Responder};
+use crate::scope::Scope;
+use crate::snapshots::volume_name_of;
+
+/// A change that takes longer than this to arrive is void even if no other command has come.
+const STAMP_LASTS: Duration = Duration::from_secs(5);
+/// A book that has more names is emptied, which costs each change that is under way one more try.
+const MAX_NAMES_IN_BOOK: usize = 16_384;
+
+/// What a command says of one of its calls.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Preface {
+    /// It looks up what it is about to change. It may find nothing to do, so this voids stamps too.
+    Look,
+    Change(Option<Stamp>),
+}
+
+impl Preface {
+    pub fn payload(self) -> Bytes {
+        compat::encode(&self).into()
+    }
+}
+
+/// A moment in a leader's term. The times are on its own clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stamp {
+    term_began: u64,
+    given_at: u64,
+    commands: u64,
+}
+
+impl Stamp {
+    /// Finds the stamp in a reply's payload. If there is one, the call has not been carried out.
+    pub fn given_with(payload: &[u8]) -> Option<Self> {
+        compat::decode(payload).ok()
+    }
+}
+
+/// What one term knows of the commands that have begun.
+pub struct Turns {
+    host: Host,
+    term_began: Instant,
+    commands: Cell<u64>,
+    /// A caller with a narrow [`Scope`] has a book of its own, so that it cannot keep an operator's changes from landing.
+    books: RefCell<BTreeMap<Option<Identity>, Book>>,
+}
+
+#[derive(Default)]
+struct Book {
+    /// For the hash of each name, the number of the last command that was about it.
+    last_command: BTreeMap<u64, u64>,
+    emptied_at: u64,
+}
+
+/// One call's place among the commands.
+#[derive(Default)]
+pub struct Turn {
+    preface: Option<Preface>,
+    names: Vec<String>,
+    admitted: OnceCell<(Rc<Turns>, Option<Identity>)>,
+}
+
+fn hash(name: &str) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(name)
+}
+
+impl Turns {
+    pub fn of_new_term(host: &Host) -> Rc<Self> {
+        let (commands, books) = Default::default();
+        Rc::new(Self { host: host.clone(), term_began: host.now(), commands, books })
+    }
+
+    /// A command about a snapshot is about its volume too.
+    fn note_command(&self, whose: Option<Identity>, names: &[String]) {
+        self.commands.update(|commands| commands + 1);
+        let (number, mut books) = (self.commands.get(), self.books.borrow_mut());
+        let book = books.entry(whose).or_default();
+        if book.last_command.len() + names.len() > MAX_NAMES_IN_BOOK {
+            *book = Book { last_command: BTreeMap::new(), emptied_at: number };
+            return;
+        }
+        let names = names.iter().flat_map(|name| [name, volume_name_of(name)]);
+        book.last_command.extend(names.map(|name| (hash(name), number)));
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp { term_began: self.term_began.0, given_at: self.host.now().0, commands: self.commands.get() }
+    }
+}
+
+impl Turn {
+    /// Takes the call's payload, and the names that it would change or that it looks up.
+    pub fn new(payload: &[u8], changed: Option<Vec<String>>, looked_up: &[String]) -> Self {
+        let preface = compat::decode(payload).ok();
+        let looked_up = matches!(preface, Some(Preface::Look)).then(|| looked_up.to_vec());
+        Self { preface, names: changed.or(looked_up).unwrap_or_default(), admitted: OnceCell::new() }
+    }
+
+    pub fn is_look_before_change(&self) -> bool {
+        matches!(self.preface, Some(Preface::Look))
+    }
+
+    fn stamp_of(&self, turns: &Turns) -> Option<Stamp> {
+        let Some(Preface::Change(stamp)) = self.preface else { return None };
+        stamp.filter(|stamp| stamp.term_began == turns.term_began.0)
+    }
+
+    /// Returns the responder if the call may go ahead. Otherwise it answers with a stamp.
+    pub fn admit<C, T>(&self, turns: &Rc<Turns>, to: Responder<C>) -> Option<Responder<C>>
+    where
+        C: Call<Reply = Answer<T>>,
+    {
+        let whose = to.caller().filter(|&it| !matches!(Scope::of(Some(it)), Scope::Everything)).cloned();
+        let stamp = self.stamp_of(turns);
+        // A repeat voids no stamp, so two changes cannot void each other's for ever.
+        if stamp.is_none() && !self.names.is_empty() {
+            turns.note_command(whose.clone(), &self.names);
+        }
+        self.admitted.get_or_init(|| (turns.clone(), whose));
+        let is_recent = stamp.is_some_and(|stamp| turns.host.now() - Instant(stamp.given_at) < STAMP_LASTS);
+        if !matches!(self.preface, Some(Preface::Change(_))) || is_recent && self.check().is_ok() {
+            return Some(to);
+        }
+        to.reply_with(Err(NotActive), compat::encode(&turns.stamp()).into());
+        None
+    }
+
+    /// Has the caller ask again if a later command has begun. A call that waits before it acts must do this as it acts.
+    pub fn check(&self) -> Answer<()> {
+        let (turns, whose) = self.admitted.get().ok_or(NotActive)?;
+        let Some(stamp) = self.stamp_of(turns) else { return Ok(()) };
+        let has_later_command = |book: &Book| {
+            let last = |name: &String| *book.last_command.get(&hash(name)).unwrap_or(&book.emptied_at);
+            self.names.iter().any(|name| last(name) > stamp.commands)
+        };
+        let books = turns.books.borrow();
+        match [&None, whose].into_iter().filter_map(|whose| books.get(whose)).any(has_later_command) {
+            true => Err(NotActive),
+            false => Ok(()),
+        }
+    }
+}
