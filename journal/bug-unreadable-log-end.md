@@ -31,8 +31,9 @@ Such a copy did not count as intact, so with another node dead the volume waited
 A node now tells damage that shortens a piece from damage that does not. The record of an unsealed piece keeps that in `uncut`, which earlier releases ignore until the seal.
 The test is `a_copy_whose_node_knows_of_a_bad_sector_still_says_where_the_log_ends`.
 
-A slot that rots in the journal still ends its piece at the next start, and that copy then proves nothing. If an earlier release makes that start, it leaves the field set.
-So a node that goes back and forward again while that extent stays open could vouch for the short copy, like one whose disk has gone back unnoticed.
+A slot that rots in the journal still ends its piece at the next start, and that copy then proves nothing. An earlier release that made that start left the field set, so a node that went back and forward again could vouch for the short copy. A review found that by reading.
+The record now has `uncut` in the place of `damaged`, and not beside it. An earlier release that shortens the piece sets `damaged`, and a record with both proves nothing. The cost is that such a release knows of the bad sector only once it reads it.
+The test is `a_copy_with_a_bad_sector_vouches_for_its_length_unless_an_earlier_release_has_shortened_it`. It stands in for that release: a try on real processes never got a start to shorten the copy.
 
 ## What was rejected
 

@@ -88,13 +88,14 @@ impl Piece {
     }
 
     pub fn record(&self, piece: PieceId, damaged: bool) -> Record {
+        let sealed = self.state == State::Sealed;
         Record {
             piece,
             version: self.version,
             capacity_slots: self.capacity,
             destaged_slots: self.destaged,
-            sealed: self.state == State::Sealed,
-            damaged,
+            sealed,
+            damaged: damaged && (sealed || self.uncut.is_none()),
             rewriting: self.rewriting,
             spans: self.spans.clone(),
             provenance: Added::default(),

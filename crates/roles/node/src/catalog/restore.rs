@@ -256,11 +256,11 @@ impl Catalog {
             destaged: record.destaged_slots,
             length,
             accepted: length,
-            uncut: record.uncut.get().map(|()| record.uncut),
+            uncut: record.is_uncut().then_some(record.uncut),
             ..Piece::new(spindle, record.spans.clone(), record.capacity_slots, state)
         };
         self.pieces.insert(record.piece, piece);
-        if record.damaged {
+        if record.is_damaged() {
             self.damaged.insert(record.piece);
         }
         true
@@ -329,4 +329,34 @@ pub fn records_in(table: Table) -> FxHashMap<PieceId, (usize, Record)> {
         }
     }
     records
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_with_a_bad_sector_vouches_for_its_length_unless_an_earlier_release_has_shortened_it() {
+        let (id, spindle) = (PieceId(1), DeviceId(1));
+        let blank = || {
+            let mut catalog = Catalog::default();
+            catalog.space.add_spindle(spindle, SpindleGeometry::of(1 << 30).unwrap());
+            catalog.space.set_access(spindle, Access::ReadOnly);
+            catalog
+        };
+        let restored = |record: &Record| {
+            let mut catalog = blank();
+            assert!(catalog.restore_record(spindle, record));
+            catalog
+        };
+        let spans = blank().space.allocate_on(spindle, pages_for(8)).unwrap();
+        let open = Piece { destaged: 4, ..Piece::new(spindle, spans, 8, State::Closed) };
+        let mut catalog = restored(&open.record(id, false));
+        assert!(catalog.mark_damaged(id, 0));
+        let Change::Set(record) = catalog.change_of(id, spindle) else { panic!("it has no record") };
+
+        assert!(restored(&record).damaged().contains(&id) && restored(&record).has_lost_nothing(id));
+        // All that those releases do to the record of a piece that they shorten is to mark it as damaged.
+        assert!(!restored(&Record { damaged: true, ..record }).has_lost_nothing(id));
+    }
 }

@@ -40,8 +40,19 @@ pub struct Record {
     pub spans: Spans,
     /// Only version 9 uses this.
     pub provenance: Added<9, Provenance>,
-    /// The controller has sealed it, or it is unsealed and damaged, and that has cut off no slot.
+    /// The controller's seal has cut off no slot. In an unsealed piece's record, this alone stands for damage that has cut off
+    /// none. So `damaged` is still free for an earlier release, which ignores this field, to note damage that has.
     pub uncut: Added<9, ()>,
+}
+
+impl Record {
+    pub fn is_damaged(&self) -> bool {
+        self.damaged || (!self.sealed && self.uncut.get().is_some())
+    }
+
+    pub fn is_uncut(&self) -> bool {
+        self.uncut.get().is_some() && (self.sealed || !self.damaged)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
