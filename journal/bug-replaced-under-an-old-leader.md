@@ -27,4 +27,6 @@ An independent test of the fixes for lost stores at 2acf4e48 emptied both holder
 The check now reads that warning's words. Its look for extents with too few pieces had never worked, since it asked for a code, which 0.2.0 does not give. That goes by the words too.
 The cost is that the first of two emptied nodes needs `--lose-data` even if they share no extent. The test is `the_words_of_the_last_release_keep_a_node_from_giving_up_last_copies`.
 
-By the code, one case is left, without a test. If the second holder is emptied just after the first has rejoined, status names it alone, as it does a node whose loss is harmless.
+That left one case, which then showed on real processes at c910624c. If the second holder is emptied just after the first has rejoined, status names it alone, as it does a node whose loss is harmless.
+But 0.2.0 gives such a node no new piece. So the rejoin is now refused for as long as any extent names the node, and the same run keeps both copies.
+The cost is a wait for the rebuild. A cell with no room for that has to upgrade its controllers first. The test is `an_emptied_node_rejoins_under_the_last_release_only_once_its_pieces_have_been_rebuilt`.

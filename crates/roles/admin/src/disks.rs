@@ -6,6 +6,7 @@ use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 use weir_wire::status::{NodeReport, NodeState, Status};
 use weir_wire::{Subject, WarningCode, refusal};
 
+use crate::extents::Extent;
 use crate::nodes::find_node;
 use crate::{Client, Progress, Result};
 
@@ -166,15 +167,12 @@ pub(crate) fn check_others_are_whole(status: &Status, node: &str, disks: &str) -
             && !other.disks.is_empty()
             && !other.disks.iter().any(DiskReport::is_lacked)
     };
-    // The warnings of 0.2.0 have no codes, and nothing else shows that it has let a node in on other disks.
-    let texts = || status.warnings.iter().map(|it| &it.message);
-    let emptied = texts().find_map(|it| it.split_once(" came back on other disks")).map(|(names, _)| names);
     let doubt = match status.nodes.iter().find(|other| other.name != node && !is_whole(other)) {
         Some(other) => format!("{} is away or lacks a disk", other.name),
-        None if emptied.is_some_and(|names| names != node) => {
+        None if emptied_nodes(status).is_some_and(|names| names != node) => {
             "another node has come back on other disks".into()
         }
-        None if texts().any(|it| it.contains("too few good pieces")) => {
+        None if status.warnings.iter().any(|it| it.message.contains("too few good pieces")) => {
             "some extents have too few good pieces".into()
         }
         None => return Ok(()),
@@ -183,6 +181,25 @@ pub(crate) fn check_others_are_whole(status: &Status, node: &str, disks: &str) -
         LastCopy,
         "{disks} of {node} may have the last copy of data, since {doubt}, and a controller of release 0.2.0 cannot tell: \
          bring back what is away, upgrade the controllers, or add --lose-data"
+    ))
+}
+
+/// The warnings of 0.2.0 have no codes, and nothing else shows that it has let a node in on other disks.
+fn emptied_nodes(status: &Status) -> Option<&str> {
+    status.warnings.iter().find_map(|it| Some(it.message.split_once(" came back on other disks")?.0))
+}
+
+/// 0.2.0 does not warn of an open extent that has no copy left. But it gives an emptied node no new piece, so that node's former
+/// disks are of no use once no extent names it.
+pub(crate) fn check_is_rebuilt(status: &Status, extents: &[Extent], node: &str) -> Result<()> {
+    let left = extents.iter().filter(|it| it.nodes.iter().any(|holder| holder == node)).count();
+    if left == 0 || emptied_nodes(status) != Some(node) {
+        return Ok(());
+    }
+    Err(refusal!(
+        LastCopy,
+        "the former disks of {node} may have the last copy of data, since {left} of their pieces have not been rebuilt, \
+         and a controller of release 0.2.0 cannot tell: wait for the rebuild, upgrade the controllers, or add --lose-data"
     ))
 }
 
@@ -203,5 +220,17 @@ mod tests {
         });
         assert_eq!(emptied, [true, false, false]);
         assert!(!allows("3 extents of disk have too few good pieces left to be rebuilt, so no bound holds"));
+    }
+
+    #[test]
+    fn an_emptied_node_rejoins_under_the_last_release_only_once_its_pieces_have_been_rebuilt() {
+        let warnings =
+            vec![warning!(Unknown, "n2 came back on other disks, which are not mounted as before")];
+        let status = Status { warnings, ..Status::default() };
+        let allows = |nodes: [&str; 2]| {
+            let extent = Extent { id: "1.0".into(), piece_bytes: 1, nodes: nodes.map(String::from).into() };
+            check_is_rebuilt(&status, &[extent], "n2").is_ok()
+        };
+        assert_eq!([["n1", "n2"], ["n1", "n3"]].map(allows), [false, true]);
     }
 }

@@ -19,7 +19,7 @@ impl Client {
     }
 }
 
-async fn in_cell(cell: &Client) -> Result<Vec<Extent>> {
+pub(crate) async fn in_cell(cell: &Client) -> Result<Vec<Extent>> {
     let (mut extents, mut after) = (Vec::new(), None);
     loop {
         let page = cell.ask(&ListExtents { after }).await?;

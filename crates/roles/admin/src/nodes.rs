@@ -10,7 +10,8 @@ use weir_wire::upgrade::ProcessRole;
 use weir_wire::{AdminError, ErrorCode, Subject, WarningCode, refusal};
 
 use crate::client::STATUS_POLL_INTERVAL;
-use crate::disks::{Permissions, check_others_are_whole};
+use crate::disks::{Permissions, check_is_rebuilt, check_others_are_whole};
+use crate::extents::in_cell;
 use crate::{Client, Progress, Result};
 
 #[derive(Debug, Serialize)]
@@ -54,7 +55,10 @@ impl Client {
             return Err(why.node(name));
         }
         if !may.lose_data {
-            check_others_are_whole(&status, name, "the former disks").map_err(|why| why.node(name))?;
+            let extents = in_cell(self).await?;
+            check_others_are_whole(&status, name, "the former disks")
+                .and_then(|()| check_is_rebuilt(&status, &extents, name))
+                .map_err(|why| why.node(name))?;
         }
         let command = DiskCommand { path: String::new(), action: DiskAction::Remove };
         self.order(&CommandDisk { node: name.into(), command, even_with_last_copies: Default::default() })
