@@ -11,6 +11,7 @@ A log that is read costs nothing more. The file is not synced, so a power cut du
 Refusing changes during a stall was rejected, since a stuck journal would then prevent a fence. Numbering the lines cannot show that the last ones are missing. Keeping them in the store would close the gap, and needs a new format.
 
 **Test.** It is `real::surroundings::a_change_is_logged_even_if_its_controller_dies_while_nobody_reads_the_log`.
+The script that showed the bug judges the log while the controller is still dead, so it still fails. Its copy starts the controller again first, and then demands every one of the changes, and not only the deletion.
 
 ## A log that gives errors
 
