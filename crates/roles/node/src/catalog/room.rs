@@ -14,8 +14,9 @@ use crate::format::{DeviceId, Span};
 /// The identifiers from this one on are those of rooms.
 pub const FIRST_OF_ROOMS: PieceId = PieceId(u64::MAX << 41);
 const MAX_PARTS: u64 = 8;
-/// A room grows by this share of its spindle, within the limits of a piece.
-const SPINDLE_PAGES_PER_SLOT: u64 = 64;
+/// Each part takes one page in this many of its spindle, within the limits of a piece. They double, so that a room takes
+/// little more than its copy needs, and the margin of the free space that was offered covers it.
+const SPINDLE_PAGES_PER_SLOT: [u64; MAX_PARTS as usize] = [1024, 512, 256, 128, 64, 32, 32, 32];
 const MIN_PART_SLOTS: u64 = 32;
 
 fn identifiers_on(spindle: DeviceId) -> Range<PieceId> {
@@ -39,8 +40,8 @@ impl Catalog {
         let id =
             self.pieces.range(all.clone()).next_back().map_or(all.start, |(last, _)| PieceId(last.0 + 1));
         all.contains(&id).then_some(())?;
-        let slots =
-            (spindle_pages / SPINDLE_PAGES_PER_SLOT).clamp(MIN_PART_SLOTS, MAX_EXTENT_SLOTS.into()) as u32;
+        let one_in = SPINDLE_PAGES_PER_SLOT[(id.0 - all.start.0) as usize];
+        let slots = (spindle_pages / one_in).clamp(MIN_PART_SLOTS, MAX_EXTENT_SLOTS.into()) as u32;
         let empty =
             Piece::new(spindle, self.space.allocate_on(spindle, pages_for(slots))?, slots, State::Sealed);
         self.pieces.insert(id, Piece { destaged: slots, length: slots, accepted: slots, ..empty });

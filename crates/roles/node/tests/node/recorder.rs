@@ -229,6 +229,17 @@ fn a_copy_that_outgrows_flash_moves_to_a_spindle_and_one_that_outgrows_that_is_r
 }
 
 #[test]
+fn a_copy_that_moves_to_a_spindle_takes_little_more_than_it_needs() {
+    let rig = Rig::new(1, config(1536, 1024, false));
+    record(&rig, 1, 0..100 * KIB, 1).unwrap();
+    assert_eq!(record(&rig, 2, 0..900 * KIB, 2), Err(RecorderError::Full));
+    rig.world.run_for(SECOND);
+    let spindles = rig.next_heartbeat().disks.each.into_iter().filter(|disk| disk.path != FLASH);
+    let home = spindles.max_by_key(|disk| disk.used_bytes).unwrap();
+    assert!((1..home.size_bytes / 500).contains(&home.used_bytes), "it takes {}", home.used_bytes);
+}
+
+#[test]
 fn flash_that_comes_late_brings_its_copy_back_under_the_promise_that_was_made_meanwhile() {
     let mut rig = with_two_flash_devices();
     record(&rig, 1, 0..20 * KIB, 1).unwrap();
