@@ -8,6 +8,7 @@
 
 **Cost.** A write that is refused in the end may learn so later.
 
-**Left.** New blocks do not wait for rebalancing.
+**Two more cases.** New blocks did not wait for rebalancing, and now do so in the same way. And the encoder hurried only once room was tight, which it never is where half of it is reserved.
+It now hurries whenever new blocks are waiting for it. Calling such a cell tight would have been simpler, but its hot data would then always be encoded at once.
 
-**Test.** `a_fill_that_outruns_the_encoder_waits_for_it`.
+**Tests.** `scenarios/space/fast_fills.rs`, and `new_blocks_wait_for_rebalancing_that_will_make_their_room`.

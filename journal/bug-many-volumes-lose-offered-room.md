@@ -9,8 +9,18 @@
 **Cost.** The controller cannot see how much overhead a volume holds already, so it keeps the room again. Status offers up to 225 KiB less for each volume, and a full cell holds up to 96 KiB less.
 That cell now offers only 41 MiB, and takes 217 MiB. Where extents have their full size, it costs nothing below about 10,000 volumes.
 
-**What failed.** Counting clones too made status offer only two thirds of what 20 of them then took. They have their 24 slots among the room for their trims.
+**Clones.** At first they were left out of the offer's margin, and 200 of them got 9,951 blocks of 11,269. They now count like any volume. Their 24 slots are among the room for their trims.
+The cost is that 20 clones in a cell of 80 MiB are offered two thirds of what they take if they overwrite nothing.
 
-**Left.** So thousands of clones in a small cell can still get less than was offered. To be exact, gateways would have to report the garbage below their floor.
+## Why no less is kept back
 
-**Tests.** `many_volumes_get_all_that_was_offered_and_are_then_overwritten`. The same for clones is expected to fail.
+An offer must hold however the volumes are overwritten meanwhile, so it leaves out the 32 slots that each may come to hold. In the cell above that alone brings 452 MiB down to about 200.
+The other 24 are the floor for overwrites, which cannot shrink as a volume's garbage grows unless the controller sees that garbage. We looked at three ways to show it, and built none.
+
+| Way | Why not |
+|---|---|
+| Derive it from the last checkpoint | That is when a volume has least. The garbage below the floor gathers afterwards, and is what keeps a checkpoint from being due |
+| Add it to the garbage that is reported | A controller of an earlier release would admit new blocks against it, and have idle volumes adopted for ever to clean it |
+| Report it with a new call | No record has a field for it. After a failover the idle volumes would count as holding none, and room that had been offered would be refused |
+
+**Tests.** `many_volumes_get_all_that_was_offered_and_are_then_overwritten`, and the same for clones.

@@ -200,4 +200,16 @@ With the short extents taken along both pass, and [the dense volume with extents
 
 **The tests.** `fragments_do_not_make_checkpoints_take_more_than_cleaning_frees` and `a_full_cell_does_not_turn_thin_garbage_into_the_padding_of_stripes`.
 
-**Still left.** Nothing asserts that a round gains. Inherited fragments that cannot be filled out stay in each summary. The waste after a crash and the copy of the metadata are as described above.
+**Still left.** Nothing asserts that a round gains. Inherited fragments that cannot be filled out stay in each summary.
+
+## The waste after a crash
+
+A node's deletions are now written off as soon as a batch of them has failed or it has missed a heartbeat, and not only once it is suspect. A crashed process is noticed with the next batch, and a machine without power after 0.6 s, where both took 1.5 s.
+Nothing is placed in that room until the node confirms it. The test is `deletions_on_a_node_that_has_crashed_raise_the_level_before_it_is_suspect`.
+
+## The copy of the metadata
+
+A room on a spindle grew in steps of 1/64 of it, however small the copy. That is more than the 1.5% that an offer leaves for block maps, of which they take about a tenth.
+Its first part is now 1/1024, and the later ones double. A copy of 100 KiB takes 512 KiB of a spindle of 512 MiB, where it took 8 MiB. The test is `a_copy_that_moves_to_a_spindle_takes_little_more_than_it_needs`.
+
+That is a margin and no account: a cell of very short extents has more metadata for each byte. Earlier releases read parts of any size.

@@ -42,6 +42,47 @@ Every change of size passes through `resize`, which never enlarges a reservation
 
 **Cost.** Stripes within a reservation free nothing for others. [That was once the reason for counting slots](watching.md#reservations).
 
-**Left.** Overwrites of an unreserved volume whose stripes have become useless grow too, and may take reserved room.
+**Test.** `a_reservation_that_a_rollback_has_cut_does_not_grow_with_its_volume`. The account in raw bytes has been replaced, as follows.
 
-**Tests.** `a_reserved_volume_that_gives_up_its_stripes_has_room_to_be_written_as_copies` and `a_reservation_that_a_rollback_has_cut_does_not_grow_with_its_volume`.
+## An upgrade took the room of a cell with striped reservations
+
+**Found.** An independent test of the disks filled seven reserved volumes under 4c34823a, in a cell with room to spare. With the fix above, a thin volume got ENOSPC as soon as the cell was upgraded.
+
+**Cause.** That fix kept the room of three copies for data that took half as much, and kept it for good.
+
+**Fix.** Use is counted in slots again, and the two cases have fixes of their own. After a trim, the room that came back holds the same blocks as stripes, so a reserved write waits for the encoder for up to a minute.
+A policy that takes more for cold data is refused while that volume has unused reserved room and nothing is free. The case of the drain is the next section.
+
+**An option not taken.** The larger account could have applied only while it fits. But filling the cell would then switch it off, and telling old reservations from new ones needs a new field.
+
+**Cost.** Such rewrites go at the encoder's pace, as overwrites of stripes in a full cell do.
+
+**Tests.** `a_reservation_that_stripes_have_used_up_keeps_no_room_for_their_copies`, and the one after it.
+
+## Overwrites of useless stripes
+
+**Found.** It was what was left of the second case above. Another volume's overwrites took the reserved room in the same way.
+
+**Cause.** Once the nodes are so unequal that a stripe holds no more than copies, nothing is encoded. An overwrite of an old stripe then doubles its size, and overwrites are never refused for the sake of a promise.
+
+**Fix.** That growth is a promise too, in `space/promises.rs`. A drain is judged with the stripes that would be useless after it.
+
+**An option not taken.** Converting those stripes would need no account, but every lost node that tips the balance would have the whole cell rewritten.
+
+**Cost.** Such a cell offers less, by up to the raw size of its stripes. The figure is a worst case: a stripe counts whole until it has been cleaned, so the offer can fall for a while as it is overwritten.
+
+**Tests.** `overwrites_of_stripes_that_a_drain_has_made_useless_have_their_room_and_leave_what_is_reserved`, and the one after it.
+
+## A flattening that was accepted and never ended
+
+**Found.** Seed 1 of `--signed-late` at fd251637 showed it, and it was then stated as a limit.
+
+**Cause.** The command checked for room, and kept none. Guests or a second flattening took it.
+
+**Fix.** What a flattening has yet to copy is a promise, derived from the volume's record. Its gateway asks for extents even where new blocks are refused, and gets them down to what is promised to others.
+
+**Cost.** Other volumes' new blocks are refused that much sooner. A gateway of an earlier release does not ask, so its flattening waits as before.
+
+**Left.** A loss can take the room. Going on would then take the room of overwrites or the headroom, so it waits.
+
+**Test.** `a_flattening_that_was_accepted_ends_although_another_volume_fills_the_cell`.

@@ -35,7 +35,7 @@ It is now `a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_hol
 ## What is left
 
 A loss lowers the free room, and may leave the headroom whole with only the GC reserve beside it. These trims would then take the room that all other trims need, which is H3 again, or else the headroom, which keeps the data.
-So they are refused. A cell that was filled before this release has kept no room either, and nor has a volume that is rolled back to more than it shared.
+So they are refused. A cell that was filled before this release has kept no room either.
 This is a stated limit now, and its test asserts that overwrites and other trims go on, and that these trims do once there is room.
 
 A trim of a part of a shared block needs a whole new block. Room for all of those would be a second copy of all that is shared.
@@ -51,3 +51,16 @@ A trim of a part of a shared block needs a whole new block. Room for all of thos
 **The test.** `shared_trims_have_room_though_new_blocks_have_gone_down_to_the_floor_for_overwrites`.
 
 **The cost.** Trims for which no room was kept can leave overwrites half as much as before. This is a margin and no proof, since nothing bounds exactly how far new data goes below its own floor.
+
+## After a rollback
+
+**How it showed.** A hundred clones were emptied, the cell was filled, and they were rolled back. Trims were refused in 52 of them.
+
+**The fix.** A volume's room is for the largest of its snapshots, if that is more than it shares now. So a rollback needs none, and is still never refused.
+
+**The test.** `a_full_cell_takes_trims_of_the_blocks_that_a_rollback_has_shared_anew`.
+
+**The cost.** 0.15% of the difference is not offered.
+
+**Why a loss is different.** Such a trim must be stored, since its blocks must read as zeros, and it frees nothing. After a loss, a full cell has only the headroom and the room for overwrites, and taking either stops all writes.
+Room that outlasts any loss would be a second headroom, which a cell with one spare failure domain cannot have at all. Refusing the trim loses nothing.

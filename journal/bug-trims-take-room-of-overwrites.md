@@ -13,7 +13,7 @@ and acted only after 3 s, in which trims ran freely. The tester also pointed out
 - The backstop is halfway between the two reserves again, and acts at once. Each volume that shares blocks and has an open extent counts as having taken 24 slots for good, from the moment at which it opens that.
 - Room seems scarce for a moment while extents are open or garbage is not yet reported. So the gateway holds such a trim instead of refusing it, idle extents are sealed at once, and the trim is refused only if the scarcity lasts for 5 s.
 
-**The tests.** `a_full_cell_takes_trims_of_a_snapshot_s_blocks_in_clones_that_were_kept_as_deleted_while_it_filled`, `trims_of_shared_blocks_for_which_no_room_was_kept_leave_a_full_cell_its_overwrites` and
+**The tests.** `a_full_cell_takes_trims_of_a_snapshot_s_blocks_in_clones_that_were_kept_as_deleted_while_it_filled`, `trims_of_shared_blocks_whose_room_has_been_lost_leave_a_full_cell_its_overwrites` and
 `no_more_snapshots_are_taken_than_can_be_trimmed` fail without it. `a_full_cell_takes_trims_of_a_snapshot_s_blocks_in_all_clones_at_once` shows that the backstop refuses nothing where the room was kept.
 
 **The cost.** The room of a deleted clone comes back only with its purge. A nearly full cell may refuse snapshots of very many small volumes. A trim of shared blocks may wait for some seconds.

@@ -627,3 +627,11 @@ That of O8 needs a first write that waits. Its copy has another gateway write fi
 
 `test_a_late_request_does_not_create_a_deleted_volume_again` sent a copy of the request over a new connection after the deletion, and waited for the answer. That is a new request, and with TLS no server or network can make such a copy.
 It now holds up the driver's own first try on its own connection, for half as long as the driver waits, and hides the hang-up. The verdict is the same.
+## One account of promised room
+
+| Gone or changed | In its place | Why |
+|---|---|---|
+| a reserved volume that gives up its stripes has room to be written as copies | `a_reserved_volume_that_has_trimmed_its_stripes_is_written_again_and_keeps_them_while_copies_would_not_fit` | The room that it asserted was what [an upgrade took](bug-promised-room-was-taken.md). The policy is now refused, and both volumes are written in either order, after another fill |
+| trims of shared blocks for which no room was kept leave a full cell its overwrites | `a_full_cell_takes_trims_of_the_blocks_that_a_rollback_has_shared_anew`, `trims_of_shared_blocks_whose_room_has_been_lost_leave_a_full_cell_its_overwrites` | It asserted the refusal after a rollback. The second has its assertions, after a loss |
+| a flatten that runs out of room says so, leaves the reserves alone and goes on later | `a_flatten_whose_room_is_lost_says_so_leaves_the_reserves_alone_and_goes_on_later` | It had three flattenings accepted where one fitted |
+| `clones_take_all_the_space_that_was_offered_though_each_write_copies_a_leaf` | The same scene, with both bounds raised by 30 slots for each clone | Its upper bound forbade [the margin that clones need](bug-many-volumes-lose-offered-room.md) |

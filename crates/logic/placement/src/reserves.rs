@@ -62,6 +62,10 @@ impl Reserves {
         Self { largest_extent_slots: slots, ..self }
     }
 
+    pub fn domain_capacities(&self) -> &[u64] {
+        &self.domain_capacities
+    }
+
     pub fn largest_extent_slots(&self) -> u32 {
         self.largest_extent_slots
     }

@@ -308,6 +308,11 @@ impl SpaceMap {
         self.sum_by_domain(|_, account| account.capacity_bytes).into_iter().flatten().collect()
     }
 
+    pub fn domain_capacities_without(&self, node: NodeId) -> Vec<u64> {
+        let sums = self.sum_by_domain(|id, account| if id == node { 0 } else { account.capacity_bytes });
+        sums.into_iter().flatten().filter(|&bytes| bytes > 0).collect()
+    }
+
     /// Sums over the members of each domain. A domain without members has `None`.
     pub(crate) fn sum_by_domain(&self, bytes: impl Fn(NodeId, &Account) -> u64) -> Vec<Option<u64>> {
         let mut sums = vec![None; self.domain_count()];

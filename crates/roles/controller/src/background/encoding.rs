@@ -213,7 +213,7 @@ impl Rewrites {
         let awaits_cleaner =
             env.space.settings().has_long_extents() && env.cx.now < cold_at + LEFT_TO_CLEANERS_FOR;
         let is_calm = env.jobs.running(Kind::Repair) + env.jobs.running(Kind::Move) == 0;
-        let is_due = match level.is_tight() {
+        let is_due = match level.is_tight() || level.is_awaited() {
             true => {
                 (is_cold && !awaits_cleaner) || !self.is_cleaning_better(env.volumes, env.extents, env.space)
             }

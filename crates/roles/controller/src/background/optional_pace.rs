@@ -26,7 +26,7 @@ impl Rewrites {
         let is_calm = !repairs.is_repairing() && env.jobs.running(Kind::Move) == 0;
         let is_its_turn =
             !repairs.pace.has_clients(env.cx.now) || env.cx.now >= self.optional_pace.next_start;
-        ((is_calm && is_its_turn) || env.space.is_tight())
+        ((is_calm && is_its_turn) || env.space.is_tight() || env.space.has_waiting_writers(env.cx.now))
             && env
                 .volumes
                 .copies_in_use()

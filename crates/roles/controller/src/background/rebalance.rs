@@ -77,6 +77,7 @@ impl Rebalancing {
         let protected = env.space.schemes_in_use(env.volumes, |level| 2 * level.growth_bytes);
         let (gain_bytes, moves) =
             protected.iter().find_map(|kept| self.plan_round(env, kept.scheme, &protected)).unzip();
+        env.space.expect_from_rebalancing(gain_bytes.unwrap_or(0));
         let report = &mut self.report;
         match (std::mem::replace(&mut report.gain_bytes, gain_bytes.unwrap_or(0)), gain_bytes) {
             (0, Some(gain_bytes)) => tracing::info!(gain_bytes, "rebalancing, to free stranded space"),

@@ -1,20 +1,20 @@
-//! The space that is reserved for each volume, and how much of that it has yet to use.
+//! The room that each volume has been promised and has yet to use: by a reservation, for its flattening, and for overwrites.
 //!
 //! Only the extents that a volume keeps count as its use. So a snapshot, which takes them over, renews the reservation.
 //!
-//! The account is in raw bytes, and a reservation is worth its size as copies. What a volume uses and what is kept for it
-//! then always add up to the same, whatever is striped, trimmed, rewritten or rolled back.
+//! What is unused is kept as copies. A trim of stripes frees less than that, so their blocks are written again as striped
+//! blocks are overwritten: with the help of the encoder. Whatever would take the stripe away must ask for the difference.
 
-use weir_core::VolumeId;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_wire::control::VolumeInfo;
 
-use super::Volumes;
 use super::volumes::Volume;
 use crate::extents::share_of;
 
 /// One slot in this many is added, for block maps, pieces' headers and garbage that has not been reported.
 const MARGIN_ONE_IN: u64 = 20;
+/// Flattening writes long extents without garbage, and needs less.
+const FLATTENING_MARGIN_ONE_IN: u64 = 64;
 
 impl Volume {
     pub fn reserved_bytes(&self) -> u64 {
@@ -26,19 +26,41 @@ impl Volume {
 
     /// Returns the raw bytes that must be kept free for a reservation of so many `bytes`.
     pub fn lacking_raw_bytes(&self, bytes: u64) -> u64 {
-        self.raw_bytes_of(bytes).saturating_sub(self.live_raw_bytes())
+        self.lacking_raw_bytes_with(self.copies(), bytes)
+    }
+
+    fn lacking_raw_bytes_with(&self, copies: u8, bytes: u64) -> u64 {
+        let used_bytes = as_copies(copies, self.live_slots()).max(self.live_raw_bytes());
+        as_copies(copies, slots_for(bytes)).saturating_sub(used_bytes)
+    }
+
+    pub fn unused_reserved_bytes(&self) -> u64 {
+        self.lacking_raw_bytes(self.reserved_bytes())
     }
 
     /// Returns how many more raw bytes that will be after a snapshot.
     pub fn raw_bytes_to_renew_reservation(&self) -> u64 {
-        self.raw_bytes_of(self.reserved_bytes()).min(self.live_raw_bytes())
+        as_copies(self.copies(), slots_for(self.reserved_bytes())) - self.unused_reserved_bytes()
     }
 
-    /// Returns how many more raw bytes that will be with so many `copies`, once conversions have added `growth_bytes`.
-    pub fn raw_bytes_to_widen_reservation(&self, copies: u8, growth_bytes: u64) -> u64 {
-        let bytes = self.reserved_bytes();
-        let covered_bytes = self.live_raw_bytes() + growth_bytes + self.lacking_raw_bytes(bytes);
-        raw_bytes_with(copies, bytes).saturating_sub(covered_bytes)
+    /// Returns how many more raw bytes that will be with so many `copies`.
+    pub fn raw_bytes_to_widen_reservation(&self, copies: u8) -> u64 {
+        self.lacking_raw_bytes_with(copies, self.reserved_bytes())
+            .saturating_sub(self.unused_reserved_bytes())
+    }
+
+    /// Returns the raw bytes that its flattening has yet to take. They use up its reservation too.
+    pub fn flattening_bytes(&self) -> u64 {
+        let is_due = self.record.info.is_flattening && self.record.is_listed && !self.record.info.is_snapshot;
+        let blocks =
+            if is_due { self.record.holding.inherited_bytes.div_ceil(BLOCK_BYTES as u64) } else { 0 };
+        as_copies(self.copies(), blocks + blocks.div_ceil(FLATTENING_MARGIN_ONE_IN))
+    }
+
+    /// Returns the most that its stripes can grow by if overwrites turn them into so many `copies`.
+    pub fn unstriping_bytes(&self, copies: u8) -> u64 {
+        let slots = if self.kept.striped_extents > 0 { self.kept.slots } else { 0 };
+        as_copies(copies, slots).saturating_sub(self.kept.raw_bytes)
     }
 
     /// Whether it may write new blocks while others may not. Its open extents may be empty still.
@@ -52,8 +74,8 @@ impl Volume {
         share_of(self.kept.slots, self.live_raw_bytes(), self.kept.raw_bytes)
     }
 
-    fn raw_bytes_of(&self, bytes: u64) -> u64 {
-        raw_bytes_with(self.record.info.policy.copies(), bytes)
+    fn copies(&self) -> u8 {
+        self.record.info.policy.copies()
     }
 }
 
@@ -65,27 +87,11 @@ pub fn resize(info: &mut VolumeInfo, size_bytes: u64) {
     info.size_bytes = size_bytes;
 }
 
-fn raw_bytes_with(copies: u8, bytes: u64) -> u64 {
-    slots_for(bytes) * SLOT_BYTES as u64 * u64::from(copies)
+fn as_copies(copies: u8, slots: u64) -> u64 {
+    slots.saturating_mul(SLOT_BYTES as u64 * u64::from(copies))
 }
 
 fn slots_for(bytes: u64) -> u64 {
     let blocks = bytes.div_ceil(BLOCK_BYTES as u64);
     blocks + blocks.div_ceil(MARGIN_ONE_IN)
-}
-
-impl Volumes {
-    /// Call this when a volume's reservation has changed, or whether it is listed.
-    pub fn index_reservation(&mut self, id: VolumeId) {
-        match self[id].reserved_bytes() {
-            0 => self.reserving.remove(&id),
-            _ => self.reserving.insert(id),
-        };
-    }
-
-    /// Returns the raw bytes that must be kept free for all reservations.
-    pub fn unused_reserved_bytes(&self) -> u64 {
-        let each = self.reserving.iter().map(|&id| self[id].lacking_raw_bytes(self[id].reserved_bytes()));
-        each.fold(0, u64::saturating_add)
-    }
 }

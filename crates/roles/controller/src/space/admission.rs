@@ -95,17 +95,18 @@ impl SpaceAccounts {
             level.capacity_after_losses =
                 [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
         }
-        self.keep_room_for_reservations(volumes);
+        self.count_promises(volumes);
         self.note_change(u64::MAX);
         self.evaluate_stripes(volumes, versions);
     }
 
     pub fn watch_room(&mut self, now: Instant, volumes: &mut Volumes) {
-        self.watch_garbage(now, volumes, now < self.waiting_until);
+        self.watch_garbage(now, volumes, self.has_waiting_writers(now));
+        volumes.measure_snapshots();
         self.keep_room_for_shared_trims(volumes);
         let unshared = Unshared::among(volumes);
         self.levels.iter_mut().for_each(|level| level.keep_room_for_uncleaned(volumes.heads(), unshared));
-        self.keep_room_for_reservations(volumes);
+        self.count_promises(volumes);
         self.read_levels();
     }
 
@@ -134,7 +135,7 @@ impl SpaceAccounts {
         volumes: &Volumes,
         extents: &Extents,
     ) {
-        self.write_off_absent_nodes(nodes);
+        self.write_off_absent_nodes(cx.now, nodes);
         self.forget_waits_if_unsettled(backlog, nodes);
         let in_use = volumes.copies_in_use().map(|copies| self.level(copies));
         let margin_bytes =
@@ -300,11 +301,15 @@ impl SpaceAccounts {
             let may_grow = will_have_room && with(sure_bytes - useless_bytes) > level.sure_floor_bytes();
             let fits_once_striped = backlog.encoding_gain_bytes > 0
                 && with(likely_bytes + backlog.encoding_gain_bytes) > level.new_data_floor_bytes();
-            level.awaits_rewrites =
-                !may_grow && (will_have_room || (fits_once_striped && backlog.is_encoding_likely));
+            let fits_once_moved = self.rebalancing_gain_bytes > 0
+                && with(likely_bytes) + self.rebalancing_gain_bytes > level.new_data_floor_bytes();
+            level.is_being_striped = backlog.encoding_gain_bytes > 0 && backlog.is_encoding_likely;
+            level.awaits_rewrites = !may_grow
+                && (will_have_room || fits_once_moved || (fits_once_striped && level.is_being_striped));
             level.write_admission =
                 if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };
-            level.could_grow = fits_once_striped || with(likely_bytes) > level.new_data_floor_bytes();
+            level.could_grow =
+                fits_once_striped || fits_once_moved || with(likely_bytes) > level.new_data_floor_bytes();
             level.shortage = None;
             return level;
         }
@@ -339,8 +344,9 @@ impl SpaceAccounts {
                 level.growth_was_in_sight |= level.could_grow;
                 let timeout = if level.awaits_rewrites { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
                 // They may have taken reserved room too, however long others have been refused.
+                let own_timeout = if level.is_being_striped { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
                 let awaits_its_own = volume.is_within_reservation()
-                    && now - *level.reserved_room_wanted_since.get_or_insert(now) < TIMEOUT;
+                    && now - *level.reserved_room_wanted_since.get_or_insert(now) < own_timeout;
                 if !awaits_its_own && (!level.growth_was_in_sight || now - since >= timeout) {
                     return Growth::Refused;
                 }
@@ -348,6 +354,10 @@ impl SpaceAccounts {
                 Growth::AwaitsCleaning
             }
         }
+    }
+
+    pub fn has_waiting_writers(&self, now: Instant) -> bool {
+        now < self.waiting_until
     }
 
     /// Notes that an extent could not be opened. Returns whether it was space that was lacking, and not nodes, in

@@ -70,6 +70,12 @@ pub struct Level {
     pub(super) conversion_bytes: u64,
     /// The room that is [reserved](super::reservations) for volumes, and that they have yet to use.
     pub(super) reserved_bytes: u64,
+    /// The room that is promised to flattenings, beyond what their volumes have reserved.
+    pub(super) flattening_bytes: u64,
+    /// The room that overwrites will take as they turn useless stripes into copies.
+    pub(super) unstriping_bytes: u64,
+    /// Whether copies are being turned into stripes, which will make room.
+    pub(super) is_being_striped: bool,
     /// Whether room that is sure to come back would lift us above the floor for overwrites.
     pub(super) has_room_to_overwrite: bool,
     /// The room that is kept for [trims of shared blocks](super::shared_trims).
@@ -80,7 +86,8 @@ pub struct Level {
     uncleaned_bytes: u64,
     /// The same for the volumes that are too many for that.
     own_map_bytes: u64,
-    /// What new data loses once all of those have been written and overwritten: that room, and what they hold by then.
+    /// What new data has yet to lose until all volumes have been written and overwritten: more of that room, and what they
+    /// hold by then.
     overhead_bytes: u64,
     /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
     pub(super) capacity_after_losses: [u64; 2],
@@ -93,7 +100,7 @@ pub struct Level {
     pub(super) fault_at: Option<Instant>,
     /// Whether new blocks would be admitted if all the room in open extents turned out to be unwritten.
     pub(super) could_grow: bool,
-    /// Whether they will be admitted once the garbage of snapshots has been freed, or copies have become stripes.
+    /// Whether they will be admitted once the garbage of snapshots has been freed, or extents have been striped or moved.
     pub(super) awaits_rewrites: bool,
     /// Since when new blocks have been asked for, without the write admission ever allowing them.
     pub(super) growth_wanted_since: Option<Instant>,
@@ -117,6 +124,9 @@ impl Default for Level {
             asked_checkpoint_bytes: 0,
             conversion_bytes: 0,
             reserved_bytes: 0,
+            flattening_bytes: 0,
+            unstriping_bytes: 0,
+            is_being_striped: false,
             has_room_to_overwrite: false,
             shared_trim_bytes: 0,
             is_scarce: false,
@@ -155,8 +165,8 @@ impl Level {
         let beyond = |bytes: u64| bytes.saturating_sub(common_bytes.max(overwrite_bytes / 4));
         self.own_map_bytes = beyond(unshared.written * OWN_MAP_BYTES);
         let held_bytes =
-            (unshared.all * slot::bytes_of(OVERHEAD_SLOTS)).saturating_sub(self.growth_bytes / 8);
-        self.overhead_bytes = beyond(unshared.all * OWN_MAP_BYTES) + held_bytes;
+            (volumes as u64 * slot::bytes_of(OVERHEAD_SLOTS)).saturating_sub(self.growth_bytes / 8);
+        self.overhead_bytes = beyond(unshared.all * OWN_MAP_BYTES) - self.own_map_bytes + held_bytes;
     }
 
     /// Returns the last reserve. In a small cell it takes more than half to clean a largest extent.
@@ -229,8 +239,7 @@ impl Level {
             self.reachable_bytes
                 .saturating_sub(self.growth_bytes + gc_floor_bytes)
                 .saturating_sub(self.uncleaned_bytes + self.overhead_bytes)
-                .saturating_sub(self.shared_trim_bytes)
-                .saturating_sub(self.reserved_bytes),
+                .saturating_sub(self.promised_bytes()),
             extent_slots,
         );
         if self.shortage.is_some() { 0 } else { less_block_maps(slots * BLOCK_BYTES as u64) }
@@ -243,9 +252,16 @@ impl Level {
 
     /// Returns all the room that has been promised, beyond the headroom and the reserves.
     fn promised_bytes(&self) -> u64 {
-        [self.conversion_bytes, self.shared_trim_bytes, self.reserved_bytes, self.own_map_bytes]
-            .into_iter()
-            .fold(0, u64::saturating_add)
+        [
+            self.conversion_bytes,
+            self.shared_trim_bytes,
+            self.reserved_bytes,
+            self.flattening_bytes,
+            self.unstriping_bytes,
+            self.own_map_bytes,
+        ]
+        .into_iter()
+        .fold(0, u64::saturating_add)
     }
 
     /// Returns the free bytes that it takes to keep every promise and still overwrite. Drains, snapshots and clones leave them.
@@ -265,7 +281,9 @@ impl Level {
 
     /// Returns the free bytes that new data and snapshots must leave even if no snapshot's garbage is ever freed.
     pub(super) fn sure_floor_bytes(&self) -> u64 {
-        self.overwrite_floor_bytes().saturating_add(self.reserved_bytes)
+        [self.reserved_bytes, self.flattening_bytes, self.unstriping_bytes]
+            .into_iter()
+            .fold(self.overwrite_floor_bytes(), u64::saturating_add)
     }
 
     /// Returns the free bytes that conversions, snapshots and clones must leave to overwrites. New data
@@ -287,6 +305,11 @@ impl Level {
     /// Whether new blocks are about to be refused, so that all that can be encoded should be.
     pub fn is_tight(&self) -> bool {
         self.free_bytes < self.tight_bytes()
+    }
+
+    /// Whether new blocks are waiting for room that may yet be made. With much promised, that begins before room is tight.
+    pub fn is_awaited(&self) -> bool {
+        self.could_grow && self.growth_wanted_since.is_some()
     }
 
     pub(super) fn is_under_pressure(&self) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! - `level` says how full the cell is, `admission` which writes it takes, and `reserve` how far each kind of work may draw
 //!   on what is left.
+//! - `promises` adds up the room that volumes have been promised, and `reservations` lets them have theirs.
 //! - `offers` works out the free space that is reported, and `sharing` whether there is room for a snapshot.
 //! - `placement` chooses the size and the nodes of a new extent, and `piece_ids` names its pieces.
 //! - `pending_frees` counts the space that nodes have yet to give back.
@@ -26,6 +27,7 @@ mod offers;
 mod pending_frees;
 mod piece_ids;
 mod placement;
+mod promises;
 mod refusals;
 mod reservations;
 mod reserve;
@@ -93,6 +95,8 @@ pub struct SpaceAccounts {
     building_bytes: u64,
     /// The raw bytes of open extents that trims of shared blocks may be about to take for good.
     begun_trim_bytes: u64,
+    /// The free bytes that the rebalancing which is under way will add.
+    rebalancing_gain_bytes: u64,
     /// The policies in use whose stripes would gain nothing on the present members.
     useless_stripes: BTreeMap<Policy, NoGain>,
     /// There is one level for each number of copies.
@@ -124,6 +128,7 @@ impl SpaceAccounts {
             long_trial: None,
             late_nodes: Vec::new(),
             begun_trim_bytes: 0,
+            rebalancing_gain_bytes: 0,
             useless_stripes: BTreeMap::new(),
             summary: Space {
                 write_admission: [WriteAdmission::Paused; 2],
@@ -261,6 +266,10 @@ impl SpaceAccounts {
         most: usize,
     ) -> Vec<PieceMove> {
         self.map.plan_rebalancing(scheme, protected, movable, most)
+    }
+
+    pub fn expect_from_rebalancing(&mut self, gain_bytes: u64) {
+        self.rebalancing_gain_bytes = gain_bytes;
     }
 
     /// This too leaves the space map as it was.

@@ -17,15 +17,15 @@ impl SpaceAccounts {
         suspects: &[NodeId],
     ) -> u64 {
         let shared_bytes = volumes.inherited_bytes();
-        let converting_bytes = backlog.conversion_bytes / u64::from(copies);
         let writable = |copies: u8| {
             let mut level = *self.level(copies);
+            level.conversion_bytes = backlog.conversion_bytes / u64::from(copies);
             if !suspects.is_empty() {
                 let left_bytes = self.map.free_bytes_without(suspects, Scheme::Copies(copies));
                 level.reachable_bytes = level.reachable_bytes.min(left_bytes);
             }
             let bytes = level.writable_bytes(volumes.heads(), self.settings.max_extent_slots);
-            less_copied_leaves(bytes, shared_bytes).saturating_sub(converting_bytes)
+            less_copied_leaves(bytes, shared_bytes)
         };
         let level = self.level(copies);
         let Some(wider) = self.wider_level(volumes, copies) else { return writable(copies) };
@@ -46,8 +46,7 @@ impl SpaceAccounts {
         let is_useful = |&stripe: &Stripe| self.map.stripe_gain(stripe, copies).is_ok() && !level.is_short();
         let Some(scheme) = stripe.filter(is_useful).map(Scheme::Stripe) else { return promised_bytes };
         // New data arrives as copies, so it is their reserve that stays free.
-        let kept_bytes =
-            (level.growth_bytes + level.reserved_bytes) * u64::from(copies) + backlog.conversion_bytes;
+        let kept_bytes = level.new_data_floor_bytes().saturating_mul(copies.into());
         let gained_bytes = backlog.encoding_gain_bytes as f64 - kept_bytes as f64;
         let room_bytes = self.map.free_bytes(scheme) as f64 + gained_bytes / scheme.expansion();
         let piece_slots = scheme.piece_slots(self.settings.max_extent_slots);

@@ -140,9 +140,8 @@ impl SpaceAccounts {
             }
             _ if grade < least_grade(open.purpose) => None,
             (Purpose::Writes, Grade::Overwrites) if self.would_hoard_reserved_room(volumes, open) => None,
-            // Nobody is waiting for it, so it does not count on garbage that has yet to come back.
             (Purpose::CopyingOut, _) => {
-                let spare_bytes = level.free_bytes.saturating_sub(level.new_data_floor_bytes());
+                let spare_bytes = self.room_to_copy_out(volumes, &volumes[open.volume]);
                 (spare_bytes >= slot::bytes_of(MIN_SLOTS)).then(|| part_of(spare_bytes, 2))
             }
             (_, Grade::Trims) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),

@@ -6,25 +6,17 @@
 use std::collections::BTreeSet;
 
 use weir_core::size::Size;
-use weir_core::{Policy, VolumeId};
+use weir_core::{Policy, Scheme, VolumeId};
 use weir_wire::control::{Open, WriteAdmission};
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::SpaceAccounts;
-use crate::ownership::Volumes;
+use crate::ownership::{Volume, Volumes};
 
 /// A log has its present extent and its next, and may be sealing one and keeping one for a cut.
 const USUAL_OPEN_EXTENTS: u64 = 4;
 
 impl SpaceAccounts {
-    /// It looks at each volume that has a reservation, so it is done once a tick. Writes meanwhile count twice.
-    pub fn keep_room_for_reservations(&mut self, volumes: &Volumes) {
-        let raw_bytes = volumes.unused_reserved_bytes();
-        for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
-            level.reserved_bytes = raw_bytes / u64::from(copies);
-        }
-    }
-
     /// Whether the volume may write new blocks although the cell takes only overwrites.
     pub fn may_draw_on_reservation(&self, volumes: &Volumes, id: VolumeId) -> bool {
         let level = self.level(volumes[id].record.info.policy.copies());
@@ -70,11 +62,23 @@ impl SpaceAccounts {
         })
     }
 
+    /// Returns the raw bytes that a byte takes once it is cold.
+    pub fn cold_expansion(&self, policy: Policy) -> f64 {
+        let stripe = policy.stripe().filter(|_| !self.useless_stripes.contains_key(&policy));
+        stripe.map_or(Scheme::Copies(policy.copies()), Scheme::Stripe).expansion()
+    }
+
     pub fn reservations_warning(&self, volumes: &Volumes) -> Option<Warning> {
+        let once_cold = |head: &Volume| {
+            let policy = head.record.info.policy;
+            head.unused_reserved_bytes() as f64 * self.cold_expansion(policy) / f64::from(policy.copies())
+        };
+        let needed_bytes = volumes.listed_heads().map(once_cold).sum::<f64>() as u64;
         let lacking_bytes = |copies: u8| {
             let level = self.level(copies);
             let room_bytes = level.free_bytes + self.returning_bytes(volumes) / u64::from(copies);
-            level.reserved_bytes.saturating_sub(room_bytes.saturating_sub(level.overwrite_floor_bytes()))
+            (needed_bytes / u64::from(copies))
+                .saturating_sub(room_bytes.saturating_sub(level.overwrite_floor_bytes()))
         };
         let bytes = volumes.copies_in_use().map(lacking_bytes).max().filter(|&bytes| bytes > 0)?;
         Some(warning!(

@@ -2,8 +2,8 @@
 //!
 //! Such a trim frees nothing, and makes its volume store its own copy of a leaf of the map. So room for all those leaves
 //! is kept from new blocks, and a snapshot or a clone is made only if there is room for its own. No drain may take that
-//! room away. A loss can, and none is kept for what a rollback shares anew. Admission then stops these trims before
-//! they take the room of overwrites.
+//! room away, and it is enough for any rollback. A loss can take it. Admission then stops these trims before they take the
+//! room of overwrites.
 
 use weir_core::size::Size;
 use weir_core::{Policy, VolumeId};
@@ -19,8 +19,7 @@ impl SpaceAccounts {
     pub fn keep_room_for_shared_trims(&mut self, volumes: &Volumes) {
         let (mut raw_bytes, mut begun_bytes) = (0u64, 0);
         for head @ Volume { record, kept, .. } in volumes.listed_or_kept_heads() {
-            raw_bytes =
-                raw_bytes.saturating_add(raw_bytes_for(record.holding.inherited_bytes, record.info.policy));
+            raw_bytes = raw_bytes.saturating_add(raw_bytes_for(head.most_shared_bytes(), record.info.policy));
             begun_bytes += if kept.open_extents > 0 { begun_bytes_of(head) } else { 0 };
         }
         self.begun_trim_bytes = begun_bytes;

@@ -75,7 +75,8 @@ impl SpaceAccounts {
     /// The node's pieces cost at most their own size, and as much again in headroom.
     pub(super) fn drain_plainly_keeps_promises(&self, volumes: &Volumes, node: NodeId) -> bool {
         let most_lost_bytes = 2 * self.map.capacity_bytes_of(node);
-        let mut levels = volumes.copies_in_use().map(|copies| self.level(copies));
+        let capacities = self.map.domain_capacities_without(node);
+        let mut levels = volumes.copies_in_use().map(|copies| self.level_on(volumes, copies, &capacities));
         levels.all(|level| level.free_bytes >= level.promised_floor_bytes().saturating_add(most_lost_bytes))
     }
 
@@ -88,7 +89,7 @@ impl SpaceAccounts {
     ) -> Result<(), AdminError> {
         let reserves = left.reserves.clone().with_largest_extent(self.settings.max_extent_slots);
         let short_bytes = |&(copies, free_bytes): &(u8, u64)| {
-            let mut level = *self.level(copies);
+            let mut level = self.level_on(volumes, copies, reserves.domain_capacities());
             level.set_reserves(&reserves, copies);
             level
                 .promised_floor_bytes()
@@ -98,7 +99,7 @@ impl SpaceAccounts {
         match writable.map(short_bytes).max() {
             Some(bytes @ 1..) if self.map.is_member(node) => Err(refusal!(
                 NoSpace,
-                "the cell would lack {} of the room that is kept for overwrites, reservations, conversions and the block maps \
+                "the cell would lack {} of the room that is kept for overwrites, reservations, conversions, flattening and the block maps \
                  of volumes that share blocks with snapshots: delete something, reserve less, or add a node",
                 Size(bytes)
             )),

@@ -261,7 +261,7 @@ impl ControllerState {
 
     pub fn undelete_volume(&mut self, call: &UndeleteVolume) -> Result<(), AdminError> {
         let was_deleted = self.volumes.is_kept_as_deleted(call.volume);
-        self.space.keep_room_for_reservations(&self.volumes);
+        self.space.count_promises(&self.volumes);
         self.trash.undelete_volume(
             &mut self.cx,
             &self.cell,

@@ -218,8 +218,8 @@ impl ControllerState {
         });
         let copies = policy.copies();
         let id = self.volumes.find(name)?;
-        let own_bytes = other_growth_bytes.get(&id).map_or(0, |&bytes| bytes.max(0).cast_unsigned());
-        let reserved_bytes = self.volumes[id].raw_bytes_to_widen_reservation(copies, own_bytes);
+        let (volume, present) = (&self.volumes[id], self.volumes[id].record.info.policy);
+        let reserved_bytes = volume.raw_bytes_to_widen_reservation(copies);
         let converted_bytes = other_growth_bytes.values().sum::<i64>().max(0).cast_unsigned();
         let mut needed = (converted_bytes + reserved_bytes) / u64::from(copies);
         let free = self.writable_bytes(copies);
@@ -245,8 +245,11 @@ impl ControllerState {
             }
         }
         // A volume that could not be overwritten in its new number of copies would be worse off than it is.
-        let has_more_copies = copies > self.volumes[id].record.info.policy.copies();
-        if needed > free || (has_more_copies && free == 0) {
+        let has_more_copies = copies > present.copies();
+        // After a trim, its reservation may fit only thanks to its stripe.
+        let reserves_more = volume.unused_reserved_bytes() > 0
+            && self.space.cold_expansion(policy) > self.space.cold_expansion(present);
+        if needed > free || (free == 0 && (has_more_copies || reserves_more)) {
             return Err(refusal!(NoSpace, "giving '{name}' {policy} takes {} of the space that is free with {copies} copies, and there is {}",
                 Size(needed),
                 Size(free)

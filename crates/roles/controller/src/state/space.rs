@@ -24,13 +24,12 @@ impl ControllerState {
     pub(super) fn readmit_reservation(&mut self, id: VolumeId) {
         self.space.read_levels();
         let volume = &self.volumes[id];
-        if !self.space.has_room_to_reserve(&self.volumes, volume.lacking_raw_bytes(volume.reserved_bytes())) {
+        if !self.space.has_room_to_reserve(&self.volumes, volume.unused_reserved_bytes()) {
             tracing::warn!(volume = %volume.record.info.name, "undeleted without its reservation, for lack of room");
             self.volumes
                 .revise(&mut self.cx, &mut self.sessions, id, |info| info.reserved_bytes = Added::default());
-            self.volumes.index_reservation(id);
         }
-        self.space.keep_room_for_reservations(&self.volumes);
+        self.space.count_promises(&self.volumes);
     }
 
     pub fn reserve_space(
@@ -40,7 +39,7 @@ impl ControllerState {
         let gate = Gate::open(self.cluster_version())?;
         self.volumes.check_seen(&seen, [&*name])?;
         let id = self.volumes.find(&name)?;
-        self.space.keep_room_for_reservations(&self.volumes);
+        self.space.count_promises(&self.volumes);
         self.space.read_levels();
         let (volume, size_bytes) = (&self.volumes[id], self.volumes[id].record.info.size_bytes);
         if bytes > size_bytes {
@@ -48,8 +47,7 @@ impl ControllerState {
                 refusal!(InvalidRequest, "volume '{name}' has only {}", Size(size_bytes)).volume(&name)
             );
         }
-        let more_bytes =
-            volume.lacking_raw_bytes(bytes).saturating_sub(volume.lacking_raw_bytes(volume.reserved_bytes()));
+        let more_bytes = volume.lacking_raw_bytes(bytes).saturating_sub(volume.unused_reserved_bytes());
         if !self.space.has_room_to_reserve(&self.volumes, more_bytes) {
             let why = refusal!(
                 NoSpace,
@@ -62,8 +60,7 @@ impl ControllerState {
             info.reserved_bytes = if bytes == 0 { Added::default() } else { Added::new(gate, bytes) };
             Ok(())
         })?;
-        self.volumes.index_reservation(id);
-        self.space.keep_room_for_reservations(&self.volumes);
+        self.space.count_promises(&self.volumes);
         self.update_admission();
         Ok(())
     }

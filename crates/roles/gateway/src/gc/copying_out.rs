@@ -4,6 +4,8 @@
 //! A head that is being flattened copies them all. Any other copies out of its own old extents once it hardly uses
 //! them. Otherwise each would be squeezed again and again, and would stay for good as a small extent.
 
+use std::time::Duration;
+
 use weir_wire::versions::FinishFlatten;
 use weir_wire::warning;
 
@@ -19,6 +21,8 @@ const COPY_OUT_UNDER_ONE_IN: u32 = 16;
 const FEWEST_VICTIMS: usize = 4;
 /// A round of flattening fills about this many extents. Its checkpoint saves the progress.
 const OUTPUTS_PER_ROUND: u32 = 2;
+/// A round reads its victims before it learns whether there is room for them.
+const AFTER_A_REFUSAL: Duration = Duration::from_secs(2);
 
 impl Collector {
     /// Runs one round, if one is due. The caller holds the lock for cleaning.
@@ -35,7 +39,11 @@ impl Collector {
             return Ok(Step::NothingDue);
         }
 
-        let has_room = ownership.has_ample_room();
+        // The controller keeps room for a flattening, so it is asked even in a cell that takes no new blocks.
+        let has_room = ownership.has_ample_room()
+            || (is_flattening
+                && !self.is_under_pressure()
+                && ownership.host.now() >= self.next_flattening_at.get());
         if !has_room {
             self.report_lack_of_room();
         }
@@ -53,6 +61,7 @@ impl Collector {
         let victims = first_round(shared, OUTPUTS_PER_ROUND * most_slots);
         if !self.cleaner.clean(&[victims], most_slots, false).await? {
             self.report_lack_of_room();
+            self.next_flattening_at.set(ownership.host.now() + AFTER_A_REFUSAL);
             return Ok(Step::Failed);
         }
         self.checkpointer.checkpoint().await?;

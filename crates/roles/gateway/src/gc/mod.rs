@@ -96,6 +96,7 @@ pub struct Collector {
     is_flattening_next: Cell<bool>,
     next_look_at: Cell<Instant>,
     next_arranging_at: Cell<Instant>,
+    next_flattening_at: Cell<Instant>,
     zones: RefCell<Zones>,
 }
 
@@ -127,6 +128,7 @@ impl Collector {
             is_flattening_next: Cell::new(false),
             next_look_at: Cell::default(),
             next_arranging_at: Cell::default(),
+            next_flattening_at: Cell::default(),
             zones: RefCell::default(),
         }
     }

@@ -121,19 +121,54 @@ fn new_blocks_are_not_admitted_against_deletions_on_a_node_that_has_stopped_for_
 }
 
 /// Otherwise every placement seems to leave as little as any other, and those that waste the small nodes' room are taken too.
-#[test]
-fn deletions_on_a_node_that_has_stopped_for_maintenance_raise_the_level_before_it_is_suspect() {
+fn check_deletions_on_a_stopped_node_raise_the_level(before_it_stops: impl Fn(&mut Rig)) {
     let mut rig = Rig::new(&[128; 4]);
     let owned = another_volume(&mut rig, "disk", copies(2));
     let early = rig.write(owned, 40);
     rig.fill(owned);
-    rig.cell.maintain_node(MaintainNode { name: "n0".into(), period: Duration::from_secs(600) }).unwrap();
+    before_it_stops(&mut rig);
     rig.kill(0);
     rig.delete(owned, early.iter().map(|extent| extent.number).collect());
     rig.run(0.3);
     let at_once = rig.cell.space.level(2).free_bytes;
     rig.run(5.0);
     assert_eq!(at_once, rig.cell.space.level(2).free_bytes);
+}
+
+#[test]
+fn deletions_on_a_node_that_has_stopped_for_maintenance_raise_the_level_before_it_is_suspect() {
+    check_deletions_on_a_stopped_node_raise_the_level(|rig| {
+        rig.cell.maintain_node(MaintainNode { name: "n0".into(), period: Duration::from_secs(600) }).unwrap();
+    });
+}
+
+#[test]
+fn deletions_on_a_node_that_has_crashed_raise_the_level_before_it_is_suspect() {
+    check_deletions_on_a_stopped_node_raise_the_level(|rig| rig.cell.cx.config.rebuild_after *= 100);
+}
+
+#[test]
+fn new_blocks_wait_for_rebalancing_that_will_make_their_room() {
+    let mut rig = Rig::new(&[256; 4]);
+    let owned = another_volume(&mut rig, "disk", copies(3));
+    rig.fill(owned);
+    rig.hold_builds = true;
+    rig.add_node(256);
+    rig.add_node(256);
+    rig.run(5.0);
+    rig.fill(owned);
+    rig.run(0.5);
+    assert!(rig.cell.status().rebalance.gain_bytes > 0);
+    let ask = |rig: &mut Rig| {
+        let open = rig.open_call(owned, Purpose::Growth);
+        rig.cell.open(open).unwrap()
+    };
+    assert!(matches!(ask(&mut rig), Opened::Wait { .. }));
+    rig.run(10.0);
+    assert!(matches!(ask(&mut rig), Opened::Wait { .. }));
+    rig.hold_builds = false;
+    rig.run(10.0);
+    assert!(matches!(ask(&mut rig), Opened::Extent { grade: Grade::NewBlocks, .. }));
 }
 
 #[test]

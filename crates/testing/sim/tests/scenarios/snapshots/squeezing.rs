@@ -217,22 +217,32 @@ fn a_clone_is_flattened_through_a_takeover_and_a_failover_while_it_is_written() 
 }
 
 #[test]
-fn a_flatten_that_runs_out_of_room_says_so_leaves_the_reserves_alone_and_goes_on_later() {
-    let cluster = Cluster::new(6, Shape::of_mebibytes(&[8; 5]));
+fn a_flatten_whose_room_is_lost_says_so_leaves_the_reserves_alone_and_goes_on_later() {
+    let cluster = Cluster::new(6, Shape::of_mebibytes(&[8; 6]));
     let volume = replicated(&cluster, 2, BLOCKS);
     cluster.attach(&volume, 0).write(0..BLOCKS);
+    let hog = cluster.create_volume("hog", BLOCKS * 3 / 2, Policy::new(2, None).unwrap(), false);
+    cluster.attach(&hog, 0).write(0..hog.blocks);
     let snapshot = cluster.snapshot(&volume, "gold");
-    let clones = ["a", "b", "c"].map(|name| cluster.clone_snapshot(&snapshot, name));
+    let clones = ["a", "b"].map(|name| cluster.clone_snapshot(&snapshot, name));
+    cluster.world.run_for(20 * SECOND);
     let flatten = |clone: &Rc<Volume>| {
         cluster.ask(&FlattenVolume { name: clone.name.clone(), cancel: false, seen: Default::default() })
     };
-    clones.iter().for_each(|clone| flatten(clone).unwrap());
+    flatten(&clones[0]).unwrap();
+    assert_eq!(flatten(&clones[1]).unwrap_err().code, ErrorCode::NoSpace);
+    (0..cluster.shape.gateways).for_each(|gateway| cluster.process(Machine::Gateway(gateway)).crash());
+    cluster.destroy(0);
+    cluster.world.run_for(60 * SECOND);
+    (0..cluster.shape.gateways).for_each(|gateway| cluster.restart(Machine::Gateway(gateway)));
+    cluster.world.run_for(60 * SECOND);
     let is_waiting = |warning: &Warning| warning.message.contains("cannot be flattened");
     cluster.wait_until("a warning", || cluster.status().warnings.iter().any(is_waiting));
     assert_eq!(flatten(&volume).unwrap_err().code, ErrorCode::NoSpace);
+    cluster.attach(&hog, 0).write(0..hog.blocks);
     cluster.check_headroom();
 
-    clones[1..].iter().for_each(|clone| cluster.delete_volume(clone));
+    cluster.delete_volume(&hog);
     cluster.wait_until("the clone to be flat", || cluster.report_on(&clones[0]).origin.is_none());
     cluster.read_back(&clones[0], 1);
 }

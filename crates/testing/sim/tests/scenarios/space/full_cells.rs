@@ -324,6 +324,27 @@ fn a_trim_is_refused_while_no_disk_takes_writes() {
     });
 }
 
+#[test]
+fn a_trim_that_has_nodes_for_its_copies_is_refused_while_too_few_can_record_its_extent() {
+    let cluster = Cluster::new(1, Shape::roomy(10));
+    cluster.create_volume("other", 64, copies(3), false);
+    let disk = cluster.create_volume("disk", 64, copies(2), false);
+    cluster.attach(&disk, 0).write(0..64);
+    let client = plain_client(&cluster, 0, "disk");
+    let trim = |block: u64| cluster.wait("a trim", client.trim(block * 4096, 4096));
+    trim(0).unwrap();
+    let drives = Vec::from_iter((0..8).flat_map(|node| cluster.drives_of(node, "")));
+    drives.iter().for_each(|it| it.refuse_writes_to(0..u64::MAX));
+    cluster.world.run_for(120 * SECOND);
+    assert!(matches!(trim(1), Err(ClientError::Failed { errno: Errno::NoSpace, .. })));
+    assert!(cluster.status().warns(WarningCode::ChangesUnsaved));
+
+    drives.iter().for_each(|it| it.refuse_writes_to(0..0));
+    cluster.heal();
+    cluster.settle();
+    assert_eq!(trim(1), Ok(()));
+}
+
 /// No more stripes are written, and copies of what is left in one take more room until half of it is dead.
 #[test]
 fn trims_of_stripes_do_not_fill_a_cell_that_has_no_domain_to_spare_for_them() {
@@ -576,25 +597,37 @@ fn a_full_cell_takes_trims_of_a_snapshot_s_blocks_in_clones_that_were_kept_as_de
     neighbour.write(0..16);
 }
 
-/// The clones share nothing while the cell fills, and are then rolled back. So no room has been kept for their trims,
-/// as in a cell that an older release has filled.
 #[test]
-fn trims_of_shared_blocks_for_which_no_room_was_kept_leave_a_full_cell_its_overwrites() {
+fn a_full_cell_takes_trims_of_the_blocks_that_a_rollback_has_shared_anew() {
+    let cluster = Cluster::new(1, shape(&[32; 5], 32));
+    let base = scattered_snapshot(&cluster);
+    let emptied = |name: &String| {
+        let snapshot = cluster.snapshot(&cluster.clone_snapshot(&base, name), "before");
+        let client = plain_client(&cluster, 0, name);
+        cluster.wait("a trim", client.trim(0, TEMPLATE_BLOCKS * 4096)).unwrap();
+        // This takes a checkpoint, from which the controller learns that the clone shares nothing.
+        cluster.snapshot(&snapshot.volume, "after");
+        snapshot
+    };
+    let clones = Vec::from_iter((0..100).map(|nth| format!("c{nth}")));
+    let snapshots = Vec::from_iter(clones.iter().map(emptied));
+    let neighbour = fill_with_another_volume(&cluster);
+    snapshots.iter().for_each(|snapshot| cluster.roll_back_to(snapshot));
+
+    assert_eq!(trim_all_at_once(&cluster, &clones), 0);
+    check_takes_trims(&cluster, &clones, 89);
+    assert!(!an_overwrite_fails(&cluster, &[(neighbour, 1000)], 1000));
+    cluster.check_headroom();
+}
+
+#[test]
+fn trims_of_shared_blocks_whose_room_has_been_lost_leave_a_full_cell_its_overwrites() {
     for is_at_once in [false, true] {
-        let cluster = Cluster::new(1, shape(&[32; 5], 32));
-        let base = scattered_snapshot(&cluster);
-        let emptied = |name: &String| {
-            let snapshot = cluster.snapshot(&cluster.clone_snapshot(&base, name), "before");
-            let client = plain_client(&cluster, 0, name);
-            cluster.wait("a trim", client.trim(0, TEMPLATE_BLOCKS * 4096)).unwrap();
-            // This takes a checkpoint, from which the controller learns that.
-            cluster.snapshot(&snapshot.volume, "after");
-            snapshot
-        };
-        let clones = Vec::from_iter((0..100).map(|nth| format!("c{nth}")));
-        let snapshots = Vec::from_iter(clones.iter().map(emptied));
+        let cluster = Cluster::new(1, shape(&[32; 6], 32));
+        let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 100);
         let neighbour = fill_with_another_volume(&cluster);
-        snapshots.iter().for_each(|snapshot| cluster.roll_back_to(snapshot));
+        cluster.destroy(0);
+        cluster.world.run_for(60 * SECOND);
 
         let groups = clones.chunks(if is_at_once { clones.len() } else { 1 });
         let refused: usize = groups.map(|group| trim_all_at_once(&cluster, group)).sum();

@@ -37,9 +37,7 @@ fn many_volumes_get_all_that_was_offered_and_are_then_overwritten() {
     });
 }
 
-/// See `journal/bug-many-volumes-lose-offered-room.md`.
 #[test]
-#[should_panic(expected = "offered room was refused")]
 fn many_clones_get_all_that_was_offered_and_are_then_overwritten() {
     check_offer_holds_for(|cluster| {
         let template = cluster.create_volume("template", 4096, copies(3), false);

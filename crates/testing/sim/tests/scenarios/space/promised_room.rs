@@ -4,9 +4,10 @@ use std::rc::Rc;
 
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
-use weir_sim::{Cluster, Shape, Volume};
+use weir_sim::{Cluster, Guest, Shape, Volume};
 use weir_wire::admin::{ChangePolicy, GrowVolume, MaintainNode};
 use weir_wire::names::UndeleteVolume;
+use weir_wire::snapshots::FlattenVolume;
 use weir_wire::{AdminError, ErrorCode, WarningCode};
 
 use super::reservations::{cell, fill, reserve};
@@ -126,21 +127,94 @@ fn no_new_blocks_are_admitted_against_the_pieces_that_a_draining_node_has_yet_to
     }
 }
 
+fn striping_cell(mebibytes: &[u64]) -> Cluster {
+    Cluster::new(1, Shape { max_extent_slots: 64, encode_after: SECOND, ..Shape::of_mebibytes(mebibytes) })
+}
+
+fn striped() -> Policy {
+    Policy::with_usual_stripe(3).unwrap()
+}
+
 #[test]
-fn a_reserved_volume_that_gives_up_its_stripes_has_room_to_be_written_as_copies() {
-    let shape = Shape { max_extent_slots: 64, encode_after: SECOND, ..Shape::of_mebibytes(&[12; 8]) };
-    let cluster = Cluster::new(1, shape);
-    let striped = cluster.attach(&reserved(&cluster, "a", Policy::with_usual_stripe(3).unwrap()), 0);
-    let other = reserved(&cluster, "other", copies(3));
-    striped.write(0..BLOCKS);
+fn a_reservation_that_stripes_have_used_up_keeps_no_room_for_their_copies() {
+    let cluster = striping_cell(&[12; 8]);
+    cluster.attach(&cluster.create_volume("a", BLOCKS, striped(), false), 0).write(0..BLOCKS);
     cluster.world.run_for(30 * SECOND);
+    let free_blocks = || (cluster.status().free_bytes["3"] / BLOCK_BYTES as u64) as u32;
+    let before = free_blocks();
+    reserve(&cluster, "a", BLOCKS).unwrap();
+    assert!(before - free_blocks() < BLOCKS / 10, "{} of {before} are left", free_blocks());
+}
+
+#[test]
+fn a_reserved_volume_that_has_trimmed_its_stripes_is_written_again_and_keeps_them_while_copies_would_not_fit()
+{
+    for is_other_first in [false, true] {
+        let cluster = striping_cell(&[12; 8]);
+        let mut guests = [("a", striped()), ("other", copies(3))]
+            .map(|(name, policy)| cluster.attach(&reserved(&cluster, name, policy), 0));
+        guests[0].write(0..BLOCKS);
+        cluster.world.run_for(30 * SECOND);
+        fill(&cluster, "hog", copies(3));
+        guests[0].trim(0..BLOCKS);
+        cluster.world.run_for(30 * SECOND);
+        assert!(!cluster.status().warns(WarningCode::ReservationsUnmet));
+        assert_eq!(give_third_copy(&cluster, "a").unwrap_err().code, ErrorCode::NoSpace);
+        fill(&cluster, "late", copies(3));
+        guests.rotate_left(is_other_first.into());
+        guests.iter().for_each(|guest| guest.write(0..BLOCKS));
+    }
+}
+
+/// Without its last node, this cell holds no more as stripes than as copies.
+const BARELY_FIT_FOR_STRIPES: [u64; 8] = [20, 20, 20, 20, 6, 6, 6, 6];
+const STRIPED_BLOCKS: u32 = 3072;
+
+fn write_stripes(cluster: &Cluster) -> Guest<'_> {
+    let guest = cluster.attach(&cluster.create_volume("thin", STRIPED_BLOCKS, striped(), false), 0);
+    guest.write(0..STRIPED_BLOCKS);
+    cluster.world.run_for(30 * SECOND);
+    guest
+}
+
+#[test]
+fn overwrites_of_stripes_that_a_drain_has_made_useless_have_their_room_and_leave_what_is_reserved() {
+    let cluster = striping_cell(&BARELY_FIT_FOR_STRIPES);
+    let thin = write_stripes(&cluster);
+    let volume = reserved(&cluster, "a", copies(3));
+    assert!(cluster.drain(7));
+    cluster.wait_until_empty(7);
     fill(&cluster, "hog", copies(3));
-    striped.trim(0..BLOCKS);
-    cluster.world.run_for(30 * SECOND);
-    assert!(!cluster.status().warns(WarningCode::ReservationsUnmet));
-    give_third_copy(&cluster, "a").unwrap();
-    striped.write(0..BLOCKS);
-    cluster.attach(&other, 0).write(0..BLOCKS);
+    thin.write(0..STRIPED_BLOCKS);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+}
+
+#[test]
+fn a_drain_that_makes_stripes_useless_leaves_room_to_overwrite_them_as_copies() {
+    let cluster = striping_cell(&BARELY_FIT_FOR_STRIPES);
+    write_stripes(&cluster);
+    let free_blocks = (cluster.status().free_bytes["3"] / BLOCK_BYTES as u64) as u32;
+    cluster.create_volume("a", free_blocks, copies(3), false);
+    reserve(&cluster, "a", free_blocks - STRIPED_BLOCKS / 3).unwrap();
+    assert!(!cluster.drain(7));
+    reserve(&cluster, "a", free_blocks - STRIPED_BLOCKS).unwrap();
+    assert!(cluster.drain(7));
+}
+
+#[test]
+fn a_flattening_that_was_accepted_ends_although_another_volume_fills_the_cell() {
+    let cluster = Cluster::new(1, Shape { max_extent_slots: 64, ..Shape::of_mebibytes(&[16; 6]) });
+    let template = cluster.create_volume("template", BLOCKS, copies(3), false);
+    cluster.attach(&template, 0).write(0..BLOCKS);
+    let clone = cluster.clone_snapshot(&cluster.snapshot(&template, "gold"), "clone");
+    let volume = reserved(&cluster, "a", copies(3));
+    fill_but_for(&cluster, BLOCKS + 100);
+    cluster.ask(&FlattenVolume { name: "clone".into(), cancel: false, seen: Default::default() }).unwrap();
+    fill(&cluster, "late", copies(3));
+    cluster.wait_until("the clone to be flat", || !cluster.report_on(&clone).info.is_flattening);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    cluster.read_back(&clone, 1);
+    cluster.check_headroom();
 }
 
 #[test]
