@@ -15,6 +15,7 @@
 //! [`recorders`] has the copy of the metadata that nodes keep.
 //! [`leases`] has the leases that those nodes hold.
 //! [`credit`] has the extents that a gateway opens without a controller, and [`credit_revision`] how their room is changed.
+//! [`fences`] has how a client's right to write is ended.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
 pub mod commits;
@@ -22,6 +23,7 @@ mod copy;
 pub mod credit;
 pub mod credit_revision;
 mod cut;
+pub mod fences;
 pub mod leases;
 mod promise;
 pub mod recorders;
