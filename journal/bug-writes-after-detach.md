@@ -29,9 +29,26 @@ The controller's rescue sends the same fences, so the model of takeovers is unch
 
 **Cost.** Each such command takes one commit more. If a holder of the log's end is silent, it waits until a gateway has sealed the log or the node is lost. While that end cannot be told and a holder is silent, it fails with `change_pending`.
 
-**What is left.**
+**Tests.** `writers::ended_rights::a_write_that_is_on_its_way_to_the_nodes_lands_after_no_end` failed in 22 of its 25 cases without the fix. `writers::fences` has the silent node.
 
-- A deletion does not wait for silent nodes, since a volume whose nodes are gone must be deletable. Through the directory it waits for only 0.5 s, and the fence follows by itself. An undeletion waits for it.
-- A leader does not know which extents an owner has inherited that an earlier leader has granted. An eviction during that owner's recovery therefore relies on the owner's own fences, and does not wait for them.
+## Deletions and evictions could skip the fence
 
-**Tests.** `writers::ended_rights::a_write_that_is_on_its_way_to_the_nodes_lands_after_no_end` failed in 22 of its 25 cases without the fix. `writers::fences` has the silent node, and a deletion beside silent nodes, which is expected to fail.
+That fix left three holes, which reading it showed.
+
+| The hole | Its cause | The fix |
+|---|---|---|
+| A deletion beside silent nodes, through the directory, or repeated | The volume went first, and the call then waited where it could. But the directory, the API and the commands all take a volume that is no longer listed for deleted | The fence comes first, and the volume stays listed until it holds. A lookup in between makes it begin again |
+| An eviction after a failover, while the next owner recovers | The new leader took all open extents for that owner's own | It takes them all for inherited. A fence harms no owner, which moves on to another extent |
+| An eviction just after the owner has closed the volume | The owner listed no write any more, and the controller left the log to it | The owner answers only once its release has been confirmed |
+
+To keep the deletion first, and have each of its four kinds of caller ask about the fence, was rejected, since the next caller would forget to.
+To keep a deleted volume's name in the directory's list was rejected too, since a directory could take it for a rival of a newer volume.
+
+**Cost.** While the end of a log cannot be sealed and one of its nodes is silent, a deletion is refused with `busy` after 10 s. A forced one has disconnected the guest by then, and through the directory it stays recorded.
+A purge needs no fence, since nothing is kept. The first change of attachments or eviction after a failover moves a writing volume's log once.
+
+**The one exception** is beyond the tolerance. A log that has lost too many copies can never be sealed, so a deletion does not wait for a node that counts as lost, or for a failed disk.
+
+**Tests.** In `writers::fences`, `a_write_that_is_on_its_way_to_silent_nodes_does_not_land_after_a_deletion` and `an_eviction_waits_for_the_fence_of_an_owner_that_is_recovering_even_after_a_failover` failed without the fix.
+Only the model, `weir_model::fences`, shows the third hole. The table in `writers::ended_rights` had lacked the detach of one sharer, that of all others, an eviction of all, a deletion through the directory,
+a gateway that forwards, and a sent write of the plain URI. Those passed as they were.

@@ -443,7 +443,7 @@ impl Reconciler {
 
     async fn reconcile(&self, leader: &Leader, refuses_creation: &mut bool) -> Result<(), AdminError> {
         loop {
-            let _permit_in_use = self.permit_in_use.lock().await;
+            let permit_in_use = self.permit_in_use.lock().await;
             let volume_list = self.list(leader).await?;
             self.wants_all_names.set(false);
             // The term is confirmed after the volume list, so any later leader's first list comes after this one and
@@ -481,6 +481,9 @@ impl Reconciler {
             if declined != Declined::default() {
                 leader.change(|volume_index| volume_index.withdraw(&declined)).await?;
             }
+            // A deletion may wait for minutes, and others need permits meanwhile.
+            drop(permit_in_use);
+            leader.host.yield_now().await;
         }
     }
 

@@ -43,7 +43,8 @@ impl Volumes {
         };
         let standing = Added::always(standing);
         self.note_lookup(info.id);
-        self.volume_mut(info.id).looked_up_at = Some(cx.now);
+        let volume = self.volume_mut(info.id);
+        (volume.looked_up_at, volume.unused_since) = (Some(cx.now), None);
         let (is_name_checked, fencing_token) = (Added::default(), self.issue_fencing_token(cx));
         Some(LookedUp {
             info,

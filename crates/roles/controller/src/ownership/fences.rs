@@ -4,14 +4,18 @@
 //! The network may still hold what it has sent, unless it has sealed its log. Each extent that it has left open must therefore
 //! be fenced on all of its nodes, or be sealed by the next owner, who can do without a silent one.
 //!
-//! The volume's record says that a fence is owed, so the next leader finishes it.
+//! The volume's record says that a fence is owed, so the next leader finishes it. A volume that is no longer listed counts as
+//! deleted, so a deletion has its fence first. `weir_model::fences` has these rules.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use weir_core::{ExtentId, ExtentNumber, Incarnation, Piece, PieceId, SessionId, VolumeId};
+use weir_host::Instant;
 use weir_wire::control::{ExtentState, Origin};
-use weir_wire::node::Fence;
+use weir_wire::node::{Fence, NodeError};
+use weir_wire::{AdminError, refusal};
 
+use super::evictions::OVERDUE_AFTER;
 use super::{Sessions, Volumes};
 use crate::context::{Context, NodeCommand};
 use crate::extents::Extents;
@@ -26,8 +30,9 @@ pub(super) type FencedCopies = BTreeMap<(ExtentId, PieceId), Progress>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Progress {
     Asked,
-    Failed,
-    AskedAgain,
+    /// The copy takes no append while its disk has failed, but the disk may come back.
+    DiskFailed,
+    AskedAfterFailure,
     Done,
 }
 
@@ -37,23 +42,52 @@ impl Volumes {
         self.get(id).is_none_or(|volume| volume.record.must_release.is_none())
     }
 
-    /// Works like [`Self::is_fenced`], but does not wait for silent nodes and failed disks. A volume must be deleted and
-    /// brought back even if those never return.
-    pub fn is_fenced_where_possible(
+    /// Demands the fence that goes before a deletion, unless the volume has had no client since the last. It must have none now.
+    pub fn demand_fence_for_deletion(&mut self, cx: &mut Context, sessions: &Sessions, id: VolumeId) {
+        if self[id].unused_since.is_none() {
+            self.volume_mut(id).unused_since = Some(cx.now);
+            self.demand_release(cx, sessions, id);
+        }
+    }
+
+    /// Returns the name of a gateway or a node for which that fence is waiting. A log that has lost too many of its copies
+    /// can never be sealed, and its volume must still be deleted. So lost nodes and failed disks are not waited for.
+    pub fn awaited_for_deletion(
         &self,
-        cx: &Context,
         sessions: &Sessions,
         extents: &Extents,
         nodes: &Membership,
         id: VolumeId,
-    ) -> bool {
-        let is_awaited = |(extent, piece, _): (ExtentId, Piece, _)| {
-            nodes[piece.node].answers(cx.now)
-                && self.fenced_copies.get(&(extent, piece.id)).is_none_or(|&it| it == Progress::Asked)
-        };
-        self.is_fenced(id)
-            || self.owner_to_stop(sessions, id).is_none()
-                && !self.unfenced_copies(sessions, extents, id).any(is_awaited)
+    ) -> Option<String> {
+        if let Some(owner) = self.owner_to_stop(sessions, id) {
+            return Some(sessions[&owner].record.name.clone());
+        }
+        let mut copies = self.unfenced_copies(sessions, extents, id).filter(|_| !self.is_fenced(id));
+        let awaited = copies.find(|&(extent, piece, _)| {
+            let (node, progress) = (&nodes[piece.node].record, self.fenced_copies.get(&(extent, piece.id)));
+            !node.lost && !node.forgotten && progress.is_none_or(|&it| it == Progress::Asked)
+        });
+        awaited.map(|(_, piece, _)| nodes[piece.node].name().into())
+    }
+
+    /// Fails if the `awaited` has held a deletion up for longer than a gateway's death would explain.
+    pub fn check_fence_for_deletion(
+        &self,
+        now: Instant,
+        id: VolumeId,
+        awaited: &str,
+    ) -> Result<(), AdminError> {
+        if self[id].unused_since.is_none_or(|since| now - since <= OVERDUE_AFTER) {
+            return Ok(());
+        }
+        let info = &self[id].record.info;
+        let why = refusal!(
+            Busy,
+            "a write may still land in {}, since {awaited} does not answer. It can be deleted once that is back or \
+             counts as lost, or now with --purge",
+            info.title()
+        );
+        Err(why.volume(&info.name))
     }
 
     /// Demands a fence, which ends the present owner's epoch.
@@ -77,9 +111,7 @@ impl Volumes {
 
     /// Call this as a term begins, once it knows the extents. It cannot tell who has opened them.
     pub fn resume_fences(&mut self) {
-        for id in self.fencing.clone() {
-            self.all.entry(id).and_modify(|volume| volume.inherited_below = volume.record.next_extent);
-        }
+        self.all.values_mut().for_each(|volume| volume.inherited_below = volume.record.next_extent);
     }
 
     fn set_must_release(&mut self, cx: &mut Context, id: VolumeId, session: Option<SessionId>) {
@@ -90,7 +122,7 @@ impl Volumes {
         }
     }
 
-    pub(super) fn owner_to_stop(&self, sessions: &Sessions, id: VolumeId) -> Option<SessionId> {
+    pub fn owner_to_stop(&self, sessions: &Sessions, id: VolumeId) -> Option<SessionId> {
         self.owner_of(sessions, id).filter(|&owner| self[id].record.must_release == Some(owner))
     }
 
@@ -161,7 +193,7 @@ impl Volumes {
             let progress = match self.fenced_copies.get(&(extent, piece.id)) {
                 _ if !nodes[piece.node].answers(cx.now) => continue,
                 None => Progress::Asked,
-                Some(Progress::Failed) => Progress::AskedAgain,
+                Some(Progress::DiskFailed) => Progress::AskedAfterFailure,
                 Some(_) => continue,
             };
             self.fenced_copies.insert((extent, piece.id), progress);
@@ -171,8 +203,19 @@ impl Volumes {
         self.complete_fence(cx, sessions, extents, nodes, id);
     }
 
-    pub fn note_fenced_copy(&mut self, extent: ExtentId, piece: PieceId, is_done: bool) {
-        self.fenced_copies.insert((extent, piece), if is_done { Progress::Done } else { Progress::Failed });
+    pub fn note_fenced_copy(
+        &mut self,
+        extent: ExtentId,
+        piece: PieceId,
+        answer: Option<Result<(), NodeError>>,
+    ) {
+        match answer {
+            Some(Ok(_)) => self.fenced_copies.insert((extent, piece), Progress::Done),
+            Some(Err(NodeError::DiskFailed)) => {
+                self.fenced_copies.insert((extent, piece), Progress::DiskFailed)
+            }
+            Some(Err(_)) | None => self.fenced_copies.remove(&(extent, piece)),
+        };
     }
 
     /// Completes the fence, unless it has something left to wait for.
@@ -192,12 +235,5 @@ impl Volumes {
         {
             self.set_must_release(cx, id, None);
         }
-    }
-
-    /// Returns the deleted volumes that had one of these names, and whose fences are not complete.
-    pub fn unfenced_deleted(&self, names: &[String]) -> Vec<VolumeId> {
-        let names = BTreeSet::from_iter(names);
-        let owed = self.fencing.iter().copied().filter(|&id| !self.is_fenced(id));
-        owed.filter(|&id| self.is_kept_as_deleted(id) && names.contains(&self[id].record.info.name)).collect()
     }
 }

@@ -195,6 +195,7 @@ impl Volumes {
     ) {
         self.forget_eviction(id);
         self.forget_vacating(id);
+        self.volume_mut(id).unused_since = None;
         let next_fencing_token = self.issue_fencing_token(cx);
         let record = &mut self.volume_mut(id).record;
         record.purged_at = Some(purged_at);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use weir_core::VolumeId;
 use weir_wire::admin::Outcome;
-use weir_wire::control::{Answer, NotActive};
+use weir_wire::control::NotActive;
 use weir_wire::directory::{ChangeVolumes, Checked, Declined, Marking, Permit};
 use weir_wire::guarded::Revisions;
 use weir_wire::names::UndeleteVolume;
@@ -83,18 +83,24 @@ pub async fn once_vacated(
     leader: &Rc<Leader>,
     turn: &Turn,
     mut ids: Vec<VolumeId>,
+    purges: bool,
     delete: impl FnOnce(&mut ControllerState) -> Result<(), AdminError>,
 ) -> Outcome<()> {
     let mut vacate = || {
         leader.decide(|state| {
             ids.retain(|&id| state.volumes().get(id).is_some_and(|volume| volume.record.is_listed));
-            Ok((!state.vacate(&ids)?).then(|| ids.clone()))
+            let is_ready = state.vacate(&ids)? && (purges || state.fence_for_deletion(&ids)?);
+            Ok((!is_ready).then(|| ids.clone()))
         })
     };
     let mut awaited = vacate();
     if let Ok(Some(ids)) = awaited {
         hold_while(leader, |state| !state.are_vacated(&ids)).await;
         turn.check()?;
+        awaited = vacate();
+    }
+    if let Ok(Some(ids)) = awaited {
+        hold_for_fences(leader, &ids).await;
         awaited = vacate();
     }
     let outcome = match awaited {
@@ -109,25 +115,19 @@ pub async fn once_vacated(
 /// A deletion or an undeletion that is not ready is left out, so that it does not hold up the directory's other changes.
 pub async fn change_volumes(leader: Rc<Leader>, call: ChangeVolumes) -> Outcome<Declined> {
     if leader.look(|state| state.check_permit(call.permit)).is_ok() {
-        let in_use = Vec::from_iter(leader.decide(|state| state.vacate_for_directory(&call.delete)));
-        hold_while(&leader, |state| !state.are_vacated(&in_use)).await;
-    }
-    prepare_to_undelete(&leader, &call.undelete).await;
-    let names = call.delete.clone();
-    let outcome = leader.decide(|state| state.change_volumes(call));
-    let _ = leader.host.timeout(HOLD_FOR_EVICTION, hold_for_fences_of_deleted(&leader, &names)).await;
-    leader.confirmed(outcome).await
-}
-
-/// A deleted volume may be brought back, and must not have changed by then.
-pub async fn hold_for_fences_of_deleted(leader: &Rc<Leader>, names: &[String]) -> Answer<()> {
-    for id in leader.look(|state| state.volumes().unfenced_deleted(names)) {
-        let is_waiting = |state: &ControllerState| !state.is_fenced_where_possible(id);
-        while leader.look(is_waiting) {
-            leader.unless_deposed(hold_while(leader, is_waiting)).await?;
+        let prepare = || Vec::from_iter(leader.decide(|state| state.prepare_for_directory(&call.delete)));
+        let unready = prepare();
+        hold_while(&leader, |state| !unready.iter().all(|&id| state.is_left_to_directory(id))).await;
+        if leader.look(|state| state.check_permit(call.permit)).is_ok() {
+            hold_for_fences(&leader, &prepare()).await;
         }
     }
-    Ok(())
+    prepare_to_undelete(&leader, &call.undelete).await;
+    leader.confirmed(leader.decide(|state| state.change_volumes(call))).await
+}
+
+pub async fn hold_for_fences(leader: &Rc<Leader>, deleted: &[VolumeId]) {
+    hold_while(leader, |state| state.awaited_for_deletion(deleted).is_some()).await
 }
 
 async fn prepare_to_undelete(leader: &Rc<Leader>, calls: &[UndeleteVolume]) {

@@ -87,8 +87,8 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             leader.decide(|state| state.fenced(extent, round, call.piece, outcome));
         }
         NodeCommand::FenceFormerOwner { extent, call } => {
-            let is_done = matches!(ask(&leader, node, &call, 0).await, Some(Ok(_)));
-            leader.decide(|state| state.former_owner_fenced(extent, call.piece, is_done));
+            let answer = ask(&leader, node, &call, 0).await.map(|it| it.map(drop));
+            leader.decide(|state| state.former_owner_fenced(extent, call.piece, answer));
         }
         NodeCommand::FenceNotebook { session, credit, call } => {
             let outcome = ask(&leader, node, &call, 0).await;

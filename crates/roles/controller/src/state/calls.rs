@@ -194,7 +194,7 @@ impl ControllerState {
         let mut list = self.end_client_poll(id);
         for &volume in &call.volumes {
             self.fence_former_owners(volume);
-            if !self.volumes.is_fenced(volume) {
+            if !self.volumes.is_fenced(volume) || self.wait_for_grace_period() {
                 list.silent_owners.push(("the volume's last gateway".into(), volume));
             }
         }

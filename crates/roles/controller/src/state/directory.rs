@@ -127,15 +127,20 @@ impl ControllerState {
         Ok(())
     }
 
-    /// Vacates those of the volumes that are to be deleted by force, and returns the ones that may still have clients.
-    pub fn vacate_for_directory(&mut self, names: &[String]) -> BTreeSet<VolumeId> {
-        let mut forced = self.volumes.existing(names);
-        forced.retain(|&id| {
-            !self.volumes[id].record.is_marked_for_deletion
-                && self.volumes.check_have_no_snapshots(&[id]).is_ok()
-        });
+    /// Vacates those of the volumes that are to be deleted by force, and fences all. Returns the ones that cannot be deleted yet.
+    pub fn prepare_for_directory(&mut self, names: &[String]) -> BTreeSet<VolumeId> {
+        let mut ids = self.volumes.existing(names);
+        ids.retain(|&id| self.volumes.check_have_no_snapshots(&[id]).is_ok());
+        let forced =
+            Vec::from_iter(ids.iter().copied().filter(|&id| !self.volumes[id].record.is_marked_for_deletion));
         self.volumes.vacate(&mut self.cx, &mut self.sessions, &forced);
-        forced.into_iter().filter(|&id| !self.volumes.is_vacated(id)).collect()
+        let mut is_ready = |id| self.is_left_to_directory(id) && self.fence_for_deletion(&[id]) == Ok(true);
+        ids.into_iter().filter(|&id| !is_ready(id)).collect()
+    }
+
+    /// Whether the volume has no client, and can get none.
+    pub fn is_left_to_directory(&self, id: VolumeId) -> bool {
+        self.volumes.is_vacated(id) || self.volumes.get(id).is_some_and(|it| it.record.is_marked_for_deletion)
     }
 
     pub fn change_volumes(&mut self, call: ChangeVolumes) -> Result<Declined, AdminError> {
@@ -154,11 +159,11 @@ impl ControllerState {
             .find_volumes(&unmark)?
             .into_iter()
             .for_each(|id| self.volumes.set_marked(&mut self.cx, id, false));
-        let in_use = self.vacate_for_directory(&delete);
+        let unready = self.prepare_for_directory(&delete);
         let (mut delete, spared): (Vec<_>, _) =
             delete.into_iter().partition(|name| self.volumes.snapshots_of(name).next().is_none());
         // The directory will find these names still there, and ask again.
-        delete.retain(|name| !self.volumes.find(name).is_ok_and(|id| in_use.contains(&id)));
+        delete.retain(|name| !self.volumes.find(name).is_ok_and(|id| unready.contains(&id)));
         self.delete_volumes(&delete)?;
         // The cell may have lost a failure domain since it offered room. That must not hold up the rest.
         let mut created = Ok(());

@@ -112,7 +112,7 @@ impl ControllerState {
     /// Whether the volume is a deleted one that some gateway may still have a client of.
     pub fn must_wait_to_undelete(&self, id: VolumeId) -> bool {
         self.volumes.is_kept_as_deleted(id)
-            && !(self.volumes.are_evicted(id) && self.is_fenced_where_possible(id))
+            && !(self.volumes.are_evicted(id) && self.volumes.owner_to_stop(&self.sessions, id).is_none())
     }
 
     pub fn overdue_eviction(&self, id: VolumeId) -> Option<String> {

@@ -118,6 +118,9 @@ impl Dispatcher {
                 }
                 let Some(whom) = evicted else { return Some(route.open_clients()) };
                 route.evict(poll, &whom);
+                if let Whom::Connections(_) = whom {
+                    route.release_if_closed().await;
+                }
                 Some([route.open_clients(), route.lingering_writers(&whom)].concat())
             })
         };

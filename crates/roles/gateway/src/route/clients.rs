@@ -44,7 +44,7 @@ impl Route {
     }
 
     /// Lists the clients, of any gateway, that have gone while a write of theirs may still land. Once the volume has closed
-    /// its owner has none, since the next recovery settles every write before anything is read.
+    /// its owner has none, and [leaves the log to the controller](Self::release_if_closed).
     ///
     /// Another gateway lists those whose writes may be on their way, unless they are among the `evicted`, whom the owner refuses.
     pub fn lingering_writers(&self, evicted: &Whom) -> Vec<OpenClient> {

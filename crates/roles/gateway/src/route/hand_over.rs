@@ -37,6 +37,22 @@ impl Route {
         }
     }
 
+    /// Returns once the controller has heard of the end of any epoch that has closed here. Only then does it fence that log.
+    pub async fn release_if_closed(&self) {
+        while self.owned().is_none() && !matches!(*self.owner.borrow(), Owner::Elsewhere(..)) {
+            // A release or a claim may be under way.
+            drop(self.claiming.lock().await);
+            let epoch = match &*self.owner.borrow() {
+                Owner::Here(volume) if volume.ownership.is_closed() => volume.ownership.epoch,
+                _ => return,
+            };
+            if self.released.get() == Some(epoch) {
+                return;
+            }
+            self.hand_over(epoch).await;
+        }
+    }
+
     /// Disconnects the clients and hands the volume back, because the gateway is stopping.
     pub async fn leave(&self) {
         self.is_shut.set(true);

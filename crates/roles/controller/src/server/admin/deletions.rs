@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use weir_wire::admin::Outcome;
+use weir_wire::control::NotActive;
 use weir_wire::directory::{MarkForDeletion, Marking};
 use weir_wire::guarded::RemoveVolumes;
 use weir_wire::refusal;
@@ -11,7 +12,7 @@ use weir_wire::seen::no_longer_the_same;
 use weir_wire::turns::Turn;
 
 use super::client_polls::{after_client_poll, change_after_client_poll};
-use crate::server::evictions::{hold_for_fences_of_deleted, once_vacated};
+use crate::server::evictions::{hold_for_fences, once_vacated};
 use crate::server::leader::Leader;
 use crate::state::ControllerState;
 
@@ -24,16 +25,8 @@ pub async fn delete_volumes(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolu
     }
 }
 
-/// A repeat that finds the volumes gone waits for their fences too, since its caller takes that for a confirmation.
-pub async fn remove_volumes(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolumes) -> Outcome<()> {
-    let names = call.deletion.names.clone();
-    let outcome = check_and_remove(leader.clone(), turn, call).await?;
-    hold_for_fences_of_deleted(&leader, &names).await?;
-    Ok(outcome)
-}
-
 /// The check and the deletion are one step, so no use can begin between them.
-async fn check_and_remove(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolumes) -> Outcome<()> {
+pub async fn remove_volumes(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolumes) -> Outcome<()> {
     let find = |state: &ControllerState| {
         let with_tenant = |id| (id, state.volumes()[id].record.info.tenant.clone());
         state.find_to_remove(&call).map(|ids| BTreeMap::from_iter(ids.into_iter().map(with_tenant)))
@@ -59,11 +52,27 @@ async fn check_and_remove(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolume
             None => state.remove_volumes(&call),
         }
     };
-    let ids = polled.keys().copied().collect();
+    let ids = Vec::from_iter(polled.keys().copied());
     if call.deletion.force {
-        return once_vacated(&leader, &turn, ids, remove).await;
+        return once_vacated(&leader, &turn, ids, call.purge, remove).await;
     }
-    change_after_client_poll(&leader, &turn, ids, |state, poll| state.if_unused(poll, OR_FORCE, remove)).await
+    let remove_if_fenced = |state: &mut ControllerState| {
+        find(state)?;
+        if !call.with_snapshots {
+            state.volumes().check_have_no_snapshots(&ids)?;
+        }
+        let is_fenced = call.purge || state.fence_for_deletion(&ids)?;
+        is_fenced.then(|| remove(state)).transpose()
+    };
+    let attempt = async || {
+        let step = |state: &mut ControllerState, poll| state.if_unused(poll, OR_FORCE, remove_if_fenced);
+        change_after_client_poll(&leader, &turn, ids.clone(), step).await.map(Result::transpose)
+    };
+    if let Some(outcome) = attempt().await? {
+        return Ok(outcome);
+    }
+    hold_for_fences(&leader, &ids).await;
+    attempt().await?.ok_or(NotActive)
 }
 
 pub async fn mark_for_deletion(leader: Rc<Leader>, call: MarkForDeletion) -> Outcome<Marking> {

@@ -40,7 +40,7 @@ pub async fn delete_snapshots(
     let is_listed = |id: &VolumeId| leader.look(|state| state.volumes().listed_snapshot(*id).is_some());
     let listed = snapshots.iter().copied().filter(is_listed).collect();
     let outcome = if force {
-        once_vacated(&leader, &turn, listed, |state| state.delete_snapshots(&snapshots)).await?
+        once_vacated(&leader, &turn, listed, true, |state| state.delete_snapshots(&snapshots)).await?
     } else {
         let delete = |state: &mut ControllerState, poll| {
             state.if_unused(poll, OR_FORCE, |state| state.delete_snapshots(&snapshots))

@@ -367,7 +367,7 @@ impl Rig {
                 self.cell.fenced(extent, round, call.piece, outcome)
             }
             NodeCommand::FenceFormerOwner { extent, call } => {
-                self.cell.former_owner_fenced(extent, call.piece, is_alive)
+                self.cell.former_owner_fenced(extent, call.piece, is_alive.then_some(Ok(())))
             }
             NodeCommand::FenceNotebook { session, credit, .. } => {
                 let (slots, acknowledged_slots, recalls_deletion, asked_for, is_sealed) = Default::default();

@@ -2,11 +2,12 @@
 
 use std::pin::pin;
 
+use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_nvme::Status;
 use weir_nvme::host::{Controller as Path, HostError, Options};
 use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, Shape, Uri};
+use weir_sim::{Cluster, Machine, Shape, Uri};
 use weir_wire::ErrorCode;
 use weir_wire::admin::{
     AnnounceVolume, AttachMode, AttachmentChange, ChangeAttachments, ChangePolicy, DeleteVolumes,
@@ -161,28 +162,130 @@ fn a_volume_that_the_directory_has_deleted_by_force_is_read_no_more() {
     });
 }
 
-#[test]
-#[should_panic(expected = "it has landed after the deletion")]
-fn a_write_that_is_on_its_way_to_silent_nodes_does_not_land_after_a_deletion() {
-    let cluster = Cluster::new(0, Shape { keep_deleted: 3600 * SECOND, ..Shape::roomy(8) });
+/// Leaves a write in the network between g0 and the nodes. Returns the volume, and the nodes that have the end of its log.
+fn leave_a_write_on_its_way(cluster: &Cluster) -> (VolumeId, Vec<Machine>) {
     let id = cluster.report_on(&cluster.create_volume("disk", 64, copies(2), false)).info.id;
-    let (guest, nodes) = (plain_client(&cluster, 0, "disk"), || (0..cluster.shape.nodes()).map(Node));
+    let guest = plain_client(cluster, 0, "disk");
     cluster.wait("a write", guest.write(0, vec![1; BLOCK as usize].into())).unwrap();
-    let holders = cluster.ask(&ListExtents { after: None }).remove(0).nodes;
-    nodes().for_each(|node| cluster.partition(Gateway(0), node));
+    let holders = cluster.extents().remove(0).nodes;
+    let mut nodes = cluster.shape.machines();
+    nodes.retain(|it| matches!(it, Node(_)));
+    nodes.iter().for_each(|&node| cluster.partition(Gateway(0), node));
     assert!(
         cluster.world.try_block_on(SECOND / 100, guest.write(0, vec![2; BLOCK as usize].into())).is_none()
     );
-    (0..cluster.shape.gateways).for_each(|gateway| cluster.process(Gateway(gateway)).pause());
-    nodes().filter(|it| holders.contains(&it.to_string())).for_each(|it| crate::cut_off(&cluster, it));
-    cluster.ask(&deletion(true)).unwrap();
-    cluster.process(Controller(0)).pause();
+    cluster.process(Gateway(0)).pause();
+    nodes.retain(|it| holders.contains(&it.to_string()));
+    (id, nodes)
+}
+
+/// The directory holds a deletion for longer than a plain call waits, so there may be no answer.
+fn try_to_delete(cluster: &Cluster) -> Option<Result<(), ErrorCode>> {
+    let front = weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
+    let outcome = cluster.world.try_block_on(30 * SECOND, front.call(&deletion(true)));
+    outcome.map(|it| it.map_err(|why| why.code))
+}
+
+fn silence(cluster: &Cluster, node: Machine) {
+    cluster.shape.machines().into_iter().for_each(|other| cluster.partition(node, other));
+}
+
+/// The network delivers what it holds before anybody can fence the log.
+fn deliver_what_was_held(cluster: &Cluster) {
+    let mut others = cluster.shape.machines();
+    others.retain(|it| matches!(it, Controller(_) | Gateway(1..)));
+    others.iter().for_each(|&it| cluster.process(it).crash());
     cluster.heal();
+    others.iter().for_each(|it| cluster.world.isolate(&it.to_string()));
     cluster.world.run_for(15 * SECOND);
-    [Controller(0), Gateway(1)].into_iter().for_each(|it| cluster.process(it).resume());
-    cluster.ask(&UndeleteVolume { request: 1, volume: id, name: "disk".into() }).unwrap();
-    let data = cluster.wait("a read", plain_client(&cluster, 1, "disk").read(0, BLOCK)).unwrap();
-    assert_eq!(data[0], 1, "it has landed after the deletion");
+    cluster.heal();
+    others.iter().for_each(|&it| cluster.ensure_running(it));
+    cluster.world.run_for(15 * SECOND);
+}
+
+#[test]
+fn a_write_that_is_on_its_way_to_silent_nodes_does_not_land_after_a_deletion() {
+    for cells in [1, 2] {
+        let cluster = Cluster::new(
+            0,
+            Shape {
+                cells,
+                keep_deleted: 3600 * SECOND,
+                rebuild_after: 600 * SECOND,
+                ..Shape::roomy(8 * cells)
+            },
+        );
+        let (id, holders) = leave_a_write_on_its_way(&cluster);
+        holders.into_iter().for_each(|node| silence(&cluster, node));
+        let outcome = try_to_delete(&cluster);
+        assert!(matches!(outcome, None | Some(Err(ErrorCode::Busy))), "it has been confirmed: {outcome:?}");
+        assert_eq!(cluster.volumes().len(), 1, "a volume that is gone counts as deleted");
+
+        deliver_what_was_held(&cluster);
+        try_to_delete(&cluster);
+        assert!(cluster.volumes().is_empty());
+        cluster.ask_front(&UndeleteVolume { request: 1, volume: id, name: "disk".into() }).unwrap();
+        let data = cluster.wait("a read", plain_client(&cluster, 1, "disk").read(0, BLOCK)).unwrap();
+        assert_ne!(data[0], 0);
+    }
+}
+
+#[test]
+fn a_volume_whose_log_ends_on_silent_nodes_can_be_purged_at_once_and_deleted_once_they_are_lost() {
+    for purge in [false, true] {
+        let cluster = Cluster::new(
+            0,
+            Shape { keep_deleted: 3600 * SECOND, rebuild_after: 60 * SECOND, ..Shape::roomy(8) },
+        );
+        leave_a_write_on_its_way(&cluster).1.into_iter().for_each(|node| cluster.process(node).crash());
+        cluster.world.run_for(if purge { SECOND } else { 120 * SECOND });
+        cluster.ask(&RemoveVolumes { purge, ..deletion(true).into() }).unwrap();
+    }
+}
+
+#[test]
+fn a_deletion_that_waits_for_its_fence_holds_up_no_other_in_its_cell() {
+    let cluster = Cluster::new(
+        0,
+        Shape { cells: 2, keep_deleted: 3600 * SECOND, rebuild_after: 600 * SECOND, ..Shape::roomy(16) },
+    );
+    leave_a_write_on_its_way(&cluster).1.into_iter().for_each(|node| silence(&cluster, node));
+    try_to_delete(&cluster);
+    let names = Vec::from_iter((0..6).map(|nth| format!("other-{nth}")));
+    names.iter().for_each(|name| drop(cluster.create_volume(name, 1 << 20, copies(2), false)));
+    cluster.ask_front(&DeleteVolumes { names, ..deletion(false) }).unwrap();
+}
+
+#[test]
+fn an_eviction_waits_for_the_fence_of_an_owner_that_is_recovering_even_after_a_failover() {
+    for fails_over in [false, true] {
+        let cluster = Cluster::new(0, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(8) });
+        let (id, holders) = leave_a_write_on_its_way(&cluster);
+        holders.into_iter().for_each(|node| silence(&cluster, node));
+        cluster.world.run_for(20 * SECOND);
+        if fails_over {
+            cluster.restart(Controller(0));
+        }
+        cluster.world.run_for(20 * SECOND);
+        let call = EvictClients { volumes: vec![id], whom: Whom::Connections(Vec::new()) };
+        assert_ne!(cluster.ask(&call), Default::default(), "it has been confirmed, failover: {fails_over}");
+        deliver_what_was_held(&cluster);
+        cluster.wait_until("the eviction", || cluster.ask(&call) == Default::default());
+    }
+}
+
+#[test]
+fn a_fence_of_former_owners_after_a_failover_does_not_disconnect_the_writer() {
+    let cluster = Cluster::new(0, Shape::roomy(3));
+    let volume = cluster.create_volume("disk", 64, copies(2), false);
+    let guest = plain_client(&cluster, 0, "disk");
+    let write = || cluster.wait("a write", guest.write(0, vec![1; BLOCK as usize].into())).unwrap();
+    write();
+    cluster.restart(Controller(0));
+    attach(&cluster, &volume, &[1], AttachMode::Migrate);
+    cluster.world.run_for(20 * SECOND);
+    cluster.process(Controller(0)).pause();
+    write();
 }
 
 #[test]
