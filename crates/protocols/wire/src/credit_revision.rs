@@ -98,6 +98,8 @@ impl Credit {
         let mut incarnations = self.incarnations.clone();
         incarnations.extend(&goal.incarnations);
         let last = Credit { id, groups: last, most_notes: self.most_notes, key: self.key, ..goal };
-        [Credit { groups: mixed, incarnations, widened: self.widened.clone(), ..last.clone() }, last]
+        // Only these volumes have room for the most copies in both halves.
+        let widened = self.widened.iter().copied().filter(|id| last.widened.contains(id)).collect();
+        [Credit { groups: mixed, incarnations, widened, ..last.clone() }, last]
     }
 }

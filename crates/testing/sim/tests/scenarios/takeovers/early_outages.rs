@@ -127,6 +127,17 @@ fn nothing_stops_or_is_lost_while_a_credit_gets_a_third_copy() {
 }
 
 #[test]
+fn nothing_stops_or_is_lost_while_a_credit_gives_a_third_copy_up() {
+    let widen_and_narrow: Event = |cluster, volume| {
+        new_policy(cluster, volume);
+        cluster.world.run_for(5000 * MILLISECOND);
+        cluster.tell(ChangePolicy { policy: crate::copies(2), ..call_for_new_policy(volume) });
+        cluster.restart(Node(1));
+    };
+    assert_nothing_is_lost(7, widen_and_narrow, (0..1200).step_by(40));
+}
+
+#[test]
 fn nothing_stops_or_is_lost_while_a_credit_makes_room_for_another_gateway() {
     let start_a_guest: Event = |cluster, _| {
         cluster.attach(&cluster.create_volume("other", BLOCKS, crate::copies(2), false), 1).verify(0..1)
