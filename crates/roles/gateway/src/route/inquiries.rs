@@ -137,11 +137,11 @@ impl Route {
     /// controller. This is called a few times a second.
     pub fn keep_owner_known(self: &Rc<Self>) {
         let now = self.host.now();
-        if self.owned().is_some()
-            || !self.has_clients()
-            || self.has_heard_from_owner(now)
-            || self.claiming.try_lock().is_err()
-        {
+        // A claim is under way, or a move to another thread, which must not put the inquiry off.
+        if self.claiming.try_lock().is_err() {
+            return;
+        }
+        if self.owned().is_some() || !self.has_clients() || self.has_heard_from_owner(now) {
             return self.unsure_since.set(None);
         }
         let since = self.unsure_since.get().unwrap_or(now);

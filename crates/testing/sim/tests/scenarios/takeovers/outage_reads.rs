@@ -121,3 +121,22 @@ fn no_volume_begins_to_move_between_threads_in_the_first_second_of_an_outage() {
         assert!(reads(&cluster, &guest, 0..BLOCKS), "seed {seed}");
     }
 }
+
+#[test]
+fn a_resting_reader_learns_of_a_new_owner_however_often_it_moves_between_threads() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape { gateways: 3, ..cell_with_two_threads(seed).shape.clone() });
+        let volume = crate::replicated(&cluster, 3, BLOCKS);
+        let (first, reader) = (super::credit::writer(&cluster, &volume), cluster.attach(&volume, 1));
+        reader.verify(0..8);
+        drop(first);
+        let second = cluster.attach(&volume, 2);
+        second.write(0..8);
+        let_volumes_move(&cluster, true);
+        cluster.world.run_for(25 * SECOND);
+        let_volumes_move(&cluster, false);
+        cluster.world.run_for(SECOND);
+        kill_controllers(&cluster);
+        assert!(reads(&cluster, &reader, 0..BLOCKS), "seed {seed}");
+    }
+}
