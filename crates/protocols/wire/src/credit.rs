@@ -101,7 +101,8 @@ pub enum CreditNews {
     None,
     /// It is the one that the gateway has named.
     Same,
-    /// If the gateway has an edition of it, it should [ask](crate::credit_revision::ReviseCredit) how that stands.
+    /// If the gateway has an edition of it, it should [ask](crate::credit_revision::ReviseCredit) how that stands. It must stop
+    /// at once to draw on the groups that have no room here.
     New(Box<Credit>),
 }
 
@@ -124,6 +125,14 @@ impl Credit {
     /// Returns how much clients could still write.
     pub fn bytes(&self) -> u64 {
         self.groups.iter().map(|group| group.piece_bytes).sum()
+    }
+
+    /// Returns the nodes of each group that has no room, unless another group of the same nodes has.
+    pub fn groups_without_room(&self) -> Vec<Vec<NodeId>> {
+        let has_room =
+            |nodes: &Vec<NodeId>| self.groups.iter().any(|it| it.piece_bytes > 0 && it.nodes == *nodes);
+        let empty = self.groups.iter().filter(|it| it.piece_bytes == 0 && !has_room(&it.nodes));
+        empty.map(|it| it.nodes.clone()).collect()
     }
 
     /// Takes the next note, and returns its extent. A note for which the credit has no room opens none.

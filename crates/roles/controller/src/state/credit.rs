@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use weir_core::log_end::Answer;
 use weir_core::{ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, Policy, SessionId, VolumeId, slot};
 use weir_wire::control::Refusal;
-use weir_wire::credit::{Credit, CreditNews, HandIn, MAX_NOTES_PER_CALL, Note, ReadNotes};
+use weir_wire::credit::{Credit, CreditNews, Group, HandIn, MAX_NOTES_PER_CALL, Note, ReadNotes};
 use weir_wire::node::{Fenced, NodeError};
 use weir_wire::{Warning, warning};
 
@@ -16,20 +16,49 @@ use crate::records::MAX_NUMBER;
 impl ControllerState {
     /// `held` is the credit that the gateway has.
     pub(super) fn credit_news(&self, session: SessionId, held: Option<PieceId>) -> CreditNews {
-        match self.credits.get(&session).filter(|open| !open.record.is_ending) {
-            Some(open) if held == Some(open.record.credit.id) && open.revision().is_none() => {
-                CreditNews::Same
+        let shown = match self.credits.get(&session).filter(|open| !open.record.is_ending) {
+            Some(open)
+                if held == Some(open.record.credit.id)
+                    && open.revision().is_none()
+                    && !self.is_crowded(&open.record.credit) =>
+            {
+                return CreditNews::Same;
             }
             // The gateway has this edition, so it need not have been saved.
             Some(open)
                 if held.is_some_and(|id| (open.lowest_id..open.record.credit.origin()).contains(&id)) =>
             {
-                CreditNews::New(open.record.credit.clone().into())
+                Some(&open.record.credit)
             }
-            _ => {
-                self.credit_to_show(session).map_or(CreditNews::None, |it| CreditNews::New(it.clone().into()))
-            }
-        }
+            _ => self.credit_to_show(session),
+        };
+        let Some(mut credit) = shown.cloned() else { return CreditNews::None };
+        // The record keeps their room, since the gateway may have drawn on it already.
+        let crowded = credit.groups.iter_mut().filter(|group| self.shares_a_domain(group));
+        crowded.for_each(|group| group.piece_bytes = 0);
+        CreditNews::New(credit.into())
+    }
+
+    fn shares_a_domain(&self, group: &Group) -> bool {
+        let domain = |at: usize| &self.nodes[group.nodes[at]].domain;
+        (0..group.nodes.len()).any(|one| (0..one).any(|other| domain(one) == domain(other)))
+    }
+
+    /// Whether it was given before the failure domain was raised, and could put two copies into one.
+    pub(super) fn is_crowded(&self, credit: &Credit) -> bool {
+        credit.groups.iter().any(|group| self.shares_a_domain(group))
+    }
+
+    pub(super) fn crowded_credit_warning(&self) -> Option<Warning> {
+        let mut crowded = self.credits.iter().filter(|(_, open)| self.is_crowded(&open.record.credit));
+        let gateway = &crowded.find_map(|(id, _)| self.sessions.get(id))?.record.name;
+        let warning = warning!(
+            FailureDomainNotRaised,
+            "The new failure domain is not in force yet for {gateway}, which could put two copies into one {} if the \
+             controllers were lost now. That ends within seconds, once it reaches the leader.",
+            self.cx.failure_domain.name()
+        );
+        Some(warning.gateway(gateway))
     }
 
     fn credit_to_show(&self, session: SessionId) -> Option<&Credit> {

@@ -3,7 +3,7 @@
 //! A credit is [revised](weir_wire::credit_revision) wherever that can be done, since its gateway has none between the end of one
 //! and the next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::compat::{Gate, Software};
@@ -20,7 +20,7 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A step gives no more credits than this, and begins to replace no more.
 const MOST_PER_STEP: usize = 16;
 /// A new leader has heard from every node by then, and a gateway that is back has handed in its notes.
-const SETTLED_AFTER: Duration = Duration::from_secs(2);
+pub(super) const SETTLED_AFTER: Duration = Duration::from_secs(2);
 /// A notebook takes a slot for each, from its first note on.
 const MOST_NOTES: u64 = 1 << 17;
 /// So many piece identifiers are set aside for a credit's notebook.
@@ -108,7 +108,7 @@ impl ControllerState {
                 || self.nodes.iter().all(|(_, it)| has_reported(it)))
     }
 
-    fn steady_for(&self, id: SessionId) -> Option<Duration> {
+    pub(super) fn steady_for(&self, id: SessionId) -> Option<Duration> {
         self.sessions.get(&id)?.steady_for(self.cx.now)
     }
 
@@ -198,10 +198,6 @@ impl ControllerState {
         let has_restarted =
             |(&node, &given): (&NodeId, &Incarnation)| self.nodes[node].record.incarnation != given;
         let is_unusable = |group: &Group| group.nodes.iter().any(|&node| !self.nodes[node].takes_pieces());
-        let shares_a_domain = |group: &Group| {
-            BTreeSet::from_iter(group.nodes.iter().map(|&node| &self.nodes[node].domain)).len()
-                < group.nodes.len()
-        };
         let is_met = |need: &Need| {
             (share_bytes / 4 * 3..=share_bytes / 2 * 3).contains(&need.share_bytes)
                 && credit.groups.iter().all(|group| group.nodes.len() >= need.copies.into())
@@ -218,7 +214,7 @@ impl ControllerState {
             _ if credit.holders != *holders => "the recorders have changed",
             _ if credit.incarnations.iter().any(has_restarted) => "a node has restarted",
             _ if credit.groups.iter().any(is_unusable) => "a node takes no pieces",
-            _ if credit.groups.iter().any(shares_a_domain) => "the failure domains have changed",
+            _ if self.is_crowded(credit) => "the failure domains have changed",
             _ if !need.is_some_and(is_met) => "its volumes need another",
             _ => return None,
         })

@@ -48,6 +48,8 @@ pub struct Book {
     is_good: bool,
     /// Whether a renewal has said that there may be another edition.
     has_news: bool,
+    /// The groups that the last renewal has shown without room.
+    barred: Vec<Vec<NodeId>>,
     /// Its session has ended, or has another credit.
     is_over: bool,
 }
@@ -84,11 +86,13 @@ impl Wallet {
         let recorded = match news {
             CreditNews::New(credit) if origin < Some(credit.origin()) && credit.notes == 0 => *credit,
             CreditNews::New(credit) if origin == Some(credit.origin()) => {
-                present?.change(|book| (book.is_good, book.has_news) = (true, true));
+                let barred = credit.groups_without_room();
+                present?.change(|book| (book.is_good, book.has_news, book.barred) = (true, true, barred));
                 return None;
             }
             news => {
-                present?.book().is_good = matches!(news, CreditNews::Same);
+                let mut book = present.as_ref()?.book();
+                (book.is_good, book.barred) = (matches!(news, CreditNews::Same), Vec::new());
                 return None;
             }
         };
@@ -105,6 +109,7 @@ impl Wallet {
             last_of,
             is_good: true,
             has_news,
+            barred: Vec::new(),
             is_over,
         };
         let account = Arc::new(Account {
@@ -221,7 +226,10 @@ impl Book {
         if !self.is_good || self.is_over || is_stuck || notes >= most_notes {
             return None;
         }
-        let groups = || self.editions.groups().filter(|&(.., bytes)| bytes >= slot::piece_bytes(LEAST_SLOTS));
+        let is_open = |&(_, nodes, bytes): &(u16, &[NodeId], u64)| {
+            bytes >= slot::piece_bytes(LEAST_SLOTS) && !self.barred.iter().any(|it| it == nodes)
+        };
+        let groups = || self.editions.groups().filter(is_open);
         let copies = match () {
             _ if self.editions.is_widened(wish.volume) => Policy::COPIES[1],
             _ if groups().any(|(_, nodes, _)| nodes.len() >= wish.copies.into()) => wish.copies,

@@ -117,6 +117,7 @@ impl ControllerState {
             ).volumes(self.volumes_of(repairs.crowded()).iter()));
         }
         warnings.extend(self.failure_domain_warning.clone());
+        warnings.extend(self.crowded_credit_warning());
         warnings.extend(self.shared_machine_warning());
         warnings.extend(self.misspelled_label_warning());
         warnings.extend(self.narrowing_warning());

@@ -11,6 +11,7 @@ mod lost_log_tail;
 mod outage_reads;
 mod outage_writes;
 mod ownership;
+mod raised_domains;
 mod ready_writers;
 mod restarts;
 mod short_tails;
