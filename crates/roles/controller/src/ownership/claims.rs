@@ -95,11 +95,12 @@ impl Volumes {
             .ok_or(Refusal::NotOwner)
     }
 
-    /// This is like [`Self::check_owner`], but also fails for the owner of a snapshot.
+    /// This is like [`Self::check_owner`], but also fails for the owner of a snapshot, or of a volume that is in doubt.
     pub fn check_writer(&self, sessions: &Sessions, volume: VolumeId, epoch: Epoch) -> Result<(), Refusal> {
         self.check_owner(sessions, volume, epoch)?;
         match self[volume].record.info.is_snapshot {
             true => Err(Refusal::Invalid(format!("snapshot {volume} cannot be written"))),
+            false if self.is_in_doubt(volume) => Err(Refusal::NotOwner),
             false => Ok(()),
         }
     }

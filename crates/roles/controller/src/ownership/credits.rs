@@ -41,6 +41,8 @@ pub struct OpenCredit {
     pub ticket: Option<SaveTicket>,
     /// Whether the gateway's last renewal has named it.
     pub is_held: bool,
+    /// When a note was last taken from it.
+    pub noted_at: Instant,
     holders: BTreeMap<NodeId, Holder>,
     /// The piece identifiers from this one on are known to be its own, which leaves room for more holders.
     pub lowest_id: PieceId,
@@ -86,8 +88,17 @@ impl Deref for Credits {
 
 impl OpenCredit {
     fn new(record: CreditRecord, ticket: Option<SaveTicket>) -> Self {
-        let (is_held, holders, revision, revisions_begun) = Default::default();
-        Self { lowest_id: record.credit.id, record, ticket, is_held, holders, revision, revisions_begun }
+        let (is_held, noted_at, holders, revision, revisions_begun) = Default::default();
+        Self {
+            lowest_id: record.credit.id,
+            record,
+            ticket,
+            is_held,
+            noted_at,
+            holders,
+            revision,
+            revisions_begun,
+        }
     }
 
     pub fn is_revisable(&self) -> bool {
@@ -314,9 +325,10 @@ impl Credits {
         first: u32,
         notes: &[Note],
     ) -> Vec<(Note, Option<Extent>)> {
-        let Some(OpenCredit { record, .. }) = self.all.get_mut(&id) else { return Vec::new() };
+        let Some(OpenCredit { record, noted_at, .. }) = self.all.get_mut(&id) else { return Vec::new() };
         let new = record.credit.notes.checked_sub(first).and_then(|known| notes.get(known as usize..));
         let Some(new) = new.filter(|new| !new.is_empty()) else { return Vec::new() };
+        *noted_at = cx.now;
         let extents = new.iter().map(|&note| (note, record.credit.take(note))).collect();
         cx.put(Key::Credit(id), record);
         extents

@@ -41,7 +41,9 @@ impl Volumes {
     pub fn end_loss(&mut self, cx: &mut Context, id: VolumeId) {
         let volume = self.volume_mut(id);
         volume.loss_reported_at = None;
-        if let Some(&accepted) = volume.record.accepted_loss.get().filter(|it| it.below > ExtentNumber(0)) {
+        if let Some(&accepted) = volume.record.accepted_loss.get().filter(|it| it.below > ExtentNumber(0))
+            && !volume.record.is_in_doubt()
+        {
             // The call's number stays, so that a late repeat is still known as one.
             let used_up = AcceptedLoss { below: ExtentNumber(0), ..accepted };
             volume.record.accepted_loss = Added::always(used_up);

@@ -10,6 +10,7 @@ use weir_wire::node::{Fenced, NodeError};
 use weir_wire::{Warning, warning};
 
 use super::ControllerState;
+use super::credit_review::SETTLED_AFTER;
 use crate::ownership::{OpenCredit, Provisions};
 use crate::records::MAX_NUMBER;
 
@@ -138,6 +139,10 @@ impl ControllerState {
                 self.counters.extents_opened += 1;
                 self.counters.extents_opened_on_credit += 1;
             } else if owner.is_some() {
+                // Writes to it may have been acknowledged. No gateway can do this to another's volume.
+                if record.owner == owner {
+                    self.volumes.put_in_doubt(&mut self.cx, volume);
+                }
                 self.cx.report_bug(format!("a gateway has noted extent {id}, which it had no right to open"));
             } else {
                 tracing::warn!(%id, "ignoring a note that does not fit the backup");
@@ -212,8 +217,9 @@ impl ControllerState {
         self.credits.ask_holders(&mut self.cx, &self.nodes, session);
         let (now, open) = (self.cx.now, &self.credits[&session]);
         // A gateway that is running hands in what the holders have lost.
-        let is_in_doubt = open.may_have_lost_notes()
-            && self.sessions.get(&session).is_some_and(|it| it.steady_for(now).is_none());
+        let has_handed_in =
+            self.steady_for(session).is_some_and(|it| it.min(now - open.noted_at) >= SETTLED_AFTER);
+        let is_in_doubt = open.may_have_lost_notes() && !is_of_backup && !has_handed_in;
         if !open.has_all_notes(now, &self.nodes)
             || is_in_doubt && !self.sessions.is_about_to_end(now, session)
         {
