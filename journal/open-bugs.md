@@ -16,7 +16,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 What is left of the bugs that were found at 4c34823a and later is in their own files. These tests are expected to fail for them:
 
 - [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
-- [`a_deletion_with_a_purge_in_several_cells_does_all_or_nothing`](../crates/testing/sim/tests/scenarios/commands/interruptions.rs)
 - [`a_waiting_write_does_not_cost_a_host_without_multipath_its_path`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
 - [`a_resting_guest_goes_on_beside_a_newer_connection_that_stays_open`](../crates/testing/sim/tests/scenarios/takeovers/ready_writers.rs)
 - [`a_gateway_that_is_gone_holds_up_no_deletion_of_a_shared_volume_that_it_served_only_for_an_attachment`](../crates/testing/sim/tests/scenarios/writers/fences.rs)

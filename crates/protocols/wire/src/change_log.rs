@@ -195,6 +195,10 @@ impl DirectoryCall {
             Self::SwitchOn(call, _) => new_version(call.version),
             Self::IfUnchanged(call, _) => guarded(&call.change),
             Self::AdjustQuota(call, _) => adjustment(call),
+            Self::DeleteAndPurge(call, _) => {
+                Change::of(&call.deletion.names, format!("{}purge", flag("force, ", call.deletion.force)))
+                    .logged_as(DeleteVolumes::NAME)
+            }
             _ => return None,
         })
     }

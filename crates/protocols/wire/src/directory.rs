@@ -11,7 +11,7 @@ use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
 use crate::admin::{CreateVolumes, DeleteVolumes, GrowVolume, ListCells, Outcome};
 use crate::control::{Answer, ListNames, Ping, VolumeInfo};
 use crate::guarded::IfUnchanged;
-use crate::names::{RenameVolume, UndeleteVolume};
+use crate::names::{DeleteAndPurge, RenameVolume, UndeleteVolume};
 use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
 use crate::spares::GetReadiness;
@@ -22,6 +22,7 @@ crate::service! {
     DirectoryCall at Controller {
         500: FindCell by Gateway | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Option<CellId>>,
         621: ListCellStores by Gateway | Operator | Platform | TenantAdmin | Backup | Reader => Answer<BTreeMap<CellId, StoreId>>,
+        1720: DeleteAndPurge by Operator | Platform => Outcome<()>,
         679: FindCellFor by Gateway => Answer<Option<CellId>>,
     }
     and as a controller does {
@@ -36,6 +37,7 @@ crate::service! {
         510: GetRoom by Controller | Operator | Platform | Backup | Reader => Outcome<Room>,
         511: GetVolumeList by Controller => Outcome<VolumeList>,
         512: ChangeVolumes by Controller => Outcome<Declined>,
+        1721: ChangeAndPurge by Controller => Outcome<Declined>,
         513: MarkForDeletion by Controller => Outcome<Marking>,
         514: CheckClone by Controller => Outcome<VolumeInfo>,
         515: CheckDeletion by Controller => Outcome<()>,
@@ -239,6 +241,14 @@ impl ChangeVolumes {
             && unsettled.get().is_none()
             && quotas.get().is_none()
     }
+}
+
+/// Works like [`ChangeVolumes`], and purges some of the volumes in the step that deletes them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeAndPurge {
+    pub gate: Gate<10>,
+    pub changes: ChangeVolumes,
+    pub purge: Vec<String>,
 }
 
 /// The parts of a [`ChangeVolumes`] that the cell has left undone, and that asking again would not change.

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::VolumeId;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 
-use crate::admin::check_names;
+use crate::admin::{DeleteVolumes, check_names};
 use crate::control::VolumeInfo;
 use crate::seen::Seen;
 use crate::{AdminError, refusal};
@@ -77,4 +77,11 @@ impl UndeleteVolume {
 pub struct PurgeVolumes {
     #[serde(deserialize_with = "crate::bounded::list")]
     pub volumes: Vec<VolumeId>,
+}
+
+/// Asks the directory to record a deletion together with the purge of its volumes, which may be in several cells.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteAndPurge {
+    pub gate: Gate<10>,
+    pub deletion: DeleteVolumes,
 }

@@ -224,10 +224,15 @@ impl Dispatcher {
                 let scope = Scope::of(to.caller());
                 self.answer(&turn, to, async move |leader| Ok(scope.tenants(leader.list_quotas().await?)));
             }
+            DirectoryCall::DeleteAndPurge(call, to) => {
+                self.carry_out(change, turn.clone(), to, async move |leader, _| {
+                    Ok(leader.delete(&turn, &call.deletion, &call.deletion.names).await)
+                })
+            }
             DirectoryCall::DeleteVolumes(mut call, to) => {
                 self.carry_out(change, turn.clone(), to, async move |leader, scope| {
                     leader.restrict_deletion(&scope, &mut call).await?;
-                    Ok(leader.delete(&turn, &call).await)
+                    Ok(leader.delete(&turn, &call, &[]).await)
                 })
             }
         }

@@ -14,9 +14,9 @@ use weir_wire::Controllers;
 use weir_wire::admin::{GrowVolume, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::directory::{
-    ChangeAdmitted, ChangeTenant, ChangeVolumes, CheckDeletion, Checked, CosignDirectory, Declined,
-    DirectoryVersion, GetRoom, GetVolumeList, GrowAdmitted, IdentifyCell, MarkForDeletion, Marking, Permit,
-    Room, VolumeList, WATCH_EVERY, WatchCell,
+    ChangeAdmitted, ChangeAndPurge, ChangeTenant, ChangeVolumes, CheckDeletion, Checked, CosignDirectory,
+    Declined, DirectoryVersion, GetRoom, GetVolumeList, GrowAdmitted, IdentifyCell, MarkForDeletion, Marking,
+    Permit, Room, VolumeList, WATCH_EVERY, WatchCell,
 };
 use weir_wire::guarded::IfUnchanged;
 use weir_wire::rpc::Call;
@@ -131,7 +131,7 @@ impl Reconciler {
         timeout: Duration,
     ) -> Result<T, AdminError> {
         let answer = host.timeout(timeout, self.controllers.call(call)).await;
-        answer.map_err(|_| refusal!(CellUnavailable, "cell {} does not answer", self.cell).cell(self.cell))
+        answer.map_err(|_| self.silence())
     }
 
     /// Fails if one of the volumes has a snapshot. It succeeds if the cell does not answer within the `limit`.
@@ -244,8 +244,7 @@ impl Reconciler {
             }
         };
         let voided = leader.host.timeout(timeout, void_late_changes).await;
-        voided
-            .map_err(|_| refusal!(CellUnavailable, "cell {} does not answer", self.cell).cell(self.cell))?;
+        voided.map_err(|_| self.silence())?;
         self.call(&leader.host, &ListAllocations, timeout).await
     }
 
@@ -474,7 +473,7 @@ impl Reconciler {
                     change_volumes = ChangeVolumes { delete, unmark, ..ChangeVolumes::empty(permit) };
                 }
             }
-            let answer = self.controllers.try_each(&change_volumes, CALL_TIMEOUT).await;
+            let answer = self.send_changes(leader, &change_volumes).await;
             let declined = answer?.inspect_err(|_| {
                 *refuses_creation = ChangeVolumes { create: Vec::new(), ..change_volumes }.is_empty();
             })?;
@@ -485,6 +484,27 @@ impl Reconciler {
             drop(permit_in_use);
             leader.host.yield_now().await;
         }
+    }
+
+    /// A cell of an earlier release only deletes, and leaves the purge to the command.
+    async fn send_changes(
+        &self,
+        leader: &Leader,
+        changes: &ChangeVolumes,
+    ) -> Result<Result<Declined, AdminError>, AdminError> {
+        let purge = leader.look(|index| index.to_purge_among(&changes.delete));
+        if !purge.is_empty() {
+            let call = ChangeAndPurge { gate: Gate::early(), changes: changes.clone(), purge };
+            let answer = leader.host.timeout(2 * CALL_TIMEOUT, self.controllers.call_if_known(&call)).await;
+            if let Some(outcome) = answer.map_err(|_| self.silence())? {
+                return Ok(outcome);
+            }
+        }
+        Ok(self.controllers.try_each(changes, CALL_TIMEOUT).await?)
+    }
+
+    fn silence(&self) -> AdminError {
+        refusal!(CellUnavailable, "cell {} does not answer", self.cell).cell(self.cell)
     }
 
     async fn ask<C: Call<Reply = Outcome<T>>, T>(&self, call: &C, limit: Duration) -> Result<T, AdminError> {

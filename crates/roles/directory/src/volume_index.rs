@@ -19,6 +19,7 @@
 mod cell_stores;
 mod completeness;
 mod listing;
+mod purges;
 mod quotas;
 mod reconciling;
 mod shared_names;
@@ -119,6 +120,8 @@ pub struct VolumeIndex {
     called_off: BTreeSet<String>,
     /// The old name for each new one that this term holds. A later term lists the cell before it deletes anything there.
     held_for: BTreeMap<String, String>,
+    /// The names that are `Going`, and whose volumes are to be [purged](purges) too.
+    purges: BTreeSet<String>,
     listings: BTreeMap<CellId, Listing>,
     quotas: Quotas,
     /// A term learns this from the cells.
@@ -423,6 +426,9 @@ impl VolumeIndex {
     /// A name that is given up does not become free if another cell has it too.
     fn set(&mut self, name: &str, entry: Option<Entry>) {
         self.held_for.remove(name);
+        if self.entries.get(name) != entry.as_ref() {
+            self.forget_purge(name);
+        }
         let entry = entry.or_else(|| {
             self.rivals.iter_mut().find_map(|(&cell, names)| {
                 names.remove(name).map(|request| Entry { cell, request, stage: Stage::There })
@@ -450,10 +456,9 @@ impl VolumeIndex {
                 let cell = CellId(cell.parse().map_err(|_| foreign())?);
                 self.cell_stores.insert(cell, compat::decode(value).map_err(unreadable)?);
             }
-            (("n", name), Some(value)) => {
-                self.entries.insert(name.into(), compat::decode(value).map_err(unreadable)?);
+            (("n", name), value) => {
+                self.apply_entry(name, value.map(compat::decode).transpose().map_err(unreadable)?)
             }
-            (("n", name), None) => _ = self.entries.remove(name),
             (("q", tenant), Some(value)) => {
                 self.quotas.insert(tenant.into(), compat::decode(value).map_err(unreadable)?);
             }

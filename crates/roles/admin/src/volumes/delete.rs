@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use futures::TryFutureExt;
 use serde::Serialize;
 use weir_core::VolumeId;
+use weir_core::compat::Gate;
 use weir_wire::admin::{DeleteVolumes, ListVolumes};
 use weir_wire::guarded::{RemoveFromCell, RemoveVolumes, Revisions};
-use weir_wire::names::{ListDeleted, PurgeVolumes};
+use weir_wire::names::{DeleteAndPurge, ListDeleted, PurgeVolumes};
 use weir_wire::seen::no_longer_the_same;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -220,6 +221,13 @@ impl Deletion<'_> {
         let (call, revisions) = (DeleteVolumes { names, force, seen }, self.request.volumes[0].revisions);
         let is_plain = !purge && !with_snapshots && revisions == Revisions::default();
         let outcome = match if is_plain { None } else { self.sighting.in_one_cell(&self.names)? } {
+            None if purge => {
+                match self.client.order(&DeleteAndPurge { gate: Gate::early(), deletion: call.clone() }).await
+                {
+                    Err(why) if why.code == ErrorCode::NeedsUpgrade => self.client.order(&call).await,
+                    outcome => outcome,
+                }
+            }
             None => self.client.order(&call).await,
             Some((cell, seen)) => {
                 let plain = DeleteVolumes { seen, ..call.clone() }.into();

@@ -113,7 +113,11 @@ pub async fn once_vacated(
 }
 
 /// A deletion or an undeletion that is not ready is left out, so that it does not hold up the directory's other changes.
-pub async fn change_volumes(leader: Rc<Leader>, call: ChangeVolumes) -> Outcome<Declined> {
+pub async fn change_volumes(
+    leader: Rc<Leader>,
+    call: ChangeVolumes,
+    purge: Vec<String>,
+) -> Outcome<Declined> {
     if leader.look(|state| state.check_permit(call.permit)).is_ok() {
         let prepare = || Vec::from_iter(leader.decide(|state| state.prepare_for_directory(&call.delete)));
         let unready = prepare();
@@ -123,7 +127,7 @@ pub async fn change_volumes(leader: Rc<Leader>, call: ChangeVolumes) -> Outcome<
         }
     }
     prepare_to_undelete(&leader, &call.undelete).await;
-    leader.confirmed(leader.decide(|state| state.change_volumes(call))).await
+    leader.confirmed(leader.decide(|state| state.change_and_purge(call, &purge))).await
 }
 
 pub async fn hold_for_fences(leader: &Rc<Leader>, deleted: &[VolumeId]) {

@@ -193,6 +193,18 @@ impl ControllerState {
         Ok(Declined { missing, spared })
     }
 
+    /// Purges those of the named volumes that the call deletes.
+    pub fn change_and_purge(
+        &mut self,
+        call: ChangeVolumes,
+        purge: &[String],
+    ) -> Result<Declined, AdminError> {
+        let mut ids = self.volumes.existing(purge);
+        let outcome = self.change_volumes(call);
+        ids.retain(|&id| self.volumes.is_kept_as_deleted(id));
+        if ids.is_empty() { outcome } else { self.purge_volumes(&ids).and(outcome) }
+    }
+
     /// Serves the marked volumes again if the directory has been silent for long. It may have recorded their deletion, so
     /// each is listed from now on as another volume than the one which was found unused.
     pub(super) fn watch_marks(&mut self) {

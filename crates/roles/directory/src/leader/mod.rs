@@ -270,6 +270,7 @@ impl Leader {
         &self,
         turn: &Turn,
         DeleteVolumes { names, force, seen }: &DeleteVolumes,
+        purge: &[String],
     ) -> Outcome<()> {
         let is_known = |index: &VolumeIndex| {
             names.iter().all(|name| index.cell_of(name).is_some_and(|cell| index.has_listed(cell)))
@@ -279,8 +280,8 @@ impl Leader {
         }
         let targets = self.volume_index.borrow().identify(names);
         let recorded = match force {
-            true => self.record_forced_deletion(turn, names, seen).await?,
-            false => self.record_deletion_if_unused(turn, names, seen).await?,
+            true => self.record_forced_deletion(turn, names, seen, purge).await?,
+            false => self.record_deletion_if_unused(turn, names, seen, purge).await?,
         };
         let outcome = match recorded {
             Ok(()) => {
@@ -300,7 +301,13 @@ impl Leader {
     }
 
     /// Records a deletion even while a cell is down. If a volume there turns out to have a snapshot, it is kept.
-    async fn record_forced_deletion(&self, turn: &Turn, names: &[String], seen: &Seen) -> Outcome<()> {
+    async fn record_forced_deletion(
+        &self,
+        turn: &Turn,
+        names: &[String],
+        seen: &Seen,
+        purge: &[String],
+    ) -> Outcome<()> {
         let by_cell = self.volume_index.borrow().by_cell(names);
         let checks = by_cell
             .into_iter()
@@ -308,14 +315,22 @@ impl Leader {
         let checked: Result<(), AdminError> = join_all(checks).await.into_iter().collect();
         turn.check()?;
         self.change(|volume_index| {
-            volume_index.check_seen(seen, names).and(checked).and_then(|()| volume_index.delete(names))
+            volume_index.check_seen(seen, names).and(checked).and_then(|()| volume_index.delete(names))?;
+            volume_index.purge_too(purge);
+            Ok(())
         })
         .await
     }
 
     /// This is a commit in two phases. Each cell marks its volumes if they are unused, which keeps them so, and the
     /// deletion is recorded if all have. Otherwise the next volume list takes the marks off, in this term or a later one.
-    async fn record_deletion_if_unused(&self, turn: &Turn, names: &[String], seen: &Seen) -> Outcome<()> {
+    async fn record_deletion_if_unused(
+        &self,
+        turn: &Turn,
+        names: &[String],
+        seen: &Seen,
+        purge: &[String],
+    ) -> Outcome<()> {
         let is_same = self.volume_index.borrow().check_seen(seen, names);
         let begun = is_same.and_then(|()| self.volume_index.borrow_mut().begin_deletion(names));
         let deletion = match begun {
@@ -329,7 +344,11 @@ impl Leader {
         let marked: Result<(), AdminError> = join_all(markings).await.into_iter().collect();
         let in_turn = turn.check();
         let marked = marked.and(in_turn.map_err(AdminError::from));
-        let recorded = self.change(|volume_index| volume_index.end_deletion(deletion, marked)).await;
+        let recorded = self
+            .change(|volume_index| {
+                volume_index.end_deletion(deletion, marked).map(|()| volume_index.purge_too(purge))
+            })
+            .await;
         by_cell.keys().for_each(|&cell| self.reconciler(cell).wake());
         in_turn.and(recorded)
     }

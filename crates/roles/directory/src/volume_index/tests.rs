@@ -205,3 +205,18 @@ fn a_name_that_two_cells_have_is_not_forgotten_by_a_list_of_changes() {
     volume_index.reconcile(CellId(0), &changes(&[], &["a"]));
     assert_eq!(volume_index.cell_of("a"), Some(CELL));
 }
+
+#[test]
+fn a_purge_outlasts_a_crash_and_ends_with_its_deletion() {
+    let (mut index, names) = (VolumeIndex::default(), ["a".to_owned()]);
+    index.reconcile(CELL, &volume_list(&["a"]));
+    index.delete(&names).unwrap();
+    index.purge_too(&names);
+    let mut index = after_a_crash(index);
+    assert_eq!([index.to_purge_among(&names), index.names()], [&names; 2]);
+
+    index.withdraw(&Declined { missing: Vec::new(), spared: names.to_vec() });
+    index.delete(&names).unwrap();
+    assert!(index.to_purge_among(&names).is_empty());
+    assert!(after_a_crash(index).to_purge_among(&names).is_empty());
+}

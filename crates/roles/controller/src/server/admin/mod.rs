@@ -241,7 +241,12 @@ pub fn serve_directory(dispatcher: &Commands, call: CellCall) {
             state.check_clones(&call.snapshot, call.count.get().map_or(1, |&count| count as usize))
         }),
         CellCall::CheckDeletion(call, to) => query(dispatcher, to, |state| state.check_deletion(&call.names)),
-        CellCall::ChangeVolumes(call, to) => dispatcher.answer(to, |leader| change_volumes(leader, call)),
+        CellCall::ChangeVolumes(call, to) => {
+            dispatcher.answer(to, |leader| change_volumes(leader, call, Vec::new()))
+        }
+        CellCall::ChangeAndPurge(call, to) => {
+            dispatcher.answer(to, |leader| change_volumes(leader, call.changes, call.purge))
+        }
         CellCall::ChangeTenant(change, to) => dispatcher.answer(to, move |leader| {
             change_tenant(leader, change.call, Some((change.permit, change.checked)), None)
         }),

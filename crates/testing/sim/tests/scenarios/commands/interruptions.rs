@@ -260,18 +260,27 @@ fn two_commands_at_once_end_as_they_would_in_one_order_or_the_other() {
 }
 
 #[test]
-#[should_panic(expected = "it has stopped halfway")]
 fn a_deletion_with_a_purge_in_several_cells_does_all_or_nothing() {
-    let desk = Desk::new(2);
-    for nth in 0.. {
-        let create = |cell| desk.client.ensure_volume(creation(format!("v{cell}"), Some(CellId(cell))));
-        let volumes = [0, 1].map(|cell| desk.cluster.wait("a volume", create(cell)).unwrap().it.named());
-        let delete = Delete { volumes: volumes.to_vec(), force: false, purge: true };
-        if !desk.interrupt(nth, desk.client.delete_volumes(delete)) {
-            break;
+    for (force, directory_crashes) in [(false, false), (false, true), (true, false), (true, true)] {
+        let desk = Desk::new(2);
+        for nth in 0.. {
+            let create = |cell| desk.client.ensure_volume(creation(format!("v{cell}"), Some(CellId(cell))));
+            let volumes = [0, 1].map(|cell| desk.cluster.wait("a volume", create(cell)).unwrap().it.named());
+            let delete = Delete { volumes: volumes.to_vec(), force, purge: true };
+            if !desk.interrupt(nth, desk.client.delete_volumes(delete)) {
+                break;
+            }
+            if directory_crashes {
+                desk.cluster.world.partition("d0", "c1");
+                desk.cluster.world.run_for(2 * SECOND);
+                desk.cluster.restart(Machine::Directory(0));
+                desk.cluster.heal();
+                desk.cluster.world.run_for(5 * SECOND);
+            }
+            desk.cluster.world.run_for(SECOND);
+            let left = desk.take_result(&volumes[0]);
+            assert!(left.len() != 1 && !left.concat().contains("is kept"), "it has stopped halfway");
         }
-        desk.cluster.world.run_for(SECOND);
-        assert!(!desk.take_result(&volumes[0]).concat().contains("is kept"), "it has stopped halfway");
     }
 }
 
