@@ -8,4 +8,5 @@
 
 **The manual left out that nothing is attached while the directory is down.** It now says so.
 
-**A repeated clone gets `name_taken` once its source has been renamed. This stays.** The clone's origin follows the rename, and nothing records the old name. To accept any source that does not exist would confirm a clone of a mistyped one. To derive the clone's request number from its source would be worse: the directory tells namesakes apart by that number, so a late deletion would take a clone that had been made again. `a_clone_can_be_repeated_after_its_source_has_been_renamed` is expected to fail.
+**A repeated clone got `name_taken` once its source had been renamed.** The clone's origin follows the rename, and nothing recorded the old name. To accept any source that does not exist would confirm a clone of a mistyped one. To derive the clone's whole request number from its source would be worse: the directory tells namesakes apart by that number, so a late deletion would take a clone that had been made again.
+So only half of the number now comes from the source's name, and a repeat whose source is gone compares that half. The cost is that two clones of one source under one name have the same number once in 2^32 times. The test is `a_clone_can_be_repeated_after_its_source_has_been_renamed`.

@@ -17,7 +17,10 @@ use crate::guarded::{
     RollBackIfUnchanged,
 };
 use crate::loss::AcceptLoss;
-use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
+use crate::names::{
+    DeletedVolume, FindLastBearers, GetNamingRequest, ListDeleted, NoteOutlived, PurgeVolumes, RenameVolume,
+    UndeleteVolume,
+};
 use crate::pages::{ListSnapshotPage, ListVolumePage};
 use crate::recorder::{RecoverMetadata, Recovery};
 use crate::rejoin::RejoinNode;
@@ -91,6 +94,9 @@ crate::service! {
         1305: AdjustQuota by Operator | Platform => Outcome<TenantQuota>,
         1306: GetClusterVersion by Operator | Platform | TenantAdmin => Answer<ClusterVersion>,
         1350: GetSavedStatus by Operator => Answer<SavedStatus>,
+        1722: FindLastBearers by Operator | Platform => Answer<Vec<DeletedVolume>>,
+        1723: NoteOutlived by Operator | Platform => Outcome<()>,
+        1724: GetNamingRequest by Operator | Platform | TenantAdmin => Answer<Option<u64>>,
         453: PurgeVolumes by Operator | Platform => Outcome<()>,
         455: SetTenant by Controller | Operator | Platform => Outcome<()>,
         456: SetQuota by Operator | Platform => Outcome<()>,

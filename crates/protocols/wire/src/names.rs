@@ -85,3 +85,26 @@ pub struct DeleteAndPurge {
     pub gate: Gate<10>,
     pub deletion: DeleteVolumes,
 }
+
+/// Reports the deleted volumes that are kept and had one of these names, unless they are [outlived](NoteOutlived).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLastBearers {
+    pub gate: Gate<10>,
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub names: Vec<String>,
+}
+
+/// Records that another volume has had each one's name since it was deleted. It can be brought back as before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteOutlived {
+    pub gate: Gate<10>,
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub volumes: Vec<VolumeId>,
+}
+
+/// Reports the number of the call that gave the volume its name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetNamingRequest {
+    pub gate: Gate<10>,
+    pub volume: VolumeId,
+}

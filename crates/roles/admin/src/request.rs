@@ -4,6 +4,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use serde::Serialize;
 use weir_core::{VolumeId, compat};
 use weir_wire::guarded::Revisions;
+use weir_wire::snapshots::PASSING_PREFIX;
 
 use weir_wire::seen::no_longer_the_same;
 
@@ -30,6 +31,21 @@ impl RequestId {
         let hash = digest(&SHA256, &compat::encode(&(&self.0, verb, arguments)));
         u64::from_le_bytes(*hash.as_ref().first_chunk().expect("the hash has 32 bytes"))
     }
+
+    /// Does the same for a clone. The upper half depends only on the name by which its source was asked for, so that
+    /// [`is_number_of_clone_from`] can tell that name after a rename.
+    pub(crate) fn number_of_clone(&self, source: &str, arguments: impl Serialize) -> u64 {
+        mark_of_source(source) << 32 | self.number("clone", arguments) >> 32
+    }
+}
+
+pub(crate) fn is_number_of_clone_from(source: &str, number: u64) -> bool {
+    number >> 32 == mark_of_source(source)
+}
+
+fn mark_of_source(source: &str) -> u64 {
+    let volume = source.split_once('@').filter(|(_, own)| own.starts_with(PASSING_PREFIX));
+    RequestId(volume.map_or(source, |(volume, _)| volume).into()).number("source", ()) >> 32
 }
 
 /// A volume, or a snapshot as `VOLUME@NAME`.

@@ -54,7 +54,7 @@ impl Client {
     pub async fn clone_snapshot(&self, request: &RequestId, clones: MakeClones) -> Result<Cloned> {
         let MakeClones { snapshot, names, shared, tenant } = clones;
         let call = |id| CloneSnapshot {
-            request: request.number("clone", (&snapshot.name, &names, shared, &tenant)),
+            request: request.number_of_clone(&snapshot.name, (&snapshot.name, &names, shared, &tenant)),
             snapshot: snapshot.name.clone(),
             names: names.clone(),
             shared,

@@ -133,24 +133,6 @@ impl Client {
         Ok(Deletion { client: self, request, names, sighting, cells, to_purge, with_snapshots: false })
     }
 
-    /// A deleted volume has lost its name, so the name cannot say that it is the one to purge.
-    async fn check_none_is_only_kept(&self, names: &[String]) -> Result<()> {
-        let names = BTreeSet::from_iter(names);
-        for kept in self.ask_all(&ListDeleted).await?.into_iter().flatten() {
-            let (name, id) = (&kept.info.name, kept.lasting_id());
-            if names.contains(name) && self.volume_if_any(&name.into()).await?.is_none() {
-                return Err(refusal!(
-                    Ambiguous,
-                    "there is no volume '{name}' now, so if this repeats a purge of one volume, that is done. A volume \
-                     that had the name, with the id {id}, was deleted and is still kept. Only if you mean that one, \
-                     run `weir volume purge {name}` or give the API its id"
-                )
-                .volume(name));
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the volume's identifier if it has one, and has been deleted.
     async fn if_deleted_already(&self, volume: &Named) -> Result<Option<VolumeId>> {
         let Some(id) = volume.id else { return Ok(None) };
@@ -215,6 +197,9 @@ impl Deletion<'_> {
     }
 
     async fn delete_remaining(&mut self) -> Result<()> {
+        if self.request.purge {
+            self.client.outlive_namesakes(&self.names).await;
+        }
         self.sighting.check_unchanged().await?;
         let (names, seen) = (self.names.clone(), self.sighting.seen.clone());
         let (&Delete { force, purge, .. }, with_snapshots) = (&self.request, self.with_snapshots);

@@ -4,15 +4,18 @@
 use std::slice;
 use std::time::Duration;
 
+use weir_core::compat::Gate;
 use weir_core::size::Size;
 use weir_wire::admin::{AnnounceVolume, CreateVolumes, check_names, check_size, check_tenant};
 use weir_wire::codes::Code;
 use weir_wire::control::VolumeInfo;
+use weir_wire::names::GetNamingRequest;
 use weir_wire::snapshots::{CloneSnapshot, PASSING_PREFIX};
 use weir_wire::{AdminError, ErrorClass, ErrorCode, Subject, refusal};
 
 use super::{Create, MakeClones, Volume};
 use crate::phrase::some_of;
+use crate::request::is_number_of_clone_from;
 use crate::snapshots::{Snapshot, Take};
 use crate::{Client, Named, RequestId, Result};
 
@@ -46,12 +49,14 @@ impl WantedClone {
         format!("{PASSING_PREFIX}{:016x}-", RequestId(self.name.clone()).number("clone", ()))
     }
 
-    fn is_met_by(&self, volume: &Volume) -> bool {
-        let is_origin = |origin: &str| {
+    fn is_origin_of(&self, volume: &Volume) -> bool {
+        volume.origin.as_deref().is_some_and(|origin| {
             origin == self.source || origin.starts_with(&format!("{}@{}", self.source, self.passing_prefix()))
-        };
-        volume.origin.as_deref().is_some_and(is_origin)
-            && volume.shared == self.shared
+        })
+    }
+
+    fn has_settings_of(&self, volume: &Volume) -> bool {
+        volume.shared == self.shared
             && (self.tenant.is_none() || self.tenant == volume.tenant)
             && self.size_bytes.is_none_or(|wanted| volume.size_bytes <= wanted)
     }
@@ -136,7 +141,7 @@ impl Client {
             made => made?,
         };
         let mut it = self.just_made(&wanted.name, is_new).await?;
-        if !is_new && (!wanted.is_met_by(&it) || self.has_another_source(&wanted, &it).await?) {
+        if !is_new && (!wanted.has_settings_of(&it) || self.has_another_source(&wanted, &it).await?) {
             return Err(another_has(&wanted.name));
         }
         tidied.map_err(AdminError::in_part)?;
@@ -147,8 +152,8 @@ impl Client {
         Ok(Ensured { it, is_new })
     }
 
-    /// Whether the source's name has passed to something that the clone cannot have come from. A clone is made in its source's
-    /// cell, and gets a higher number. A source that has only been deleted does not make a repeat fail.
+    /// Whether the clone has not come from the source. That one's name may have passed to something else. A clone is made in its source's
+    /// cell, and gets a higher number. A source that has only been deleted or renamed does not make a repeat fail.
     async fn has_another_source(&self, wanted: &WantedClone, clone: &Volume) -> Result<bool> {
         let named = Named::from(&wanted.source);
         let source = match wanted.source.contains('@') {
@@ -156,9 +161,21 @@ impl Client {
             false => self.volume(&named).await.map(|volume| volume.lasting_id),
         };
         match source {
-            Ok(source) => Ok(source.cell != clone.cell || source.serial > clone.lasting_id.serial),
-            Err(why) if matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::NoSuchSnapshot) => Ok(false),
+            Ok(source) => Ok(!wanted.is_origin_of(clone)
+                || source.cell != clone.cell
+                || source.serial > clone.lasting_id.serial),
+            Err(why) if matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::NoSuchSnapshot) => {
+                Ok(!wanted.is_origin_of(clone) && !self.was_asked_for_from(&wanted.source, clone).await?)
+            }
             Err(why) => Err(why),
+        }
+    }
+
+    async fn was_asked_for_from(&self, source: &str, clone: &Volume) -> Result<bool> {
+        let call = GetNamingRequest { gate: Gate::early(), volume: clone.id };
+        match self.cell_numbered(clone.cell).await?.ask(&call).await {
+            Err(why) if why.code == ErrorCode::NeedsUpgrade => Ok(false),
+            number => Ok(number?.is_some_and(|number| is_number_of_clone_from(source, number))),
         }
     }
 

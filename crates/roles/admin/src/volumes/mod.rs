@@ -8,6 +8,7 @@ mod deleted;
 mod ensure;
 mod keyed;
 mod migration;
+mod namesakes;
 mod paths;
 mod report;
 mod rewrite;

@@ -31,6 +31,9 @@ const MAX_EXTENTS_DELETED_PER_TICK: u64 = 4096;
 /// Deleting a version's records takes as long as deleting this many extents.
 const EXTENTS_PER_VERSION: u64 = 4;
 
+/// A deleted volume has no name, so this number in place of its name's call says that a namesake has outlived it.
+const OUTLIVED: u64 = u64::MAX;
+
 pub struct Trash {
     /// For how long leaders have kept any deleted volume. It needs no wall clock, and a failover only sets it back.
     clock: Duration,
@@ -159,23 +162,25 @@ impl Trash {
         cx.put(Key::TrashClock, &self.clock);
     }
 
-    pub fn list_deleted(&self, volumes: &Volumes, version: ClusterVersion) -> Vec<DeletedVolume> {
-        let describe = |&(purged_at, id): &(Duration, VolumeId)| {
-            let volume = &volumes[id];
-            DeletedVolume {
-                first_id: volume
-                    .record
-                    .first_id
-                    .get()
-                    .map(|&id| Added::if_switched_on(version, id))
-                    .unwrap_or_default(),
-                info: volume.record.info.clone(),
-                stored_bytes: volume.record.stored_bytes,
-                raw_bytes: volume.kept.raw_bytes,
-                kept_for: purged_at.saturating_sub(self.clock),
-            }
-        };
-        self.volumes.iter().map(describe).collect()
+    pub fn ids(&self) -> impl Iterator<Item = VolumeId> {
+        self.volumes.iter().map(|&(_, id)| id)
+    }
+
+    pub fn report_on(
+        &self,
+        volumes: &Volumes,
+        id: VolumeId,
+        version: ClusterVersion,
+    ) -> Option<DeletedVolume> {
+        let volume = volumes.get(id).filter(|_| volumes.is_kept_as_deleted(id))?;
+        let first_id = volume.record.first_id.get().map(|&id| Added::if_switched_on(version, id));
+        Some(DeletedVolume {
+            first_id: first_id.unwrap_or_default(),
+            info: volume.record.info.clone(),
+            stored_bytes: volume.record.stored_bytes,
+            raw_bytes: volume.kept.raw_bytes,
+            kept_for: volume.record.purged_at?.saturating_sub(self.clock),
+        })
     }
 
     pub fn deleted_report(&self, volumes: &Volumes) -> DeletedReport {
@@ -208,6 +213,17 @@ impl Volumes {
         self.demand_release(cx, sessions, id);
         self.save_volume(cx, id);
         sessions.tell_owner(cx, self, id, Notification::Deleted(id));
+    }
+
+    pub fn note_outlived(&mut self, cx: &mut Context, id: VolumeId) {
+        if self.is_kept_as_deleted(id) {
+            self.volume_mut(id).record.named_by = Added::always(OUTLIVED);
+            self.save_volume(cx, id);
+        }
+    }
+
+    pub fn is_outlived(&self, id: VolumeId) -> bool {
+        self[id].record.naming_request() == OUTLIVED
     }
 
     pub fn is_kept_as_deleted(&self, id: VolumeId) -> bool {

@@ -279,7 +279,11 @@ impl ControllerState {
     }
 
     pub fn list_deleted(&self) -> Vec<DeletedVolume> {
-        self.trash.list_deleted(&self.volumes, self.cell.cluster_version())
+        self.trash.ids().filter_map(|id| self.report_on_deleted(id)).collect()
+    }
+
+    pub fn report_on_deleted(&self, id: VolumeId) -> Option<DeletedVolume> {
+        self.trash.report_on(&self.volumes, id, self.cell.cluster_version())
     }
 
     pub fn create_snapshots(&mut self, call: &CreateSnapshots) -> Result<Creation, AdminError> {

@@ -17,6 +17,7 @@ mod guarded;
 mod leases;
 mod log;
 mod lost_slots;
+mod namesakes;
 mod new_policy;
 mod nodes;
 mod policy_check;

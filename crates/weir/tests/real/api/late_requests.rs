@@ -209,14 +209,18 @@ fn call_and_hang_up(cluster: &Cluster, user: &User, script: &str, frozen: &str) 
 }
 
 #[test]
-#[should_panic(expected = "ambiguous")]
 fn a_purge_without_an_id_can_be_repeated_while_an_older_namesake_is_kept() {
-    let cluster = start(1, "keep_deleted = \"24h\"");
-    let user = User::new(&cluster, "platform", "cloud");
-    for line in ["DELETE volumes/disk", "DELETE volumes/disk?purge=true"] {
-        user.create("disk", "");
-        assert_eq!(user.settle(line).0, 204);
-        user.expect(204, line);
+    for cells in [1, 2] {
+        let cluster = start(cells, "keep_deleted = \"24h\"");
+        let user = User::new(&cluster, "platform", "cloud");
+        for (cell, line) in [(0, "DELETE volumes/disk"), (cells - 1, "DELETE volumes/disk?purge=true")] {
+            user.create("disk", &format!(r#", "cell": {cell}"#));
+            assert_eq!(user.settle(line).0, 204);
+            user.expect(204, line);
+        }
+        cluster.run("volume undelete disk");
+        user.expect(204, "DELETE volumes/disk");
+        assert_eq!(user.settle("DELETE volumes/disk?purge=true").1["error"]["code"], "ambiguous");
     }
 }
 

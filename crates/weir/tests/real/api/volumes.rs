@@ -199,14 +199,19 @@ fn a_clone_is_not_taken_for_one_of_an_older_volume_that_is_brought_back_under_it
 }
 
 #[test]
-#[should_panic(expected = "name_taken")]
 fn a_clone_can_be_repeated_after_its_source_has_been_renamed() {
     let cluster = start(1, "");
     let user = User::new(&cluster, "platform", "cloud");
     user.create("disk", "");
     user.expect(201, r#"PUT volumes/copy {"source": "disk"}"#);
+    user.expect(201, "PUT volumes/disk/snapshots/s");
+    user.expect(201, r#"PUT volumes/older {"source": "disk@s"}"#);
     cluster.run("volume rename disk other");
     user.expect(200, r#"PUT volumes/copy {"source": "disk"}"#);
+    user.expect(200, r#"PUT volumes/older {"source": "disk@s"}"#);
+    for wrong in ["dsik", "disk@s"] {
+        user.is_refused(409, "name_taken", &format!(r#"PUT volumes/copy {{"source": "{wrong}"}}"#));
+    }
 }
 
 #[test]

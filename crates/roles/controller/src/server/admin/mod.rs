@@ -209,6 +209,16 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::ListDeleted(_, to) => list_in_scope(dispatcher, to, |state, scope| {
             state.list_deleted().into_iter().filter(|deleted| scope.sees(&deleted.info)).collect()
         }),
+        AdminCall::FindLastBearers(call, to) => {
+            look_up(dispatcher, to, |state| state.find_last_bearers(&call.names))
+        }
+        AdminCall::NoteOutlived(call, to) => {
+            answer(dispatcher, to, |state| state.note_outlived(&call.volumes))
+        }
+        AdminCall::GetNamingRequest(call, to) => list_in_scope(dispatcher, to, |state, scope| {
+            let record = &state.volumes().get(call.volume)?.record;
+            scope.sees(&record.info).then(|| record.naming_request())
+        }),
         AdminCall::UndeleteVolume(call, to) => dispatcher.answer(to, |leader| undelete_volume(leader, call)),
         AdminCall::PurgeVolumes(call, to) => {
             answer(dispatcher, to, |state| state.purge_volumes(&call.volumes))
