@@ -3,6 +3,10 @@
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
 
+/// A whole list is fetched in parts, in the order of identifiers, so that no rename or rollback can hide an item. Each but the last
+/// has this many. A leader of 0.3.0 gives the whole list instead.
+pub const PART_ITEMS: usize = 4096;
+
 /// Which part of a list is wanted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Window {

@@ -26,6 +26,9 @@ fn formats_match_their_samples() {
         if samples.version() >= 9 {
             samples.of::<Addressee>("addressee");
         }
+        if samples.version() >= 10 {
+            samples.of::<crate::turns::Preface>("preface");
+        }
         // Layouts and policies have fixed examples, which take only one variant of these.
         samples.of::<Scheme>("scheme");
         samples.of::<Codec>("codec");

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_core::{Identity, compat};
+use weir_core::{Identity, VolumeId, compat};
 use weir_host::{Host, Instant};
 
 use crate::control::{Answer, NotActive};
@@ -34,9 +34,17 @@ pub enum Preface {
     /// It looks up what it is about to change. It may find nothing to do, so this voids stamps too.
     Look,
     Change(Option<Stamp>),
+    /// It wants only a [part](crate::pages::PART_ITEMS) of a list.
+    Part {
+        after: Option<VolumeId>,
+    },
 }
 
 impl Preface {
+    pub fn is_change(self) -> bool {
+        matches!(self, Self::Change(_))
+    }
+
     pub fn payload(self) -> Bytes {
         compat::encode(&self).into()
     }
@@ -121,6 +129,10 @@ impl Turn {
         matches!(self.preface, Some(Preface::Look))
     }
 
+    pub fn preface(&self) -> Option<Preface> {
+        self.preface
+    }
+
     fn stamp_of(&self, turns: &Turns) -> Option<Stamp> {
         let Some(Preface::Change(stamp)) = self.preface else { return None };
         stamp.filter(|stamp| stamp.term_began == turns.term_began.0)
@@ -139,7 +151,7 @@ impl Turn {
         }
         self.admitted.get_or_init(|| (turns.clone(), whose));
         let is_recent = stamp.is_some_and(|stamp| turns.host.now() - Instant(stamp.given_at) < STAMP_LASTS);
-        if !matches!(self.preface, Some(Preface::Change(_))) || is_recent && self.check().is_ok() {
+        if !self.preface.is_some_and(Preface::is_change) || is_recent && self.check().is_ok() {
             return Some(to);
         }
         to.reply_with(Err(NotActive), compat::encode(&turns.stamp()).into());

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{DescribeVolume, ListVolumes, Outcome, VolumeReport};
+use weir_wire::admin::{DescribeVolume, Outcome, VolumeReport};
 use weir_wire::rpc::Call;
 use weir_wire::seen::{Bearer, FindBearers, Seen, no_longer_the_same};
 use weir_wire::{AdminError, refusal};
@@ -128,7 +128,7 @@ async fn identify(cell: &Client, names: &[String]) -> Result<Identifiers> {
     let all: Identifiers = match names {
         [] => Identifiers::new(),
         [name] => cell.ask(&DescribeVolume { name: name.clone() }).await?.into_iter().map(entry).collect(),
-        _ => cell.ask(&ListVolumes).await?.into_iter().map(entry).collect(),
+        _ => cell.volumes_in_cell().await?.into_iter().map(entry).collect(),
     };
     Ok(names.iter().filter_map(|name| Some((name.clone(), *all.get(name)?))).collect())
 }

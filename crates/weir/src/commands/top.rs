@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use weir_admin::Client;
 use weir_core::size::Size;
-use weir_wire::admin::{ListVolumes, VolumeReport};
+use weir_wire::admin::VolumeReport;
 use weir_wire::usage::{Caps, Traffic, Usage};
 
 use super::caps::in_words;
@@ -62,7 +62,8 @@ impl Args {
             if sample > 0 {
                 client.host().sleep(REFRESH).await;
             }
-            let volumes = client.ask_all(&ListVolumes).await?.concat();
+            let volumes = client.of_each_cell(Client::volumes_in_cell).await?;
+            let volumes = volumes.into_iter().collect::<weir_admin::Result<Vec<_>>>()?.concat();
             let rows = self.choose(&volumes)?;
             if is_watched && !output.json && self.samples != Some(1) {
                 terminal::print(CLEAR_SCREEN)?;

@@ -2,6 +2,7 @@
 
 mod cells;
 mod errand;
+mod lists;
 mod software;
 mod tries;
 
@@ -198,7 +199,7 @@ impl Client {
         if self.controllers.len() > 1 && self.leader.get().is_none() {
             let _unless_none_answers = self.host.timeout(LEADER_FOUND_WITHIN, self.find_leader()).await;
         }
-        let (outcome, was_tried_before) = self.call(call, true).await?;
+        let (outcome, was_tried_before) = self.call(call, Some(Preface::Change(None))).await?;
         outcome.map_err(|why| if was_tried_before { why.in_part() } else { why })
     }
 
@@ -211,19 +212,23 @@ impl Client {
 
     /// Makes a call that changes nothing.
     pub async fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T> {
-        Ok(self.call(call, false).await?.0)
+        Ok(self.call(call, self.is_first_look_before_change(call).then_some(Preface::Look)).await?.0)
     }
 
     /// Makes a call that changes something, and has any kind of reply.
     pub(crate) async fn change<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T> {
-        Ok(self.call(call, true).await?.0)
+        Ok(self.call(call, Some(Preface::Change(None))).await?.0)
     }
 
     /// Returns the reply, and whether another try than the one that got it may have been carried out.
-    async fn call<C: Call<Reply = Answer<T>>, T>(&self, call: &C, is_change: bool) -> Result<(T, bool)> {
+    async fn call<C: Call<Reply = Answer<T>>, T>(
+        &self,
+        call: &C,
+        preface: Option<Preface>,
+    ) -> Result<(T, bool)> {
         self.check_may::<C>()?;
         let tries = Tries::new(self.controllers.len(), self.leader.get());
-        let outcome = self.pester(call, is_change, &tries).await.map(|(reply, leader)| {
+        let outcome = self.pester(call, preface, &tries).await.map(|(reply, leader)| {
             // A cell's standbys answer that call too.
             if C::METHOD != ListCells::METHOD {
                 self.leader.set(Some(leader));
@@ -231,7 +236,7 @@ impl Client {
             (reply, tries.may_another_have_acted(leader))
         });
         outcome.map_err(|mut why| {
-            if is_change && tries.may_any_have_arrived() {
+            if preface.is_some_and(Preface::is_change) && tries.may_any_have_arrived() {
                 why = match why.code {
                     ErrorCode::NoController => refusal!(NoAnswer, "{why}"),
                     _ => why.in_part(),
@@ -246,14 +251,14 @@ impl Client {
     async fn pester<C: Call<Reply = Answer<T>>, T>(
         &self,
         call: &C,
-        is_change: bool,
+        preface: Option<Preface>,
         tries: &Tries,
     ) -> Result<(T, usize)> {
         let errors = RefCell::new(vec!["no answer".to_owned(); self.controllers.len()]);
         let absent = vec![Cell::new(false); self.controllers.len()];
         let refusing = vec![Cell::new(false); self.controllers.len()];
         let started = self.host.now();
-        let look = (!is_change && self.is_first_look_before_change(call)).then_some(Preface::Look);
+        let is_change = preface.is_some_and(Preface::is_change);
         let stamps = vec![Cell::new(None); self.controllers.len()];
         let pester = async |index: usize| loop {
             // A server that lacks the call closes the connection, which must not fail the calls beside it.
@@ -264,7 +269,7 @@ impl Client {
                 if is_change && !self.is_wanted() {
                     return Some(Err(refusal!(Busy, "the request may have been given up: repeat it")));
                 }
-                let preface = look.or(is_change.then(|| Preface::Change(stamps[index].get())));
+                let preface = if is_change { Some(Preface::Change(stamps[index].get())) } else { preface };
                 tries.note_begun(index);
                 match link.call_with(call, preface.map(Preface::payload).unwrap_or_default()).await {
                     Ok((Err(_), payload)) if Stamp::given_with(&payload).is_some() => {

@@ -5,7 +5,7 @@ use serde::Serialize;
 use weir_core::{CellId, VolumeId};
 use weir_wire::pages::{ListSnapshotPage, Window};
 use weir_wire::seen::no_longer_the_same;
-use weir_wire::snapshots::{ListSnapshots, SnapshotReport, volume_name_of};
+use weir_wire::snapshots::{SnapshotReport, volume_name_of};
 
 use super::Found;
 use crate::request::as_text;
@@ -106,9 +106,8 @@ impl Client {
             [] => self.cells().await?.into_iter().map(|cell| (cell, Vec::new())).collect(),
             _ => self.by_cell(volumes).await?,
         };
-        let answers = join_all(
-            cells.into_iter().map(async |(cell, volumes)| cell.ask(&ListSnapshots { volumes }).await?),
-        );
+        let answers =
+            join_all(cells.into_iter().map(async |(cell, volumes)| cell.snapshots_in_cell(volumes).await));
         let (mut snapshots, mut failure) = (Vec::new(), None);
         for answer in answers.await {
             match answer {

@@ -12,9 +12,7 @@ use weir_core::compat::Gate;
 use weir_core::{CellId, VolumeId};
 use weir_wire::guarded::{Revisions, RollBackIfUnchanged};
 use weir_wire::seen::no_longer_the_same;
-use weir_wire::snapshots::{
-    DeleteSnapshots, FindSnapshots, ListSnapshots, RollBack, RollbackTarget, SnapshotReport,
-};
+use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport};
 use weir_wire::{ErrorCode, refusal};
 
 use crate::phrase::some_of;
@@ -80,7 +78,7 @@ impl Client {
             Err(why) => return Err(why),
         }
         let Some(id) = snapshot.id else { return Ok(()) };
-        let listed = self.cell_numbered(id.cell).await?.ask(&ListSnapshots { volumes: Vec::new() }).await??;
+        let listed = self.cell_numbered(id.cell).await?.snapshots_in_cell(Vec::new()).await?;
         match listed.iter().any(|it| it.info.id == id) {
             true => Err(no_longer_the_same(&snapshot.name)),
             false => Ok(()),

@@ -6,9 +6,9 @@ use futures::TryFutureExt;
 use serde::Serialize;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
-use weir_wire::admin::{DeleteVolumes, ListVolumes};
+use weir_wire::admin::DeleteVolumes;
 use weir_wire::guarded::{RemoveFromCell, RemoveVolumes, Revisions};
-use weir_wire::names::{DeleteAndPurge, ListDeleted, PurgeVolumes};
+use weir_wire::names::{DeleteAndPurge, PurgeVolumes};
 use weir_wire::seen::no_longer_the_same;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -115,7 +115,7 @@ impl Client {
             let cell = self.cell_numbered(id.cell).await?;
             cells.push((cell, vec![volume.name.clone()]));
             if request.purge {
-                let kept = cell.ask(&ListDeleted).await?.into_iter().filter(|kept| kept.lasting_id() == id);
+                let kept = cell.deleted_in_cell().await?.into_iter().filter(|kept| kept.lasting_id() == id);
                 to_purge.extend(kept.map(|kept| Identifier { now: kept.info.id, lasting: id }));
             }
         }
@@ -141,7 +141,7 @@ impl Client {
             Err(why) if matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged) => {}
             Err(why) => return Err(why),
         }
-        let (listed, name) = (self.cell_numbered(id.cell).await?.ask(&ListVolumes).await?, &volume.name);
+        let (listed, name) = (self.cell_numbered(id.cell).await?.volumes_in_cell().await?, &volume.name);
         match listed.iter().find(|it| [it.lasting_id(), it.info.id].contains(&id)) {
             None => Ok(Some(id)),
             // The directory gives a name up before the cell hears why.
@@ -154,7 +154,7 @@ impl Client {
 
     async fn are_deleted(&self, ids: BTreeSet<VolumeId>) -> Result<bool> {
         for cell in BTreeSet::from_iter(ids.iter().map(|id| id.cell)) {
-            let listed = self.cell_numbered(cell).await?.ask(&ListVolumes).await?;
+            let listed = self.cell_numbered(cell).await?.volumes_in_cell().await?;
             if listed.iter().any(|volume| ids.contains(&volume.lasting_id()) || ids.contains(&volume.info.id))
             {
                 return Ok(false);
@@ -185,7 +185,7 @@ impl Deletion<'_> {
     /// request, and that has raised them.
     async fn check_none_is_left_to_purge(&self) -> Result<()> {
         let Some(volume) = self.to_purge.first() else { return Ok(()) };
-        let kept = self.client.cell_numbered(volume.now.cell).await?.ask(&ListDeleted).await?;
+        let kept = self.client.cell_numbered(volume.now.cell).await?.deleted_in_cell().await?;
         kept.iter().find(|it| it.lasting_id() == volume.lasting).map_or(Ok(()), |kept| {
             let name = &kept.info.name;
             Err(refusal!(
@@ -248,7 +248,7 @@ impl Deletion<'_> {
         let mut times = Vec::new();
         for (cell, names) in &self.cells {
             let kept =
-                cell.ask(&ListDeleted).await.ok()?.into_iter().filter(|volume| volume.info.name == names[0]);
+                cell.deleted_in_cell().await.ok()?.into_iter().filter(|volume| volume.info.name == names[0]);
             times.push(kept.map(|volume| volume.kept_for.as_secs_f64().round() as u64).max()?);
         }
         times.into_iter().min()

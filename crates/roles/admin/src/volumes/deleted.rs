@@ -2,9 +2,10 @@
 
 use serde::Serialize;
 use weir_core::{CellId, VolumeId};
-use weir_wire::names::{DeletedVolume, ListDeleted, PurgeVolumes, UndeleteVolume};
+use weir_wire::names::{DeletedVolume, PurgeVolumes, UndeleteVolume};
 use weir_wire::refusal;
 
+use crate::client::those_up;
 use crate::phrase::some_of;
 use crate::request::as_text;
 use crate::{Client, Listing, RequestId, Result};
@@ -68,7 +69,7 @@ impl Client {
     /// Lists the deleted volumes that had one of the `names`, or all if none is given. It fails if one of the names has none.
     pub async fn list_deleted(&self, names: &[String]) -> Result<Listing<Kept>> {
         self.own_cells().await?;
-        let (listed, silence) = self.ask_those_up(&ListDeleted).await?;
+        let (listed, silence) = those_up(self.of_each_cell(Client::deleted_in_cell).await?)?;
         let mut kept = Vec::from_iter(listed.into_iter().flatten().map(Kept::from));
         kept.retain(|volume| names.is_empty() || names.contains(&volume.name));
         kept.sort_by(|a, b| a.name.cmp(&b.name));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use weir_core::compat::Gate;
-use weir_wire::names::{DeletedVolume, FindLastBearers, ListDeleted, NoteOutlived};
+use weir_wire::names::{DeletedVolume, FindLastBearers, NoteOutlived};
 use weir_wire::{ErrorCode, refusal};
 
 use crate::{Client, Result};
@@ -16,7 +16,7 @@ impl Client {
     async fn last_bearers_in_cell(&self, names: &[String]) -> Result<Vec<DeletedVolume>> {
         match self.ask(&FindLastBearers { gate: Gate::early(), names: names.to_vec() }).await {
             Err(why) if why.code == ErrorCode::NeedsUpgrade => {
-                let (kept, names) = (self.ask(&ListDeleted).await?, BTreeSet::from_iter(names));
+                let (kept, names) = (self.deleted_in_cell().await?, BTreeSet::from_iter(names));
                 Ok(kept.into_iter().filter(|it| names.contains(&it.info.name)).collect())
             }
             found => found,

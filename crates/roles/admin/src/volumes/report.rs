@@ -2,12 +2,13 @@
 
 use serde::Serialize;
 use weir_core::{CellId, Policy, VolumeId};
-use weir_wire::admin::{ListClients, ListVolumes, VolumeReport};
+use weir_wire::admin::{ListClients, VolumeReport};
 use weir_wire::pages::{ListVolumePage, Window};
 use weir_wire::usage::Caps;
 use weir_wire::writers;
 
 use super::NvmeTarget;
+use crate::client::those_up;
 use crate::request::as_text;
 use crate::{Client, Listing, Named, Page, Result};
 
@@ -154,14 +155,14 @@ impl Client {
         let Some(id) = volume.id else { return Ok(self.volume_if_any(volume).await?.is_none()) };
         let listed = match self.cell_numbered(id.cell).await {
             Err(why) if why.code == weir_wire::ErrorCode::NoSuchCell => return Ok(true),
-            cell => cell?.ask(&ListVolumes).await?,
+            cell => cell?.volumes_in_cell().await?,
         };
         Ok(!listed.iter().any(|it| it.info.id == id || it.first_id.get() == Some(&id)))
     }
 
     /// Lists the volumes in the order of their names.
     pub async fn list_volumes(&self) -> Result<Listing<Volume>> {
-        let (listed, silence) = self.ask_those_up(&ListVolumes).await?;
+        let (listed, silence) = those_up(self.of_each_cell(Client::volumes_in_cell).await?)?;
         let mut volumes =
             Vec::from_iter(listed.into_iter().flatten().map(|report| Volume::new(self, report)));
         volumes.sort_by(|a, b| a.name.cmp(&b.name));

@@ -189,11 +189,7 @@ impl<'a> Commands<'a> {
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,
     {
-        self.answer_ahead(to, |leader| {
-            take(leader.clone()).and_then(async move |answer| {
-                leader.host.timeout(HOLD_UNSAVED, leader.saved(answer)).await.or(Err(NotActive))?
-            })
-        });
+        self.answer_ahead(to, |leader| take(leader.clone()).and_then(|answer| once_saved(leader, answer)));
     }
 
     /// Answers without waiting for the recorders. `docs/design/recorders.md` lists the calls that may, each with its reason.
@@ -226,6 +222,10 @@ pub fn unless_denied_blindly<T>(leader: &Leader, outcome: Outcome<T>) -> Outcome
         Ok(Err(why)) if is_denial(&why) && !leader.look(ControllerState::knows_all_names) => Err(NotActive),
         outcome => outcome,
     }
+}
+
+pub async fn once_saved<T>(leader: Rc<Leader>, answer: T) -> Answer<T> {
+    leader.host.timeout(HOLD_UNSAVED, leader.saved(answer)).await.or(Err(NotActive))?
 }
 
 async fn is_saved_within(leader: &Rc<Leader>, limit: Duration) -> Answer<bool> {

@@ -278,10 +278,6 @@ impl ControllerState {
         Ok(())
     }
 
-    pub fn list_deleted(&self) -> Vec<DeletedVolume> {
-        self.trash.ids().filter_map(|id| self.report_on_deleted(id)).collect()
-    }
-
     pub fn report_on_deleted(&self, id: VolumeId) -> Option<DeletedVolume> {
         self.trash.report_on(&self.volumes, id, self.cell.cluster_version())
     }
@@ -299,10 +295,6 @@ impl ControllerState {
 
     pub fn meet(&mut self, call: Meet) -> Result<(), Refusal> {
         self.versions.meet(&mut self.cx, &mut self.cell, &self.sessions, &self.volumes, call)
-    }
-
-    pub fn list_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, AdminError> {
-        self.versions.list_snapshots(&self.volumes, names)
     }
 
     pub fn find_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, AdminError> {

@@ -3,7 +3,7 @@
 //! A child refers to no more of an extent than its parent does. So the data that only a snapshot holds is what it
 //! uses of its own extents, less what its heir uses of them. Owners report both figures, and no maps are compared.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use weir_core::VolumeId;
 use weir_core::slot::BLOCK_BYTES;
@@ -23,19 +23,6 @@ struct Freed {
 }
 
 impl Versions {
-    pub fn list_snapshots(
-        &self,
-        volumes: &Volumes,
-        names: &[String],
-    ) -> Result<Vec<SnapshotReport>, AdminError> {
-        names.iter().try_for_each(|name| volumes.find(name).map(drop))?;
-        let all = if names.is_empty() { volumes.names() } else { Vec::new() };
-        let snapshots = BTreeSet::from_iter(names.iter().chain(&all))
-            .into_iter()
-            .flat_map(|name| volumes.snapshots_by_age(name));
-        Ok(snapshots.map(|id| self.report_on_snapshot(volumes, id)).collect())
-    }
-
     pub fn find_snapshots(
         &self,
         volumes: &Volumes,

@@ -3,6 +3,7 @@
 mod attachments;
 mod client_polls;
 mod deletions;
+mod lists;
 mod nodes;
 mod queries;
 mod settings;
@@ -25,6 +26,8 @@ use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn};
 use self::attachments::{change_attachments, detach_if_unused, detach_others};
 use self::client_polls::{announce, evict_clients, list_clients};
 use self::deletions::{delete_volumes, mark_for_deletion, remove_volumes};
+pub(super) use self::lists::HeldItems;
+use self::lists::{list_deleted, list_page, list_snapshots, list_volumes};
 pub(super) use self::nodes::pass_on;
 use self::nodes::throttle;
 use self::queries::{find, list, list_in_scope, look_up, query, query_ahead};
@@ -87,14 +90,12 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::CreateVolumes(call, to) => answer(dispatcher, to, |state| {
             state.check_stands_alone().and_then(|()| state.create_volumes(call))
         }),
-        AdminCall::ListVolumes(_, to) => list_in_scope(dispatcher, to, |state, scope| {
-            state.list_volumes().into_iter().filter_map(|report| state.limit_report(&scope, report)).collect()
-        }),
-        AdminCall::ListVolumePage(call, to) => list_in_scope(dispatcher, to, |state, scope| {
+        AdminCall::ListVolumes(_, to) => list_volumes(dispatcher, to),
+        AdminCall::ListVolumePage(call, to) => list_page(dispatcher, to, |state, scope| {
             let reports = scope.window(call.window).map(|window| state.list_volume_page(&window));
             reports.into_iter().flatten().filter_map(|report| state.limit_report(&scope, report)).collect()
         }),
-        AdminCall::ListSnapshotPage(call, to) => list_in_scope(dispatcher, to, |state, scope| {
+        AdminCall::ListSnapshotPage(call, to) => list_page(dispatcher, to, |state, scope| {
             scope
                 .window(call.window)
                 .map_or(Vec::new(), |window| state.list_snapshot_page(&window, &call.prefix))
@@ -162,9 +163,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::CreateSnapshots(call, to) => {
             dispatcher.answer(to, |leader| create_snapshots(leader, call))
         }
-        AdminCall::ListSnapshots(call, to) => list_in_scope(dispatcher, to, |state, scope| {
-            Ok(state.list_snapshots(&call.volumes)?.into_iter().filter(|it| scope.sees(&it.info)).collect())
-        }),
+        AdminCall::ListSnapshots(call, to) => list_snapshots(dispatcher, call, to),
         AdminCall::FindSnapshots(call, to) => find(dispatcher, to, |state| state.find_snapshots(&call.names)),
         AdminCall::DeleteSnapshots(call, to) => {
             dispatcher.answer(to, |leader| delete_snapshots(leader, turn, call))
@@ -206,9 +205,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::RenameVolume(call, to) => answer(dispatcher, to, |state| {
             state.check_stands_alone().and_then(|()| state.rename_volume(&call))
         }),
-        AdminCall::ListDeleted(_, to) => list_in_scope(dispatcher, to, |state, scope| {
-            state.list_deleted().into_iter().filter(|deleted| scope.sees(&deleted.info)).collect()
-        }),
+        AdminCall::ListDeleted(_, to) => list_deleted(dispatcher, to),
         AdminCall::FindLastBearers(call, to) => {
             look_up(dispatcher, to, |state| state.find_last_bearers(&call.names))
         }

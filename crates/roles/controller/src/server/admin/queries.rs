@@ -52,8 +52,14 @@ pub fn look_up<C: Call<Reply = Answer<T>>, T: 'static>(
     to: Responder<C>,
     look: impl FnOnce(&mut ControllerState) -> T,
 ) {
-    let unless_blind = |state: &mut ControllerState| state.knows_all_names().then(|| look(state));
-    dispatcher.answer_query(to, |leader| if_validated(leader, unless_blind).map(|it| it?.ok_or(NotActive)));
+    dispatcher.answer_query(to, |leader| leader.confirmed(if_sure_of_names(&leader, look)).map(|it| it?));
+}
+
+/// Takes a look only if the store has been validated, and cannot be an erased one.
+pub fn if_sure_of_names<T>(leader: &Rc<Leader>, look: impl FnOnce(&mut ControllerState) -> T) -> Answer<T> {
+    leader
+        .decide(|state| (state.speaks_for_cell() && state.knows_all_names()).then(|| look(state)))
+        .ok_or(NotActive)
 }
 
 fn if_validated<T: 'static>(

@@ -9,10 +9,6 @@ use weir_wire::snapshots::{SnapshotReport, volume_name_of};
 use crate::state::ControllerState;
 
 impl ControllerState {
-    pub fn list_volumes(&self) -> Vec<VolumeReport> {
-        self.volumes.heads_by_name().map(|id| self.report_on(id)).collect()
-    }
-
     pub fn list_volume_page(&self, window: &Window) -> Vec<VolumeReport> {
         self.volumes.heads_in(window).into_iter().map(|id| self.report_on(id)).collect()
     }
@@ -51,7 +47,7 @@ impl ControllerState {
         Some(report)
     }
 
-    fn report_on(&self, id: VolumeId) -> VolumeReport {
+    pub fn report_on(&self, id: VolumeId) -> VolumeReport {
         let volume = &self.volumes[id];
         let snapshots = || self.volumes.snapshots_of(&volume.record.info.name);
         VolumeReport {

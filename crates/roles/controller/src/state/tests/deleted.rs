@@ -44,7 +44,7 @@ fn a_deleted_volume_keeps_its_space_for_the_whole_time_whatever_the_next_control
     rig.cell.cx.config.keep_deleted = Duration::ZERO;
     rig.fail_over();
     rig.run(25.0);
-    assert_eq!(rig.cell.list_deleted().len(), 1);
+    assert_eq!(rig.cell.trash.ids().count(), 1);
     rig.run(10.0);
     assert!(rig.cell.volumes.iter().next().is_none() && rig.cell.extents.is_empty());
     assert!(undelete(&mut rig, 1, owned.volume, "v").is_err());

@@ -6,7 +6,7 @@ use weir_wire::control::{Garbage, Purpose, Renew};
 use super::rig::*;
 
 fn encoded(rig: &mut Rig) -> u64 {
-    rig.cell.list_volumes()[0].striped_extents
+    rig.cell.report_on(rig.cell.volumes.listed_heads().next().unwrap().record.info.id).striped_extents
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn one_large_volume_or_snapshot_is_deleted_in_slices_that_a_failover_does_not_en
         }
         let mut before = rig.cell.extents.len();
         rig.delete_named(name);
-        assert!(rig.cell.volumes.named(name).is_none() && rig.cell.list_deleted().is_empty());
+        assert!(rig.cell.volumes.named(name).is_none() && rig.cell.trash.is_empty());
         for tick in 0..100 {
             let purged = std::mem::replace(&mut before, rig.cell.extents.len()) - rig.cell.extents.len();
             assert!(purged <= 10_000, "{purged} extents are purged in one step");

@@ -130,7 +130,8 @@ impl Rig {
     }
 
     fn snapshot_names(&self) -> Vec<String> {
-        self.cell.list_snapshots(&[]).unwrap().into_iter().map(|report| report.info.name).collect()
+        let listed = self.cell.volumes.records_after(None).filter(|it| it.is_listed && it.info.is_snapshot);
+        listed.map(|it| it.info.name.clone()).collect()
     }
 
     fn grant(&mut self, session: SessionId, name: &str) -> Grant {

@@ -2,6 +2,7 @@
 
 mod deleted_volumes;
 mod interruptions;
+mod long_lists;
 mod new_policy;
 mod policies;
 mod repeated_commands;
