@@ -5,7 +5,8 @@ use weir_core::compat::Gate;
 use weir_wire::admin::{AttachmentChange, ChangeAttachments};
 use weir_wire::control::PollId;
 use weir_wire::guarded::{DetachOthers, RemoveVolumes, Revisions};
-use weir_wire::tenants::{AdjustQuota, TenantQuota};
+use weir_wire::snapshots::RollBack;
+use weir_wire::tenants::{AdjustQuota, Allocation, TenantQuota};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
@@ -69,6 +70,24 @@ impl ControllerState {
         }
         self.delete_remaining(&heads)?;
         if call.purge { self.purge_volumes(&heads) } else { Ok(()) }
+    }
+
+    /// A tenant's admin could otherwise pass its quota without end, by way of a small snapshot and a large one.
+    pub fn check_quota_for_rollback(&self, tenant: &str, call: &RollBack) -> Result<(), AdminError> {
+        let size_of = |id| Some(self.volumes.get(id)?.record.info.size_bytes);
+        let growth =
+            call.targets.iter().filter_map(|it| size_of(it.snapshot)?.checked_sub(size_of(it.volume)?));
+        let more = Allocation::of_growth(0, growth.fold(0, u64::saturating_add));
+        let is_limited = self.tenants.quotas().get(tenant).is_some_and(|quota| quota.size_bytes.is_some());
+        match more.size_bytes > 0 && is_limited {
+            true if self.cx.config.has_directory => Err(refusal!(
+                Forbidden,
+                "the snapshot is larger than its volume, and tenant '{tenant}' has a quota: grow the volume to that size first"
+            )
+            .tenant(tenant)),
+            true => self.tenants.check_quota(&self.volumes, Some(tenant), more),
+            false => Ok(()),
+        }
     }
 
     pub fn adjust_quota(&mut self, call: &AdjustQuota) -> Result<TenantQuota, AdminError> {

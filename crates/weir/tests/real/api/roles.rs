@@ -336,3 +336,27 @@ fn a_tenant_is_shown_a_clone_s_origin_only_if_that_is_its_own() {
     platform.expect(204, "DELETE volumes/blue?with_snapshots=true");
     assert_eq!(origins(&red), [r#""red@s""#, "null"]);
 }
+
+#[test]
+fn a_tenant_s_admin_does_not_pass_its_quota_by_rolling_back() {
+    for cells in [1, 2] {
+        let cluster = start(cells, "");
+        let (cloud, acme) =
+            (User::new(&cluster, "platform", "cloud"), User::new(&cluster, "tenant-admin", "acme"));
+        let size = |bytes: u64| format!(r#"{{"size_bytes": {bytes}}}"#);
+        cloud.expect(200, &format!("PUT tenants/acme/quota {}", size(8192)));
+        acme.expect(201, &format!("PUT volumes/disk {}", size(4096)));
+        acme.expect(201, "PUT volumes/disk/snapshots/small");
+        acme.expect(200, &format!("PUT volumes/disk/size {}", size(8192)));
+        acme.expect(201, "PUT volumes/disk/snapshots/large");
+        let roll_back = |user: &User, to: &str| {
+            let id = &user.get("volumes/disk")["id"];
+            user.settle(&format!(r#"POST volumes/disk/rollback {{"snapshot": "{to}", "volume_id": {id}}}"#)).0
+        };
+        assert_eq!(roll_back(&acme, "small"), 200);
+        acme.expect(201, &format!("PUT volumes/other {}", size(4096)));
+        assert_ne!(roll_back(&acme, "large"), 200);
+        assert_eq!(acme.get("tenants/acme")["size_bytes"], 8192);
+        assert_eq!(roll_back(&cloud, "large"), 200);
+    }
+}

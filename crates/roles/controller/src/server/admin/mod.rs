@@ -169,10 +169,12 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             dispatcher.answer(to, |leader| delete_snapshots(leader, turn, call))
         }
         AdminCall::RollBack(call, to) => {
-            dispatcher.answer(to, |leader| roll_back(leader, turn, call, Revisions::default()))
+            let scope = Scope::of(to.caller());
+            dispatcher.answer(to, |leader| roll_back(leader, turn, call, Revisions::default(), scope))
         }
         AdminCall::RollBackIfUnchanged(call, to) => {
-            dispatcher.answer(to, |leader| roll_back(leader, turn, call.rollback, call.revisions))
+            let scope = Scope::of(to.caller());
+            dispatcher.answer(to, |leader| roll_back(leader, turn, call.rollback, call.revisions, scope))
         }
         AdminCall::RemoveVolumes(call, to) => {
             dispatcher.answer(to, |leader| delete_volumes(leader, turn, call))

@@ -6,6 +6,7 @@ use std::time::Duration;
 use weir_core::VolumeId;
 use weir_wire::admin::Outcome;
 use weir_wire::guarded::Revisions;
+use weir_wire::scope::Scope;
 use weir_wire::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, RollBack};
 use weir_wire::turns::Turn;
 
@@ -59,12 +60,14 @@ pub async fn roll_back(
     turn: Rc<Turn>,
     call: RollBack,
     revisions: Revisions,
+    scope: Scope,
 ) -> Outcome<()> {
     let volumes = Vec::from_iter(call.targets.iter().map(|target| target.volume));
     let roll_back = |state: &mut ControllerState| {
         // A repeat finds none of them.
         let mut remaining = volumes.iter().filter(|&&id| state.volumes().get(id).is_some());
         remaining.try_for_each(|&id| state.check_unchanged(id, revisions))?;
+        scope.tenant().map_or(Ok(()), |tenant| state.check_quota_for_rollback(tenant, &call))?;
         state.roll_back(&call)
     };
     change_after_client_poll(&leader, &turn, volumes.clone(), |state, poll| {
