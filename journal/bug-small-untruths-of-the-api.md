@@ -10,3 +10,5 @@
 
 **A repeated clone got `name_taken` once its source had been renamed.** The clone's origin follows the rename, and nothing recorded the old name. To accept any source that does not exist would confirm a clone of a mistyped one. To derive the clone's whole request number from its source would be worse: the directory tells namesakes apart by that number, so a late deletion would take a clone that had been made again.
 So only half of the number now comes from the source's name, and a repeat whose source is gone compares that half. The cost is that two clones of one source under one name have the same number once in 2^32 times. The test is `a_clone_can_be_repeated_after_its_source_has_been_renamed`.
+
+**A clone that a quota refused its size stayed at the size of its source,** and Cinder forgets a temporary clone that fails. The request that has made it now deletes it, unless it has been changed or used. The test is `a_clone_that_is_refused_its_size_is_not_left_behind`.

@@ -9,6 +9,7 @@ use weir_core::size::Size;
 use weir_wire::admin::{AnnounceVolume, CreateVolumes, check_names, check_size, check_tenant};
 use weir_wire::codes::Code;
 use weir_wire::control::VolumeInfo;
+use weir_wire::guarded::Revisions;
 use weir_wire::names::GetNamingRequest;
 use weir_wire::snapshots::{CloneSnapshot, PASSING_PREFIX};
 use weir_wire::{AdminError, ErrorClass, ErrorCode, Subject, refusal};
@@ -147,9 +148,26 @@ impl Client {
         tidied.map_err(AdminError::in_part)?;
         if let Some(size_bytes) = wanted.size_bytes.filter(|&wanted| wanted > it.size_bytes) {
             let grown = self.grow_for_clients(&it.named(), size_bytes).await;
+            // A caller that is refused does not repeat its request, and may forget the name.
+            if let Err(why) = &grown
+                && is_new
+                && why.class == ErrorClass::NoRoom
+                && self.take_back_clone(&it).await.is_ok()
+            {
+                return Err(why.clone());
+            }
             it = grown.map_err(|why| why.context("the clone has the size of its source").in_part())?;
         }
         Ok(Ensured { it, is_new })
+    }
+
+    /// This is refused if a repeat elsewhere has grown the clone, or anybody has begun to use it.
+    async fn take_back_clone(&self, clone: &Volume) -> Result<()> {
+        let revisions = Revisions {
+            attachments: Some(clone.attachments_revision),
+            settings: Some(clone.settings_revision),
+        };
+        Box::pin(self.ensure_deleted(&Named { revisions, ..clone.named() }, false, false, false)).await
     }
 
     /// Whether the clone has not come from the source. That one's name may have passed to something else. A clone is made in its source's
