@@ -117,4 +117,6 @@ Version 4.32, with all checks, 200 examples and its stateful phase, against a re
 | First | 4,698 | 16 requests that the document allowed and the server refused: names and identifiers that were too long, `3.0` for an integer, and fields that do not go together |
 | After mending those | 5,017 | Two rules between fields that the schema does not state: a clone takes no policy, and 3 copies take no 4+1 stripe. And a quota of 2^63 was accepted, though the document says `int64` |
 
+The schema now states both rules, and a number beyond `int64` is refused (`a_number_is_taken_only_if_it_fits_the_document_s_int64`). Schemathesis has not been run again.
+
 No request got a 500, or an answer that was not as the document says. Nine operations mostly met names that did not exist, so the real tests are what covers their successes.

@@ -3,8 +3,9 @@
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::get;
 use axum::{Json, Router};
+use serde_json::{Value, json};
 use utoipa::OpenApi;
-use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder, Schema};
 use utoipa_axum::router::OpenApiRouter;
 use weir_wire::refusal;
 
@@ -47,7 +48,28 @@ fn routes_and_document() -> (Router, openapi::OpenApi) {
             }
         }
     }
+    let new_volume = document.components.as_mut().and_then(|it| it.schemas.get_mut("NewVolume"));
+    let Some(RefOr::T(Schema::Object(new_volume))) = new_volume else { panic!("a new volume is an object") };
+    new_volume.extensions = Some([("allOf", rules_of_new_volume())].into_iter().collect());
     (router, document)
+}
+
+/// Returns the rules between its fields, which the derived schema cannot state.
+fn rules_of_new_volume() -> Value {
+    let has =
+        |field: &str, kind: &str| json!({ "required": [field], "properties": { field: { "type": kind } } });
+    let absent = json!({ "type": "null" });
+    json!([
+        {
+            "if": has("source", "string"),
+            "then": { "properties": { "copies": absent, "stripe": absent, "cell": absent } },
+            "else": has("size_bytes", "integer"),
+        },
+        {
+            "if": { "required": ["copies"], "properties": { "copies": { "const": 2 } } },
+            "else": { "properties": { "stripe": { "not": { "type": "string", "pattern": "[+]0*1$" } } } },
+        },
+    ])
 }
 
 fn no_such_operation(method: Method, uri: Uri) -> Failure {

@@ -174,6 +174,9 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
                 *value = (whole as u64).into();
             }
         }
+        if let Some((name, _)) = fields.iter().find(|(_, value)| value.is_u64() && !value.is_i64()) {
+            return Err(refusal!(InvalidRequest, "{name:?} is more than {}", i64::MAX).into());
+        }
         Ok(Self(Json::from_bytes(Value::from(fields).to_string().as_bytes()).map_err(invalid)?.0))
     }
 }

@@ -266,3 +266,12 @@ fn a_clone_that_is_refused_its_size_is_not_left_behind() {
         assert_eq!(user.names("volumes?limit=10"), ["disk"]);
     }
 }
+
+#[test]
+fn a_number_is_taken_only_if_it_fits_the_document_s_int64() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    let quota = |volumes: u64| format!(r#"PUT tenants/acme/quota {{"volumes": {volumes}}}"#);
+    user.is_refused(400, "invalid_request", &quota(1 << 63));
+    user.expect(200, &quota((1 << 63) - 1));
+}
