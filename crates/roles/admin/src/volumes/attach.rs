@@ -114,7 +114,7 @@ impl Client {
                     && is_current
                     && let Some(old) = migration::in_the_way(cell, &volume).await?
                 {
-                    change(cell, &volume, AttachmentChange::DetachOne(Gate::ALWAYS, old)).await?;
+                    end(cell, &volume, AttachmentChange::DetachOne(Gate::ALWAYS, old), true).await?;
                     volume.attachments.revision += 1;
                 }
                 Attachment { id: token_at(volume.attachments.revision), ..new }
