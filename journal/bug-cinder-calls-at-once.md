@@ -14,10 +14,13 @@ Ending a kept attachment even if it has a client would take the disk of a guest 
 
 **A second fix.** The host kept its right to write until the next report, by default a minute, and for good if it stayed connected. A detach that keeps the attachment now watches the records for 25 s, first after 50 ms. If the service has seen as many detaches as the host had records, it ends the attachment even if that has a client.
 
-**What remains.** The host can write from the second detach's return until the next look. No driver can close that gap: until a record is dropped, the second guest's detach has the same arguments and finds the same records as a repeat of the first one's, after which the other guest still needs the disk.
-If the detaches go to different services, or a record lasts for over 25 s, a host that stays connected keeps its attachment. A restart of the service forgets it too.
+**A third fix.** The host could still write until the next look, and for good if the detaches went to different services. That was thought to be beyond any driver, since the second guest's detach seemed to have the same arguments as a repeat of the first one's.
+But Cinder 29's `_connection_create` saves the connector after the driver has seen it, and `_connection_terminate` passes the saved one. So an attach now tags the connector. A detach finds its record by the tag, notes there that the guest has left, and then reads the others.
+Each writes before it reads, so one of two sees both notes. A detach that fails takes its note back.
 
-**Tests.** `test_a_guest_that_arrives_at_any_point_*` and `test_what_two_detaches_leave_*` in `drivers/cinder/tests/test_races.py` cover it, with `test_a_host_that_stays_connected_*`. `test_a_host_is_fenced_before_*` shows the gap, and is expected to fail.
+That costs a detach one write to Cinder's database. Records from before this fix have no tag, and Cinder's older calls save no connector, so those still rely on the watch.
+
+**Tests.** `test_a_guest_that_arrives_at_any_point_*` and `test_what_two_detaches_leave_*` in `drivers/cinder/tests/test_races.py` cover it, with `test_a_host_that_stays_connected_*`. `test_a_host_is_fenced_before_*` is that of the third fix.
 
 **The watch took a running guest's disk,** as an independent test of the drivers at 25b7263e showed. One guest left a host while another's record was still reserved, and an operator reset the volume's state within 25 s.
 The watch had not counted the arriving guest, and took all for detached. It now counts every record that may need the host. The test is `test_a_guest_that_arrived_during_another_s_detach_keeps_its_disk_when_its_record_is_reset`.

@@ -22,7 +22,6 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`a_forced_deletion_that_is_refused_after_a_failover_has_disconnected_nobody`](../crates/testing/sim/tests/scenarios/writers/fences.rs)
 - [`an_nvme_host_keeps_its_attachment_while_it_is_between_connections`](../crates/testing/sim/tests/scenarios/writers/fences.rs)
 - [`a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
-- One of [the Cinder driver's tests](../drivers/cinder/tests/test_races.py)
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.

@@ -640,3 +640,8 @@ It now holds up the driver's own first try on its own connection, for half as lo
 | trims of shared blocks for which no room was kept leave a full cell its overwrites | `a_full_cell_takes_trims_of_the_blocks_that_a_rollback_has_shared_anew`, `trims_of_shared_blocks_whose_room_has_been_lost_leave_a_full_cell_its_overwrites` | It asserted the refusal after a rollback. The second has its assertions, after a loss |
 | a flatten that runs out of room says so, leaves the reserves alone and goes on later | `a_flatten_whose_room_is_lost_says_so_leaves_the_reserves_alone_and_goes_on_later` | It had three flattenings accepted where one fitted |
 | `clones_take_all_the_space_that_was_offered_though_each_write_copies_a_leaf` | The same scene, with both bounds raised by 30 slots for each clone | Its upper bound forbade [the margin that clones need](bug-many-volumes-lose-offered-room.md) |
+
+## The Cinder driver's two detaches
+
+`test_a_host_is_fenced_before_the_second_of_two_detaches_at_once_returns` gave both detaches a new connector. Cinder gives each the one that it has saved, and so does the test now.
+It also keeps the host connected, sends the second detach to another service, and checks that a repeat of the first ends nothing.

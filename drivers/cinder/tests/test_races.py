@@ -5,7 +5,6 @@ import signal
 import subprocess
 import threading
 import time
-import unittest
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
@@ -218,13 +217,30 @@ class RaceTest(DriverCase):
         time.sleep(5)
         self.assertTrue(can(export, "write 0 4k"))
 
-    @unittest.expectedFailure
+    def shared_by_two_guests(self) -> tuple[stand_ins.Volume, str, list[Json]]:
+        """Saves each connector as the driver has left it, as Cinder does. Returns those, and the host's export."""
+        volume = stand_ins.Volume(**vars(self.create("shared")), id=self.id(), obj_context=None)
+        stand_ins.RECORDS[volume.id] = volume.volume_attachment
+        for guest in ("vm1", "vm2"):
+            record, connector = reserve(volume, guest), {"host": "h1"}
+            nqn = self.driver.initialize_connection(volume, connector)["data"]["target_nqn"]
+            record.connector, record.attach_status, record.save = connector, "attached", lambda: None
+        return volume, f"{volume.name}/{nqn.rpartition(':')[2]}", [it.connector for it in volume.volume_attachment]
+
     def test_a_host_is_fenced_before_the_second_of_two_detaches_at_once_returns(self) -> None:
-        volume = self.create("shared")
-        export, _ = (self.attach(volume, "h1", guest) for guest in ("vm1", "vm2"))
-        for _nth in range(2):
-            self.driver.terminate_connection(volume, {"host": "h1"})
+        volume, export, (first, second) = self.shared_by_two_guests()
+        self.connect_guest(export)
+        for _repeat in range(2):
+            self.assertTrue(self.driver.terminate_connection(volume, first))
+        self.assertTrue(can(export, "write 0 4k"))
+        self.assertFalse(start_driver().terminate_connection(volume, second))
         self.assertFalse(can(export, "write 0 4k"))
+
+    def test_a_guest_whose_detach_has_failed_keeps_its_disk_when_its_neighbour_leaves(self) -> None:
+        volume, export, (first, second) = self.shared_by_two_guests()
+        self.given_up("/volumes/", lambda: self.driver.terminate_connection(volume, first))
+        self.assertTrue(self.driver.terminate_connection(volume, second))
+        self.assertTrue(can(export, "write 0 4k"))
 
     def test_an_attach_that_was_given_up_is_called_off_at_the_next_report(self) -> None:
         volume = self.create()

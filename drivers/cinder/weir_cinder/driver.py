@@ -1,7 +1,8 @@
 """The class that `volume_driver` names. It only translates between Cinder's objects and the other modules."""
 
 import logging
-from collections.abc import Iterable, Iterator
+import uuid
+from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -19,10 +20,13 @@ from .backend import Backend, NewVolume
 from .images import Images
 from .leftovers import Leftovers
 from .pools import cell_of, room_of_default_pool, rooms_of_cells
-from .records import Record, another_may_need
+from .records import Record, another_may_need, one_who_stays_may_need
 from .settings import Settings
 
 LOG = logging.getLogger(__name__)
+
+# The keys that the driver adds to a connector. See `records`.
+TAG, HAS_LEFT = "weir_tag", "weir_has_left"
 
 OPTIONS = [
     cfg.ListOpt("weir_api", default=[], help="The servers of Weir's HTTP API, each as HOST or HOST:PORT."),
@@ -59,17 +63,39 @@ def _is_multiattach(type_id: str) -> bool:
     return bool(volume_utils.is_multiattach_spec(volume_types.get_volume_type_extra_specs(type_id)))
 
 
-def _records(rows: Iterable[Any]) -> list[Record]:
-    return [
-        Record(it.id, it.instance_uuid or it.id, _host_of(it.connector), it.attach_status == "reserved") for it in rows
-    ]
+def _record(row: Any) -> Record:
+    guest, has_left = row.instance_uuid or row.id, bool((row.connector or {}).get(HAS_LEFT))
+    return Record(row.id, guest, _host_of(row.connector), row.attach_status == "reserved", has_left)
+
+
+def _present_rows(volume: Any) -> Any:
+    """One of Cinder's objects has the records of the time when it was sent to this service."""
+    if isinstance(volume, objects.Volume):
+        return objects.VolumeAttachmentList.get_all_by_volume_id(volume.obj_context, volume.id)
+    return volume.volume_attachment
 
 
 def _present_records(volume: Any) -> list[Record]:
-    """One of Cinder's objects has the records of the time when it was sent to this service."""
-    if isinstance(volume, objects.Volume):
-        return _records(objects.VolumeAttachmentList.get_all_by_volume_id(volume.obj_context, volume.id))
-    return _records(volume.volume_attachment)
+    return [_record(it) for it in _present_rows(volume)]
+
+
+@contextmanager
+def _leaving(volume: Any, connector: Json) -> Iterator[bool]:
+    """Notes that the connector's guest has left, unless the detach fails. Yields whether it has found the record."""
+    rows = _present_rows(volume) if isinstance(volume, objects.Volume) and TAG in connector else []
+    own = [it for it in rows if (it.connector or {}).get(TAG) == connector[TAG]]
+
+    def note(has_left: bool) -> None:
+        for row in own:
+            row.connector = {**row.connector, HAS_LEFT: has_left}
+            row.save()
+
+    note(True)
+    try:
+        yield bool(own)
+    except Exception:
+        note(False)
+        raise
 
 
 @interface.volumedriver
@@ -211,6 +237,7 @@ class WeirDriver(driver.VolumeDriver):
     def initialize_connection(self, volume: Any, connector: Json, **_: Any) -> Json:
         self.validate_connector(connector)
         host, records = connector["host"], partial(_present_records, volume)
+        connector.update({TAG: str(uuid.uuid4()), HAS_LEFT: False})
         self._leftovers.forget(volume.name, host)
         try:
             return {"driver_volume_type": "nvmeof", "data": self._attachments.attach(volume.name, host, records)}
@@ -221,14 +248,19 @@ class WeirDriver(driver.VolumeDriver):
     @_translated()
     def terminate_connection(self, volume: Any, connector: Json | None, **_: Any) -> bool:
         """Returns whether another guest on that host may still use the connection. No connector means all hosts."""
-        sent, records = _records(volume.volume_attachment), partial(_present_records, volume)
+        sent, records = [_record(it) for it in volume.volume_attachment], partial(_present_records, volume)
         if not connector:
             self._attachments.detach_all(volume.name, sent, records)
             return False
         self.validate_connector(connector)
         host = connector["host"]
-        if self._attachments.detach(volume.name, host, lambda: another_may_need(host, sent, records())):
-            return False
+        with _leaving(volume, connector) as is_noted:
+
+            def is_needed() -> bool:
+                return one_who_stays_may_need(host, records()) if is_noted else another_may_need(host, sent, records())
+
+            if self._attachments.detach(volume.name, host, is_needed):
+                return False
         self._leftovers.watch_after_detach(volume.name, host, sent, records)
         return True
 
