@@ -11,7 +11,11 @@ To ask the gateways first and disconnect afterwards was rejected, since one may 
 
 **Cost.** A snapshot that is being taken is cancelled when the deletion begins. The volume takes no change for 3 s after a deletion has been given up.
 
-**What is left.** A new leader does not know what the last one had begun, and takes a change that comes before the deletion's repeat. To know, it would need a new field in the record. A rename that the directory has recorded is carried out too.
+**A third fix.** A new leader did not know what the last one had begun, and took a change that came before the deletion's repeat. The step that orders the disconnection now records that the volume is to get the tenant which it has.
+No command records that, so it needs no new format, and an earlier release takes it for a change that changes nothing. A new leader refuses changes to such a volume for its first 5 s.
+A rename that the directory has recorded now waits in the cell, and is given up once the volume has gone. A guarded one is refused as `busy`.
 
-**Tests.** `writers::fences::nothing_calls_off_a_forced_deletion_that_has_begun_to_disconnect_the_guest`, in the simulator.
-`a_forced_deletion_that_is_refused_after_a_failover_has_disconnected_nobody` shows what is left, and is expected to fail.
+**What no fix can do.** A deletion that its caller gives up, or that a silent gateway holds up for good, has disconnected the other clients, and says that something may have changed. They may connect again.
+To finish it all the same would let a request land that has been given up. To disconnect nobody until all have agreed cannot work, since a gateway may fall silent just after it has.
+
+**Tests.** In the simulator, `nothing_calls_off_a_forced_deletion_that_has_begun_to_disconnect_the_guest`, `a_forced_deletion_is_refused_after_a_failover_only_if_it_has_been_given_up`, and `a_rename_through_the_directory_does_not_call_off_a_forced_deletion_that_has_begun`.

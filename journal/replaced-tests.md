@@ -645,3 +645,8 @@ It now holds up the driver's own first try on its own connection, for half as lo
 
 `test_a_host_is_fenced_before_the_second_of_two_detaches_at_once_returns` gave both detaches a new connector. Cinder gives each the one that it has saved, and so does the test now.
 It also keeps the host connected, sends the second detach to another service, and checks that a repeat of the first ends nothing.
+
+## A forced deletion and a failover
+
+Two tests attached a volume just after a failover, so that its forced deletion was refused. That attach is now refused itself.
+`a_forced_deletion_is_refused_after_a_failover_only_if_it_has_been_given_up` checks this, and that the deletion succeeds. It keeps the checks of the refusal for a deletion that has not been repeated for 6 s.

@@ -88,7 +88,10 @@ impl Volumes {
         let begun =
             self.iter().filter_map(|(id, volume)| Some((id, volume.record.next_tenant.get()?.clone())));
         for (id, next) in Vec::from_iter(begun) {
-            self.evict_for_tenant(cx, sessions, id, next);
+            match self[id].record.has_begun_deletion() {
+                true => self.inherit_begun_deletion(id),
+                false => self.evict_for_tenant(cx, sessions, id, next),
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 mod adoption;
 mod attachments;
 mod backups;
+mod begun_deletions;
 mod canvass;
 mod claims;
 mod claims_ahead;

@@ -1,8 +1,8 @@
 //! Rids volumes and snapshots of all their clients before they are deleted by force.
 //!
 //! Recorders keep a gateway's lease going without any controller, so one that had missed the deletion would serve on. The
-//! clients go first, since a volume that is no longer listed counts as deleted. So nothing here needs to be durable: the next
-//! leader finds the volumes as they were, and begins again when the call is repeated.
+//! clients go first, since a volume that is no longer listed counts as deleted. The next leader
+//! [keeps the volumes as they were](super::begun_deletions), and begins again when the call is repeated.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -40,6 +40,7 @@ impl Volumes {
         if volumes.is_empty() {
             return;
         }
+        volumes.iter().for_each(|&id| self.record_begun_deletion(cx, id));
         let poll = PollId(self.issue_fencing_token(cx).0);
         // A gateway turns away every client of a deleted volume. The revision stays, so a later lookup overrides this.
         let as_deleted = |&id: &VolumeId| VolumeInfo { is_deleted: true, ..self[id].record.info.clone() };
@@ -61,6 +62,7 @@ impl Volumes {
     /// Call this when the volume has been deleted, since it may be brought back at once.
     pub(super) fn forget_vacating(&mut self, id: VolumeId) {
         self.vacatings.iter_mut().for_each(|it| _ = it.volumes.remove(&id));
+        self.begun_deletions.inherited.remove(&id);
     }
 
     /// Lets the volumes be opened again, and returns whether clients of theirs may have been disconnected.
@@ -81,7 +83,8 @@ impl Volumes {
     /// Fails while the volume's clients are being disconnected for its deletion. A change could call that off, and they would
     /// have been disconnected for nothing.
     pub fn check_is_not_vacated(&self, id: VolumeId) -> Result<(), AdminError> {
-        if self.is_being_vacated(id) { Err(self.being_deleted(id)) } else { Ok(()) }
+        let is_inherited = self.begun_deletions.inherited.contains(&id) && self.get(id).is_some();
+        if is_inherited || self.is_being_vacated(id) { Err(self.being_deleted(id)) } else { Ok(()) }
     }
 
     /// Also fails if the volume has been deleted, or must stay unused until the directory has decided on that.

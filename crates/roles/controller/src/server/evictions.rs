@@ -101,6 +101,7 @@ pub async fn once_vacated(
     }
     if let Ok(Some(ids)) = awaited {
         hold_for_fences(leader, &ids).await;
+        turn.check()?;
         awaited = vacate();
     }
     let outcome = match awaited {
@@ -127,6 +128,7 @@ pub async fn change_volumes(
         }
     }
     prepare_to_undelete(&leader, &call.undelete).await;
+    hold_while(&leader, |state| call.rename.iter().any(|it| state.must_wait_to_rename(it))).await;
     leader.confirmed(leader.decide(|state| state.change_and_purge(call, &purge))).await
 }
 

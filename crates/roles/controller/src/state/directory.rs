@@ -170,7 +170,12 @@ impl ControllerState {
         for call in create {
             created = created.and(self.create_volumes(call));
         }
-        rename.iter().try_for_each(|call| self.rename_volume(call))?;
+        for call in rename {
+            // Otherwise the directory will find the old name gone, or ask again.
+            if !self.must_wait_to_rename(&call) {
+                self.rename_volume(&call)?;
+            }
+        }
         let mut missing = Vec::new();
         for call in undelete {
             match self.volumes.is_kept_as_deleted(call.volume) {
@@ -191,6 +196,11 @@ impl ControllerState {
             created?;
         }
         Ok(Declined { missing, spared })
+    }
+
+    /// A rename would call off a forced deletion that has disconnected the volume's clients.
+    pub fn must_wait_to_rename(&self, call: &RenameVolume) -> bool {
+        self.volumes.find(&call.from).is_ok_and(|id| self.volumes.check_is_not_vacated(id).is_err())
     }
 
     /// Purges those of the named volumes that the call deletes.

@@ -470,3 +470,27 @@ fn a_size_that_needs_the_upgrade_is_refused_without_taking_its_name() {
     };
     assert_eq!([MIB + 512, MIB].map(create), [Err(ErrorCode::NeedsUpgrade), Ok(())]);
 }
+
+#[test]
+fn a_rename_through_the_directory_does_not_call_off_a_forced_deletion_that_has_begun() {
+    let desk = Desk::new(2);
+    let Desk { cluster, client } = &desk;
+    for is_guarded in [false, true] {
+        let volume = desk.new_volume();
+        // The snapshot gives it an owner, for which the deletion must wait.
+        desk.settle(Command::Snapshot, &volume).unwrap();
+        let seen = cluster.wait("a look", client.volume(&volume)).unwrap();
+        let mut renamed = volume.clone();
+        renamed.revisions.settings = is_guarded.then_some(seen.settings_revision);
+        let gateways = || (0..cluster.shape.gateways).map(|nth| cluster.process(Machine::Gateway(nth)));
+        gateways().for_each(|it| it.pause());
+        let mut deletion = pin!(Command::Purge.give(client, &volume));
+        assert!(cluster.world.try_block_on(SECOND / 5, &mut deletion).is_none());
+        let mut both = pin!(join(deletion, Command::Rename.give(client, &renamed)));
+        let early = cluster.world.try_block_on(SECOND / 2, &mut both);
+        gateways().for_each(|it| it.resume());
+        let (deletion, rename) = early.unwrap_or_else(|| cluster.wait("both commands", both));
+        assert!(deletion.is_ok() && rename.is_err(), "{deletion:?} {rename:?}");
+        assert!(desk.result(&volume).is_empty());
+    }
+}

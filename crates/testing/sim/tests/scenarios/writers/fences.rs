@@ -389,35 +389,35 @@ fn nothing_calls_off_a_forced_deletion_that_has_begun_to_disconnect_the_guest() 
     }
 }
 
-/// A new leader does not know that the deletion has begun. Returns whether the guest's first connection still writes.
-fn refuse_a_forced_deletion_after_a_failover() -> bool {
-    let (cluster, volume, uris) = attached(0, false);
-    let paths = [0, 1].map(|gateway| connect(&cluster, gateway, &uris));
-    let mut call = RemoveVolumes::from(deletion(true));
-    call.revisions.attachments = Some(cluster.report_on(&volume).attachments.revision);
-    cluster.process(Gateway(1)).pause();
-    let controllers = weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
-    let mut outcome = pin!(controllers.order(&call));
-    assert!(cluster.world.try_block_on(SECOND / 10, &mut outcome).is_none());
-    cluster.restart(Controller(0));
-    cluster.process(Gateway(1)).resume();
-    attach(&cluster, &volume, &[2], AttachMode::Migrate);
-    assert!(cluster.wait("the refusal", outcome).unwrap_err().class.may_have_changed());
-    let is_kept = can_write(&cluster, &paths[0]);
-    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
-    assert!(!cluster.ask(&call).unwrap_err().class.may_have_changed());
-    is_kept
-}
-
 #[test]
-fn a_forced_deletion_that_is_refused_after_a_failover_says_so_and_lets_the_guest_back_at_once() {
-    refuse_a_forced_deletion_after_a_failover();
-}
-
-#[test]
-#[should_panic(expected = "the guest has been disconnected")]
-fn a_forced_deletion_that_is_refused_after_a_failover_has_disconnected_nobody() {
-    assert!(refuse_a_forced_deletion_after_a_failover(), "the guest has been disconnected");
+fn a_forced_deletion_is_refused_after_a_failover_only_if_it_has_been_given_up() {
+    for is_given_up in [false, true] {
+        let (cluster, volume, uris) = attached(0, false);
+        let _paths = [0, 1].map(|gateway| connect(&cluster, gateway, &uris));
+        let (mut call, report) = (RemoveVolumes::from(deletion(true)), cluster.report_on(&volume));
+        let revision = report.attachments.revision;
+        call.revisions.attachments = Some(revision);
+        cluster.process(Gateway(1)).pause();
+        let controllers =
+            weir_wire::Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
+        let mut outcome = pin!(controllers.order(&call));
+        assert!(cluster.world.try_block_on(SECOND / 10, &mut outcome).is_none());
+        cluster.restart(Controller(0));
+        cluster.process(Gateway(1)).resume();
+        if !is_given_up {
+            let change = AttachmentChange::AbortMigration;
+            let other = cluster.ask(&ChangeAttachments { volume: report.info.id, revision, change });
+            assert_eq!(other.map_err(|why| why.code), Err(ErrorCode::Busy));
+            assert_eq!(cluster.wait("the deletion", outcome), Ok(()));
+            continue;
+        }
+        cluster.report_on(&volume);
+        cluster.world.run_for(6 * SECOND);
+        attach(&cluster, &volume, &[2], AttachMode::Migrate);
+        assert!(cluster.wait("the refusal", outcome).unwrap_err().class.may_have_changed());
+        assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+        assert!(!cluster.ask(&call).unwrap_err().class.may_have_changed());
+    }
 }
 
 #[test]
