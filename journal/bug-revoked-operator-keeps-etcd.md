@@ -14,3 +14,9 @@
 
 **After an upgrade.** An independent test of the operator's tools at 1809a7e9 followed the guide, which restarted no member, and the old keepers left the connections open. The guide and the changelog now have that step, and
 `weir upgrade status` says that it does not cover the members. It cannot tell which have been restarted, since a keeper's key may call neither the store nor a controller.
+
+## A revoked member
+
+Controllers did not check etcd's certificates against the list, since the client's library has no place for one. Whoever had a member's leaked key and its address could pass for the store.
+The library's endpoint is now given a verifier that asks the list, and a new list makes new connections, as a renewal does. That names two crates as dependencies which were built already.
+The test is `a_controller_stops_using_a_member_of_etcd_that_has_been_revoked`.

@@ -39,6 +39,14 @@ pub trait Tls {
 
     /// Returns the credentials, for libraries and threads that make connections of their own. A renewal replaces them.
     fn credentials(&self) -> Arc<Credentials>;
+
+    /// Returns the revocations that are in force, for the same libraries. A new list replaces them.
+    fn revoked(&self) -> Arc<dyn Revoked>;
+}
+
+pub trait Revoked: Send + Sync {
+    /// The certificate is in DER format.
+    fn names(&self, certificate: &[u8]) -> bool;
 }
 
 /// A process's certificates and key, in PEM format.

@@ -13,7 +13,7 @@ use rustls::server::UnbufferedServerConnection;
 use weir_core::{Expiry, Identity, Role};
 use weir_host::Host;
 use weir_host::net::Stream;
-use weir_host::tls::{Credentials, Tls, host_name};
+use weir_host::tls::{Credentials, Revoked, Tls, host_name};
 
 use crate::credentials::{CredentialsError, HandshakeConfigs, Parsed};
 use crate::doorway::Doorway;
@@ -215,5 +215,9 @@ impl Tls for Endpoint {
 
     fn credentials(&self) -> Arc<Credentials> {
         self.trust().own.credentials.clone()
+    }
+
+    fn revoked(&self) -> Arc<dyn Revoked> {
+        self.trust().configs.revocations.clone()
     }
 }

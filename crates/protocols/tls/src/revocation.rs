@@ -12,6 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use webpki::{EndEntityCert, OwnedCertRevocationList};
 use weir_core::Identity;
+use weir_host::tls::Revoked;
 
 use crate::certificate;
 use crate::credentials::CredentialsError;
@@ -77,6 +78,12 @@ impl Revocations {
     /// Whether a certificate has been revoked. This is quick enough to ask about every open connection at once.
     pub(crate) fn include(&self, certificate: &CertificateDer<'_>) -> bool {
         EndEntityCert::try_from(certificate).is_ok_and(|parsed| self.serials.contains(parsed.serial()))
+    }
+}
+
+impl Revoked for Revocations {
+    fn names(&self, certificate: &[u8]) -> bool {
+        self.include(&certificate.into())
     }
 }
 

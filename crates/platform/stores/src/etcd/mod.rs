@@ -4,26 +4,23 @@
 //! member, and the first answer counts. It is not given up, since on slow disks every member is late, and giving up would
 //! only add to their work. gRPC's own balancing would keep sending a share of the requests to a member that is frozen.
 
+mod clients;
 mod health;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use etcd_client::{
-    Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, GetOptions, Identity, KvClient,
-    TlsOptions, Txn, TxnOp,
-};
+use etcd_client::{Client, Compare, CompareOp, DeleteOptions, GetOptions, KvClient, Txn, TxnOp};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use weir_core::Role;
-use weir_host::tls::{Credentials, host_name};
 use weir_host::{Host, Outage};
 use weir_metastore::store::{Reply, Store, StoreError, Transaction};
+
+use self::clients::{Trust, clients_of};
 
 /// The flags that Weir needs on each etcd member. `docs/design/metadata-store.md` gives the reasons.
 pub const ETCD_FLAGS: &[&str] = &[
@@ -69,8 +66,8 @@ pub struct EtcdStore {
     endpoints: Vec<String>,
     /// There is one for each endpoint.
     clients: RefCell<Vec<Client>>,
-    /// The credentials that the clients were made with.
-    credentials: RefCell<Option<Arc<Credentials>>>,
+    /// What the clients were made with.
+    trust: RefCell<Option<Trust>>,
     preferred: Cell<usize>,
     /// This is about the longest that recent answers took.
     usual_time: Cell<Duration>,
@@ -79,31 +76,6 @@ pub struct EtcdStore {
     reads: Outage,
     writes: Outage,
     known: RefCell<health::Known>,
-}
-
-/// Returns a client for each member. None connects until it is used.
-async fn clients_of(
-    endpoints: &[String],
-    credentials: Option<&Credentials>,
-) -> Result<Vec<Client>, BadEndpoints> {
-    let mut options = ConnectOptions::new()
-        .with_connect_timeout(CONNECT_TIMEOUT)
-        .with_keep_alive(KEEP_ALIVE, KEEP_ALIVE_TIMEOUT)
-        .with_keep_alive_while_idle(false);
-    if let Some(credentials) = credentials {
-        let tls = TlsOptions::new()
-            .ca_certificate(Certificate::from_pem(&credentials.authorities))
-            .identity(Identity::from_pem(&credentials.certificate, &credentials.key))
-            .domain_name(host_name(Role::Etcd));
-        options = options.with_tls(tls);
-    }
-    let mut clients = Vec::new();
-    for endpoint in endpoints {
-        let client = Client::connect([endpoint], Some(options.clone())).await;
-        let client = client.map_err(|error| BadEndpoints::Invalid(endpoint.clone(), error.into()))?;
-        clients.push(client);
-    }
-    Ok(clients)
 }
 
 /// Returns the first cause of an error, without gRPC's wrappings.
@@ -117,10 +89,10 @@ impl EtcdStore {
     /// Creates a client, and succeeds whether or not etcd is up. An endpoint is `HOST:PORT` or a URL. Each cell needs a
     /// `prefix` of its own, such as `weir/cell0`, that is not inside another's.
     ///
-    /// A host with credentials uses TLS, and accepts only members whose certificates are etcd's.
+    /// A host with credentials uses TLS, and accepts only members whose certificates are etcd's, and have not been revoked.
     pub async fn connect(host: &Host, endpoints: &[String], prefix: &str) -> Result<Self, BadEndpoints> {
-        let credentials = host.tls().map(|tls| tls.credentials());
-        let clients = clients_of(endpoints, credentials.as_deref()).await?;
+        let trust = Trust::of(host);
+        let clients = clients_of(endpoints, trust.as_ref()).await?;
         if clients.is_empty() {
             return Err(BadEndpoints::None);
         }
@@ -129,7 +101,7 @@ impl EtcdStore {
             prefix: format!("{}/", prefix.trim_end_matches('/')),
             endpoints: endpoints.into(),
             clients: clients.into(),
-            credentials: credentials.into(),
+            trust: trust.into(),
             preferred: Cell::new(0),
             usual_time: Cell::default(),
             history_bytes: Cell::new(0),
@@ -139,13 +111,13 @@ impl EtcdStore {
         })
     }
 
-    /// Makes new clients if the host's credentials have been renewed. Requests that are under way keep the old ones.
+    /// Makes new clients if the host's credentials have been renewed, or it has a new revocation list. Requests that are under way keep the old ones.
     async fn follow_renewal(&self) -> Result<(), StoreError> {
-        let current = self.host.tls().map(|tls| tls.credentials());
-        if current != *self.credentials.borrow() {
-            let clients = clients_of(&self.endpoints, current.as_deref()).await;
+        let current = Trust::of(&self.host);
+        if current != *self.trust.borrow() {
+            let clients = clients_of(&self.endpoints, current.as_ref()).await;
             self.clients.replace(clients.map_err(|error| StoreError(error.to_string()))?);
-            self.credentials.replace(current);
+            self.trust.replace(current);
         }
         Ok(())
     }

@@ -87,6 +87,16 @@ fn a_revoked_operator_is_refused_by_controllers_and_by_etcd() {
 }
 
 #[test]
+fn a_controller_stops_using_a_member_of_etcd_that_has_been_revoked() {
+    let cluster = secured("metadata = \"etcd\"");
+    for member in ["e0", "e1", "e2"].into_iter().filter(|it| cluster.path("cluster/tls").join(it).exists()) {
+        succeed(&mut revoke(&cluster, &format!("etcd {member} --yes")));
+    }
+    hand_list_to(&cluster, "c0");
+    await_log(&cluster, "c0", "invalid peer certificate: Revoked");
+}
+
+#[test]
 fn a_revoked_node_is_lost_though_it_runs_on_and_its_data_is_rebuilt() {
     let cluster = secured("rebuild_after = \"1s\"");
     cluster.store("resting", 16, "--copies 2");
