@@ -14,6 +14,7 @@ use weir_sim::{Cluster, Machine, Shape};
 use weir_wire::admin::{AttachMode, DeleteVolumes, DescribeVolume};
 use weir_wire::rpc::Link;
 use weir_wire::tenants::CapsChange;
+use weir_wire::turns::{Preface, Stamp};
 use weir_wire::writers::MadeFor;
 use weir_wire::{AdminError, ErrorCode};
 
@@ -382,23 +383,24 @@ fn no_command_that_has_been_given_up_lands_after_later_ones() {
 }
 
 #[test]
-fn a_command_that_has_been_given_up_does_not_land_much_later_even_if_no_other_comes() {
-    let desk = Desk::new(1);
-    let (world, far) = (&desk.cluster.world, desk.cluster.world.start("far"));
-    for nth in 0.. {
-        let (volume, own) =
-            (desk.new_volume(), Client::at(&far.host(), &desk.cluster.shape.front_addresses()));
-        let mut command = Box::pin(Command::Purge.give(&own, &volume));
-        if !desk.interrupt(nth, &mut command) {
-            break;
+fn a_change_that_arrives_much_later_or_in_another_term_does_not_land_even_if_no_other_has_come() {
+    for (delay, fails_over) in [(6 * SECOND, false), (SECOND, true), (SECOND, false)] {
+        let cluster = Cluster::new(0, Shape::roomy(4));
+        cluster.create_volume("disk", 64, copies(3), false);
+        let call = DeleteVolumes { names: vec!["disk".into()], force: true, seen: Default::default() };
+        let send = |stamp| {
+            let link = Link::new(&cluster.world.host(), &Machine::Controller(0).address());
+            let answer = cluster.wait("an answer", link.call_with(&call, Preface::Change(stamp).payload()));
+            Stamp::given_with(&answer.unwrap().1)
+        };
+        let stamp = send(None).expect("the first try has been carried out");
+        if fails_over {
+            cluster.restart(Machine::Controller(0));
         }
-        world.partition_one_way("far", "c0");
-        world.try_block_on(MILLISECOND, command);
-        world.run_for(6 * SECOND);
-        let before = desk.result(&volume);
-        world.heal();
-        world.run_for(10 * SECOND);
-        assert_eq!(desk.take_result(&volume), before, "at wait {nth}");
+        cluster.world.run_for(delay);
+        assert_eq!(cluster.volumes().len(), 1);
+        send(Some(stamp));
+        assert_eq!(cluster.volumes().is_empty(), delay == SECOND && !fails_over);
     }
 }
 
