@@ -279,6 +279,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-unscrubbed-tables](bug-unscrubbed-tables.md) (P27): a bad sector in a spindle's table outlived every scrub
 - [bug-dead-cell-holds-room](bug-dead-cell-holds-room.md) (P52): what waited at a gateway for one cell held up the others
 - [bug-no-room-for-a-checkpoint](bug-no-room-for-a-checkpoint.md) (P20): a full cell had no room left for a checkpoint, and admitted new blocks against room that never came back
+- [bug-false-warning-of-a-loss](bug-false-warning-of-a-loss.md): a half-full cell of stripes was warned that a loss could stop its writes
 - [bug-fast-fill-is-refused](bug-fast-fill-is-refused.md): new blocks did not wait for the encoder
 - [bug-drains-that-never-end](bug-drains-that-never-end.md): one waited for disks that had been given up, and one for a copy of the metadata
 - [bug-busy-flattening-stands-still](bug-busy-flattening-stands-still.md): cleaning always went first

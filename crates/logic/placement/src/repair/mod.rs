@@ -3,6 +3,7 @@
 mod assign;
 mod drain;
 mod fit;
+mod spread;
 mod time;
 
 use weir_core::NodeId;

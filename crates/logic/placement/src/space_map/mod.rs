@@ -373,6 +373,15 @@ impl SpaceMap {
         self.by_width.iter().map(|(&width, it)| (width, it.total.piece_bytes))
     }
 
+    /// Returns the same for each set of domains, unless those are more than `most`.
+    pub(crate) fn piece_bytes_by_domains(&self, most: usize) -> Option<Vec<(&DomainSet, u64)>> {
+        self.by_width.values().try_fold(Vec::new(), |mut all, of_width| {
+            let sets = of_width.by_domains.as_ref().filter(|sets| all.len() + sets.len() <= most)?;
+            all.extend(sets.iter().map(|(domains, group)| (domains, group.piece_bytes)));
+            Some(all)
+        })
+    }
+
     /// Returns the room that extents of fewer than `width` pieces take on a node.
     pub(crate) fn held_below(&self, width: usize, unit: Unit, node: NodeId) -> u64 {
         self.narrower_than(width).map(|(_, it)| unit.of(it.on(node).extents, it.on(node).piece_bytes)).sum()

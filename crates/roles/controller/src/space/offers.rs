@@ -35,6 +35,14 @@ impl SpaceAccounts {
         writable(copies).min(writable(copies + 1) / 2 * if are_in_step { 3 } else { 1 })
     }
 
+    /// Whether new data would have room once the domain of these members had been rebuilt. The free bytes without them
+    /// assume the worst target for every piece, and so are gone when a small cell of stripes is half full.
+    pub fn has_room_after_rebuilding(&self, lost: &[NodeId], copies: u8) -> bool {
+        let (scheme, floor_bytes) = (Scheme::Copies(copies), self.level(copies).new_data_floor_bytes());
+        !self.map.is_short_of_entries(scheme)
+            && self.map.after_spreading(lost).is_some_and(|after| after.free_bytes(scheme) > floor_bytes)
+    }
+
     /// An estimate of the new user data that will fit, if it and all that is stored already is striped as it goes cold.
     /// It is for the most compact stripe that a volume with these copies has, or else for the usual one.
     pub fn writable_once_striped_bytes(&self, backlog: Backlog, volumes: &Volumes, copies: u8) -> u64 {

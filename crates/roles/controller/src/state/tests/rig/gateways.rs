@@ -136,6 +136,10 @@ impl Rig {
     /// Opens an extent, and fills its pieces on the nodes that are alive.
     pub fn open(&mut self, owned: Owned, purpose: Purpose) -> Option<(Extent, Grade)> {
         let call = self.open_call(owned, purpose);
+        self.open_as(call)
+    }
+
+    pub fn open_as(&mut self, call: Open) -> Option<(Extent, Grade)> {
         let opened = self.cell.open(call).unwrap();
         self.flush();
         let Opened::Extent { extent, grade, .. } = opened else { return None };
