@@ -30,6 +30,7 @@ enum Command {
     Drain,
     Snapshot,
     RollBack,
+    Flatten,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -80,6 +81,9 @@ pub fn run_with_promised_room(seed: u64) -> RoomTally {
     let mut commands = vec![Grow, ChangePolicy, DeleteOrUndelete, Drain, Snapshot, RollBack];
     commands.retain(|_| rng.random_bool(0.6));
     commands.push(Reserve);
+    if seed % 64 >= 32 {
+        commands.extend([Snapshot, Flatten, Flatten]);
+    }
     let cluster = &Cluster::new(rng.random(), shape);
     tracing::info!(?cluster.shape, ?commands);
     let (operator, copies) = (cluster.operator(), rng.one_of([2, 3]));
@@ -208,6 +212,7 @@ impl Scene<'_> {
                 deleted.expect("a deletion needs no room");
             }
             Command::Snapshot => {
+                cluster.wait_until("the flattening to end", || !cluster.report_on(volume).info.is_flattening);
                 tenant.snapshot.take().inspect(|snapshot| cluster.delete_snapshot(snapshot));
                 let taking =
                     cluster.begin_snapshot(std::slice::from_ref(volume), &self.operator.new_name("s"));
@@ -218,6 +223,7 @@ impl Scene<'_> {
                 cluster.roll_back_to(tenant.snapshot.as_ref()?);
                 tenant.own_blocks = 0;
             }
+            Command::Flatten => _ = self.order(async |it| it.flatten_volume(named, None).await)?,
         }
         Some(())
     }
@@ -249,8 +255,8 @@ impl Scene<'_> {
     fn check_jobs_end(&self) {
         let cluster = self.cluster;
         self.draining.inspect(|&node| cluster.wait_until_empty(node));
-        cluster.wait_until("the conversions to end", || {
-            cluster.volumes().iter().all(|it| it.converting_bytes == 0)
+        cluster.wait_until("the conversions and flattenings to end", || {
+            cluster.volumes().iter().all(|it| it.converting_bytes == 0 && !it.info.is_flattening)
         });
     }
 }
