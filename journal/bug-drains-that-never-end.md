@@ -15,6 +15,26 @@ The test is `a_drain_does_not_wait_for_disks_that_a_rejoin_has_given_up`.
 because the other pieces of their former stripes had been deleted at once. Such pieces are now only marked, and a former layout is dropped when a drain really waits for it.
 The marks are not saved, which errs towards keeping: a drain after a failover waits until the command is repeated. The test is `a_spindle_that_was_given_up_and_is_taken_back_brings_its_lost_block_back`.
 
+## Old pieces are moved
+
+**Found.** An independent test of the clients at c910624c restarted the controller after `disk remove --lose-data`. The drain waited again, and that command cannot be repeated.
+A drain also waited for any node that was simply absent, which had been stated as a limit since seed 81040320.
+
+**Cause.** Nothing could move a piece of a former stripe, so a drain had to choose between waiting and giving up lost blocks.
+
+**Fix.** The marks are gone. Such a piece is copied as if it were an extent of one copy, with an ordinary job and its check, so nodes need no change.
+A damaged piece fails that job. The stripe's other pieces are then copied, which proves them sound, and it is dropped: they give every slot together with any piece that returns.
+What is known of damage is only in the leader's memory, and a new leader finds it out again.
+
+**An option not taken.** A salvage could copy the damaged piece with marks. But parity treats a mark like any slot, so a later salvage could decode a row from it, and return wrong bytes.
+
+**Cost.** Draining a damaged piece copies up to the size of its extent.
+
+**Left.** If two pieces of one former stripe are damaged, each is needed for the other's slots, and their drains wait, now also after `--lose-data` on the absent disk. No job can write a slot that fails its checksum,
+and no record or call can say which slots of a piece to leave out. So moving those needs a new format. Overwriting the blocks or forgetting either node ends the wait.
+
+**Tests.** `a_drain_moves_the_old_pieces_of_a_stripe_whose_lost_slot_then_still_comes_back`, and the one after it.
+
 ## The last spindle of a recorder
 
 An independent test of the nodes' disks at 4c34823a found this. With dead flash, the copy of the metadata had moved to the only spindle. It had nowhere else to go, and counted as 4 MiB that the drain waited for.

@@ -650,3 +650,4 @@ It also keeps the host connected, sends the second detach to another service, an
 
 Two tests attached a volume just after a failover, so that its forced deletion was refused. That attach is now refused itself.
 `a_forced_deletion_is_refused_after_a_failover_only_if_it_has_been_given_up` checks this, and that the deletion succeeds. It keeps the checks of the refusal for a deletion that has not been repeated for 6 s.
+| a lost slot of a stripe comes back although another of its nodes is being drained | `a_drain_moves_the_old_pieces_of_a_stripe_whose_lost_slot_then_still_comes_back`, `a_drain_waits_for_a_damaged_old_piece_that_another_s_lost_slot_needs` | It asserted the wait. The first destroys the drained node before the block must return, and the second has the old assertions |

@@ -26,7 +26,7 @@ use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
 use super::salvage::Salvages;
 use crate::context::{Context, NodeCommand};
-use crate::extents::{Extents, is_open, original_slots, slots};
+use crate::extents::{is_open, original_slots, slots};
 use crate::membership::Membership;
 use crate::ownership::Sessions;
 use crate::space::SpaceAccounts;
@@ -51,11 +51,14 @@ pub enum Kind {
     Convert,
     /// This adds protections that an extent lacks. A gateway does it, and the node of the first new piece counts as its worker.
     Refit,
+    /// This [copies a piece of a former layout](super::former_moves), and leaves the present one as it is.
+    MoveFormer,
 }
 
 impl Kind {
-    /// These replace all of an extent's pieces, and need room for the new ones beside the old.
-    pub const REWRITES: [Kind; 4] = [Kind::Encode, Kind::Squeeze, Kind::Convert, Kind::Refit];
+    /// These replace all the pieces that they read, and need room for the new ones beside the old.
+    pub const REWRITES: [Kind; 5] =
+        [Kind::Encode, Kind::Squeeze, Kind::Convert, Kind::Refit, Kind::MoveFormer];
 
     pub fn is_rewrite(self) -> bool {
         Self::REWRITES.contains(&self)
@@ -72,6 +75,8 @@ pub struct Job {
     /// The layout to switch to, and the pieces of it that are being built.
     pub layout: Layout,
     pub new_pieces: Vec<Piece>,
+    /// The piece of a former layout that it copies instead.
+    pub former_piece: Option<Piece>,
     pub piece_bytes: u64,
     /// The length of the extent in the new layout.
     pub slots: u32,
@@ -313,16 +318,16 @@ impl Jobs {
         &mut self,
         cx: &mut Context,
         nodes: &Membership,
-        extents: &Extents,
+        extent: &Extent,
         space: &mut SpaceAccounts,
         new: NewJob,
     ) {
         let NewJob { kind, extent: id, layout, worker, selection, charge, open_slots, is_disputed } = new;
-        let extent = &extents[&id];
         let mut source =
             Source { slots: open_slots.unwrap_or(slots(extent)), ..self.source(cx.now, nodes, extent) };
         let is_new = |piece: &Piece| !extent.layout.pieces().contains(piece);
-        let may_salvage = selection.is_none() && layout.pieces().iter().all(is_new);
+        let may_salvage =
+            kind != Kind::MoveFormer && selection.is_none() && layout.pieces().iter().all(is_new);
         let (salvage, losses) =
             self.salvages.plan(nodes, (id, extent), &source).filter(|_| may_salvage).unzip();
         let (mut targets, mut new_pieces) = (Vec::new(), Vec::new());
@@ -387,6 +392,7 @@ impl Jobs {
             worker,
             layout,
             new_pieces,
+            former_piece: (kind == Kind::MoveFormer).then(|| extent.layout.pieces()[0]),
             piece_bytes,
             slots,
             bitmap_signature,
@@ -416,6 +422,7 @@ impl Jobs {
             key: key.map(Added::always).unwrap_or_default(),
             worker: layout.pieces()[0].node,
             new_pieces: layout.pieces().to_vec(),
+            former_piece: None,
             piece_bytes: slot::piece_bytes(layout.scheme().piece_slots(new_slots)),
             layout,
             slots: new_slots,

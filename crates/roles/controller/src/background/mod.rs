@@ -9,6 +9,7 @@ mod conversion;
 mod emergency_rebalance;
 mod encoding;
 mod examinations;
+mod former_moves;
 mod fragility;
 mod hot_extents;
 mod jobs;
@@ -72,6 +73,6 @@ pub struct Resources<'a> {
 
 impl Resources<'_> {
     fn start_job(&mut self, job: jobs::NewJob) {
-        self.jobs.start_job(self.cx, self.nodes, self.extents, self.space, job);
+        self.jobs.start_job(self.cx, self.nodes, &self.extents[&job.extent], self.space, job);
     }
 }

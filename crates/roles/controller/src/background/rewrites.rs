@@ -113,7 +113,9 @@ impl Rewrites {
                 self.refits.note_failure(cx.now);
                 self.consider_for_encoding(cx, volumes, versions, extents, job.extent, cx.now);
             }
-            Kind::Repair | Kind::Move => unreachable!("a repair is not a rewrite"),
+            Kind::Repair | Kind::Move | Kind::MoveFormer => {
+                unreachable!("no queue of rewrites has such a job")
+            }
         }
     }
 

@@ -15,6 +15,7 @@ use weir_wire::lost_slots::{Former, Losses, LostSlots, Remnant, Salvage};
 use weir_wire::node::{Holding, JobError, Source};
 use weir_wire::status::NodeState;
 
+use super::former_moves::LastCopying;
 use crate::context::Context;
 use crate::extents::{is_open, slots};
 use crate::membership::{Membership, PieceFault};
@@ -27,13 +28,11 @@ pub struct Salvages {
     wanted: BTreeMap<ExtentId, Option<LostSlots>>,
     /// The extents with lost slots that are not known to be garbage.
     harmed: BTreeSet<ExtentId>,
-    former_pieces: FxHashMap<PieceId, FormerPiece>,
+    pub(super) former_pieces: FxHashMap<PieceId, FormerPiece>,
     /// The disks that are missing or have failed, and since when.
     lacked_disks: BTreeMap<LackedDisk, Instant>,
     /// Those of them that have been lacked for `rebuild_after`.
     overdue: BTreeSet<LackedDisk>,
-    /// The nodes whose lacked disks an operator has given up, until it is known what their other disks hold.
-    given_up: BTreeSet<NodeId>,
 }
 
 /// A disk's node, and the identity in its label.
@@ -44,12 +43,11 @@ fn disks_lacked_by(nodes: &Membership, id: NodeId) -> impl Iterator<Item = Lacke
 }
 
 #[derive(Clone, Copy)]
-struct FormerPiece {
+pub(super) struct FormerPiece {
     node: NodeId,
     /// Whether its node had it when it was last asked.
     is_held: bool,
-    /// An operator has given up its disk, which has not returned.
-    is_given_up: bool,
+    pub last_copying: LastCopying,
 }
 
 pub fn formers_of(extent: &Extent) -> &[Former] {
@@ -112,26 +110,6 @@ impl Salvages {
         self.overdue = overdue.map(|(&disk, _)| disk).collect();
     }
 
-    pub fn give_up_disks_of(&mut self, node: NodeId) {
-        self.given_up.insert(node);
-    }
-
-    /// Gives up the pieces that those nodes do not hold, once they have listed all the disks that they still have.
-    pub fn note_given_up(&mut self, nodes: &Membership) {
-        for node in self.given_up.extract_if(.., |&id| nodes[id].has_listed_every_disk()) {
-            let pieces = self.former_pieces.values_mut().filter(|piece| piece.node == node);
-            pieces.for_each(|piece| piece.is_given_up = !piece.is_held);
-        }
-    }
-
-    /// Whether a drain waits for a former layout that hopes only for pieces which have been given up. Until then it is kept,
-    /// since a disk that was given up can be taken back.
-    pub fn holds_up_a_drain_in_vain(&self, nodes: &Membership, former: &Former) -> bool {
-        let is_given_up = |piece: &FormerPiece| piece.is_given_up || nodes[piece.node].record.forgotten;
-        former.absent.iter().all(|id| self.former_pieces.get(id).is_none_or(is_given_up))
-            && partners_of_absent(former).any(|piece| is_being_drained(nodes, piece))
-    }
-
     /// Whether the piece is missing, and not just on a disk that may be late. Any disk that its node lacks may have it.
     pub(super) fn has_vanished(&self, nodes: &Membership, piece: Piece) -> bool {
         let node = &nodes[piece.node];
@@ -153,7 +131,7 @@ impl Salvages {
         let Some(new) = new else { return };
         for (Piece { id, node }, _) in former_pieces(new) {
             let was_read = old.is_some() && formers_of(new).iter().all(|former| !former.absent.contains(&id));
-            let unknown = FormerPiece { node, is_held: was_read, is_given_up: false };
+            let unknown = FormerPiece { node, is_held: was_read, last_copying: LastCopying::None };
             self.former_pieces.insert(id, known.get(&id).copied().unwrap_or(unknown));
         }
     }
@@ -167,7 +145,6 @@ impl Salvages {
         let found = BTreeSet::from_iter(found.filter(|holding| holding.slots > 0).map(|it| it.piece));
         for (id, piece) in self.former_pieces.iter_mut().filter(|(_, piece)| piece.node == node) {
             piece.is_held = found.contains(id);
-            piece.is_given_up &= !piece.is_held;
         }
     }
 
@@ -186,7 +163,7 @@ impl Salvages {
         })
     }
 
-    fn can_read(&self, nodes: &Membership, former: Piece) -> bool {
+    pub(super) fn can_read(&self, nodes: &Membership, former: Piece) -> bool {
         nodes[former.node].is_up() && self.former_pieces.get(&former.id).is_some_and(|piece| piece.is_held)
     }
 

@@ -221,6 +221,9 @@ impl ControllerState {
 
     fn job_failed(&mut self, job: &Job, error: Option<JobError>) {
         tracing::debug!(extent = %job.extent, kind = ?job.kind, ?error, "a job has failed");
+        if let Some(piece) = job.former_piece {
+            return self.jobs.salvages.note_copying_failed(self.cx.now, piece, error.as_ref());
+        }
         let cause = job.cause_of(error.as_ref());
         self.jobs.salvages.note_failure(job.extent, error.as_ref());
         if job.has_met_disagreement(error.as_ref()) {
@@ -241,6 +244,9 @@ impl ControllerState {
 
     /// Gives an extent the layout that a job has built, and tells the gateways that read it.
     fn switch(&mut self, job: &Job) {
+        if let Some(old) = job.former_piece {
+            return self.switch_former_piece(job, old);
+        }
         let id = job.extent;
         let is_rebalancing = self.repairs.is_optional(id);
         let keeper = self.versions.keeper_of(id);
@@ -263,7 +269,7 @@ impl ControllerState {
                 self.counters.extents_encoded += 1;
                 self.rewrites.encoding_succeeded();
             }
-            Kind::Convert | Kind::Refit => {}
+            Kind::Convert | Kind::Refit | Kind::MoveFormer => {}
             Kind::Squeeze => {
                 self.counters.extents_squeezed += 1;
                 self.counters.squeezed_bytes += slot::bytes_of(job.slots);

@@ -8,7 +8,7 @@ use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use crate::background::{
-    awaited_nodes, former_pieces, formers_of, harms_by_version, partners_of_absent, worth_keeping,
+    Job, awaited_nodes, former_pieces, formers_of, harms_by_version, partners_of_absent, worth_keeping,
 };
 
 impl ControllerState {
@@ -33,17 +33,18 @@ impl ControllerState {
         if !self.nodes.may_change_disks(self.cx.now, &self.cell) {
             return;
         }
-        self.jobs.salvages.note_given_up(&self.nodes);
         for id in self.jobs.salvages.harmed().clone() {
             let formers = formers_of(&self.extents[&id]);
-            let hoped_for = formers
-                .iter()
-                .filter(|former| !self.jobs.salvages.holds_up_a_drain_in_vain(&self.nodes, former));
-            let left = Vec::from_iter(hoped_for.filter_map(|former| worth_keeping(&self.nodes, former)));
+            let left = formers.iter().filter_map(|former| worth_keeping(&self.nodes, former));
+            let left =
+                Vec::from_iter(left.map(|it| self.jobs.salvages.without_needless_damage(&self.nodes, it)));
             if left != formers {
                 self.change_losses(id, |losses| losses.formers = left);
             }
             self.with_repairs(|repairs, env| repairs.salvage_if_due(env, id));
+            if !self.repairs.has_moves(id) {
+                self.with_repairs(|_, env| env.move_a_former_piece_if_due(id));
+            }
         }
         if let Some(gate) = self.jobs.salvages.gate
             && self.surveys.is_round_due(self.cx.now)
@@ -97,6 +98,15 @@ impl ControllerState {
             ).node(name)),
             false => Ok(()),
         }
+    }
+
+    pub(super) fn switch_former_piece(&mut self, job: &Job, old: Piece) {
+        self.change_losses(job.extent, |losses| {
+            losses.formers.iter_mut().for_each(|it| job.switch_former(it, old))
+        });
+        self.jobs.salvages.note_copied(job.new_pieces[0]);
+        // An inventory that is under way may lack the copy, which would then count as away until the next.
+        self.nodes.expect_orphan(self.cx.now, job.new_pieces[0].node);
     }
 
     fn change_losses(&mut self, id: ExtentId, change: impl FnOnce(&mut Losses)) {

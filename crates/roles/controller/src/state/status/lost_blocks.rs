@@ -59,7 +59,9 @@ impl ControllerState {
         let drains = if drained.is_empty() {
             String::new()
         } else {
-            format!(" The drain of {drained} waits until those are back or forgotten.")
+            format!(
+                " The drain of {drained} waits until its old pieces have been moved, or those disks are back or forgotten."
+            )
         };
         let nodes = self.nodes_with_hope(extents());
         let nodes = list(nodes.map(|node| self.nodes[node].name()));

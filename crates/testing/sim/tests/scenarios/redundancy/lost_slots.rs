@@ -396,21 +396,47 @@ fn a_stripe_with_too_few_pieces_holds_up_no_drain_no_maintenance_and_no_squeeze(
 
 /// The piece that returns gives the slot only together with the others of its stripe.
 #[test]
-fn a_lost_slot_of_a_stripe_comes_back_although_another_of_its_nodes_is_being_drained() {
+fn a_drain_moves_the_old_pieces_of_a_stripe_whose_lost_slot_then_still_comes_back() {
+    for (checks_jobs, copies, drained) in [(false, 2, 0), (false, 3, 1), (true, 2, 1), (true, 3, 0)] {
+        let cluster = cell(checks_jobs);
+        let disk = settled(&cluster, Policy::with_usual_stripe(copies).unwrap());
+        let nodes = cluster.first_extent_nodes();
+        disk.rot(nodes[0], 0);
+        nodes[4..].iter().for_each(|&node| cluster.process(Node(node)).crash());
+        until_whole(&cluster);
+        assert!(cluster.drain(nodes[drained]));
+        cluster.restart(Controller(0));
+        let name = Node(nodes[drained]).to_string();
+        cluster.wait_until("the drain", || {
+            cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0)
+        });
+        cluster.destroy(nodes[drained]);
+        cluster.restart(Controller(0));
+        assert_eq!(disk.lost(), [0]);
+
+        cluster.ensure_running(Node(nodes[4]));
+        cluster.wait_until("the block to return", || disk.unreadable().is_empty());
+        cluster.wait_until("the former pieces to go", || spare_bytes(&cluster) == 0);
+    }
+}
+
+#[test]
+fn a_drain_waits_for_a_damaged_old_piece_that_another_s_lost_slot_needs() {
     for checks_jobs in [false, true] {
         let cluster = cell(checks_jobs);
         let disk = settled(&cluster, Policy::with_usual_stripe(2).unwrap());
         let nodes = cluster.first_extent_nodes();
         disk.rot(nodes[0], 0);
+        disk.rot(nodes[1], 20);
         cluster.process(Node(nodes[4])).crash();
         until_whole(&cluster);
         assert!(cluster.drain(nodes[1]));
-        cluster.world.run_for(30 * SECOND);
-        assert_eq!(disk.lost(), [0]);
+        cluster.world.run_for(90 * SECOND);
+        assert_eq!(disk.lost(), [0, 20]);
         let (name, warnings) = (Node(nodes[1]).to_string(), format!("{:?}", cluster.status().warnings));
 
         cluster.ensure_running(Node(nodes[4]));
-        cluster.wait_until("the block to return", || disk.unreadable().is_empty());
+        cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
         assert!(warnings.contains(&format!("The drain of {name} waits")), "{warnings}");
         cluster.wait_until("the drain", || {
             cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0)
