@@ -249,7 +249,11 @@ impl ControllerState {
         // After a trim, its reservation may fit only thanks to its stripe.
         let reserves_more = volume.unused_reserved_bytes() > 0
             && self.space.cold_expansion(policy) > self.space.cold_expansion(present);
-        if needed > free || (free == 0 && (has_more_copies || reserves_more)) {
+        if needed == 0 && free == 0 && (has_more_copies || reserves_more) {
+            let why = refusal!(NoSpace, "the cell is too full for '{name}' to be written with {policy}");
+            return Err(why.volume(name));
+        }
+        if needed > free {
             return Err(refusal!(NoSpace, "giving '{name}' {policy} takes {} of the space that is free with {copies} copies, and there is {}",
                 Size(needed),
                 Size(free)
