@@ -24,6 +24,8 @@ use crate::check::history::{Moment, NEVER};
 
 /// No read is sent back to an NVMe host until one has waited this long.
 const OVERDUE_AFTER: Duration = Duration::from_secs(12);
+/// That excuses only the reads which are sent within this time of it.
+const EXCUSED_FOR: Duration = Duration::from_secs(25);
 /// A gateway waits 10 s, by its own clock, for a controller to tell it the size that an NVMe host has asked for.
 const SIZE_PUT_OFF_AFTER: Duration = Duration::from_millis(9900);
 
@@ -58,7 +60,7 @@ pub struct Connection {
     volume: Rc<Volume>,
     lifetime: Rc<Lifetime>,
     lags: Vec<Rc<Lag>>,
-    was_read_overdue: Rc<Cell<bool>>,
+    read_overdue_at: Rc<Cell<Option<Duration>>>,
 }
 
 impl Connection {
@@ -88,7 +90,7 @@ impl Connection {
                     volume: volume.clone(),
                     lifetime,
                     lags: Vec::new(),
-                    was_read_overdue: Rc::default(),
+                    read_overdue_at: Rc::default(),
                 };
                 connection.check_size(grown_to);
                 Some(connection)
@@ -151,7 +153,7 @@ impl Connection {
             client,
             volume: volume.clone(),
             lifetime,
-            was_read_overdue: Rc::default(),
+            read_overdue_at: Rc::default(),
             lags: lags.take(),
         };
         connection.check_size(grown_to);
@@ -203,7 +205,7 @@ impl Connection {
 
     pub fn read(&self, registers: Registers) -> impl Future<Output = Outcome> + use<> {
         let (volume, sent, gateway) = (self.volume.clone(), self.volume.now(), self.lifetime.gateway);
-        let was_overdue = self.was_read_overdue.clone();
+        let overdue_at = self.read_overdue_at.clone();
         let answer = self.client.read(registers::offset_of(registers.start), registers::bytes_in(&registers));
         answer.map(move |answer| match answer {
             Ok(data) => {
@@ -214,8 +216,12 @@ impl Connection {
             }
             Err(AsInNbd(ClientError::Disconnected(_))) => Outcome::Disconnected,
             Err(SentBack) => {
-                was_overdue.update(|was| was || volume.now().time - sent.time >= OVERDUE_AFTER);
-                assert!(was_overdue.get(), "g{gateway} sent a read back");
+                let now = volume.now().time;
+                if now - sent.time >= OVERDUE_AFTER {
+                    overdue_at.set(Some(now));
+                }
+                let is_excused = overdue_at.get().is_some_and(|at| sent.time <= at + EXCUSED_FOR);
+                assert!(is_excused, "g{gateway} sent a read back");
                 Outcome::SentBack
             }
             Err(AsInNbd(error)) => failed(&volume, &error, "read", &registers),
