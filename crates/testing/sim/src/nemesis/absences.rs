@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use weir_host::{Instant, Task};
 use weir_wire::admin::GetStatus;
+use weir_wire::disk::DiskState;
 use weir_wire::status::{NodeReport, NodeState, Status};
 use weir_wire::{Controllers, Subject, Warning, WarningCode};
 
@@ -46,8 +47,11 @@ fn has_been_given_up(node: &NodeReport, losses: &[Warning]) -> bool {
     let is_missed = losses
         .iter()
         .any(|loss| loss.code != WarningCode::TooFewPieces && loss.is_about(Subject::Node, &node.name));
+    // A warning may also name a node that is still waited for, but the room of such a node counts.
+    let is_draining = node.draining || node.disks.iter().any(|disk| disk.state == DiskState::Draining);
+    let is_written_off = !is_draining && node.space.values().any(|space| space.reserve_bytes == 0);
     node.state == NodeState::Lost
-        || node.state == NodeState::Suspect && is_missed
+        || node.state == NodeState::Suspect && is_missed && is_written_off
         || node.disks.iter().any(|disk| disk.state.is_lost())
 }
 

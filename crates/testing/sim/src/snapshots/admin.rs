@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use weir_core::{Policy, VolumeId};
 use weir_host::{Host, Instant};
-use weir_wire::AdminError;
-use weir_wire::Controllers;
 use weir_wire::admin::{
     ChangePolicy, DeleteVolumes, DescribeVolume, EvictClients, ListClients, VolumeReport,
 };
@@ -18,6 +16,7 @@ use weir_wire::snapshots::{
     RollbackTarget, SnapshotReport,
 };
 use weir_wire::writers::Whom;
+use weir_wire::{AdminError, Controllers, ErrorCode};
 
 use super::Snapshot;
 use crate::check::cut::Cut;
@@ -179,8 +178,12 @@ impl Admin {
         snapshot.is_being_deleted.set(true);
         let began = self.host.now();
         while let Err(why) = controllers.call(&call).await {
-            assert!(!force || why.class.is_worth_retrying(), "{} was not deleted: {why}", snapshot.name);
-            self.wait_for_clients(controllers, call.snapshots[0], began).await;
+            if force {
+                assert_eq!(why.code, ErrorCode::GatewaySilent, "{} was not deleted: {why}", snapshot.name);
+                self.host.sleep(BETWEEN_TRIES).await;
+            } else {
+                self.wait_for_clients(controllers, call.snapshots[0], began).await;
+            }
         }
         assert!(self.find(&snapshot.name).await.is_err(), "{} outlives its deletion", snapshot.name);
     }
