@@ -14,3 +14,8 @@ To show any unknown subsystem as empty would need no memory. That was rejected, 
 **What is left.** A gateway that has restarted knows no former host, and the attachment's record has gone. A key that is inserted twice is revoked by the host's own library, where no gateway can act. The group `ffdhe3072` would need another library for TLS.
 
 **Tests.** `gateways::linux_hosts::a_former_host_that_comes_back_after_its_refusal_is_shown_once_that_its_disk_is_gone` in the simulator, and `a_host_with_a_key_is_told_that_its_attachment_has_ended` with real processes.
+
+## Proxmox kept the controllers
+
+An independent test of the clients at c910624c migrated a guest away from Linux 6.1. The disk went, but its controllers stayed and tried every second for good, since the plugin found them only through the disk.
+It now notes each disk's subsystem when it connects. That costs a link in `/run`. The test is "controllers are deleted although their disk has gone" in `host.t`.

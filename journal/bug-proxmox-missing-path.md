@@ -9,3 +9,9 @@ An independent test of the clients and drivers at 1809a7e9 found this by reading
 **What it cost.** A status takes up to two seconds longer while such a machine is silent.
 
 **The test.** "a path that was down at the activation is added later, unless the disk has gone" in `drivers/proxmox/t/host.t`, with a stand-in for the kernel.
+
+## The fix held up every storage of the node
+
+An independent test of the clients at c910624c froze a gateway whose path was missing, on Linux 6.1. The plugin's `status` then took 11 s, and 68 s while the controllers were frozen.
+It had taken a TCP connection for a sign that the gateway answers. A time limit on `nvme connect` was rejected, since one that is short enough would also end a sound try on a host with many queues.
+So a detached process now adds the paths, and `status` waits for nothing. A task that needs that very disk still waits for the try. The test is "nobody waits for a path whose gateway is frozen" in `host.t`.

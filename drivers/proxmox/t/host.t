@@ -31,6 +31,7 @@ BEGIN {
         my ($port) = "@command" =~ /--trsvcid=(\d+)/;
         push @tried, $port;
         return 1 if $port == $closed_port;
+        Time::HiRes::sleep(0.01) while -e '/run/frozen';
         my ($nth) = grep { !-e "/sys/class/nvme/nvme$_" } 0 .. 99;
         put("/sys/$_/subsysnqn", "nqn.weir:$uuid") for "class/nvme/nvme$nth", "block/nvme${nth}n1/device";
         put("/sys/class/nvme/nvme$nth/address", "traddr=127.0.0.1,trsvcid=$port");
@@ -99,6 +100,31 @@ subtest 'a path that was down at the activation is added later, unless the disk 
     ($closed_port, @tried) = (0);
     Host::add_missing_paths() for 1, 2;
     is_deeply(\@tried, [$port]);
+};
+
+subtest 'nobody waits for a path whose gateway is frozen' => sub {
+    local $SIG{__WARN__} = sub(@) { };
+    my $gateway = IO::Socket::IP->new(LocalHost => '127.0.0.1', Listen => 8, Proto => 6);
+    my $port = $closed_port = $gateway->sockport();
+    Host::connect_to('f6', { nqn => 'nqn.weir:f6', uuid => 'f6', portals => ['127.0.0.1:4420', "127.0.0.1:$port"] });
+    my $paths = sub() { grep { (contents("/sys/class/nvme/nvme$_/subsysnqn") // '') eq 'nqn.weir:f6' } 0 .. 99 };
+    $closed_port = 0;
+    put('/run/frozen', '');
+    alarm(60);
+    Host::begin_adding_missing_paths();
+    is($paths->(), 1);
+    unlink('/run/frozen');
+    Time::HiRes::sleep(0.01) until $paths->() == 2;
+    Host::take_turn('f6');
+    alarm(0);
+};
+
+subtest 'controllers are deleted although their disk has gone' => sub {
+    connect_to('gone', 'a7');
+    my ($nth) = Host::disk_of({ uuid => 'a7' }) =~ /(\d+)/;
+    remove_tree("/sys/block/nvme${nth}n1", "/dev/nvme${nth}n1");
+    Host::disconnect('gone', undef);
+    is(contents("/sys/class/nvme/nvme$nth/delete_controller"), 1);
 };
 
 done_testing();

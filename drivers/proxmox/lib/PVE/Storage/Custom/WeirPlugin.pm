@@ -137,7 +137,7 @@ sub on_add_hook($class, $storeid, $scfg, @) {
 # A disk and its clones stay in one cell, so the storage is as full as its fullest cell.
 sub status($class, $storeid, $scfg, @) {
     # This is the only call that Proxmox makes regularly.
-    PVE::Storage::Custom::Weir::Host::add_missing_paths();
+    PVE::Storage::Custom::Weir::Host::begin_adding_missing_paths();
     my $policies = client($scfg, STATUS_SECONDS)->call(GET => 'capacity')->{tightest}
         // die "Weir's API is older than this plugin: upgrade its servers\n";
     my ($room) = grep { $_->{copies} == ($scfg->{'weir-copies'} // 3) } @$policies;

@@ -6,8 +6,8 @@ use v5.36;
 
 use Fcntl qw(:flock O_WRONLY);
 use IO::Socket::IP;
-use List::Util qw(shuffle);
-use Time::HiRes qw(clock_gettime sleep CLOCK_MONOTONIC);
+use POSIX ();
+use Time::HiRes qw(sleep);
 
 use constant {
     # Proxmox asks for a volume's path before it is activated, and the kernel's names are not known by then.
@@ -20,8 +20,7 @@ use constant {
     POLL_SECONDS => 0.05,
     PROBE_LOOKS => 10,
     PROBE_PAUSE_SECONDS => 0.2,
-    # Every storage of a node waits while missing paths are tried.
-    ADD_PATHS_SECONDS => 1,
+    LISTEN_SECONDS => 1,
     SECTOR_BYTES => 512,
 };
 
@@ -158,10 +157,15 @@ my sub unlink_gone_disks() {
     }
 }
 
+my sub nqn_of($target) {
+    my ($nqn) = $target->{nqn} =~ /^([\w.:-]+)\z/a or die "Weir has named an unusable subsystem\n";
+    return $nqn;
+}
+
 # Connects to every portal that has no controller yet and `$is_worth_trying`. The kernel retries only a path that has once worked,
 # so the others are noted in a file, and returned.
 my sub add_paths($name, $target, $is_worth_trying) {
-    my ($nqn) = $target->{nqn} =~ /^([\w.:-]+)\z/a or die "Weir has named an unusable subsystem\n";
+    my $nqn = nqn_of($target);
     local $ENV{PATH} = PROGRAMS;
     my @missing;
     for my $portal ($target->{portals}->@*) {
@@ -175,18 +179,36 @@ my sub add_paths($name, $target, $is_worth_trying) {
     return @missing;
 }
 
+my sub lacking_paths() {
+    return map { s/^missing-//r } entries(LOCKS, qr/missing-[\w.-]+/);
+}
+
 sub add_missing_paths() {
-    my ($deadline, %listens) = clock_gettime(CLOCK_MONOTONIC) + ADD_PATHS_SECONDS;
+    my $alone = locked('adding-paths', LOCK_EX | LOCK_NB) or return;
+    my %listens;
     # The kernel would wait for minutes for a machine that does not answer.
     my $listens = sub($address, $port) {
-        $listens{"$address $port"} //= !!IO::Socket::IP->new(PeerHost => $address, PeerPort => $port, Timeout => ADD_PATHS_SECONDS);
+        $listens{"$address $port"} //= !!IO::Socket::IP->new(PeerHost => $address, PeerPort => $port, Timeout => LISTEN_SECONDS);
     };
-    for my $name (shuffle(map { s/^missing-//r } entries(LOCKS, qr/missing-[\w.-]+/))) {
-        last if clock_gettime(CLOCK_MONOTONIC) >= $deadline;
+    for my $name (lacking_paths()) {
         my $turn = locked("turn-$name", LOCK_EX | LOCK_NB) or next;
         my ($nqn, @portals) = split(' ', readlink(LOCKS . "/missing-$name") // next);
         add_paths($name, { nqn => $nqn, portals => controllers({ nqn => $nqn }) ? \@portals : [] }, $listens);
     }
+}
+
+# The kernel waits for a minute for a gateway that listens and does not answer, and no signal ends that. So a process of its own
+# tries, which keeps none of the caller's pipes, sockets or claims.
+sub begin_adding_missing_paths() {
+    return if !lacking_paths();
+    my $child = fork() // return;
+    return waitpid($child, 0) if $child;
+    if (!fork()) {
+        my $nothing = POSIX::open('/dev/null', POSIX::O_RDWR);
+        POSIX::dup2($nothing, $_) for entries('/proc/self/fd', qr/\d+/);
+        eval { add_missing_paths() };
+    }
+    POSIX::_exit(0);
 }
 
 # One path is enough.
@@ -194,6 +216,7 @@ sub connect_to($name, $target) {
     local $ENV{PATH} = PROGRAMS;
     system('modprobe', 'nvme-tcp') if !-d '/sys/module/nvme_tcp';
     unlink_gone_disks();
+    set_link(LOCKS . "/subsystem-$name", nqn_of($target));
     warn "'$name' has no path through $_ yet\n" for add_paths($name, $target, sub(@) { 1 });
     die "cannot connect to '$name' at any of @{$target->{portals}}\n" if !controllers($target);
     wait_for("the disk of '$name'", sub { link_disk($name, $target) });
@@ -201,12 +224,11 @@ sub connect_to($name, $target) {
     unlink_gone_disks();
 }
 
-# Returns the target of an attachment that has ended, if its disk is still here and unused. Linux 6.1 keeps such a disk.
+# Returns the subsystem of an attachment that has ended, unless its disk is in use. Linux 6.1 keeps its controllers, even without the disk.
 my sub leftover_of($name) {
-    my $target = linked_target($name) or return undef;
-    my $disk = disk_of($target) or return undef;
-    my $nqn = read_line("/sys/block/$disk/device/subsysnqn");
-    return $nqn && !is_in_use($target) ? { %$target, nqn => $nqn } : undef;
+    my $nqn = readlink(LOCKS . "/subsystem-$name") // return undef;
+    my $target = linked_target($name);
+    return $target && is_in_use($target) ? undef : { nqn => $nqn };
 }
 
 sub disconnect($name, $target) {
@@ -215,6 +237,7 @@ sub disconnect($name, $target) {
     for my $controller ($target ? controllers($target) : ()) {
         write_line("$controller/delete_controller", '1') || !-d $controller or die "cannot disconnect '$name': $!\n";
     }
+    unlink(LOCKS . "/subsystem-$name") if $target;
 }
 
 sub await_size($target, $bytes) {
