@@ -68,6 +68,12 @@ pub fn decode(pem: &str) -> Result<CertificateDer<'static>, CredentialsError> {
         .map_err(|error| CredentialsError::Pem("certificate", error))
 }
 
+/// Whether a file of certificates has this one, however either is laid out.
+pub fn is_among(certificate: &str, file: &str) -> bool {
+    let mut all = CertificateDer::pem_slice_iter(file.as_bytes()).flatten();
+    decode(certificate).is_ok_and(|wanted| all.any(|it| it == wanted))
+}
+
 pub fn uri(identity: &Identity) -> String {
     format!("{SCHEME}{}/{}", identity.role(), identity.name())
 }

@@ -24,7 +24,7 @@ mod stream;
 mod validity;
 
 pub use authority::{Authority, AuthorityError};
-pub use certificate::{Issued, STORE_CLIENT};
+pub use certificate::{Issued, STORE_CLIENT, is_among};
 pub use credentials::CredentialsError;
 pub use doorway::Doorway;
 pub use metadata_secrets::metadata_secrets;

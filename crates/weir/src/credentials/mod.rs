@@ -128,9 +128,13 @@ fn take(tls: &dyn Tls, found: Found) {
 
 /// Writes credentials to a directory. The key is written last, so a directory that has one is whole.
 pub fn save(directory: &Path, credentials: &Credentials) -> Result<()> {
-    let list = list_to_save(directory, credentials)?;
+    // While the authority is being changed, the holder trusts two, and must go on doing so.
+    let trusted = read(directory, AUTHORITY_CERTIFICATE).ok();
+    let trusted = trusted.filter(|trusted| weir_tls::is_among(&credentials.authorities, trusted));
+    let authorities = trusted.as_ref().unwrap_or(&credentials.authorities);
+    let list = list_to_save(directory, credentials.revocations.as_deref(), authorities)?;
     files::create_directory(&std::path::absolute(directory)?)?;
-    files::replace(&directory.join(AUTHORITY_CERTIFICATE), credentials.authorities.as_bytes())?;
+    files::replace(&directory.join(AUTHORITY_CERTIFICATE), authorities.as_bytes())?;
     if let Some(list) = list {
         files::replace(&directory.join(REVOCATIONS), list.as_bytes())?;
     }
@@ -139,10 +143,8 @@ pub fn save(directory: &Path, credentials: &Credentials) -> Result<()> {
 }
 
 /// Credentials carry the list of the day on which they were issued, so the directory may have a newer one.
-fn list_to_save<'a>(directory: &Path, credentials: &'a Credentials) -> Result<Option<&'a str>> {
-    let (Some(list), authorities) = (&credentials.revocations, &credentials.authorities) else {
-        return Ok(None);
-    };
+fn list_to_save<'a>(directory: &Path, list: Option<&'a str>, authorities: &str) -> Result<Option<&'a str>> {
+    let Some(list) = list else { return Ok(None) };
     let offered = Revocations::parse(list, authorities)?;
     let present =
         read(directory, REVOCATIONS).ok().and_then(|list| Revocations::parse(&list, authorities).ok());

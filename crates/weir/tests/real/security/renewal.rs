@@ -123,3 +123,23 @@ fn an_authority_that_is_no_longer_trusted_loses_its_open_connections() {
         assert!(guest.read(0, 4096).await.is_err());
     });
 }
+
+#[test]
+fn a_renewal_under_a_new_authority_leaves_the_old_one_trusted() {
+    let cluster = secured("");
+    let weir = |words: &str| succeed(cluster.command(words).current_dir(cluster.path("cluster/tls")));
+    let red = cluster.issue("tenant", "red");
+    weir("ca create new --succeeds ca");
+    let read = |home| fs::read_to_string(cluster.path(&format!("cluster/tls/{home}/ca-cert.pem"))).unwrap();
+    for holder in [&red, &cluster.path("cluster/tls/g0")] {
+        fs::write(holder.join("ca-cert.pem"), (read("ca") + &read("new")).replace('\n', "\r\n")).unwrap();
+    }
+    weir("ca issue gateway g0 --ca new --out g0 --renew");
+    assert_eq!(read("g0").matches("BEGIN").count(), 2);
+    cluster.run("restart g0");
+    on_host(async |host| {
+        let host = holding(host, &red);
+        let guest = weir_nbd::Client::connect(&host, &cluster.at("g0", "nbd"), "red").await.unwrap();
+        guest.read(0, 4096).await.unwrap();
+    });
+}
