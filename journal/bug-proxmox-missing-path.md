@@ -15,3 +15,4 @@ An independent test of the clients and drivers at 1809a7e9 found this by reading
 An independent test of the clients at c910624c froze a gateway whose path was missing, on Linux 6.1. The plugin's `status` then took 11 s, and 68 s while the controllers were frozen.
 It had taken a TCP connection for a sign that the gateway answers. A time limit on `nvme connect` was rejected, since one that is short enough would also end a sound try on a host with many queues.
 So a detached process now adds the paths, and `status` waits for nothing. A task that needs that very disk still waits for the try. The test is "nobody waits for a path whose gateway is frozen" in `host.t`.
+That test also showed that the removal of a link to a wrong disk died under Perl's taint checks, as Proxmox runs it. One statement read the link and removed it.

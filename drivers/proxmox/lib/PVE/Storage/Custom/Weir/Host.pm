@@ -151,7 +151,9 @@ my sub unlink_gone_disks() {
     for my $name (entries(LINKS, qr/\w[\w.-]*/)) {
         if (my $target = linked_target($name)) {
             my ($link, $disk) = (udev_link_of($target), $disks{ $target->{uuid} });
-            unlink($link) if !$disk || (readlink($link) // '') ne "../../$disk";
+            # What a link says would taint the whole statement.
+            my $is_right = $disk && (readlink($link) // '') eq "../../$disk";
+            unlink($link) if !$is_right;
         }
         unlink(path_of($name)) if !-e path_of($name);
     }
