@@ -131,7 +131,8 @@ fn a_renewal_under_a_new_authority_leaves_the_old_one_trusted() {
     let red = cluster.issue("tenant", "red");
     weir("ca create new --succeeds ca");
     let read = |home| fs::read_to_string(cluster.path(&format!("cluster/tls/{home}/ca-cert.pem"))).unwrap();
-    for holder in [&red, &cluster.path("cluster/tls/g0")] {
+    let roles = fs::read_dir(cluster.path("cluster/tls")).unwrap().map(|entry| entry.unwrap().path());
+    for holder in roles.filter(|it| it.join("client-key.pem").exists()).chain([red.clone()]) {
         fs::write(holder.join("ca-cert.pem"), (read("ca") + &read("new")).replace('\n', "\r\n")).unwrap();
     }
     weir("ca issue gateway g0 --ca new --out g0 --renew");
