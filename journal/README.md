@@ -369,6 +369,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-unit-taken-for-a-domain](bug-unit-taken-for-a-domain.md): `weir assign` took a unit for a domain
 - [bug-restart-cannot-be-repeated](bug-restart-cannot-be-repeated.md): a `weir restart` that was cut short could not be repeated for five minutes
 - [bug-replaced-under-an-old-leader](bug-replaced-under-an-old-leader.md): a node or disk that was replaced under a leader of 0.2.0 shut the node out
+- [bug-growth-after-lost-changes](bug-growth-after-lost-changes.md): after a lost store, writes to a grown volume wiped each other's sectors
 - [bug-renewal-drops-an-authority](bug-renewal-drops-an-authority.md): a renewal under a new authority cut its role off
 - [bug-unread-log-drops-changes](bug-unread-log-drops-changes.md): changes were missing from the log, and nothing said so
 - [bug-attach-by-key](bug-attach-by-key.md): a forced attach fenced nobody, and an attach landed after its detach

@@ -6,7 +6,7 @@ An independent test of the clients and drivers at 1809a7e9 found this by reading
 
 **The fix.** The plugin notes the missing portals in `/run/weir-proxmox`, and tries them whenever Proxmox asks for the storage's status. It first sees whether the port is open, since the kernel would wait for minutes for a silent machine.
 
-**What it cost.** A status takes up to two seconds longer while such a machine is silent.
+**What it cost.** At first a status took up to two seconds longer while such a machine was silent.
 
 **The test.** "a path that was down at the activation is added later, unless the disk has gone" in `drivers/proxmox/t/host.t`, with a stand-in for the kernel.
 

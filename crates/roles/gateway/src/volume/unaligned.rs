@@ -89,14 +89,15 @@ impl Volume {
         self.log_write(extended(&edges), data, need, caller).await
     }
 
-    /// Returns these bytes of one block, if that takes no read. Those past the volume's end are zeros.
+    /// Returns these bytes of one block, if that takes no read. Those of the last block that lie past the volume's end are zeros.
     pub(super) fn known_bytes(&self, range: Range<u64>) -> Option<Vec<u8>> {
         let (block, map) = (range.start / BLOCK, self.map.borrow());
         let overlay = map.partial().overlay(range);
         let uncovered = overlay.uncovered();
-        (uncovered.start >= uncovered.end.min(self.ownership.limits.size_bytes())
-            || map.locate(block) == Ok(None))
-        .then(|| overlay.lay_over_hole().concat())
+        let size_bytes = self.ownership.limits.size_bytes();
+        let is_past_the_end = block * BLOCK < size_bytes && size_bytes <= uncovered.start;
+        (uncovered.is_empty() || is_past_the_end || map.locate(block) == Ok(None))
+            .then(|| overlay.lay_over_hole().concat())
     }
 
     async fn read_gap(&self, gap: Range<u64>, caller: &dyn Caller) -> Result<Vec<u8>, IoError> {

@@ -7,11 +7,12 @@ use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
-use weir_wire::admin::{CapVolume, DeleteVolumes, ListClients};
+use weir_wire::admin::{AttachMode, CapVolume, DeleteVolumes, GrowVolume, ListClients};
 use weir_wire::control::{Lookup, Standing};
 use weir_wire::snapshots::DeleteSnapshots;
 use weir_wire::usage::Caps;
 
+use crate::writers::nvme::{attach, patient};
 use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};
 
 /// The nodes restart too, or they would still get the changes that were on their way to them.
@@ -169,6 +170,46 @@ fn a_volume_gives_back_what_it_inherited_from_a_deletion_that_was_lost() {
     });
     assert_eq!(earlier, later, "the volume keeps closing");
     cluster.verify_snapshot(&first, 1);
+}
+
+/// The resting owner is left with a higher revision than that of the growth.
+fn grow_after_two_lost_changes(cluster: &Cluster, volume: &Rc<Volume>, size_bytes: u64) {
+    let snapshots =
+        ["a", "b"].map(|name| cluster.report_on_snapshot(&cluster.snapshot(volume, name)).info.id);
+    let delete = DeleteSnapshots { snapshots: snapshots.into(), force: true };
+    roll_back_after(cluster, || {
+        assert!(!matches!(cluster.try_ask(&delete), Some(Ok(_))));
+        cluster.world.run_for(2 * SECOND);
+    });
+    cluster.ask(&GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() }).unwrap();
+}
+
+#[test]
+fn sectors_beyond_the_old_end_are_kept_after_a_growth_that_has_followed_lost_changes() {
+    let cluster = Cluster::new(0, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 2, 8);
+    let resting = cluster.attach(&volume, 0);
+    resting.write(0..8);
+    grow_after_two_lost_changes(&cluster, &volume, 16 * 4096);
+    let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
+    let client = cluster.wait("a connection", weir_nbd::Client::connect(&host, &address, "disk")).unwrap();
+    for sector in 0..8 {
+        cluster.wait("a write", client.write(10 * 4096 + sector * 512, vec![7; 512].into())).unwrap();
+    }
+    let block = cluster.wait("a read", client.read(10 * 4096, 4096)).unwrap();
+    assert!(block.iter().all(|&byte| byte == 7), "sectors have been lost");
+}
+
+#[test]
+fn a_resting_host_learns_of_a_growth_that_has_followed_lost_changes() {
+    let cluster = Cluster::new(0, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 2, 8);
+    let paths = attach(&cluster, &volume, &[0], AttachMode::Exclusive);
+    let resting = cluster.connect_over_nvme(&volume, &paths[0], patient()).unwrap();
+    resting.write(0..8);
+    grow_after_two_lost_changes(&cluster, &volume, 16 * 4096);
+    cluster.world.run_for(5 * SECOND);
+    assert_eq!(resting.controller().size_bytes(), 16 * 4096);
 }
 
 /// Two lost nodes leave too few for the volume's writes. The other two forget the claim, as they forget the repair above.
