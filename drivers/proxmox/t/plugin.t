@@ -52,7 +52,7 @@ package PVE::Storage::Custom::Weir::Host {
     sub is_claimed($name) { return $is_claimed }
     sub is_in_use($target) { return $in_use{$node}{ $target->{nqn} } }
     sub await_size(@) { }
-    sub add_missing_paths() { }
+    sub begin_adding_missing_paths() { }
 }
 
 use PVE::Storage::Custom::WeirPlugin;
