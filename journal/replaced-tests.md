@@ -571,7 +571,7 @@ and also that the copy vouches for nothing once it has come back short, over two
 | Check | Now | What is left |
 |---|---|---|
 | The count of lost blocks in `--beyond` | It holds for every block that is not under a lost page | A page counts as replaced only if a newer one was stored, since the older rule asked for blocks that were really gone |
-| Lost nodes | Nothing is inferred from a reserve. A suspect node counts only while a warning of lost blocks names it | A loss that Weir declares wrongly still counts |
+| Lost nodes | A suspect node counts only while its room is written off and a warning of lost blocks names it | A loss that Weir declares wrongly still counts |
 | I/O errors | Each is judged, against its own volume's policy. Status must tell of a loss of that very volume or snapshot within 3 s of it | |
 | Faults that were kept apart | A late spindle no longer returns early. An erased store meets harm as an old one does. `--commands` loses the store together with nodes in healthy cells of any size. A wrong name meets late flash | Amid other faults, a lost store meets harm only in large cells. A wrong name meets no late spindle, since the node would be a new one |
 | The operator | Gives no `--lose-data`, and `--overwrite` only after a disk has been refused. While faults last, older disks get a rejoin only if status advises it. A dismissal needs that advice too, and a healthy cell of six failure domains gets none | After the faults every node gets a plain rejoin |
@@ -608,9 +608,9 @@ A second reader checked the changes to tests since 1809a7e9, and four older ones
 | `nothing_calls_off_a_forced_deletion…` tried no attach | Restored. A migration's attach must get `busy` |
 | `--promised-room` had dropped extents of 16 slots | Restored for seeds 20 to 31 of every 32, and the suite runs the first 32. No seed is pinned: 1052 passes now, as did 73 others. Its old failure is still unexplained |
 | `--outages` excuses a wait by a move between threads that it has not seen | Seeds 0 to 5 also run without that excuse. **Still weaker** in sweeps, since a gateway neither counts nor logs a move |
-| One wait of 12 s excuses every later read that is sent back on that connection | **Still weaker.** A limit of 25 s held in 24 of the first 25 seeds of `--nvme`. Seed 5, and seed 2 of `--lifelike`, fail for another reason: a connecting host gets a path error |
-| A suspect node counts as lost because a warning of a loss names it | **Still weaker.** It should also need a reserve of 0. That has not been run on all the suite's seeds |
-| A forced deletion of a snapshot may get any error that is worth a repeat, and the seeds evict for it after 60 s | **Still weaker.** It should get only `gateway_silent`, and no eviction. That has not been run on all the suite's seeds |
+| One wait of 12 s excuses every later read that is sent back on that connection | Narrowed. It excuses only reads that are sent within 25 s |
+| A suspect node counts as lost because a warning of a loss names it | Restored. It also needs a reserve of 0 |
+| A forced deletion of a snapshot may get any error that is worth a repeat, and the seeds evict for it after 60 s | Narrowed. It may get only `gateway_silent`, and nobody is evicted |
 
 ## A host that connects just as the controller goes away
 
