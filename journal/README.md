@@ -127,6 +127,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Finding out whether it is right
 
 - [simulator](simulator.md): whole clusters from a seed, planted bugs, and what the hunts found
+- [admitted-limits](admitted-limits.md): what became of each fault that 0.3.0 admitted
 - [staying-at-version-10](staying-at-version-10.md): why the fixes of 0.3.1 have no new format
 - [seeds-like-users](seeds-like-users.md): seeds with real commands and sizes, with outages, and with promised room
 - [simulator-speed](simulator-speed.md): a flat profile, and what fewer copies, spare blocks and a guided build each gained

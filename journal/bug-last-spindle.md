@@ -1,5 +1,7 @@
 # A node whose last spindle was draining still counted as room (P4, P29)
 
+None of the tests below is expected to fail any more. Each now passes, or [has gone](replaced-tests.md) with version 8 or with the mechanism that it tested.
+
 **How it showed.** An independent tester found it on real processes, with five nodes of one spindle each and 3 copies. The drains of three spindles were all accepted, and the third never ended.
 After one drain, status offered 275 MiB where 193 were right. They were taken, and a dead node was then not rebuilt. A spindle whose path was away did the same with no command. No data was lost.
 

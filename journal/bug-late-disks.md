@@ -1,5 +1,7 @@
 # Disks that came late turned writes into zeros (L3)
 
+None of the tests below is expected to fail any more. Each now passes, or [has gone](replaced-tests.md) with version 8 or with the mechanism that it tested.
+
 **How it showed.** An independent review cut the power, and let nodes start before their disks were there. Acknowledged writes then read as zeros
 for good, and status said "Healthy". It did so in three ways: file systems that were not mounted yet under `PATH=SIZE`, a new blank disk that
 appeared before the old ones, and nodes with `--dir` whose whole directory was absent.

@@ -1,5 +1,7 @@
 # After a restore, writes from before the backup read as older bytes (M5)
 
+None of the tests below is expected to fail any more. Each now passes, or [has gone](replaced-tests.md) with version 8 or with the mechanism that it tested.
+
 An independent review restored a backup in which an extent was open. It had been sealed and encoded since, so every node answered the fence with no slots.
 The takeover took it for an extent that was never written, and deleted it without a word.
 
