@@ -39,10 +39,25 @@ The review's scene was run on real processes with TLS: 0.1.0 made the cell, 0.2.
 All of it was signed within 3 s of the finish, and the altered copy was read around. Without the finish, a scrub found six false pieces and had them rebuilt. Each case ran once.
 Twenty random seeds get their credentials under load, so that their faults meet the signing. No test is known to fail without the check for a read that began unsigned.
 
+## Reads before the rewrite
+
+A review of the admitted limits at 4c34823a counted it as a bug that a read believed the piece that it got. A gateway with credentials now asks every piece of an unsigned extent (`gateway/fetch/compared`), for data, map pages, bitmaps and tags alike.
+It believes k + 1 pieces that agree, since k of them are honest. So the cleaner can no longer sign false bytes either.
+
+If the pieces disagree and none is outvoted, the read waits. An error was rejected, because an unreadable page of the map is replaced by a placeholder, and its blocks are lost. The cost is two to six reads for one, with no hedging,
+until the extent has been rewritten. And 2 copies that differ, or a 4+1 stripe with wrong parity, now hold up reads that may have been right.
+The tests are `a_false_piece_of_data_that_was_written_unsigned_is_read_around_before_that_has_been_rewritten` and the two after it.
+
 ## What is left
 
-These are limits, and the manual has them. Until an extent has been rewritten, a read believes the piece that it gets. An extent that is open when a cluster gets its credentials can still lose its last append to one liar.
-A stripe that has lost a piece and has a false one too waits for the former.
+**A liar with no piece to compare with is believed.** The other pieces are away, so the policy's failures are used up. Its twin is the run in which the same bytes are true, and there a read, a repair and a takeover are promised to go on.
+That also holds for the end of a signed log, since a signature cannot show that no later slot was written.
+
+**A stripe that has lost a piece and has a false one too waits for the former.** Five pieces of 4+2 that disagree give five different rows, one for each piece that is left out. Each is what one liar would leave, so any choice is wrong in four runs of five.
+
+**One liar can change the end of an extent that was open when the cluster got its credentials.** With 2 copies, one is longer than the other. Either the short one denies an acknowledged append, or the long one has made one up, and nothing stored tells which.
+To wait would stop every volume that had a write in flight. With 3 copies a vote could decide, and that has not been built. It would have to overrule a lone long copy, which is what keeps the data when two disks have gone back.
+The liar must act at the first takeover after the switch, and until that switch anybody could write to the volume. A gateway that is stopped in good order leaves nothing open. This has no test.
 
 ## Signed copies were not compared either (P27)
 

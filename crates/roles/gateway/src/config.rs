@@ -26,6 +26,8 @@ pub struct Config {
     pub read_cache_bytes: u64,
     pub threads: Threads,
     pub succession: Succession,
+    /// Whether a node may lie. Without credentials that is not worth guarding against, since anybody can write any volume.
+    pub distrusts_nodes: bool,
 }
 
 /// Without TLS, NVMe/TCP has no credentials. So only the hosts of `networks` may do without that.

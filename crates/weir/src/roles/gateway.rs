@@ -118,6 +118,7 @@ impl Gateway {
             read_cache_bytes: self.read_cache.0,
             threads: self.threads,
             succession,
+            distrusts_nodes: host.tls().is_some(),
         };
         weir_gateway::run_monitored(host, config, signals::stop_request()?, monitor).await?;
         tracing::info!("stopped");

@@ -47,6 +47,7 @@ pub struct CellClient {
     pub latency: LatencyRecorder,
     pub controllers: ControllerProxy,
     pub nodes: Nodes,
+    pub distrusts_nodes: bool,
     /// These count the requests to this thread's volumes, since they were last added to the gateway's totals.
     pub counters: RefCell<Counters>,
     /// The reads of pieces that are away, as far as the controller has yet to hear of them.
@@ -63,7 +64,7 @@ pub struct CellClient {
 }
 
 impl CellClient {
-    pub fn new(host: &Host, shared: Arc<SharedCell>, here: Labels) -> Self {
+    pub fn new(host: &Host, shared: Arc<SharedCell>, here: Labels, distrusts_nodes: bool) -> Self {
         // No volume is claimed before the first renewal replaces these.
         let settings = Settings {
             cluster_version: ClusterVersion::default(),
@@ -86,6 +87,7 @@ impl CellClient {
             latency: LatencyRecorder::new(host),
             controllers: shared.controllers.clone(),
             nodes: Nodes::new(host, here),
+            distrusts_nodes,
             hot_extents: RefCell::default(),
             counters: RefCell::default(),
             lease: Cell::new(None),

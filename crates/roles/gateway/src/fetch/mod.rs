@@ -4,8 +4,10 @@
 //! piece's [`peers`], or to the [`reconstruction_cache`] that one of them keeps. If those fail too, the caller
 //! [retries](retry). [`rewarming`] brings the hot slots of a node that is away to other nodes' flash. In a
 //! [`squeezed`] extent, a slot's number is first translated to its place. Slots that are [`signed`] are checked last.
+//! With credentials, those that are not are [`compared`] among the pieces.
 
 mod bitmap_cache;
+mod compared;
 mod degraded;
 mod examination;
 mod heat;
@@ -268,6 +270,9 @@ impl ExtentReader {
             return Box::pin(self.fetch_in_two(first, piece_read.read.count, count, options)).await;
         }
         self.nodes().note_read();
+        if self.must_compare(first.extent()) {
+            return Box::pin(self.read_compared(first, piece_read, options)).await;
+        }
         self.rewarm_along_with(first, &piece_read);
         let outcome = if piece_read.starts_elsewhere() {
             Box::pin(self.hurried_if_stalled(first, &piece_read, self.read_around(first, &piece_read))).await

@@ -25,7 +25,7 @@ const BETWEEN_REPORTS: Duration = Duration::from_secs(1);
 const AWAITED_FOR_REPORT: Duration = Duration::from_millis(50);
 
 /// The same slot of several pieces, each with its place in the layout.
-type Answers = Vec<(usize, Bytes)>;
+pub(super) type Answers = Vec<(usize, Bytes)>;
 
 impl ExtentReader {
     pub fn is_signed(&self, extent: ExtentNumber) -> bool {

@@ -89,7 +89,7 @@ impl Reader {
 
     /// Plans a read of as much of the start of a run as is in one piece.
     fn plan_run_read(&self, run: Run, caching: Caching) -> Option<RunRead> {
-        let first = run.location?;
+        let first = run.location.filter(|first| !self.extent_reader.must_compare(first.extent()))?;
         let options = self.options_for(&run, first, caching);
         let piece_read = self
             .extent_reader

@@ -58,7 +58,8 @@ impl Shard {
     pub fn update_cell(&self, CellState { shared, lease, settings_and_space, nodes, gaps }: CellState) {
         let mut cells = self.cells.borrow_mut();
         let known = cells.entry(shared.id).or_insert_with(|| {
-            let client = Rc::new(CellClient::new(&self.host, shared, self.labels.clone()));
+            let client =
+                Rc::new(CellClient::new(&self.host, shared, self.labels.clone(), self.distrusts_nodes));
             let _rewarming = self.host.spawn_scoped(keep_warm(self.routes.clone(), client.clone()));
             let _reviewing = self.host.spawn_scoped(keep_layouts_true(self.routes.clone(), client.clone()));
             KnownCell { client, nodes: None, gaps, _rewarming, _reviewing }

@@ -31,6 +31,7 @@ use crate::volume::Resources;
 pub struct Shard {
     host: Host,
     labels: Labels,
+    distrusts_nodes: bool,
     pub routes: Rc<Routes>,
     cells: RefCell<BTreeMap<CellId, KnownCell>>,
     map_cache: MapCacheShare,
@@ -73,6 +74,7 @@ impl Shard {
         let shard = Rc::new(Self {
             host: host.clone(),
             labels: config.labels.clone(),
+            distrusts_nodes: config.distrusts_nodes,
             routes: Rc::new(Routes::new(
                 host,
                 Resources::new(host, config.map_cache_bytes, config.read_cache_bytes, blocks_ahead),

@@ -174,6 +174,7 @@ impl Cluster {
             read_cache_bytes: self.shape.read_cache_bytes,
             threads: self.shape.gateway_threads.clone(),
             succession: self.succession_of(number),
+            distrusts_nodes: self.checks_jobs.get(),
         };
         let (stop, stopped) = oneshot::channel();
         self.stop_buttons.borrow_mut().insert(number, stop);

@@ -50,11 +50,48 @@ fn a_false_piece_of_data_that_was_written_unsigned_is_read_around_once_that_has_
     }
 }
 
-/// Unsigned
+/// The gateways get their credentials too.
+fn with_new_gateways(cluster: Cluster) -> Cluster {
+    (0..cluster.shape.gateways).for_each(|gateway| cluster.restart(Gateway(gateway)));
+    cluster.world.run_for(SECOND);
+    cluster
+}
+
 #[test]
-#[should_panic(expected = "false bytes were read")]
 fn a_false_piece_of_data_that_was_written_unsigned_is_read_around_before_that_has_been_rewritten() {
-    assert_every_liar_is_read_around(&written_unsigned(4, copies(3)));
+    assert_every_liar_is_read_around(&with_new_gateways(written_unsigned(4, copies(3))));
+    for place in 0..6 {
+        let cluster = with_new_gateways(written_unsigned(7, striped()));
+        forge_stripes(&cluster, cluster.first_extent_nodes()[place]);
+        verify(&cluster, 0);
+    }
+}
+
+#[test]
+fn a_read_of_unsigned_pieces_that_disagree_without_a_majority_waits_until_the_liar_is_stopped() {
+    for (nodes, policy) in [(4, copies(2)), (7, Policy::with_usual_stripe(2).unwrap())] {
+        let cluster = with_new_gateways(written_unsigned(nodes, policy));
+        let liar = cluster.first_extent_nodes()[0];
+        forge(&cluster, liar);
+        let client = plain_client(&cluster, 0, "disk");
+        let mut read = Box::pin(client.read(0, (BLOCKS * BLOCK) as u32));
+        assert!(cluster.world.try_block_on(20 * SECOND, &mut read).is_none(), "the read has been answered");
+        assert!(cluster.status().warnings.iter().any(|it| it.message.contains("disagree about data")));
+        cluster.process(Node(liar)).crash();
+        assert!(cluster.wait("the read", read).unwrap() == Vec::from_iter((0..BLOCKS).flat_map(contents)));
+    }
+}
+
+#[test]
+fn unsigned_data_is_read_while_as_many_nodes_are_away_as_its_policy_survives() {
+    for (nodes, policy) in [(4, copies(2)), (5, copies(3)), (7, striped())] {
+        let cluster = with_new_gateways(written_unsigned(nodes, policy));
+        verify(&cluster, 0);
+        let away = &cluster.first_extent_nodes()[1..policy.copies().into()];
+        away.iter().for_each(|&node| cluster.process(Node(node)).lose_power());
+        cluster.restart(Gateway(0));
+        verify(&cluster, 1);
+    }
 }
 
 #[test]
