@@ -33,4 +33,7 @@ The cell now answers the directory only once it would answer a lookup, or an ope
 The cost is that a new cell counts as down until its third failure domain joins, where its first node used to do.
 
 The tests are `an_erased_cell_that_a_blank_node_has_joined_gives_up_no_name_and_is_recovered` and `a_new_cell_holds_up_no_other_while_its_nodes_join_and_needs_no_command`.
-By the code, blank nodes of three failure domains still end the recovery there, although nobody creates a volume. That needs the mark, and has no test.
+
+Blank nodes of three failure domains still ended the recovery there, although nobody created a volume. But the directory has each cell's store on record. It now tells a new store of the former one, if it has names in that cell,
+and takes the new one only once an operator has dismissed the former there. That is the call by which [a standby objects](bug-look-alikes.md#what-controllers-remember), so it needs no format.
+The test is `an_erased_cell_that_three_blank_nodes_have_joined_gives_up_no_name_and_is_recovered`. A leader of an earlier release lacks the call, and is believed as before. So is any, if the directory's store has been erased too.

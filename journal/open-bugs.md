@@ -9,8 +9,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`a_gateway_with_a_slow_link_does_not_waste_its_first_appends`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
 | P16 | For a few seconds after a spindle with an open piece is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards`](../crates/roles/node/tests/node/disks.rs) |
 | H1 | What is left of it: the start of a term visits every extent, and the space map is copied in one step. See [the rest](bug-long-steps.md#grants-and-policies). | [`a_term_takes_up_the_extents_of_a_large_cell_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
-| Look-alikes | Four runs beyond the tolerance [are not told from others](bug-look-alikes.md#wrong-answers) in which the cell serves. Three have known fixes. | [`look_alikes.rs`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs) |
-| Unsigned | A read [believes the piece that it gets](bug-look-alikes.md#what-has-no-twin) until the data has been rewritten. | [`a_false_piece_of_data_that_was_written_unsigned_is_read_around_before_that_has_been_rewritten`](../crates/testing/sim/tests/scenarios/redundancy/unsigned_data.rs) |
+| Look-alikes | Four runs beyond the tolerance [are not told from others](bug-look-alikes.md#wrong-answers) in which the cell serves. Each fix that is left would break a promise in the other run. | [`look_alikes.rs`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs) |
 | Few recorders | A new leader [needs both sets of recorders](bug-up-before-recording.md#the-long-window) while they are being changed, and [four of five](bug-look-alikes.md#the-same-choice-made-the-other-way) after a blackout. | [`five_nodes_serve_three_copies_unaided_after_a_blackout_that_destroys_two`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs), [`a_new_leader_finishes_a_change_of_recorders_although_the_former_ones_can_no_longer_save`](../crates/testing/sim/tests/scenarios/metadata/changing_recorders.rs) |
 
 What is left of the bugs that were found at 4c34823a and later is in their own files. These tests are expected to fail for them:

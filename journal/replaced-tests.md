@@ -651,3 +651,11 @@ It also keeps the host connected, sends the second detach to another service, an
 Two tests attached a volume just after a failover, so that its forced deletion was refused. That attach is now refused itself.
 `a_forced_deletion_is_refused_after_a_failover_only_if_it_has_been_given_up` checks this, and that the deletion succeeds. It keeps the checks of the refusal for a deletion that has not been repeated for 6 s.
 | a lost slot of a stripe comes back although another of its nodes is being drained | `a_drain_moves_the_old_pieces_of_a_stripe_whose_lost_slot_then_still_comes_back`, `a_drain_waits_for_a_damaged_old_piece_that_another_s_lost_slot_needs` | It asserted the wait. The first destroys the drained node before the block must return, and the second has the old assertions |
+## Controllers that remember
+
+| Test | Change | Why |
+|---|---|---|
+| The two users of `goes_on_until_the_late_node_exposes_it` | The controller's state is erased too | They assert that the older state is served until the late node returns. With that state it is no longer served at all, which `look_alikes.rs` asserts |
+| `two_terms_that_begin_with_the_same_records_give_out_different_epochs` | The same | It needs a rollback that nothing notices |
+| `nodes_that_a_blackout_has_destroyed_are_forgotten_without_insistence_while_a_third_copy_answers` | The survivor is a node that has every extent | It was any holder of the first. With another schedule the second extent lay on the three absent nodes, and the refusal was right |
+| `a_false_piece_of_data_that_was_written_unsigned_is_read_around_before_that_has_been_rewritten` | The gateways are restarted, and it is no longer expected to fail | A real gateway gets credentials only by a restart |

@@ -52,7 +52,7 @@ pub struct CellInfo {
     new_ids: Vec<VolumeId>,
     /// How far the recovery has come, if a node has a copy with something that this store lacks.
     recovery: Option<Recovery>,
-    /// Another store that this controller has known to have volumes, and the controller's name, while this one has had none.
+    /// Another store that is remembered to have had volumes, and who remembers it, while this one has had none.
     former_store: Option<(StoreId, String)>,
     /// The last caller that knew another store, and when it called.
     foreign_caller: Option<(Instant, String)>,
@@ -82,7 +82,6 @@ impl CellInfo {
         stored: Option<CellRecord>,
         history: History,
         restoration: Option<Restoration>,
-        former_store: Option<StoreId>,
     ) -> Self {
         let is_new = stored.is_none();
         let mut record = stored.unwrap_or(CellRecord {
@@ -95,12 +94,10 @@ impl CellInfo {
         record.next_session += cx.metadata_version.term_nonce.0 % (1 << 32);
         // Later on, a change may be known only from the recorders' copies, and not from any version that a node shows.
         let has_witnesses = Gate::<10>::open(record.cluster_version).is_err();
-        let former_store =
-            former_store.filter(|&it| it != cx.metadata_version.store && record.next_volume == 0);
         let backup = restoration.map(|it| it.backup);
         let mut cell = Self {
             stops_older_leaders: record.remove_objector(DOUBTS),
-            former_store: former_store.map(|store| (store, cx.config.name.clone())),
+            former_store: None,
             backup: backup.filter(|_| record.has_unfinished_restore() && has_witnesses).map(BackupFaith::new),
             record,
             history,
@@ -166,6 +163,21 @@ impl CellInfo {
             self.save(cx);
         }
         is_dismissed
+    }
+
+    pub fn note_former_store(&mut self, cx: &Context, store: StoreId, remembered_by: &str) {
+        if store != cx.metadata_version.store
+            && self.has_never_had_volumes()
+            && !self.is_store_dismissed(store)
+        {
+            self.former_store = Some((store, remembered_by.into()));
+        }
+    }
+
+    pub fn note_revision_shown(&mut self, seen: MetadataVersion) {
+        if seen.revision <= MAX_BELIEVED_REVISION {
+            self.highest_revision_shown = self.highest_revision_shown.max(seen.revision);
+        }
     }
 
     pub fn highest_revision_shown(&self) -> u64 {
@@ -250,8 +262,7 @@ impl CellInfo {
         if let Some(seen) = seen.filter(|seen| seen.store == cx.metadata_version.store) {
             self.backup.iter_mut().for_each(|faith| faith.note_shown(seen));
         }
-        let believed = seen.map(|seen| seen.revision).filter(|&it| it <= MAX_BELIEVED_REVISION);
-        self.highest_revision_shown = self.highest_revision_shown.max(believed.unwrap_or_default());
+        seen.into_iter().for_each(|seen| self.note_revision_shown(seen));
         let (Some(seen), mut caller) = (seen, String::from_iter(caller.chars().take(MAX_NAME_CHARS))) else {
             return Ok(());
         };
@@ -281,7 +292,7 @@ impl CellInfo {
 
     /// Every objector is recorded, because it may not live to tell the next controller, or to speak again once another
     /// has been dismissed.
-    fn record_objection(&mut self, cx: &mut Context, caller: String) {
+    pub fn record_objection(&mut self, cx: &mut Context, caller: String) {
         let others = listed(&self.record.other_objectors);
         match &self.record.rolled_back {
             None => self.record.rolled_back = Some(caller),
@@ -381,7 +392,7 @@ impl CellInfo {
         stray.into_iter().chain(dismissed)
     }
 
-    /// Returns the name of the store that this controller remembers in place of this one, and its own.
+    /// Returns the name of the store that is remembered in place of this one, and who remembers it.
     fn former_store(&self) -> Option<(String, &String)> {
         let is_given_up =
             |store| self.is_store_dismissed(store) || self.is_dismissed(&self.name_of_former_self());

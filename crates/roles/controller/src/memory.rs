@@ -1,38 +1,112 @@
-//! The one thing that a controller keeps outside its store: which store has had the cell's volumes.
+//! What a controller keeps outside its store, so that it can object to one that has been erased or has gone back.
 //!
-//! An erased store looks like that of a new cell, and so do blank nodes. A controller that remembers another store
-//! objects to the empty one as a node would. It then gives out nothing until it has been recovered, or an operator has
-//! dismissed the former store.
+//! An erased store looks like that of a new cell, and so do blank nodes. An old store looks current to recorders whose
+//! disks have gone back with it. So a controller remembers which store has had the cell's volumes, and the last version
+//! that was saved. A store that contradicts either gives out nothing until it has been recovered, or an operator has
+//! dismissed the objection.
 
 use std::cell::Cell;
+use std::time::Duration;
 
-use weir_core::StoreId;
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, ready};
+use weir_core::{MetadataVersion, StoreId};
+use weir_host::{Host, Signal};
+pub use weir_wire::recorder::Remembered;
+
+/// A state directory that is slower than this holds up no change. It then counts as one more disk that may be behind.
+const KEPT_WITHIN: Duration = Duration::from_millis(250);
+
+/// Keeps what is [`Remembered`] for the controller's next start.
+pub trait StateDirectory {
+    /// Returns whether that has worked.
+    fn keep_store(&self, store: StoreId) -> bool;
+
+    /// Ends once the version is durable, or that has failed.
+    fn keep_saved(&self, version: MetadataVersion) -> LocalBoxFuture<'_, ()>;
+}
+
+struct Nowhere;
+
+impl StateDirectory for Nowhere {
+    fn keep_store(&self, _: StoreId) -> bool {
+        true
+    }
+
+    fn keep_saved(&self, _: MetadataVersion) -> LocalBoxFuture<'_, ()> {
+        ready(()).boxed_local()
+    }
+}
 
 pub struct Memory {
-    store: Cell<Option<StoreId>>,
-    save: Box<dyn Fn(StoreId) -> bool>,
-    is_saved: Cell<bool>,
+    known: Cell<Remembered>,
+    directory: Box<dyn StateDirectory>,
+    is_store_kept: Cell<bool>,
+    kept_version: Cell<Option<MetadataVersion>>,
+    is_overdue: Cell<bool>,
+    changed: Signal,
 }
 
 impl Memory {
-    /// `save` keeps a store for the next start, and returns whether that has worked.
-    pub fn new(kept: Option<StoreId>, save: impl Fn(StoreId) -> bool + 'static) -> Self {
-        Self { store: kept.into(), save: Box::new(save), is_saved: true.into() }
+    pub fn new(kept: Remembered, directory: impl StateDirectory + 'static) -> Self {
+        Self {
+            known: kept.into(),
+            directory: Box::new(directory),
+            is_store_kept: true.into(),
+            kept_version: kept.saved.into(),
+            is_overdue: false.into(),
+            changed: Signal::default(),
+        }
     }
 
     /// Returns a memory that ends with the process.
     pub fn passing() -> Self {
-        Self::new(None, |_| true)
+        Self::new(Remembered::default(), Nowhere)
     }
 
-    pub(crate) fn former_store(&self) -> Option<StoreId> {
-        self.store.get()
+    pub(crate) fn recall(&self) -> Remembered {
+        self.known.get()
     }
 
     /// Notes a store that has had volumes.
-    pub(crate) fn note(&self, store: StoreId) {
-        if self.store.replace(Some(store)) != Some(store) || !self.is_saved.get() {
-            self.is_saved.set((self.save)(store));
+    pub(crate) fn note_store(&self, store: StoreId) {
+        let former = self.known.replace(Remembered { store: Some(store), ..self.recall() });
+        if former.store != Some(store) || !self.is_store_kept.get() {
+            self.is_store_kept.set(self.directory.keep_store(store));
+        }
+    }
+
+    /// Notes a version that a quorum of recorders has. Any other could be lost with the store, and no copy would then do.
+    pub(crate) fn note_saved(&self, version: MetadataVersion) {
+        if self.known.replace(Remembered { saved: Some(version), ..self.recall() }).saved != Some(version) {
+            self.changed.raise();
+        }
+    }
+
+    /// Waits until this revision of the store that was last noted would be remembered after a power cut.
+    pub(crate) async fn until_kept(&self, revision: u64) {
+        let is_kept = || {
+            let (kept, known) = (self.kept_version.get(), self.recall().saved);
+            kept == known
+                || kept.zip(known).is_some_and(|(it, known)| it.revision >= revision && known.follows(it))
+        };
+        self.changed.until(|| is_kept() || self.is_overdue.get()).await;
+    }
+
+    /// Writes each version that is noted. Those that come during a write share the next.
+    pub(crate) async fn keep_writing(&self, host: &Host) {
+        loop {
+            let unkept = || self.recall().saved.filter(|&it| Some(it) != self.kept_version.get());
+            let version = self.changed.until_some(unkept).await;
+            let mut write = self.directory.keep_saved(version);
+            let is_overdue = host.timeout(KEPT_WITHIN, &mut write).await.is_err();
+            self.is_overdue.set(is_overdue);
+            if is_overdue {
+                self.changed.raise();
+                write.await;
+            }
+            self.kept_version.set(Some(version));
+            self.changed.raise();
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::lock::Mutex;
 use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, MetadataVersion};
+use weir_core::{CellId, MetadataVersion, StoreId};
 use weir_host::{Host, Signal};
 use weir_wire::Controllers;
 use weir_wire::admin::{GrowVolume, Outcome};
@@ -19,7 +19,8 @@ use weir_wire::directory::{
     Permit, Room, VolumeList, WATCH_EVERY, WatchCell,
 };
 use weir_wire::guarded::IfUnchanged;
-use weir_wire::rpc::Call;
+use weir_wire::recorder::{Remembered, Remind};
+use weir_wire::rpc::{Addressee, Call, Link};
 use weir_wire::tenants::{Allocation, ListAllocations, SetTenant};
 use weir_wire::{AdminError, refusal};
 
@@ -46,6 +47,7 @@ pub struct Reconciler {
     controllers: Controllers,
     /// These are the same addresses, at which any store may answer.
     anybody: Controllers,
+    addresses: Vec<String>,
     /// Whether the cell has failed to answer the last [`WatchCell`].
     is_silent: Cell<bool>,
     /// Whether a growth or a change of tenant has failed, and its permit may still be good.
@@ -80,6 +82,7 @@ impl Reconciler {
             cell,
             controllers,
             anybody: Controllers::new(host, addresses),
+            addresses: addresses.to_vec(),
             is_silent: Cell::default(),
             may_change_late: Cell::default(),
             refuses_creation: Cell::default(),
@@ -357,6 +360,10 @@ impl Reconciler {
             else {
                 continue;
             };
+            let is_new = found.directory.is_none() && !found.has_volumes;
+            if is_new && !self.has_given_up(leader, known.store, found.store).await {
+                continue;
+            }
             if found.may_join(leader.metadata_version().store) {
                 tracing::warn!(cell = %self.cell, store = %found.store, "the cell has another metadata store now");
                 let _permit_in_use = self.permit_in_use.lock().await;
@@ -366,6 +373,25 @@ impl Reconciler {
                 tracing::error!("{}", self.describe_error());
             }
         }
+    }
+
+    /// Tells a new store of the `former` one, if that has volumes, and returns whether an operator has dismissed it there.
+    /// Otherwise the new store is an erased one, which would deny those volumes.
+    async fn has_given_up(&self, leader: &Leader, former: StoreId, new: StoreId) -> bool {
+        if !leader.look(|index| index.has_names_in(self.cell)) {
+            return true;
+        }
+        let remembered = Remembered { store: Some(former), saved: None };
+        let call = Remind { gate: Gate::early(), name: "the directory".into(), cell: self.cell, remembered };
+        for address in &self.addresses {
+            let link = Link::new(&leader.host, address).meant_for(Addressee::in_cell_of(new));
+            match leader.host.timeout(WATCH_EVERY, link.call(&call)).await {
+                Ok(Ok(Ok(reminded))) => return reminded.is_some(),
+                Ok(Err(error)) if error.shows_lack_of::<Remind>() => return true,
+                _ => {}
+            }
+        }
+        false
     }
 
     async fn keep_to(&self, leader: &Leader, found: CellStore) -> Result<(), AdminError> {

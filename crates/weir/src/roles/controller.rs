@@ -1,13 +1,11 @@
 //! `weir controller` runs a controller. All that it has told anyone is in its store, so any signal may simply end it.
 
-use std::cell::Cell;
-use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use weir_controller::{Config, FailureDomain, Memory};
-use weir_core::{CellId, Role, StoreId};
+use weir_core::{CellId, Role};
 use weir_host::Host;
 use weir_observe::Dashboard;
 use weir_wire::upgrade::ProcessRole;
@@ -15,9 +13,10 @@ use weir_wire::upgrade::ProcessRole;
 use super::CommonFlags;
 use super::expiries::{self, WarningTarget};
 use super::spares::{Cells, Watch};
+use super::state_directory::memory_in;
+use crate::signals;
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
-use crate::{files, signals};
 
 #[derive(clap::Args)]
 pub struct Controller {
@@ -31,7 +30,7 @@ pub struct Controller {
     // It keeps blank nodes from making a new cell of an erased store, which would turn the former cell's nodes away. Without
     // credentials it is off, because no place is known that outlives the store and belongs to this cluster alone. Turn it
     // on for any cell whose data matters, as the package and `weir up` do. See journal/bug-erased-store-denies-hosts.md.
-    /// Where to remember which store has the cell's volumes, so that an erased one is never taken for a new cell's. Keep it apart from the store
+    /// Where to remember which store has the cell's volumes and how far it has come, so that an erased or older one is never believed. Keep it apart from the store
     /// [default: where revocations are kept. Without credentials, nothing is remembered]
     #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
     state_dir: Option<PathBuf>,
@@ -88,28 +87,10 @@ impl Controller {
         let store = location.open(&host).await?;
         let seal = super::kept_secrets::start(&host, store.clone(), kept_in.clone(), cell)?;
         let state_dir = self.state_dir.or(kept_in);
-        let memory =
-            state_dir.as_ref().map_or(Ok(Memory::passing()), |directory| memory_in(directory, cell))?;
+        let memory = state_dir
+            .as_ref()
+            .map_or(Ok(Memory::passing()), |directory| memory_in(&host, directory, cell))?;
         state_dir.iter().for_each(|directory| crate::log::keep_changes_in(directory, &self.common.name));
         match weir_controller::run_monitored(host, config, store, seal, memory, monitor).await? {}
     }
-}
-
-fn memory_in(directory: &Path, cell: CellId) -> Result<Memory> {
-    files::create_directory(&std::path::absolute(directory)?)?;
-    let file = directory.join(format!("store-of-cell-{cell}"));
-    let unusable =
-        || format!("cannot use {}: remove it, or put another controller's in its place", file.display());
-    let kept = match std::fs::read_to_string(&file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => None,
-        text => Some(StoreId(text.with_context(unusable)?.trim().parse().with_context(unusable)?)),
-    };
-    let has_failed = Cell::new(false);
-    Ok(Memory::new(kept, move |store| {
-        let error = files::replace(&file, format!("{}\n", store.0).as_bytes()).err();
-        if let Some(error) = error.as_ref().filter(|_| !has_failed.replace(true)) {
-            tracing::warn!("cannot remember the metadata store: {error:#}");
-        }
-        error.is_none()
-    }))
 }

@@ -11,6 +11,7 @@ mod gateway_lock;
 mod kept_secrets;
 mod node;
 mod spares;
+mod state_directory;
 mod watchdog;
 
 use std::net::SocketAddr;

@@ -23,6 +23,7 @@ use crate::credit_revision::{Editions, ReviseCredit};
 pub use crate::extent_key::{ExtentKey, SigningMethod};
 use crate::loss::ReportLoss;
 use crate::lost_slots::Surveyed;
+use crate::recorder::{Remind, Reminded};
 use crate::refit::Refitted;
 use crate::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
 use crate::spares::{GetReadiness, Readiness, ReportSpares};
@@ -37,6 +38,7 @@ crate::service! {
         303: ReportExpiries by Node | Gateway | Controller | Api as name => Answer<()>,
         1040: GetReadiness by Node | Gateway | Controller | Operator | Platform | TenantAdmin | Backup | Reader | Api => Readiness,
         1041: ReportSpares by Node | Gateway | Controller as name => Answer<()>,
+        1760: Remind by Controller => Answer<Option<Reminded>>,
         740: WhichDisks by Node as name => Answer<Option<RecordedDisks>>,
         1340: CannotRejoin by Node as name => Answer<()>,
         310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,

@@ -14,7 +14,7 @@ pub use rules::{Kept, Recorder, Target, Write};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
 use weir_core::size::Size;
-use weir_core::{MetadataVersion, StoreId, TermNonce};
+use weir_core::{CellId, MetadataVersion, StoreId, TermNonce};
 
 crate::service! {
     /// A recorder carries out a controller's calls one at a time, in the order in which they came.
@@ -144,6 +144,30 @@ pub enum RecorderError {
     Full,
     #[error("the disk for its copy has failed or is missing")]
     NoDisk,
+}
+
+/// What a process knows of a cell's store, from outside that store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remembered {
+    /// The store that has had the cell's volumes.
+    pub store: Option<StoreId>,
+    /// The last version that it has known a quorum of recorders to have.
+    pub saved: Option<MetadataVersion>,
+}
+
+/// A standby or the directory tells the leader what it remembers. A store that contradicts it gives out nothing more.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Remind {
+    pub gate: Gate<10>,
+    pub name: String,
+    pub cell: CellId,
+    pub remembered: Remembered,
+}
+
+/// The reply to [`Remind`] from a leader whose store is validated nonetheless.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reminded {
+    pub saved: Option<MetadataVersion>,
 }
 
 /// Asks how far the active controller has come in recovering its store from the recorders' copy, which it does unasked.

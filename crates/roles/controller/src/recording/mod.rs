@@ -298,6 +298,11 @@ impl Recording {
         self.shown.filter(|_| self.roster.is_some())
     }
 
+    /// Returns the newest version that this term has saved.
+    pub fn saved_version(&self) -> Option<MetadataVersion> {
+        self.shown.filter(|shown| self.is_saved(shown.revision))
+    }
+
     pub fn has_version_to_show(&self) -> bool {
         self.roster.is_none() || self.saved_revision > 0 || self.is_stalled
     }

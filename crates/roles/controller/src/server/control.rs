@@ -43,6 +43,9 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             leader.decide(|state| state.note_expiries(call));
             ready(Ok(()))
         }),
+        ControlCall::Remind(call, to) => {
+            dispatcher.answer(to, |leader| ready(Ok(leader.decide(|state| state.remind(call)))))
+        }
         ControlCall::GetReadiness(_, to) => to.reply(dispatcher.readiness()),
         ControlCall::ReportSpares(call, to) => dispatcher.answer(to, |leader| {
             leader.decide(|state| state.note_spares(call));

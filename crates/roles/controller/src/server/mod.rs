@@ -15,6 +15,7 @@ mod policies;
 mod reach;
 mod recorders;
 mod recovery;
+mod reminders;
 mod rival_hosts;
 mod scope;
 
@@ -23,7 +24,7 @@ use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
 
-use futures::future::Either;
+use futures::future::{Either, join};
 use weir_core::{CellId, StoreId, Term};
 use weir_host::Host;
 use weir_metastore::{Fitness, Follower, Replica, Seal, Store, Unsealed};
@@ -97,6 +98,13 @@ pub async fn run_monitored(
     monitor.attach_usage(move || Some(metered.leader.borrow().as_ref()?.look(ControllerState::usage_report)));
     seal.until_ready().await;
     let memory = Rc::new(memory);
+    let _remembering = host.spawn_scoped({
+        let (dispatcher, config, memory) = (dispatcher.clone(), config.clone(), memory.clone());
+        async move {
+            let reminding = reminders::keep_reminding(&dispatcher, &config, &memory);
+            join(memory.keep_writing(&dispatcher.host), reminding).await;
+        }
+    });
     loop {
         let mut standby = Standby {
             dispatcher: &dispatcher,
@@ -110,7 +118,7 @@ pub async fn run_monitored(
         tracing::info!(term = %leadership.term(), extents = standby_state.records.extents.len(), "now the active controller");
         let leader = Leader::new(&host, config.clone(), standby_state, leadership, seal.clone(), &memory);
         dispatcher.leader.replace(Some(leader.clone()));
-        leader.run(dispatcher.callers.clone(), memory.clone()).await;
+        leader.run(dispatcher.callers.clone()).await;
         dispatcher.leader.replace(None);
     }
 }
@@ -152,7 +160,7 @@ impl Follower for Standby<'_> {
     fn has_caught_up(&self, store: StoreId) {
         let cell = self.standby_state.records.cell.as_ref();
         if cell.is_some_and(|cell| cell.id == self.config.cell && cell.next_volume > 0) {
-            self.memory.note(store);
+            self.memory.note_store(store);
         }
     }
 

@@ -17,6 +17,7 @@ mod guarded;
 mod leases;
 mod log;
 mod lost_slots;
+mod memories;
 mod namesakes;
 mod new_policy;
 mod nodes;
@@ -45,10 +46,11 @@ pub use recorders::RecorderEvent;
 use recovery::RecoveryState;
 use status::{Expiries, Ledger, SlowDisks, Spares};
 pub use validation::WriteTicket;
-use weir_core::{MetadataVersion, Restoration, StoreId, Term, VolumeId};
+use weir_core::{MetadataVersion, Restoration, Term, VolumeId};
 use weir_host::{Instant, Outage};
 use weir_wire::Warning;
 use weir_wire::latency::Latencies;
+use weir_wire::recorder::Remembered;
 use weir_wire::status::Counters;
 
 use crate::background::{Jobs, Rebalancing, Repairs, Rewrites, Scrubbing, Surveys};
@@ -75,8 +77,8 @@ pub struct TermStart {
     pub backup: Option<Restoration>,
     /// Works like `history`, but takes no version on trust after a restore.
     pub sure_history: History,
-    /// The store that this controller has last known to have had volumes.
-    pub former_store: Option<StoreId>,
+    /// What this controller knows from outside the store.
+    pub remembered: Remembered,
     /// For how long, at least, the last term had committed and confirmed nothing.
     pub leaderless_interval: Duration,
     /// The source of extents' keys, if they are to get any.
@@ -93,6 +95,8 @@ pub struct ControllerState {
     /// The ticket that must be saved before the roster changes again.
     roster_ticket: Option<SaveTicket>,
     recovery: RecoveryState,
+    /// The saved versions that the store lacks, by the controllers that remember them and have yet to object.
+    lacked_versions: BTreeMap<String, MetadataVersion>,
 
     sessions: Sessions,
     credits: Credits,
@@ -145,7 +149,7 @@ impl ControllerState {
             history,
             sure_history,
             backup,
-            former_store,
+            remembered,
             leaderless_interval,
             secrets,
         } = start;
@@ -157,7 +161,7 @@ impl ControllerState {
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
         let nodes = records.nodes.into_values().zip(pieces);
         let tenants = Tenants::new(records.quotas, cx.config.has_directory);
-        let cell = CellInfo::new(&mut cx, records.cell, history, backup, former_store);
+        let cell = CellInfo::new(&mut cx, records.cell, history, backup);
         let space = SpaceAccounts::new(space_map, piece_ids, cell.kept_below());
         let has_recorders = records.roster.as_ref().is_some_and(|record| record.roster.is_some());
         let mut state = Self {
@@ -173,6 +177,7 @@ impl ControllerState {
             clock: CellClock::new(now, records.clock, leaderless_interval),
             roster_ticket: None,
             recovery: RecoveryState::new(sure_history, backup),
+            lacked_versions: BTreeMap::new(),
             cx,
             sessions: Sessions::new(
                 now,
@@ -210,6 +215,7 @@ impl ControllerState {
         state.scrubbing.recall_wrong_parity(&mut state.cx, &mut state.nodes);
         state.sessions.inherit_uses(now, records.uses);
         state.credits.keys().for_each(|&id| state.sessions.set_has_credit(id, true));
+        state.note_memory(&state.cx.config.name.clone(), remembered);
         state.resume(records.volumes);
         state
     }

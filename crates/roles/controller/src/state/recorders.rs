@@ -106,6 +106,7 @@ impl ControllerState {
         if !self.is_validated() || !self.recording().is_shipping() {
             self.review_need_of_recovery();
         }
+        self.raise_objections_of_controllers();
         let has_roster = self.recording().roster().is_some();
         if self.check_store().is_err() || !has_roster && !self.is_validated() {
             // Whoever objects may have a better copy, which must not be written over.
@@ -124,7 +125,8 @@ impl ControllerState {
 
     /// Forgetting recorders lets fewer than a quorum save changes. If the forgotten ones are started again, they agree with a
     /// store from before that. So the others get a moment to answer. And they are waited for if no volume would survive their
-    /// loss anyway, unless a leader has only just been calling those that are heard.
+    /// loss anyway, unless a leader has only just been calling those that are heard. After a blackout the standbys get a
+    /// moment too. They may remember what only a silent recorder has, whose copy a ballot would outrank.
     fn may_have_heard_only_forgotten_recorders(&self) -> bool {
         let (Some(roster), reports) = (self.recording().roster(), &self.recording().reports) else {
             return false;
@@ -132,8 +134,16 @@ impl ControllerState {
         let unheard = self.unheard_recorders();
         let is_heard = |name: &String| !unheard.contains(name);
         let copies = self.volumes.copies_in_use().max();
+        let may_have_a_copy = |name: &String| {
+            !reports.has_answered(name)
+                && !self.nodes.is_named_and(name, |it| it.runs_without_its_disks(self.cx.now))
+        };
+        let may_know_more = copies.is_some_and(|copies| {
+            self.nodes.count_unheard_domains(&unheard) >= copies.into()
+                || !self.have_all_nodes_called() && unheard.iter().any(may_have_a_copy)
+        });
         !roster.is_saved(is_heard) && self.cx.now - self.began < FIRST_ANSWERS_WITHIN
-            || copies.is_some_and(|copies| self.nodes.count_unheard_domains(&unheard) >= copies.into())
+            || may_know_more
                 && !roster
                     .members()
                     .into_iter()
@@ -223,14 +233,22 @@ impl ControllerState {
             && self.unheard_recorders().contains(name)
     }
 
-    /// Takes an operator's word that the store lacks nothing which the node's lost copy had, and returns whether it was needed.
+    /// Whether the store waits for a recorder that does not even call. One whose objection has been dismissed still counts.
+    pub(super) fn awaits_silent_recorder(&self, id: NodeId) -> bool {
+        let name = &self.nodes[id].record.profile.name;
+        !self.is_validated()
+            && self.nodes.has_recorders()
+            && self.have_all_nodes_called()
+            && self.recording().reports.address_of(name).is_none()
+            && !self.cell.is_dismissed(name)
+            && self.unheard_recorders().contains(name)
+    }
+
+    /// Takes an operator's word that the store lacks nothing which the node's copy had, and returns whether it was needed.
     /// New disks alone are no such word, since they say nothing of the store.
     pub(super) fn dismiss_lost_copy(&mut self, name: &str) -> bool {
-        let id = self
-            .nodes
-            .named(name)
-            .ok()
-            .filter(|&id| self.awaits_lost_copy_on(id) && self.check_store().is_ok());
+        let is_awaited = |&id: &NodeId| self.awaits_lost_copy_on(id) || self.awaits_silent_recorder(id);
+        let id = self.nodes.named(name).ok().filter(is_awaited).filter(|_| self.check_store().is_ok());
         id.inspect(|&id| self.give_up_copy_on(id)).is_some()
     }
 

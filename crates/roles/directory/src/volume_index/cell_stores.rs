@@ -19,6 +19,10 @@ impl VolumeIndex {
         self.cell_stores.get(&cell).copied()
     }
 
+    pub fn has_names_in(&self, cell: CellId) -> bool {
+        self.entries.values().any(|entry| entry.cell == cell)
+    }
+
     pub fn stores(&self) -> BTreeMap<CellId, StoreId> {
         self.cell_stores.iter().map(|(&cell, known)| (cell, known.store)).collect()
     }

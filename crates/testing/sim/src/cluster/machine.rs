@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use weir_controller::Memory;
 use weir_core::{CellId, Labels};
 use weir_metastore::Unsealed;
 use weir_node::{DiskError, StartError};
@@ -90,11 +89,7 @@ impl Cluster {
             ..weir_controller::Config::new(process.name(), &machine.address())
         };
         let store = self.stores[cell].connect(&process.host(), process.name());
-        let (memories, kept) = (self.memories.clone(), self.memories.borrow().get(&number).copied());
-        let memory = Memory::new(kept, move |store| {
-            memories.borrow_mut().insert(number, store);
-            true
-        });
+        let memory = self.memory_of(number, process.host());
         let (seal, monitor) = (Rc::new(Unsealed), Default::default());
         let running = weir_controller::run_monitored(process.host(), config, store, seal, memory, monitor);
         process.spawn(async move {

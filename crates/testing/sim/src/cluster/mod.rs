@@ -1,5 +1,6 @@
 //! A running cluster, and what can be done to its machines.
 
+mod controller_disks;
 mod disks;
 mod fleet;
 mod guises;
@@ -50,7 +51,7 @@ pub struct Cluster {
     /// See [`Cluster::keep_to_the_manual`].
     is_operator_wary: Cell<bool>,
     /// What each controller keeps on its own disk.
-    memories: Rc<RefCell<BTreeMap<usize, weir_core::StoreId>>>,
+    memories: Rc<controller_disks::ControllerDisks>,
     /// The client of the directory, or of the only cell.
     pub(crate) front: Rc<Controllers>,
     pub(crate) cells: Vec<Rc<Controllers>>,
@@ -143,11 +144,6 @@ impl Cluster {
     /// Every machine loses power at the same instant.
     pub fn black_out(&self) {
         self.shape.machines().into_iter().for_each(|machine| self.process(machine).lose_power());
-    }
-
-    /// The controllers that are started from now on do not know which store the cell has had.
-    pub fn erase_controllers_disks(&self) {
-        self.memories.take();
     }
 
     /// The node loses power and all its disks. If it is started again, an operator has it rejoin empty.

@@ -107,7 +107,7 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Contro
             history,
             sure_history: Box::new(|_| true),
             backup: store.restoration,
-            former_store: None,
+            remembered: Default::default(),
             leaderless_interval: Duration::ZERO,
             secrets,
         },

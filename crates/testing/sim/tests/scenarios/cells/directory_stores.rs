@@ -24,6 +24,7 @@ use weir_wire::seen::FindBearers;
 use weir_wire::tenants::{ListQuotas, SetQuota, SetTenant, TenantQuota};
 use weir_world::Process;
 
+use crate::metadata::recovery::label_on;
 use crate::writers::nvme;
 use crate::{SECOND, copies};
 
@@ -893,6 +894,28 @@ fn an_erased_cell_that_a_blank_node_has_joined_gives_up_no_name_and_is_recovered
     leave_cell_1_one_blank_node(&cluster);
     assert_eq!(opens(&cluster, "b"), None, "whether the volume is opened");
     assert_eq!(opens(&cluster, "a"), Some(true));
+    cluster.heal();
+    cluster.wait_until("the volume to be opened", || opens(&cluster, "b") == Some(true));
+    assert_eq!(cluster.ask_front(&ListNames), ["a", "b"]);
+}
+
+#[test]
+fn an_erased_cell_that_three_blank_nodes_have_joined_gives_up_no_name_and_is_recovered() {
+    let cluster = Cluster::new(1, Shape { cells: 2, gateways: 1, ..Shape::roomy(20) });
+    assert!(create(&cluster, "a", 0) && create(&cluster, "b", 1));
+    cluster.world.run_for(30 * SECOND);
+    let (nodes, rank_of) = ((1..20).step_by(2), |node| Some(label_on(&cluster, node)?.rank()));
+    let best = nodes.clone().filter_map(rank_of).max();
+    let (recorders, blank): (Vec<_>, Vec<_>) = nodes.partition(|&node| rank_of(node) == best);
+    blank.iter().for_each(|&node| cluster.destroy(node));
+    cluster.black_out();
+    cluster.erase_controllers_disks();
+    cluster.stores[1].replace(Default::default());
+    cluster.heal_but_for(&recorders);
+    cluster.wait_until("the blank nodes to join", || cluster.ask_cell(1, &GetStatus).nodes.len() == 3);
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(opens(&cluster, "b"), None, "whether the volume is opened");
+    assert!(!create(&cluster, "b", 0), "the name has been given out again");
     cluster.heal();
     cluster.wait_until("the volume to be opened", || opens(&cluster, "b") == Some(true));
     assert_eq!(cluster.ask_front(&ListNames), ["a", "b"]);

@@ -377,14 +377,16 @@ fn a_cell_of_five_serves_no_old_data_of_three_copies_if_one_node_has_gone_back_a
     is_read_within(&cluster, &volume, 1, 2000 * SECOND);
 }
 
-/// The limit: the cell cannot tell this from a blackout that has cost it one node, and goes on from the older state. The
-/// late node exposes that when it returns, and the cell stops. Had it been in time, nothing would have been lost.
+/// The limit, if the controllers have lost their state too: the cell cannot tell this from a blackout that has cost it one
+/// node, and goes on from the older state. The late node exposes that when it returns, and the cell stops. Had it been in time,
+/// nothing would have been lost.
 fn goes_on_until_the_late_node_exposes_it(go_back: impl Fn() -> (Cluster, Rc<Volume>, usize)) {
     let (cluster, volume, _) = go_back();
     power_on_all_but(&cluster, &[]);
     assert!(is_read_within(&cluster, &volume, 1, 60 * SECOND));
 
     let (cluster, volume, late) = go_back();
+    cluster.erase_controllers_disks();
     power_on_all_but(&cluster, &[late]);
     let reader = plain_client(&cluster, 1, "disk");
     assert!(cluster.wait("a read", reader.read(0, 4096)).is_ok());

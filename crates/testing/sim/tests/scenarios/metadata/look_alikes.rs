@@ -1,14 +1,17 @@
 //! Each of these runs looks, to all that takes part in it, like another in which the cell must do just what it does.
 //! `journal/bug-look-alikes.md` names the other run.
 
+use std::collections::BTreeMap;
+
 use weir_core::compat::Gate;
 use weir_nbd::Client;
 use weir_sim::Machine::{self, Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::admin::ListVolumes;
 use weir_wire::loss::AcceptLoss;
+use weir_wire::recorder::{RecoverMetadata, Recovery, Remembered};
 
-use super::recovery::{erase_in_a_blackout, patient};
+use super::recovery::{erase_in_a_blackout, patient, recover};
 use crate::{SECOND, give_up, is_read_within, plain_client, replicated};
 
 const OLD: u8 = 1;
@@ -19,13 +22,28 @@ fn write(cluster: &Cluster, client: &Client, byte: u8) {
 }
 
 /// Returns a cell of five nodes, and the client that has written its volume through the first gateway.
-fn written() -> (Cluster, Client) {
-    let cluster = Cluster::new(1, Shape { rebuild_after: 3600 * SECOND, ..Shape::of_mebibytes(&[128; 5]) });
-    replicated(&cluster, 2, 256);
+fn written(controllers: usize, copies: u8) -> (Cluster, Client) {
+    let cluster = Cluster::new(
+        1,
+        Shape { controllers, rebuild_after: 3600 * SECOND, ..Shape::of_mebibytes(&[128; 5]) },
+    );
+    replicated(&cluster, copies, 256);
     let client = plain_client(&cluster, 0, "disk");
     write(&cluster, &client, OLD);
     cluster.world.run_for(30 * SECOND);
     (cluster, client)
+}
+
+/// Returns what a new client of the second gateway reads, if anything.
+fn first_byte(cluster: &Cluster) -> Option<u8> {
+    let (host, address) = (cluster.world.host(), Gateway(1).nbd_address());
+    let read = async { Client::connect(&host, &address, "disk").await.ok()?.read(0, 4096).await.ok() };
+    Some(cluster.world.try_block_on(60 * SECOND, read)??[0])
+}
+
+fn accept_loss(cluster: &Cluster) {
+    let accept = AcceptLoss { gate: Gate::ALWAYS, request: 1, volume: cluster.volumes()[0].info.id };
+    cluster.ask(&accept).unwrap();
 }
 
 fn assert_reads_nothing_older(cluster: &Cluster, client: &Client) {
@@ -33,27 +51,113 @@ fn assert_reads_nothing_older(cluster: &Cluster, client: &Client) {
     assert!(read.is_none_or(|bytes| bytes[0] == NEW), "older bytes are served");
 }
 
-/// Look-alikes
-#[test]
-#[should_panic(expected = "older bytes are served")]
-fn no_older_bytes_are_served_if_two_of_five_nodes_go_back_with_the_store_and_a_third_is_late() {
-    let (cluster, client) = written();
+/// Three of five nodes save a write. Two of those go back with the store in a blackout, and all is left stopped.
+/// Returns what the controllers remembered before the write too.
+fn two_of_five_gone_back(controllers: usize, copies: u8) -> (Cluster, BTreeMap<usize, Remembered>) {
+    let (cluster, client) = written(controllers, copies);
+    cluster.slow_controllers_disks(SECOND / 10);
     (3..5).for_each(|node| cluster.process(Node(node)).lose_power());
     let (store, disks) = (cluster.stores[0].image(), [0, 1].map(|node| (node, cluster.image_of(node))));
+    let remembered = cluster.controllers_disks().clone();
     write(&cluster, &client, NEW);
     cluster.black_out();
     cluster.stores[0].replace(store);
     disks.iter().for_each(|(node, image)| cluster.roll_back(*node, image));
-    cluster.heal_but_for(&[2]);
+    (cluster, remembered)
+}
+
+fn assert_serves_nothing_older_without(cluster: &Cluster, late: &[usize]) {
+    cluster.heal_but_for(late);
     cluster.world.run_for(SECOND);
-    assert_reads_nothing_older(&cluster, &plain_client(&cluster, 1, "disk"));
+    assert_ne!(first_byte(cluster), Some(OLD), "older bytes are served");
+}
+
+#[test]
+fn no_older_bytes_are_served_if_two_of_five_nodes_go_back_with_the_store_and_a_third_is_late() {
+    let (cluster, _) = two_of_five_gone_back(1, 2);
+    assert_serves_nothing_older_without(&cluster, &[2]);
+    cluster.heal();
+    assert_eq!(first_byte(&cluster), Some(NEW));
+}
+
+#[test]
+fn a_state_directory_that_hangs_holds_up_no_write() {
+    let (cluster, client) = written(1, 2);
+    cluster.slow_controllers_disks(3600 * SECOND);
+    write(&cluster, &client, NEW);
+    assert_eq!(first_byte(&cluster), Some(NEW));
+}
+
+#[test]
+fn standbys_learn_what_has_been_saved() {
+    let (cluster, _client) = written(3, 2);
+    let remembered = || cluster.controllers_disks().clone().into_values().map(|it| Some(it.saved?.revision));
+    let newest = remembered().max().unwrap();
+    cluster.world.run_for(SECOND);
+    assert!(newest.is_some() && remembered().all(|revision| revision >= newest));
+}
+
+#[test]
+fn any_one_controller_that_remembers_the_write_exposes_that_store() {
+    for witness in 0..3 {
+        let (cluster, old) = two_of_five_gone_back(3, 3);
+        let newest = std::mem::replace(&mut *cluster.controllers_disks(), old).into_values();
+        let newest = newest.max_by_key(|it| it.saved.unwrap().revision).unwrap();
+        cluster.controllers_disks().insert(witness, newest);
+        assert_serves_nothing_older_without(&cluster, &[2]);
+        cluster.heal();
+        assert_eq!(first_byte(&cluster), Some(NEW), "{:?}", cluster.status().warnings);
+    }
+}
+
+#[test]
+fn a_controller_s_objection_is_given_up_as_the_recovery_advises_and_leaves_the_volume_in_doubt() {
+    let (cluster, _) = two_of_five_gone_back(3, 3);
+    assert_serves_nothing_older_without(&cluster, &[2]);
+    let advice = recover(&cluster, &[]).to_string();
+    let without = vec![advice.split_once("--without ").expect(&advice).1.into()];
+    let call = RecoverMetadata { gate: Gate::early(), without };
+    cluster.wait_until("the store to be used", || cluster.ask(&call) == Recovery::Whole);
+    assert_eq!(first_byte(&cluster), None);
+    accept_loss(&cluster);
+    cluster.world.run_for(10 * SECOND);
+    give_up(&cluster, 2);
+    assert_eq!(first_byte(&cluster), Some(OLD));
+}
+
+/// Look-alikes
+#[test]
+#[should_panic(expected = "older bytes are served")]
+fn no_older_bytes_are_served_if_the_controllers_state_goes_back_with_all_that() {
+    let (cluster, old) = two_of_five_gone_back(1, 2);
+    *cluster.controllers_disks() = old;
+    assert_serves_nothing_older_without(&cluster, &[2]);
+}
+
+/// This is the twin of a blackout that destroys two of five nodes.
+#[test]
+fn no_older_bytes_are_served_if_one_node_goes_back_with_the_controller_s_machine_and_two_are_late() {
+    let cluster = Cluster::new(1, patient(5));
+    replicated(&cluster, 3, 8);
+    write(&cluster, &plain_client(&cluster, 0, "disk"), OLD);
+    cluster.close_volumes();
+    cluster.world.run_for(30 * SECOND);
+    (3..5).for_each(|node| cluster.process(Node(node)).lose_power());
+    let (store, disks) = (cluster.stores[0].image(), cluster.image_of(0));
+    let remembered = cluster.controllers_disks().clone();
+    write(&cluster, &plain_client(&cluster, 0, "disk"), NEW);
+    cluster.black_out();
+    cluster.stores[0].replace(store);
+    cluster.roll_back(0, &disks);
+    *cluster.controllers_disks() = remembered;
+    assert_serves_nothing_older_without(&cluster, &[1, 2]);
 }
 
 /// Look-alikes
 #[test]
 #[should_panic(expected = "older bytes are served")]
 fn no_older_bytes_are_served_if_two_holders_of_a_dead_gateway_s_notes_go_back_and_the_third_is_late() {
-    let (cluster, client) = written();
+    let (cluster, client) = written(1, 2);
     [Controller(0), Node(3), Node(4)].into_iter().for_each(|it| cluster.process(it).lose_power());
     let disks = [0, 1].map(|node| (node, cluster.image_of(node)));
     write(&cluster, &client, NEW);
@@ -81,8 +185,7 @@ fn no_older_bytes_are_served_beside_a_quorum_of_recorders_that_is_forgotten_whil
     quorum.iter().for_each(|&node| give_up(&cluster, node));
     cluster.world.run_for(20 * SECOND);
     // The stranded gateway may have used its credit.
-    let accept = AcceptLoss { gate: Gate::ALWAYS, request: 1, volume: cluster.volumes()[0].info.id };
-    cluster.ask(&accept).unwrap();
+    accept_loss(&cluster);
     write(&cluster, &plain_client(&cluster, 1, "disk"), NEW);
     assert_reads_nothing_older(&cluster, &stranded);
 }
@@ -98,6 +201,20 @@ fn three_blank_nodes_on_an_erased_store_deny_no_volume() {
     erase_in_a_blackout(&cluster, &Vec::from_iter(3..8));
     cluster.world.run_for(10 * SECOND);
     assert!(cluster.try_ask(&ListVolumes).is_none_or(|listed| listed.len() == 1), "the volume is denied");
+}
+
+#[test]
+fn three_blank_nodes_on_an_erased_store_deny_no_volume_while_any_controller_remembers() {
+    for witness in 0..3 {
+        let cluster = Cluster::new(1, Shape { controllers: 3, ..patient(8) });
+        replicated(&cluster, 3, 8);
+        cluster.world.run_for(SECOND);
+        (0..3).for_each(|node| cluster.destroy(node));
+        cluster.controllers_disks().retain(|&controller, _| controller == witness);
+        erase_in_a_blackout(&cluster, &Vec::from_iter(3..8));
+        cluster.world.run_for(10 * SECOND);
+        assert!(cluster.try_ask(&ListVolumes).is_none(), "the volume is denied");
+    }
 }
 
 /// Few recorders

@@ -12,7 +12,7 @@ mod histories;
 mod interrupted_commands;
 mod late_witnesses;
 mod look_alikes;
-mod recovery;
+pub mod recovery;
 mod restored_leaves;
 mod restores;
 mod rollbacks;

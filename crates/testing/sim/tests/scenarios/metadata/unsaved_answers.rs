@@ -235,7 +235,7 @@ fn a_writer_whose_claim_was_lost_with_the_store_is_not_followed_by_an_older_one(
     assert_ne!(older.try_write(0..1), Outcome::Done);
 }
 
-/// The nodes go back too, since they have saved the first grant here.
+/// The nodes go back too, and the controller forgets, since they have saved the first grant here.
 #[test]
 fn two_terms_that_begin_with_the_same_records_give_out_different_epochs() {
     let cluster = Cluster::new(0, Shape::roomy(4));
@@ -246,6 +246,7 @@ fn two_terms_that_begin_with_the_same_records_give_out_different_epochs() {
         cluster.black_out();
         cluster.stores[0].replace(store.clone());
         disks.iter().enumerate().for_each(|(node, image)| cluster.roll_back(node, image));
+        cluster.erase_controllers_disks();
         cluster.heal();
         let guest = cluster.attach(&volume, 0);
         guest.write(0..8);

@@ -321,7 +321,10 @@ fn a_volume_waits_and_says_for_which_node_unless_two_copies_are_intact() {
 #[test]
 fn nodes_that_a_blackout_has_destroyed_are_forgotten_without_insistence_while_a_third_copy_answers() {
     let cluster = Cluster::new(1, Shape::roomy(4));
-    let (volume, homes) = black_out_under_load(&cluster, 3);
+    let (volume, mut homes) = black_out_under_load(&cluster, 3);
+    cluster.ensure_running(Machine::Controller(0));
+    let extents = cluster.extents();
+    homes.sort_by_key(|&node| extents.iter().all(|it| it.nodes.contains(&Node(node).to_string())));
     let spare = (0..4).find(|node| !homes.contains(node)).unwrap();
     let gone = [homes[0], homes[1], spare].map(Node);
     let others = cluster.shape.machines().into_iter().filter(|machine| !gone.contains(machine));

@@ -1,0 +1,41 @@
+//! A standby tells the leader what it [remembers](crate::memory), and learns what has been saved since.
+
+use std::time::Duration;
+
+use weir_core::compat::Gate;
+use weir_wire::recorder::{Remind, Reminded};
+use weir_wire::rpc::Link;
+
+use super::Dispatcher;
+use crate::{Config, Memory};
+
+const REMIND_EVERY: Duration = Duration::from_millis(200);
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// An earlier release does not know the call, and logs each one.
+const EARLIER_RELEASE_ASKED_EVERY: Duration = Duration::from_secs(60);
+
+pub async fn keep_reminding(dispatcher: &Dispatcher, config: &Config, memory: &Memory) {
+    let (host, mut contact) = (&dispatcher.host, None::<(Link, _)>);
+    loop {
+        host.sleep(REMIND_EVERY).await;
+        let leader = dispatcher.replica.leader().filter(|_| dispatcher.leader.borrow().is_none());
+        contact.take_if(|(link, _)| Some(link.address()) != leader.as_deref());
+        let Some(leader) = leader else { continue };
+        let (link, not_before) = contact.get_or_insert_with(|| (Link::new(host, &leader), host.now()));
+        if host.now() < *not_before {
+            continue;
+        }
+        let (name, cell, remembered) = (config.name.clone(), config.cell, memory.recall());
+        let call = Remind { gate: Gate::early(), name, cell, remembered };
+        match host.timeout(ANSWER_WITHIN, link.call(&call)).await {
+            // This controller may have led meanwhile.
+            Ok(Ok(Ok(Some(Reminded { saved: Some(saved) })))) if memory.recall() == remembered => {
+                memory.note_saved(saved)
+            }
+            Ok(Err(error)) if error.shows_lack_of::<Remind>() => {
+                *not_before = host.now() + EARLIER_RELEASE_ASKED_EVERY
+            }
+            _ => {}
+        }
+    }
+}
