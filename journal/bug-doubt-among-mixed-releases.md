@@ -34,4 +34,7 @@ which dropped objections only while every volume was in doubt.
 It now also drops a node's objection once it has accepted that node's disks and all its versions, and the node shows a state between the backup and the restore. To be accepted is not enough, since a node that has lost its disks has forgotten why it objected.
 The test is `a_late_objection_ends_only_if_its_node_shows_what_the_restore_has_given_up_and_no_more`.
 
-The cell still stops for as long as the earlier release leads. A gateway's objection still needs a dismissal, and that has no test. It is recorded under a name that several processes may have had, such as `unknown-gateway`, so no later caller can withdraw it.
+The cell still stopped for as long as the earlier release led, and a gateway's objection needed a dismissal. That is recorded under a name that several processes may have had, such as `unknown-gateway`, so no later caller can withdraw it.
+
+The cause of both was that the strict history outlived its purpose. Once this release has validated the store, `volumes-in-doubt` stops earlier ones for just as long as is needed. So the leader then writes the ordinary history of a restore in its place,
+and nobody objects to begin with. The test is `once_a_restored_store_has_been_validated_no_late_caller_stops_an_earlier_release`.

@@ -33,6 +33,15 @@ impl TermHistory {
         Self { trusted_below: backup.revision + 1, terms }
     }
 
+    /// Returns the history in which earlier releases trust all that this one does, if that is another.
+    pub fn without_exposing_losses(&self, store: StoreId) -> Option<Self> {
+        let first =
+            self.restoration(store).map(|it| it.first).filter(|it| it.revision > self.trusted_below)?;
+        let mut terms = self.terms.clone();
+        terms.retain(|&term| term != (first.term_nonce, self.trusted_below));
+        Some(Self { trusted_below: first.revision, terms })
+    }
+
     /// Returns the last restore, unless it is forgotten or was made by version 8.
     pub fn restoration(&self, store: StoreId) -> Option<Restoration> {
         let version = |&(term_nonce, revision)| MetadataVersion { store, revision, term_nonce };
@@ -88,6 +97,10 @@ mod tests {
         let by_earlier_release =
             |it: MetadataVersion| it.revision < history.trusted_below || history.has_term_of(it);
         assert_eq!(seen.map(by_earlier_release), [true, true, false, false, true, true]);
+        let relaxed = history.without_exposing_losses(StoreId(1)).unwrap();
+        assert!(seen.iter().all(|&it| it.revision < relaxed.trusted_below || relaxed.has_term_of(it)));
+        assert_eq!(relaxed.restoration(StoreId(1)), Some(restoration));
+        assert!(relaxed.without_exposing_losses(StoreId(1)).is_none());
         for term in 2000..2010 + MAX_TERMS as u64 {
             assert!(seen.iter().all(|&it| history.includes(version(term, term), it)));
             assert!(history.restoration(StoreId(1)).is_none_or(|it| it == restoration));

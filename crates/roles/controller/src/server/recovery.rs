@@ -51,6 +51,19 @@ pub async fn recover_when_needed(leader: Rc<Leader>) {
     }
 }
 
+/// A restored store stops earlier releases, which know no doubt, by their callers' objections. Once it has been validated, its
+/// records do that for just as long as a volume is in doubt, and a caller that returns late must stop nothing.
+pub async fn hand_guard_to_records(leader: Rc<Leader>) {
+    if leader.leadership.stops_older_leaders() {
+        leader.wake.until(|| leader.look(ControllerState::is_validated)).await;
+        while leader.leadership.durable().await.is_ok()
+            && leader.leadership.let_older_leaders_go_on().await.is_err()
+        {
+            leader.host.sleep(PAUSE_AFTER_ERROR).await;
+        }
+    }
+}
+
 /// Returns once the store is validated or replaced.
 async fn recover(leader: &Rc<Leader>) -> Result<(), RecoveryError> {
     let mut fetched = None::<Fetched>;

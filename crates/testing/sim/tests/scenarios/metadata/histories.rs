@@ -2,7 +2,7 @@
 
 use weir_controller::Summary;
 use weir_core::compat::{Gate, VERSION};
-use weir_metastore::Backup;
+use weir_metastore::{Backup, Records, Replica};
 use weir_sim::Cluster;
 use weir_sim::Machine::{Controller, Node};
 use weir_wire::admin::FinishRestore;
@@ -157,6 +157,21 @@ fn a_copy_from_before_a_move_goes_on_ahead_of_what_a_gateway_has_seen() {
     go_on_without(&cluster, &[0, 1, 2]);
     cluster.world.run_for(20 * SECOND);
     assert_eq!(recover(&cluster, &[]), Recovery::Whole);
+}
+
+#[test]
+fn once_a_restored_store_has_been_validated_no_late_caller_stops_an_earlier_release() {
+    for is_validated in [false, true] {
+        let cluster = with_old_block(Cluster::before_upgrade(1, patient(5)));
+        let backup = back_up(&cluster);
+        cluster.create_volume("lost", 8, copies(3), false);
+        lose_store_for(&cluster, backup, if is_validated { &[] } else { &[0, 1, 2, 3] });
+        cluster.black_out();
+        let host = cluster.world.host();
+        let next = Replica::new(&host, cluster.stores[0].connect(&host, "test"), Controller(0).address());
+        let term = cluster.wait("a term", next.campaign(&mut Records::default()));
+        assert_eq!(term.stops_older_leaders(), !is_validated);
+    }
 }
 
 #[test]
