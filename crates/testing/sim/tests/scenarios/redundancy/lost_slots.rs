@@ -4,7 +4,7 @@ use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
 use weir_wire::WarningCode;
-use weir_wire::admin::{ForgetNode, GrowVolume};
+use weir_wire::admin::{DismissObjection, ForgetNode, GrowVolume};
 use weir_wire::disk::{DiskAction, Tier};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::node::InjectLatency;
@@ -107,6 +107,31 @@ fn a_lost_slot_comes_back_with_a_lost_node_even_after_a_failover() {
         cluster.process(Node(dead[0])).crash();
         assert_eq!(disk.unreadable(), NONE);
     });
+}
+
+#[test]
+fn a_store_that_waits_for_a_node_which_may_have_lost_slots_is_validated_without_giving_those_up() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
+    let disk = settled(&cluster, copies(3));
+    let dead = damage(&cluster, &disk, copies(3));
+    cluster.world.run_for(1300 * SECOND);
+    assert_eq!(disk.lost(), [0]);
+    // The one node with the slot returns in a blackout, after which all that have the rest of the extent are away.
+    let away = cluster.first_extent_nodes();
+    cluster.black_out();
+    cluster.heal_but_for(&[&away[..], &dead[1..]].concat());
+    cluster.world.run_for(30 * SECOND);
+    for name in away.iter().map(|&node| Node(node).to_string()) {
+        assert!(cluster.status().warns(WarningCode::StoreUnvalidated));
+        let forget = ForgetNode { name: name.clone(), even_with_last_copies: Default::default() };
+        let refusal = cluster.ask(&forget).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("`weir metadata dismiss {name}`")), "{refusal}");
+        assert_eq!(cluster.ask(&DismissObjection { gate: weir_core::compat::Gate::ALWAYS, name }), Ok(true));
+    }
+    cluster
+        .wait_until("the store to be validated", || !cluster.status().warns(WarningCode::StoreUnvalidated));
+    cluster.heal();
+    cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
 }
 
 #[test]
