@@ -50,8 +50,9 @@ An independent test of credit at ec4cb399 found two cases. A volume went from 3 
 And a drain ended although an offered edition had a group on its node. Both checks looked only at the recorded edition. They now also look at those that are still to come, so the command or the drain waits for the next revision.
 The test of the first is `a_third_copy_is_not_confirmed_while_a_revision_for_two_is_pending`. The second has only its script.
 
-The same test found three more, which are open and have no test of the project yet:
+The same test found that [a new policy disconnected a guest](bug-new-policy-disconnects.md), and that [a raised failure domain came too late](bug-credit-in-one-rack.md#the-seconds-before-the-credit-is-replaced).
 
-- Halfway through a revision from 3 copies to 2, no group can be used. The mixed edition keeps the old `widened`, and shares only groups of two nodes with the last.
-- While the store takes 1.5 s to answer, a new policy disconnects the volume's only client, as it does at 1809a7e9. The release that is demanded after 2 s probably shuts out the write that is waiting.
-- In one run, an outage 0.4 s after a raise to racks left 7 of 102 extents in one rack. Status warned afterwards, and they were moved apart.
+## No group could be used halfway from three copies to two
+
+That test found this too. The edition in the middle still called the volume `widened`, but shared only groups of two nodes with the last edition. It now has only the volumes that are widened at both ends.
+The test is `nothing_stops_or_is_lost_while_a_credit_gives_a_third_copy_up`, which failed before.

@@ -76,6 +76,7 @@ pub struct Credits {
     offers: u64,
     /// The first and the last confirmation of the latest spell in which the store was prompt.
     prompt: Option<(Instant, Instant)>,
+    has_confirmed_any: bool,
 }
 
 impl Deref for Credits {
@@ -179,12 +180,19 @@ impl Credits {
             make_room_at,
             offers,
             prompt,
+            has_confirmed_any: false,
         }
     }
 
     /// The store has confirmed a renewal that had `arrived` then.
     pub fn note_confirmation(&mut self, now: Instant, arrived: Instant) {
         self.prompt = (now - arrived < PROMPT_WITHIN).then(|| (self.prompt_since(now).unwrap_or(now), now));
+        self.has_confirmed_any = true;
+    }
+
+    /// This means something only while a gateway is renewing.
+    pub fn is_store_slow(&self, now: Instant) -> bool {
+        self.has_confirmed_any && self.prompt_since(now).is_none()
     }
 
     pub fn prompt_since(&self, now: Instant) -> Option<Instant> {

@@ -60,7 +60,7 @@ impl ControllerState {
     pub(super) fn bring_credit_to_new_policy(&mut self, id: SessionId) {
         if self.may_give_credit() && self.can_revise(id) {
             self.credits.review_at = self.cx.now;
-        } else {
+        } else if !self.is_held_up_by_store(id) {
             self.end_credit(id, "a volume has a new policy");
         }
     }
@@ -193,7 +193,8 @@ impl ControllerState {
         let steady_for = self.steady_for(id).filter(|_| !is_ending)?;
         if let Some(revision) = open.revision() {
             let waited = steady_for.min(self.cx.now - revision.offered_at);
-            return (waited >= ACCEPTED_WITHIN).then_some("its gateway accepts no offer");
+            let may_wait = self.is_held_up_by_store(id) && !self.is_crowded(credit);
+            return (waited >= ACCEPTED_WITHIN && !may_wait).then_some("its gateway accepts no offer");
         }
         let has_restarted =
             |(&node, &given): (&NodeId, &Incarnation)| self.nodes[node].record.incarnation != given;
@@ -211,10 +212,11 @@ impl ControllerState {
             _ if credit.notes > 0 && is_calm => "it has been used",
             _ if credit.notes > 0 && credit.bytes() < share_bytes / 16 => "it has been used up",
             _ if self.space.cover() != Cover::Ample => "its room is needed",
+            _ if self.is_crowded(credit) => "the failure domains have changed",
+            _ if self.is_held_up_by_store(id) => return None,
             _ if credit.holders != *holders => "the recorders have changed",
             _ if credit.incarnations.iter().any(has_restarted) => "a node has restarted",
             _ if credit.groups.iter().any(is_unusable) => "a node takes no pieces",
-            _ if self.is_crowded(credit) => "the failure domains have changed",
             _ if !need.is_some_and(is_met) => "its volumes need another",
             _ => return None,
         })

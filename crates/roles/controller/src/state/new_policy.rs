@@ -61,7 +61,11 @@ impl ControllerState {
     pub(super) fn close_outdated_extents(&mut self) {
         for (id, waited) in self.rewrites.take_due_closings(self.cx.now) {
             self.sessions.tell_owner(&mut self.cx, &self.volumes, id.volume, Notification::Close(id));
-            if waited >= SEALED_WITHIN && self.may_go_by_old_policy(id.volume) {
+            let owner = self.volumes.owner_of(&self.sessions, id.volume);
+            if waited >= SEALED_WITHIN
+                && self.may_go_by_old_policy(id.volume)
+                && !owner.is_some_and(|it| self.is_held_up_by_store(it))
+            {
                 self.volumes.demand_release(&mut self.cx, &self.sessions, id.volume);
             }
         }

@@ -107,6 +107,11 @@ impl ControllerState {
         LeaseGrant { lasts, ..granted }
     }
 
+    /// Whether the gateway is renewing, but the store is too slow to give it back a volume or a credit that it lost now.
+    pub(super) fn is_held_up_by_store(&self, id: SessionId) -> bool {
+        self.steady_for(id).is_some() && self.credits.is_store_slow(self.cx.now)
+    }
+
     pub fn end_dead_sessions(&mut self, have_hung_up: impl Fn(SessionId) -> bool) {
         self.sessions.end_dead_sessions(&mut self.cx, &mut self.volumes, have_hung_up);
         self.end_credits_of_dying_sessions();

@@ -1,10 +1,15 @@
 //! Gives a volume up: for another gateway's sake, because this one is stopping, or because its session has ended.
 
+use std::time::Duration;
+
 use weir_core::Epoch;
 use weir_wire::control::Release;
 
 use super::claims::Claims;
 use super::{Owner, Route};
+
+/// A write may have to wait for several commits of a slow store.
+const WRITES_END_WITHIN: Duration = Duration::from_secs(20);
 
 impl Route {
     /// Gives up `epoch`, and any earlier one that we hold.
@@ -19,7 +24,10 @@ impl Route {
             // Even if that volume has closed, the controller takes us for its owner, so its claim is not settled.
             _ if holds_later => return,
             Some(volume) => {
-                self.permits.revoke_all();
+                // A write that is cut short costs its client the connection, and a new policy is no reason for that.
+                let patience =
+                    if volume.is_wanted_for_new_policy() { WRITES_END_WITHIN } else { Duration::ZERO };
+                self.permits.let_run_out(&self.host, patience).await;
                 volume.leave().await;
                 self.owner.replace(Owner::Unknown);
             }

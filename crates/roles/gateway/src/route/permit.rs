@@ -12,8 +12,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_core::{Epoch, FencingToken, SessionId};
+use weir_host::Host;
 use weir_wire::writers::AttachmentId;
 
 use super::Client;
@@ -21,6 +23,7 @@ use crate::volume::Caller;
 
 /// An older opening cannot be withdrawn.
 const MOST_RIVALS: usize = 64;
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// How many connections a route has heard of that might take over the writing.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,6 +102,15 @@ impl Permits {
     /// Forgets the permit of a connection that has ended.
     pub fn forget(&self, fencing_token: FencingToken) {
         self.held.borrow_mut().retain(|_, permit| permit.fencing_token != fencing_token);
+    }
+
+    /// No further write gets any of the permits. They are revoked once those that have one have ended, or after `patience`.
+    pub async fn let_run_out(&self, host: &Host, patience: Duration) {
+        let (held, deadline) = (self.held.take(), host.now() + patience);
+        while held.values().any(|permit| Rc::strong_count(permit) > 1) && host.now() < deadline {
+            host.sleep(LOOK_EVERY).await;
+        }
+        held.values().for_each(|permit| permit.revoke());
     }
 
     pub fn revoke_all(&self) {

@@ -39,6 +39,7 @@ impl Shard {
             }
             Notification::Close(extent) => {
                 if let Some(volume) = routes.owner_of(extent.volume) {
+                    volume.note_request_to_seal(extent.number);
                     host.spawn(async move { volume.close_extent(extent.number).await });
                 } else if let Some(route) = routes.get(extent.volume) {
                     // Only an owner is told, so a late claim of ours may have been granted. We will be told again.

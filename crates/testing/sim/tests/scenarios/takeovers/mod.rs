@@ -8,6 +8,7 @@ mod failing_copies;
 mod hand_over;
 mod late_claims;
 mod lost_log_tail;
+mod new_policies;
 mod outage_reads;
 mod outage_writes;
 mod ownership;
