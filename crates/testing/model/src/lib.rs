@@ -16,6 +16,7 @@
 //! [`leases`] has the leases that those nodes hold.
 //! [`credit`] has the extents that a gateway opens without a controller, and [`credit_revision`] how their room is changed.
 //! [`fences`] has how a client's right to write is ended.
+//! [`writers`] has which of a volume's connections may write.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
 pub mod commits;
@@ -29,6 +30,7 @@ mod promise;
 pub mod recorders;
 mod takeover;
 pub mod versions;
+pub mod writers;
 
 pub use cut::{Cut, KEEPS_BLOCKS, KEEPS_CHECKPOINT, Spares};
 pub use promise::{KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE};
