@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::BytesMut;
 use weir_host::net::Listener;
-use weir_wire::forward::{Cancel, ForwardError, GatewayCall, WithdrawOpening};
+use weir_wire::forward::{Cancel, ForwardError, GatewayCall, Rivalry, WithdrawOpening};
 use weir_wire::rpc::{self, Addressee};
 
 use super::Dispatcher;
@@ -44,6 +44,14 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
         GatewayCall::Cancel(Cancel { volume, fencing_token }, responder) => {
             clients.cancel(volume, fencing_token);
             responder.reply(());
+        }
+        GatewayCall::OfferToGiveWay(call, responder) => {
+            let answer = dispatcher.call(call.volume, move |shard: Rc<Shard>| {
+                std::future::ready(shard.routes.get(call.volume).map(|route| route.answer_offer(call)))
+            });
+            dispatcher
+                .host
+                .spawn(async move { responder.reply(answer.await.flatten().unwrap_or(Rivalry::Over)) });
         }
         GatewayCall::WithdrawOpening(WithdrawOpening { volume, epoch, fencing_token, .. }, responder) => {
             dispatcher.send(volume, move |shard| {

@@ -13,6 +13,7 @@ mod client_session;
 mod clients;
 mod doubt;
 mod forwarding;
+mod giving_way;
 mod guest_errors;
 mod hand_over;
 mod inquiries;
@@ -35,6 +36,7 @@ use busy_poll::BusyPoll;
 use claims::Claims;
 pub use client::{Client, Resume};
 pub use client_session::ClientSession;
+use giving_way::Bystanders;
 pub use nvme_host::NvmeHost;
 pub use opening::{NotOpened, Opened};
 use permit::{Openings, Permits, WritePermit};
@@ -109,6 +111,7 @@ pub struct Route {
     evicted_as: RefCell<BTreeMap<FencingToken, FencingToken>>,
     permits: Permits,
     readiness: Readiness,
+    bystanders: Bystanders,
     shut_outs: RefCell<ShutOutLog>,
     /// Each request that another gateway has forwarded holds this for reading.
     forwarded: tokio::sync::RwLock<()>,
@@ -159,6 +162,7 @@ impl Route {
             evicted_as: RefCell::default(),
             permits: Permits::default(),
             readiness: Readiness::default(),
+            bystanders: Bystanders::default(),
             shut_outs: RefCell::default(),
             forwarded: tokio::sync::RwLock::default(),
             warm_pages: Cell::default(),

@@ -27,7 +27,9 @@ pub struct Opened {
     /// Only a connection to a shared volume has one, unless its attachment accepts late writes.
     pub(super) sequence: Option<WriteSequence>,
     /// The epoch of the writer that was told of it, on a volume that is not shared.
-    writers_epoch: Option<Epoch>,
+    pub(super) writers_epoch: Option<Epoch>,
+    /// Whether the writer's next claim would shut it out. See [`giving_way`](super::giving_way).
+    pub(super) may_give_way: bool,
 }
 
 pub enum NotOpened {
@@ -82,16 +84,17 @@ impl Route {
             self.routes()?;
             self.permits.note_opening(id.fencing_token);
         }
+        let may_give_way = !self.info.shared && !accepts_late_writes;
         let sequence = match standing {
             Some(Standing::MayBeWrittenIn(epoch)) if !self.info.shared => {
                 self.tell_owner(id, Some(epoch), caller).await?;
-                return Ok(Opened { sequence: None, writers_epoch: Some(epoch) });
+                return Ok(Opened { sequence: None, writers_epoch: Some(epoch), may_give_way });
             }
             _ if !self.info.shared || accepts_late_writes => None,
             Some(Standing::NoWriterBefore(epoch)) => Some(WriteSequence { epoch, writes: 0 }),
             Some(Standing::MayBeWrittenIn(_)) | None => Some(self.tell_owner(id, None, caller).await?),
         };
-        Ok(Opened { sequence, writers_epoch: None })
+        Ok(Opened { sequence, writers_epoch: None, may_give_way })
     }
 
     /// Returns the owner's write sequence. Given a `writers_epoch`, it is enough to learn that this epoch is over, since

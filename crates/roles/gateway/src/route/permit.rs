@@ -7,7 +7,7 @@
 //!
 //! A write also needs a permit that was claimed after every [opening](super::opening) that came before the write.
 //! That is how the controller knows which connections have had another write since they were opened.
-//! A connection that has ended without a write can take nothing over, so its opening no longer counts.
+//! A connection that has ended or [given way](super::giving_way) without a write can take nothing over, so its opening no longer counts.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use weir_core::{Epoch, FencingToken, SessionId};
 use weir_host::Host;
+use weir_wire::forward::Rivalry;
 use weir_wire::writers::AttachmentId;
 
 use super::Client;
@@ -38,6 +39,8 @@ pub struct Permits {
     rivals: RefCell<VecDeque<(FencingToken, Openings)>>,
     /// The last opening for which there was no more room among those.
     forgotten_rival: Cell<Openings>,
+    /// The holder of a permit has sent a write after these.
+    awaited: Cell<Openings>,
 }
 
 impl Permits {
@@ -67,6 +70,32 @@ impl Permits {
         }
     }
 
+    /// Returns the last of these `openings` that has not been withdrawn since.
+    fn still_counting(&self, openings: Openings) -> Openings {
+        let last = self.rivals.borrow().iter().map(|&(_, it)| it).rfind(|&it| it <= openings);
+        last.unwrap_or(openings.min(self.forgotten_rival.get()))
+    }
+
+    /// Notes that a write which came after these `openings` must claim. Returns whether its connection has an earlier permit.
+    pub fn note_waiting(&self, fencing_token: FencingToken, openings: Openings) -> bool {
+        let is_holder = self.is_held_by(fencing_token);
+        if is_holder {
+            self.awaited.update(|awaited| awaited.max(openings));
+        }
+        is_holder
+    }
+
+    /// The volume must not be shared.
+    pub fn rivalry_of(&self, fencing_token: FencingToken) -> Rivalry {
+        let claimed_after = self.held.borrow().get(&None).map(|permit| permit.claimed_after.get());
+        let opening = self.rivals.borrow().iter().rfind(|it| it.0 == fencing_token).map(|it| it.1);
+        match opening.filter(|&opening| claimed_after.is_some_and(|it| it < opening)) {
+            None => Rivalry::Over,
+            Some(opening) if opening <= self.awaited.get() => Rivalry::WriterWaits,
+            Some(_) => Rivalry::WriterRests,
+        }
+    }
+
     /// Returns a connection's permit, if that is good under `epoch` for a write that came after these `openings`.
     pub fn get(
         &self,
@@ -76,10 +105,11 @@ impl Permits {
         openings: Openings,
     ) -> Option<Rc<WritePermit>> {
         let permit = self.held.borrow().get(&sharer)?.clone();
+        let claimed_after = permit.claimed_after.get();
         (permit.fencing_token == fencing_token
             && permit.epoch == epoch
-            && permit.claimed_after.get() >= openings)
-            .then_some(permit)
+            && (claimed_after >= openings || claimed_after >= self.still_counting(openings)))
+        .then_some(permit)
     }
 
     /// Replaces a permit. If the new one only renews it, what its connection has queued is left alone.

@@ -58,6 +58,7 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
         for route in routes.all() {
             route.keep_owner_known();
             route.keep_writers_ready();
+            route.give_way_if_need_be();
         }
         for cell in &cells {
             if tick % TICKS_PER_INVALIDATION == 0 {

@@ -1,6 +1,6 @@
 //! The cases in which a request may wait for a controller. `docs/design/control-plane.md` or the known issues state each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_host::{Host, Instant};
@@ -13,7 +13,7 @@ const FAILOVER: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Limit {
-    /// The connection is only seconds old, or has not written since another was opened that is still open.
+    /// The connection has not written since it or another was opened, and may have no permit in the volume's present epoch.
     WriteMustClaim,
     /// It cannot be revised, since it has been used or a drain has taken its room.
     CreditIsBeingReplaced,
@@ -44,11 +44,21 @@ pub(super) struct Limits {
     windows: BTreeMap<Limit, (Instant, Instant)>,
     /// When the last connection to each volume was opened.
     openings: BTreeMap<String, Instant>,
+    /// These volumes may have been handed over for a new policy.
+    converted: BTreeSet<String>,
+    /// Whether gateways move volumes between their threads.
+    has_moves: bool,
 }
 
 impl Limits {
-    pub fn new(host: Host) -> Self {
-        Self { host, windows: BTreeMap::new(), openings: BTreeMap::new() }
+    pub fn new(host: Host, has_moves: bool) -> Self {
+        Self {
+            host,
+            windows: BTreeMap::new(),
+            openings: BTreeMap::new(),
+            converted: BTreeSet::new(),
+            has_moves,
+        }
     }
 
     pub fn note(&mut self, limit: Limit) {
@@ -60,6 +70,10 @@ impl Limits {
     pub fn note_connection(&mut self, volume: &Volume) {
         self.openings.insert(volume.name.clone(), self.host.now());
         self.note_new_owner(volume);
+    }
+
+    pub fn note_new_policy(&mut self, volume: &Volume) {
+        self.converted.insert(volume.name.clone());
     }
 
     pub fn note_new_owner(&mut self, volume: &Volume) {
@@ -81,7 +95,9 @@ impl Limits {
     /// Returns why such requests may wait throughout an outage that begins now.
     pub fn covering(&self, client: &Connected, request: Request) -> Option<Limit> {
         let is_write = request == Request::Write;
-        if is_write && client.last_answered(request) <= self.openings.get(&client.volume().name).copied() {
+        let (name, last_answered) = (&client.volume().name, client.last_answered(request));
+        let may_lack_permit = last_answered.is_none() || self.has_moves || self.converted.contains(name);
+        if is_write && may_lack_permit && last_answered <= self.openings.get(name).copied() {
             return Some(Limit::WriteMustClaim);
         }
         let applies = |limit: &Limit, cause| match limit {

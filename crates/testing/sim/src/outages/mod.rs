@@ -102,12 +102,12 @@ fn run_seed(seed: u64, excuses_moves: bool) -> OutageTally {
     events.push(NewGuest);
     let cluster = &Cluster::new(rng.random(), shape);
     tracing::info!(?cluster.shape, ?conditions, ?events);
-    let excuses_moves = excuses_moves
-        && Threads::between(1, 1).is_ok_and(|one| one != cluster.shape.gateway_threads)
+    let has_moves = Threads::between(1, 1).is_ok_and(|one| one != cluster.shape.gateway_threads)
         && (conditions.buggify_rate > 0.0 || !conditions.poll_cost.is_zero());
+    let excuses_moves = excuses_moves && has_moves;
     cluster.world.adjust(|current| *current = conditions);
     let (volumes, clients, commands, tally) = Default::default();
-    let (operator, limits) = (cluster.operator(), Limits::new(cluster.world.host()));
+    let (operator, limits) = (cluster.operator(), Limits::new(cluster.world.host(), has_moves));
     let copies = rng.one_of([[2, 2], [2, 3], [3, 3], [3, 3]]);
     let mut life =
         Life { cluster, operator, rng, copies, excuses_moves, volumes, clients, limits, commands, tally };
@@ -195,6 +195,7 @@ impl Life<'_> {
             }
             (Event::NewPolicy, Some(volume)) => {
                 let policy = self.any_policy();
+                self.limits.note_new_policy(&volume);
                 self.begin("convert", &volume, async move |it, named| {
                     match change_policy(it, named, policy).await {
                         Err(why) if why.code == ErrorCode::Overtaken => Ok(()),

@@ -161,7 +161,6 @@ fn the_target_of_a_migration_ends_no_attachment_by_resting() {
 }
 
 #[test]
-#[should_panic(expected = "the write has waited")]
 fn a_resting_guest_goes_on_beside_a_newer_connection_that_stays_open() {
     let cluster = Cluster::new(1, shape(5));
     let volume = replicated(&cluster, 3, BLOCKS);
@@ -170,4 +169,82 @@ fn a_resting_guest_goes_on_beside_a_newer_connection_that_stays_open() {
     cluster.world.run_for(20 * SECOND);
     kill_controllers(&cluster);
     assert!(rewrites(&cluster, &guest), "the write has waited");
+}
+
+#[test]
+fn a_connection_that_has_given_way_reads_on_and_never_writes_even_on_another_thread() {
+    for (seed, gateway) in (0..4).zip([0, 1].into_iter().cycle()) {
+        let cluster =
+            Cluster::new(seed, Shape { gateway_threads: Threads::between(1, 2).unwrap(), ..shape(5) });
+        let volume = replicated(&cluster, 3, BLOCKS);
+        let (guest, newer) = (writer(&cluster, &volume), cluster.attach(&volume, gateway));
+        kill_controllers(&cluster);
+        assert!(rewrites(&cluster, &guest), "seed {seed}");
+        drop(guest);
+        cluster.heal();
+        cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
+        cluster.wait_until("a move", || cluster.process(Gateway(gateway)).threads() >= 3);
+        cluster.world.run_for(10 * SECOND);
+        newer.verify(0..BLOCKS);
+        assert_eq!(newer.try_write(0..1), Outcome::Disconnected, "seed {seed}");
+        cluster.attach(&volume, gateway).write(0..1);
+    }
+}
+
+#[test]
+fn a_newer_connection_takes_over_after_an_outage_in_which_the_writer_has_rested() {
+    for gateway in [0, 1] {
+        let cluster = Cluster::new(1, shape(5));
+        let volume = replicated(&cluster, 3, BLOCKS);
+        let (_older, newer) = (writer(&cluster, &volume), cluster.attach(&volume, gateway));
+        kill_controllers(&cluster);
+        cluster.world.run_for(10 * SECOND);
+        cluster.heal();
+        newer.write(0..1);
+    }
+}
+
+#[test]
+fn a_connection_with_a_write_under_way_does_not_give_way() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let (older, newer) = (writer(&cluster, &volume), cluster.attach(&volume, 1));
+    kill_controllers(&cluster);
+    let _held_up = newer.begin_write(0..1);
+    cluster.world.run_for(SECOND);
+    assert_eq!(cluster.world.try_block_on(10 * SECOND, older.begin_write(0..1)), None);
+}
+
+#[test]
+fn the_resting_source_of_a_migration_goes_on_and_its_target_connects_again() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let orchestrator = cluster.orchestrator_of(&volume);
+    let source = cluster.wait("a source", orchestrator.attach(0, AttachMode::Exclusive)).unwrap();
+    let target = cluster.wait("a target", orchestrator.attach(1, AttachMode::Migrate)).unwrap();
+    let source = cluster.connect(&volume, &source).unwrap();
+    source.write(0..1);
+    let early = cluster.connect(&volume, &target).unwrap();
+    cluster.world.run_for(20 * SECOND);
+    kill_controllers(&cluster);
+    assert!(rewrites(&cluster, &source));
+    cluster.heal();
+    drop(source);
+    assert_eq!(early.try_write(0..1), Outcome::Disconnected);
+    cluster.connect(&volume, &target).unwrap().write(0..1);
+}
+
+#[test]
+#[should_panic(expected = "the write has waited")]
+fn the_target_of_a_pending_migration_goes_on_once_its_source_has_left() {
+    let cluster = Cluster::new(1, shape(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let orchestrator = cluster.orchestrator_of(&volume);
+    let source = cluster.wait("a source", orchestrator.attach(0, AttachMode::Exclusive)).unwrap();
+    cluster.connect(&volume, &source).unwrap().write(0..1);
+    let target = cluster.wait("a target", orchestrator.attach(1, AttachMode::Migrate)).unwrap();
+    let target = cluster.connect(&volume, &target).unwrap();
+    cluster.world.run_for(25 * SECOND);
+    kill_controllers(&cluster);
+    assert!(rewrites(&cluster, &target), "the write has waited");
 }
