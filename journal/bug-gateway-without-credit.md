@@ -8,6 +8,6 @@ An independent test of the control plane at 4c34823a found this. Guests started 
 
 **Cost.** A credit may be smaller than its share. While a session is left out, each review places credit up to six times.
 
-**What is left.** Status shows only the sum of all credit, and does not name a gateway that has none.
+**Status** showed only the sum of all credit. It now names each gateway that owns a volume and has none, and each volume with a pending migration. That takes a call of its own, since the format of status is fixed. It is no warning, because a cell of three nodes would never be healthy then.
 
 **Test.** `every_gateway_gets_credit_if_their_guests_start_one_after_another_on_unequal_nodes` in [`outage_writes.rs`](../crates/testing/sim/tests/scenarios/takeovers/outage_writes.rs).

@@ -66,6 +66,7 @@ crate::service! {
         418: FindGateway by Operator | Platform | TenantAdmin => Answer<Option<String>>,
         1000: FindPortal by Operator | Platform | TenantAdmin => Answer<Option<Portal>>,
         1390: ListGateways by Operator | Platform | Backup | Reader => Answer<Vec<String>>,
+        1791: ListUnready by Operator | Platform | Backup | Reader => Answer<Unready>,
         420: ThrottleNode by Operator => Outcome<()>,
         421: DrainNode by Operator => Outcome<()>,
         422: ForgetNode by Operator => Outcome<()>,
@@ -302,6 +303,20 @@ pub struct FindGateway {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListGateways {
     pub gate: Gate<10>,
+}
+
+/// Asks whose writes would wait if the controllers were lost now.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListUnready {
+    pub gate: Gate<10>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unready {
+    /// They own volumes, and have no credit that they could use.
+    pub gateways_without_credit: Vec<String>,
+    /// The first write of each one's target needs a controller.
+    pub migrating_volumes: Vec<String>,
 }
 
 /// Asks where a gateway serves NVMe/TCP. There is `None` unless it has a session in the cell.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Serialize, Serializer};
-use weir_wire::admin::GetStatus;
+use weir_core::compat::Gate;
+use weir_wire::admin::{GetStatus, ListUnready, Unready};
 use weir_wire::status::Status;
 use weir_wire::{AdminError, Warning, warning};
 
@@ -13,6 +14,8 @@ use crate::{Client, Result};
 
 /// A controller that is frozen must not hold status up. The status of an upgrade waits for longer.
 const STANDBYS_ANSWER_WITHIN: Duration = Duration::from_millis(100);
+/// Nor must a leader that answers nothing but status.
+const UNREADY_LISTED_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Serialize)]
 pub struct ClusterStatus {
@@ -21,6 +24,9 @@ pub struct ClusterStatus {
     pub status: Status,
     /// The same warnings as in the status, which in JSON has only their messages.
     pub warning_details: Vec<Warning>,
+    /// Whose writes would wait in an outage. It is missing unless the leader of every cell has said that.
+    #[serde(flatten)]
+    pub unready: Option<Unready>,
     /// This is empty if there is only one cell.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub cells: Vec<CellStatus>,
@@ -62,7 +68,26 @@ impl Client {
             .extend(own.filter(|own| own.is_due).map(|own| warning!(CertificateDue, "{}", own.warning(""))));
         status.nodes.sort_by_cached_key(|node| in_counting_order(&node.name));
         status.gateways.sort_by_cached_key(|name| in_counting_order(name));
-        Ok(ClusterStatus { warning_details: status.warnings.clone(), status, cells })
+        Ok(ClusterStatus {
+            warning_details: status.warnings.clone(),
+            unready: self.unready().await,
+            status,
+            cells,
+        })
+    }
+
+    async fn unready(&self) -> Option<Unready> {
+        let (call, mut all) = (ListUnready { gate: Gate::early() }, Unready::default());
+        for of_cell in self.host().timeout(UNREADY_LISTED_WITHIN, self.ask_each(&call)).await.ok()?.ok()? {
+            let Unready { gateways_without_credit, migrating_volumes } = of_cell.ok()?;
+            all.gateways_without_credit.extend(gateways_without_credit);
+            all.migrating_volumes.extend(migrating_volumes);
+        }
+        for names in [&mut all.gateways_without_credit, &mut all.migrating_volumes] {
+            names.sort_by_cached_key(|name| in_counting_order(name));
+            names.dedup();
+        }
+        Some(all)
     }
 
     async fn gather(&self) -> Result<(Status, Vec<CellStatus>)> {

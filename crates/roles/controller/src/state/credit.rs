@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use weir_core::log_end::Answer;
 use weir_core::{ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, Policy, SessionId, VolumeId, slot};
+use weir_wire::admin::Unready;
 use weir_wire::control::Refusal;
 use weir_wire::credit::{Credit, CreditNews, Group, HandIn, MAX_NOTES_PER_CALL, Note, ReadNotes};
 use weir_wire::node::{Fenced, NodeError};
@@ -74,14 +75,31 @@ impl ControllerState {
         Provisions { credit, roster_serial: self.recording().roster_serial() }
     }
 
-    /// Returns how much clients could write if the controllers went away now. A gateway needs a lease for that too.
+    /// Returns how much clients could write if the controllers went away now.
     pub(super) fn credit_bytes(&self) -> u64 {
-        let would_go_on = |id: SessionId| {
-            self.recording().would_extend(id)
-                && self.sessions.get(&id).is_some_and(|it| it.steady_for(self.cx.now).is_some())
-        };
-        let credits = self.credits.iter().filter(|&(&id, _)| would_go_on(id));
-        credits.map(|(_, open)| open.usable_bytes(self.cx.now, &self.nodes)).sum()
+        self.credits.keys().map(|&id| self.credit_bytes_of(id)).sum()
+    }
+
+    /// A gateway needs a lease too.
+    fn credit_bytes_of(&self, id: SessionId) -> u64 {
+        let would_go_on = self.recording().would_extend(id) && self.steady_for(id).is_some();
+        let open = self.credits.get(&id).filter(|_| would_go_on);
+        open.map_or(0, |open| open.usable_bytes(self.cx.now, &self.nodes))
+    }
+
+    pub fn unready(&self) -> Unready {
+        let mut unready = Unready::default();
+        for (&id, session) in self.sessions.iter().filter(|(_, it)| it.steady_for(self.cx.now).is_some()) {
+            let owned = session.volumes.iter().map(|&volume| &self.volumes[volume].record);
+            let heads = owned.filter(|it| !it.info.is_snapshot && !it.info.is_deleted);
+            if heads.clone().next().is_some() && self.credit_bytes_of(id) == 0 {
+                unready.gateways_without_credit.push(session.record.name.clone());
+            }
+            let migrating =
+                heads.filter(|it| !it.info.shared && !it.writers.attachments.successors.is_empty());
+            unready.migrating_volumes.extend(migrating.map(|it| it.info.name.clone()));
+        }
+        unready
     }
 
     /// Returns the incarnations of a node that a fence may yet ask about.

@@ -8,6 +8,7 @@ use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::status::CellStatus;
 use weir_core::size::Size;
+use weir_wire::admin::Unready;
 use weir_wire::status::{NodeState, Status};
 
 use crate::terminal::phrase::{count, percent, share, within};
@@ -23,18 +24,20 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let report = client.cluster_status().await?;
-        output.show(&report, || render(&report.status, &report.cells, self.all_nodes))?;
+        output.show(&report, || {
+            render(&report.status, &report.cells, report.unready.as_ref(), self.all_nodes)
+        })?;
         // A script must not take the sums of some cells for those of all.
         let silence = report.cells.into_iter().find_map(|cell| cell.error);
         silence.map_or(Ok(()), |why| Err(why.context("this leaves out a cell").into()))
     }
 }
 
-fn render(status: &Status, cells: &[CellStatus], all_nodes: bool) -> String {
+fn render(status: &Status, cells: &[CellStatus], unready: Option<&Unready>, all_nodes: bool) -> String {
     let sections = [
         summary(status, cells.len()),
         cells::render(cells),
-        space::render(status),
+        space::render(status) + &unready.map(space::unready).unwrap_or_default(),
         nodes::render(&status.nodes, all_nodes),
     ];
     sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n")
@@ -167,7 +170,7 @@ mod tests {
     }
 
     fn plain(status: &Status) -> String {
-        anstream::adapter::strip_str(&render(status, &[], false)).to_string()
+        anstream::adapter::strip_str(&render(status, &[], None, false)).to_string()
     }
 
     #[test]

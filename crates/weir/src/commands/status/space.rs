@@ -1,7 +1,9 @@
 //! Shows, for each policy, what can really be written and where the rest of the raw space goes.
 
 use anstyle::Style;
+use weir_admin::phrase::some_of;
 use weir_core::size::Size;
+use weir_wire::admin::Unready;
 use weir_wire::status::{SpaceReport, Status};
 
 use crate::terminal::phrase::{percent, share};
@@ -77,6 +79,17 @@ fn credit(status: &Status) -> String {
             format!("      Gateways have credit to write {} without a controller.\n", Size(bytes))
         }
     }
+}
+
+pub fn unready(Unready { gateways_without_credit, migrating_volumes }: &Unready) -> String {
+    let line = |(names, what): (&Vec<String>, &str)| {
+        (!names.is_empty()).then(|| format!("      Without a controller, {what} {}.\n", some_of(names)))
+    };
+    let lines = [
+        (gateways_without_credit, "writes would wait for lack of credit at"),
+        (migrating_volumes, "a migration's target could not begin to write"),
+    ];
+    lines.into_iter().filter_map(line).collect()
 }
 
 fn total(space: &SpaceReport) -> u64 {

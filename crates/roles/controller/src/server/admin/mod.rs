@@ -124,6 +124,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::FindGateway(call, to) => {
             look_up(dispatcher, to, |state| state.sessions().client_address_of(&call.name))
         }
+        AdminCall::ListUnready(_, to) => look_up(dispatcher, to, |state| state.unready()),
         AdminCall::ListGateways(_, to) => dispatcher.answer_query(to, |leader| {
             leader.confirmed(leader.decide(|state| state.running_gateways())).map(|it| it?.ok_or(NotActive))
         }),
