@@ -69,3 +69,13 @@ fn a_gateway_that_is_just_back_gets_to_hand_in_the_notes_that_the_holders_have_l
     rig.run(10.0);
     assert!(rig.cell.credits.is_empty() && !rig.cell.volumes.is_in_doubt(owned.volume));
 }
+
+/// 0.3.0 does the same, so no second credit can be filed under such a session.
+#[test]
+fn a_credit_without_a_session_opens_no_extent_of_a_volume_that_has_an_owner() {
+    let mut rig = Rig::new(&[64; 5]);
+    let ((_, owned), nobody) = (rig.attach(copies(2)), SessionId(u64::MAX));
+    give_credit(&mut rig, nobody);
+    hand_in(&mut rig, nobody, owned.volume, 16);
+    assert!(rig.cell.extents.is_empty());
+}

@@ -199,3 +199,26 @@ fn a_guest_goes_on_if_the_controllers_are_lost_again_while_its_used_credit_is_be
         assert!(rewrites(&cluster, &guest), "an outage after {delay:?} has stopped the guest");
     }
 }
+
+/// The store is slow enough for the outage to fall between all the steps that follow the `event`.
+#[track_caller]
+fn assert_reads_go_on(event: Event) {
+    for delay in (0..1500).step_by(30).map(|count| count * MILLISECOND) {
+        let cluster = Cluster::new(1, Shape { gateway_threads: Threads::between(1, 2).unwrap(), ..shape(8) });
+        let volume = replicated(&cluster, 2, BLOCKS);
+        let guest = writer(&cluster, &volume);
+        cluster.stores[0].set_faults(|faults| faults.delay = 40 * MILLISECOND);
+        event(&cluster, &volume);
+        cluster.world.run_for(delay);
+        kill_controllers(&cluster);
+        cluster.world.run_for(10_000 * MILLISECOND);
+        let read = cluster.world.try_block_on(5000 * MILLISECOND, guest.begin_read(0..8));
+        assert!(read.is_some(), "an outage after {delay:?} has stopped the guest");
+    }
+}
+
+#[test]
+#[should_panic(expected = "has stopped the guest")]
+fn reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_move_between_threads() {
+    assert_reads_go_on(move_between_threads);
+}
