@@ -31,9 +31,8 @@ use crate::membership::Membership;
 use crate::ownership::Sessions;
 use crate::space::SpaceAccounts;
 
-/// Replaced pieces are kept this long, for reads that are under way and for the owner to carry their heat over. The
-/// longer time applies if a reader has not confirmed the notification. A cell that is short of room does not wait.
-const LINGER: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
+/// Replaced pieces are kept this long, for reads that are under way and for the owner to carry their heat over.
+const LINGER: Duration = Duration::from_millis(200);
 const MAX_RELAYS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -507,13 +506,14 @@ impl Jobs {
         (job, is_wanted)
     }
 
+    /// They are kept for every reader that has a lease and may not have heard of the move, since it may find no controller to ask.
+    /// A cell that is short of room does not wait.
     pub fn release_replaced_pieces(&mut self, now: Instant, sessions: &Sessions, space: &mut SpaceAccounts) {
         while let Some(front) = self.replaced.front() {
             let is_known = front.readers.iter().all(|&(session, end)| {
-                sessions.get(&session).is_none_or(|session| session.notifications.has_confirmed(end))
+                sessions.is_about_to_end(now, session) || sessions[&session].notifications.has_confirmed(end)
             });
-            if !space.summary().under_pressure && now - front.at < if is_known { LINGER.0 } else { LINGER.1 }
-            {
+            if !space.summary().under_pressure && (now - front.at < LINGER || !is_known) {
                 break;
             }
             front.pieces.iter().for_each(|&piece| space.allow_delete(piece));

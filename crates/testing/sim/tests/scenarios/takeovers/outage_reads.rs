@@ -33,6 +33,23 @@ fn all_is_read_although_a_leader_was_lost_with_news_of_moved_extents() {
 }
 
 #[test]
+fn all_is_read_although_extents_moved_while_the_gateway_did_not_reach_the_leader() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape { encode_after: 15 * SECOND, ..shape(8) });
+        let policy = Policy::new(3, Some(Stripe::new(3, 2).unwrap())).unwrap();
+        let guest = cluster.attach(&cluster.create_volume("disk", 8 * BLOCKS, policy, false), 0);
+        guest.write(0..8 * BLOCKS);
+        while cluster.extents().iter().all(|extent| extent.nodes.len() == 3) {
+            cluster.world.run_for(5 * MILLISECOND);
+        }
+        cluster.shape.controllers_of(0).for_each(|it| cluster.partition(it, Machine::Gateway(0)));
+        cluster.world.run_for(3 * SECOND);
+        kill_controllers(&cluster);
+        assert!(reads(&cluster, &guest, 0..8 * BLOCKS), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_forwarding_gateway_finds_the_owner_again_after_their_link_was_dead() {
     let cluster = Cluster::new(1, shape(5));
     let volume = crate::replicated(&cluster, 3, BLOCKS);
