@@ -107,11 +107,9 @@ impl Resources<'_> {
             ..extent.clone()
         };
         let mode = self.space.encoding_limits(self.volumes, self.versions.policy_of(self.volumes, id)).mode;
-        let (map, is_apart) = (self.space.map(), |node| former.layout.nodes().all(|other| other != node));
-        let targets = self
-            .nodes
-            .ids()
-            .filter(|&node| self.nodes[node].takes_pieces() && (node == piece.node || is_apart(node)));
+        let (map, siblings) =
+            (self.space.map(), Vec::from_iter(former.layout.nodes().filter(|&it| it != piece.node)));
+        let targets = self.nodes.ids().filter(|&node| map.can_take(node, piece_bytes(&alone), &siblings));
         let worker = targets.max_by_key(|&node| map.free_bytes_on(node))?;
         map.admit(&[worker], piece_bytes(&alone), mode).ok()?;
         let new = NewJob {
