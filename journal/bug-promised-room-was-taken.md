@@ -85,4 +85,4 @@ A policy that takes more for cold data is refused while that volume has unused r
 
 **Left.** A loss can take the room. Going on would then take the room of overwrites or the headroom, so it waits.
 
-**Test.** `a_flattening_that_was_accepted_ends_although_another_volume_fills_the_cell`.
+**Tests.** `a_flattening_that_was_accepted_ends_although_another_volume_fills_the_cell`. It passed with a first version that still gave no extent below the floor for new data, which `a_flattening_gets_its_room_and_little_more_while_new_blocks_are_refused` shows.

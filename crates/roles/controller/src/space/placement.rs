@@ -111,10 +111,13 @@ impl SpaceAccounts {
         // While busy writers wait for the cleaners, a quiet one need not queue with them.
         let is_quiet = open.slots <= SMALL_WISH_SLOTS && open.waiting_slots <= QUIET_WAITING_SLOTS;
         let floor_bytes = level.gc_bytes - if is_quiet { level.gc_bytes / 8 } else { 0 };
+        let is_flattening =
+            open.purpose == Purpose::CopyingOut && volumes[open.volume].record.info.is_flattening;
         match level.write_admission {
             _ if level.free_bytes <= floor_bytes => Grade::Trims,
             WriteAdmission::Everything => Grade::NewBlocks,
             _ if self.may_draw_on_reservation(volumes, open.volume) => Grade::NewBlocks,
+            WriteAdmission::Overwrites if is_flattening => Grade::NewBlocks,
             WriteAdmission::Overwrites => Grade::Overwrites,
             WriteAdmission::Paused | WriteAdmission::Nothing => Grade::Trims,
         }

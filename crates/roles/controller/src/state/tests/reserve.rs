@@ -148,6 +148,25 @@ fn deletions_on_a_node_that_has_crashed_raise_the_level_before_it_is_suspect() {
 }
 
 #[test]
+fn a_flattening_gets_its_room_and_little_more_while_new_blocks_are_refused() {
+    let mut rig = Rig::new(&[256; 4]);
+    let (session, template) = rig.attach(copies(2));
+    let shared = rig.write(template, 60);
+    rig.snapshot(template, "v@gold", &shared);
+    rig.clone_of("v@gold", &["clone"]).unwrap();
+    rig.cell.flatten_volume("clone").unwrap();
+    rig.fill(template);
+    rig.write(template, 2);
+    rig.run(1.0);
+    assert_eq!(rig.cell.space.level(2).write_admission, WriteAdmission::Overwrites);
+    assert!(rig.open(template, Purpose::CopyingOut).is_none());
+    let clone = rig.take_over(session, rig.cell.volumes.find("clone").unwrap(), None);
+    let outputs = take_all(&mut rig, clone, Purpose::CopyingOut);
+    let taken: u32 = outputs.into_iter().map(|number| slots(rig.extent(clone, number))).sum();
+    assert!((60 * SLOTS..70 * SLOTS).contains(&taken), "it took {taken} slots");
+}
+
+#[test]
 fn new_blocks_wait_for_rebalancing_that_will_make_their_room() {
     let mut rig = Rig::new(&[256; 4]);
     let owned = another_volume(&mut rig, "disk", copies(3));
