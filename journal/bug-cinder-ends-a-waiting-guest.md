@@ -13,12 +13,22 @@ With real processes, `if_unused` alone spared a guest whose gateway was paused o
 
 Never ending a leftover would be simpler. But two detaches at once [leave one](bug-cinder-calls-at-once.md) in plain use, and a tenant could then not delete the volume.
 
-**Cost.** A volume with a leftover takes 12 s longer to delete, revert, rebuild or transfer. If one of its gateways stays away, an operator must detach it. A host that is cut off from all its gateways for longer than the watch still looks like one that has gone.
+**Cost.** A volume with a leftover takes 12 s longer to delete, revert, rebuild or transfer. If one of its gateways stays away, an operator must detach it.
 
 **Tests.** The two `test_a_deletion_spares_a_guest_*` in `drivers/cinder/tests/test_races.py` cover it.
 
 ## A host that stays cut off
 
-This is open, and `writers::uses::a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment` shows it. A host that is cut off sends just what one that has crashed sends, which is nothing, so no length of watch tells them apart.
-The only safe rule is to refuse unless the host was seen to leave in order. That fact must outlast the gateway's restart and a failover, and a use's record in version 10 has no place for it.
-It would also make an operator detach every volume of every host that crashes. This was reasoned, and not built.
+A host that is cut off sends just what one that has crashed sends, which is nothing, so no length of watch tells them apart. Once its keep-alive had run out, it was on no list.
+
+**Fix.** A gateway tells the controller of each attached connection that ends, and whether it ended in silence: no keep-alive, no answer to a probe, or a time-out of TCP, which covers NBD too.
+The volume's record notes a silence, [as it notes the writing host](bug-nvme-hosts-take-turns.md#the-first-host-was-not-there-to-be-seen), and `if_unused` is refused while it does.
+The note ends with the attachment, with `weir volume evict --all`, or when a later connection of that host ends otherwise.
+
+To refuse unless the host has shut its controller down was rejected. Every client in user space that is killed would then need an operator.
+
+**Cost.** A leftover attachment of a host that has crashed needs `weir volume evict --all` or a plain detach. Each attached connection ends with a call.
+
+**What is left.** The gateway must live to see the silence, which takes 15 s with NVMe and 90 s with NBD. A cut that resets the connection looks like a hang-up, and only the drivers' watch covers that.
+
+**Test.** `writers::uses::a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment`, which also restarts the gateway and the controller. No test has the time-out of TCP.

@@ -9,8 +9,6 @@ Recording the attachment with the use would be exact, but needs a new format, in
 
 **Cost.** A client that only reads the plain URI, and waits for the same dead gateway, is given up too.
 
-**What is left.** A shared volume keeps the use, because its plain URI may have writers, and still needs `weir volume evict --all`. Neither a lookup nor the stored use says which URI a client has, so in version 10 a gateway with such a writer looks just like one without. To give both up would let a volume be deleted under a guest that waits. The test after the one below shows this, and is expected to fail.
-
 **Test.** `writers::fences::a_gateway_that_is_gone_holds_up_no_deletion_once_its_attachment_has_ended`, in the simulator.
 
 ## After a failover
@@ -24,3 +22,15 @@ An independent test of the clients and drivers at 1809a7e9 restarted the control
 **What is left.** A new leader believes a gateway's first renewal. If that still names the detached guest, and the gateway dies within seconds, the use needs `weir volume evict --all`.
 
 **Test.** `writers::uses::a_gateway_that_dies_around_a_detach_holds_up_no_deletion_even_after_a_failover`.
+
+## Shared volumes
+
+A shared volume kept the use, because its plain URI may have writers. Neither a lookup nor the stored use says which URI a client has.
+
+**Fix.** A list of clients says so. The leader notes each gateway that has listed only attached clients since its last lookup, and asks the others every 5 s. Such a use is given up with its attachments.
+
+To store that in the use was rejected. A leader of 0.3.0 would not take it back at a lookup, and a volume could then be deleted under a waiting guest.
+
+**What is left.** If the gateway has died before the present leader could ask, or within 5 s of a connection, the volume needs `weir volume evict --all`. That errs on the safe side.
+
+**Tests.** `writers::uses::a_dead_gateway_keeps_a_detached_shared_volume_in_use_only_if_it_had_a_client_of_the_plain_uri`, and the former expected failure in `writers::fences`.

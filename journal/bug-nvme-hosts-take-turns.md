@@ -14,13 +14,42 @@ At first that also refused a VM that was started again at once after its host's 
 Three other rules were rejected. To let the newer host win would take a running guest's disk. To hold the second host's writes until the first has gone would apply them to a file system that has changed since it was read.
 To bind an attachment to its first host for good is the only complete rule, but the record has no room for the NQN in version 10.
 
-**What is left.** A second host gets in while the first is between connections, or while its gateway takes over 0.9 s to answer. The first is then the one that is refused. Hosts with the same NQN are one host, as NVMe defines it. Under a leader of an earlier release nothing is refused.
-
 **Cost.** A change of path takes one call and one poll more, or up to 0.9 s if one of the attachment's gateways has just died. A migration whose two hosts share an attachment no longer works.
 
-**Test.** `writers::fences::a_second_nvme_host_on_an_attachment_writes_only_if_it_comes_after_the_first_has_gone`, in the simulator. Another there has the crash. The last shows what is left, and is expected to fail.
+**Test.** `writers::rival_hosts::a_second_nvme_host_on_an_attachment_writes_only_if_it_comes_after_the_first_has_gone`, in the simulator. Another there has the crash.
 
 ## The fix refused a migration's target
 
 The script of V10 could no longer set its scene at 2acf4e48: a second hypervisor's first write, through an attachment of its own, got a reservation conflict. The rival was looked for by the volume's last writer, among the gateways of the caller's attachment.
 So a source that shared one gateway with its target counted as a second host, as it does in any small cluster. A rival must now use the same attachment. The test is `a_guest_migrates_to_another_nvme_host_that_uses_the_same_gateways`.
+
+## The first host was not there to be seen
+
+That fix let a second host in while the first was between connections, or its gateway took over 0.9 s to answer. An independent test of the clients at ec247dfe also showed that the second need not write:
+it got the disk by a claim ahead, if it was back first after a gateway's restart. And two hosts with one NQN both wrote.
+
+**Cause.** Only a live connection said who had the disk, so silence counted as absence.
+
+**Fix.** The volume's record names the host that was last let in, by a digest of its NQN. `AdmitHost`, which replaces `FindRivalHost`, and a claim ahead both record it. For any other host:
+
+| The recorded host | The other's write |
+|---|---|
+| Is connected, and has only been claimed ahead | Goes ahead |
+| Is connected, or may be at a gateway that is silent or missing | Is refused, after 20 s unless the first has written meanwhile |
+| Is at no gateway, as all of them say | Waits, and goes ahead once that has been so for 20 s |
+
+Version 10 needed no new field. The note is a last claim of an attachment that does not exist, which 0.2.0 and 0.3.0 keep or drop, and never match (`ownership/writers/hosts.rs`).
+
+**Hosts with one NQN** count as two if their identifiers differ, and both have a path to one gateway, from different addresses or from loopback. The identifier alone would cost a healthy host its standby path.
+Before 6.5, `nvmf_parse_options` in Linux draws a new one at each `nvme connect` that gives none. So two identifiers at two gateways are exactly what one such host sends.
+
+**Why the wait ends.** We first meant to bind an attachment to its host for good. But Linux draws its default NQN at each boot, so a host that has rebooted can look like a second one. It must get its disk back,
+and its former self sends what a host that is cut off sends, which is nothing. So a host that has reached no gateway for 20 s after its keep-alive has run out can lose the disk to a second that is waiting. It is then refused itself, so the two never take turns.
+
+**The model** is `weir_model::rival_hosts`. It showed that a host which has asked to write must stop counting as a reader at once, before its claim.
+
+**Cost.** The first write of another host on a used attachment waits for 20 s, and for 35 s after a crash. While a gateway of the former host is dead, it is refused until `weir volume evict --all`. A host's first write takes a poll and a commit more.
+Under a leader of an earlier release nothing is refused.
+
+**Tests.** These failed without the fix, in `writers::rival_hosts`: `an_nvme_host_keeps_its_attachment_while_it_is_between_connections`, `an_nvme_host_keeps_its_attachment_however_long_its_gateway_is_silent`,
+`two_hosts_with_one_nqn_do_not_both_write` and `a_second_host_that_only_rests_does_not_get_the_disk_by_being_back_first`.

@@ -17,9 +17,6 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
 - [`a_waiting_write_does_not_cost_a_host_without_multipath_its_path`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
 - [`the_target_of_a_pending_migration_goes_on_once_its_source_has_left`](../crates/testing/sim/tests/scenarios/takeovers/ready_writers.rs)
-- [`a_gateway_that_is_gone_holds_up_no_deletion_of_a_shared_volume_that_it_served_only_for_an_attachment`](../crates/testing/sim/tests/scenarios/writers/fences.rs)
-- [`an_nvme_host_keeps_its_attachment_while_it_is_between_connections`](../crates/testing/sim/tests/scenarios/writers/fences.rs)
-- [`a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.

@@ -618,10 +618,13 @@ Seeds 5 with `--nvme` and 2 with `--lifelike` failed at 73d2942e, because a conn
 The first met it 10 s into an outage, and the second just after its attachment had been ended by force. The simulated host now comes back later if it has waited those 10 s.
 If the error comes sooner, it connects again at once, and that must neither succeed nor end in the same way. A second reader has checked this, and the operator that gives up no late disk.
 
-## An expected failure that asked for the impossible
+## Expected failures that asked for the impossible
 
 `a_write_that_is_on_its_way_to_silent_nodes_does_not_land_after_a_deletion` had a deletion confirmed while every holder of the log's end was silent, and then wanted no write to land. Nothing can tell those nodes.
 It now checks that the deletion is neither confirmed nor shown until they answer, in one cell and through the directory.
+
+`an_nvme_host_keeps_its_attachment_while_it_is_between_connections` kept the first host away until the second had an answer, however long that took. That is the scene of a crash, where its neighbour wants the opposite.
+The first host now returns after 15 s, in sixteen cases, and the second's write must neither succeed before nor after that.
 
 ## Copies of two scripts
 

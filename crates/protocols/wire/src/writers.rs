@@ -337,6 +337,31 @@ pub fn name_of_nvme_host(nqn: &str) -> String {
     format!("{NVME_HOST}{nqn:?}")
 }
 
+/// Stands for a client's host in a volume's record. For an NVMe host it depends only on the NQN.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostDigest(pub u64);
+
+impl HostDigest {
+    pub fn of(client_name: &str) -> Self {
+        let hash = digest(&SHA256, host_in(client_name).as_bytes());
+        Self(u64::from_le_bytes(*hash.as_ref().first_chunk().expect("the hash has 32 bytes")))
+    }
+}
+
+/// Returns the part of a client's name that is the same for all connections of its host.
+fn host_in(client_name: &str) -> &str {
+    match client_name.rfind('"').filter(|_| is_nvme_host(client_name)) {
+        Some(end_of_nqn) => &client_name[..=end_of_nqn],
+        None => client_name,
+    }
+}
+
+/// Returns what the name of an NVMe host says of its identifier, and its address unless it is local.
+pub fn id_and_address_in(client_name: &str) -> (&str, Option<&str>) {
+    let rest = &client_name[host_in(client_name).len()..];
+    rest.split_once(" from ").map_or((rest, None), |(id, address)| (id, Some(address)))
+}
+
 pub fn is_nvme_host(client_name: &str) -> bool {
     client_name.starts_with(NVME_HOST)
 }

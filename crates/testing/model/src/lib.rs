@@ -15,8 +15,8 @@
 //! [`recorders`] has the copy of the metadata that nodes keep.
 //! [`leases`] has the leases that those nodes hold.
 //! [`credit`] has the extents that a gateway opens without a controller, and [`credit_revision`] how their room is changed.
-//! [`fences`] has how a client's right to write is ended.
 //! [`writers`] has which of a volume's connections may write.
+//! [`fences`] has how a client's right to write is ended, and [`rival_hosts`] which of two NVMe hosts may write.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
 pub mod commits;
@@ -28,6 +28,7 @@ pub mod fences;
 pub mod leases;
 mod promise;
 pub mod recorders;
+pub mod rival_hosts;
 mod takeover;
 pub mod versions;
 pub mod writers;

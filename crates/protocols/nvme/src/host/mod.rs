@@ -87,6 +87,7 @@ pub struct Options {
     pub has_multipath: bool,
     /// Controllers with the same one are paths of one host.
     pub host_nqn: &'static str,
+    pub host_id: u128,
 }
 
 impl Default for Options {
@@ -99,6 +100,7 @@ impl Default for Options {
             key: None,
             has_multipath: true,
             host_nqn: "nqn.2027-01.weir:host",
+            host_id: 1,
         }
     }
 }
@@ -135,7 +137,7 @@ impl Controller {
         let (shared, commands_sent, tasks) = Default::default();
         let mut new =
             Self { shared, id: connect::ANY_CONTROLLER, max_transfer_bytes: 0, commands_sent, tasks };
-        let identity = identity(host, options.host_nqn, nqn)?;
+        let identity = identity(&options, nqn)?;
         let key = options.key.map(|configured| host_key(&configured, options.host_nqn, nqn));
         let dial = async || match &key {
             Some(key) => weir_tls::psk::call(dial().await?, key).await,
@@ -353,14 +355,14 @@ impl Shared {
 }
 
 /// Returns the data of a Connect command.
-fn identity(host: &Host, host_nqn: &str, nqn: &str) -> Result<Vec<u8>, HostError> {
+fn identity(options: &Options, nqn: &str) -> Result<Vec<u8>, HostError> {
     if nqn.len() >= connect::NQN_BYTES {
         return Err(HostError::Failed(Status::INVALID_CONNECTION));
     }
-    let (id, mut data) = (uuid::Uuid::from_u64_pair(host.random(), host.random()), vec![0; connect::BYTES]);
+    let (id, mut data) = (uuid::Uuid::from_u128(options.host_id), vec![0; connect::BYTES]);
     data.set(connect::HOST_ID, id);
     data.set(connect::SUBSYSTEM_NQN, nqn);
-    data.set(connect::HOST_NQN, host_nqn);
+    data.set(connect::HOST_NQN, options.host_nqn);
     Ok(data)
 }
 

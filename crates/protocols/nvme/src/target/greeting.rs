@@ -29,6 +29,7 @@ pub struct Connect {
     pub subsystem: String,
     /// A host may say anything here. It must say the same on each queue of a controller.
     pub host: String,
+    pub host_id: uuid::Uuid,
     /// The controller that an I/O queue is to join.
     pub controller: u16,
     /// After this long without a command on the admin queue, the host may be taken for dead.
@@ -82,6 +83,9 @@ impl Connect {
             command: command.id(),
             subsystem: text_at(connect::SUBSYSTEM_NQN),
             host: text_at(connect::HOST_NQN),
+            host_id: uuid::Uuid::from_bytes(
+                *data[connect::HOST_ID..].first_chunk().expect("it is long enough"),
+            ),
             controller,
             keep_alive: keep_alive_in(command.word(12)),
         })

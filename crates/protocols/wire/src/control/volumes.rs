@@ -118,21 +118,39 @@ pub struct FindEndedAttachments {
     pub among: Vec<(VolumeId, AttachmentId)>,
 }
 
-/// Asks whether an attachment's last writer is another NVMe host, which is still connected.
+/// Records an NVMe host as the one that writes through an attachment, unless the reply names another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FindRivalHost {
+pub struct AdmitHost {
     pub gate: Gate<10>,
     pub volume: VolumeId,
     pub attachment: AttachmentId,
-    pub host_nqn: String,
+    /// Its name as a client.
+    pub name: String,
     pub fencing_token: FencingToken,
 }
 
+/// Each has the rival's description.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RivalHost {
+    /// It has written since the caller's fencing token was issued.
+    Writing(String),
+    /// It is connected, or may be. It may also have crashed just now.
+    Idle(String),
+    /// It has no connection, and is given a while to make one.
+    Awaited(String),
+}
+
+/// Says that a connection of an attachment has ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RivalHost {
+pub struct ReportGuestGone {
+    pub gate: Gate<10>,
+    pub volume: VolumeId,
+    pub attachment: AttachmentId,
+    /// The client's name.
     pub name: String,
-    /// Whether it has written since the caller's fencing token was issued.
-    pub has_written_since: bool,
+    pub fencing_token: FencingToken,
+    /// The client has not hung up, and so may only be cut off.
+    pub fell_silent: bool,
 }
 
 /// Lists a volume's snapshots as `VOLUME@NAME`, from oldest to newest.

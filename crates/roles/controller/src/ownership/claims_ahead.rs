@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use weir_core::{FencingToken, VolumeId};
 use weir_wire::control::{ClaimAhead, PollId};
-use weir_wire::writers::{ConnectionId, OpenClient, name_of_nvme_host};
+use weir_wire::writers::{ConnectionId, HostDigest, OpenClient, name_of_nvme_host};
 
 use super::{Sessions, Volumes, Writers};
 use crate::context::Context;
@@ -21,7 +21,9 @@ impl Volumes {
         let (volume, gateway) = (self.get(call.volume)?, &sessions.get(&call.session)?.record.name);
         let (record, owner) = (&volume.record, self.live_owner_of(cx.now, sessions, call.volume)?);
         let after = record.writers.taken_over_by(call.writer, gateway, self.next_fencing_token(cx)).ok()?;
+        let recorded = call.writer.attachment.and_then(|id| record.writers.host_of(id));
         (record.epoch == call.epoch
+            && recorded.zip(host_of(call)).is_none_or(|(recorded, own)| recorded == own)
             && (owner == call.session || record.info.shared)
             && after.attachments == record.writers.attachments
             && volume.looked_up_at.is_none_or(|time| cx.now - time >= JOINED_WITHIN))
@@ -31,7 +33,7 @@ impl Volumes {
     /// Ends the `poll` of the volume's users. If the claim may be made, that must be done in the same step.
     pub fn allow_claim_ahead(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         sessions: &Sessions,
         call: &ClaimAhead,
         poll: PollId,
@@ -60,11 +62,16 @@ impl Volumes {
         let last = call.writer.attachment.and_then(|id| self[call.volume].record.writers.last_writer_for(id));
         if is_allowed
             && !call.has_written
-            && last.is_none_or(|it| self.was_claimed_unwritten(call.volume, it))
+            && last.is_none_or(|it| {
+                it == call.writer.fencing_token && self.was_claimed_unwritten(call.volume, it)
+            })
         {
             let unwritten = &mut self.volume_mut(call.volume).claimed_unwritten;
             unwritten.retain(|&(id, epoch)| epoch == call.epoch && id.attachment != call.writer.attachment);
             unwritten.push((call.writer, call.epoch));
+        }
+        if let Some((attachment, host)) = call.writer.attachment.zip(host_of(call)).filter(|_| is_allowed) {
+            self.note_hosts(cx, call.volume, |writers| writers.with_host(attachment, host));
         }
         is_allowed
     }
@@ -76,4 +83,8 @@ impl Volumes {
             claims.any(|&(id, epoch)| id.fencing_token == writer && epoch == volume.record.epoch)
         })
     }
+}
+
+fn host_of(call: &ClaimAhead) -> Option<HostDigest> {
+    Some(HostDigest::of(&name_of_nvme_host(call.host_nqn.as_ref()?)))
 }

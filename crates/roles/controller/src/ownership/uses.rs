@@ -22,7 +22,7 @@ use crate::records::{Key, UseRecord};
 /// A renewal that leaves out a newer use may have been sent before that began.
 const REPORTED_WITHIN: Duration = Duration::from_secs(2);
 /// QEMU waits for up to 16 s between its tries to connect again, and Linux for 10 s.
-const RECONNECTED_WITHIN: Duration = Duration::from_secs(20);
+pub(super) const RECONNECTED_WITHIN: Duration = Duration::from_secs(20);
 
 /// The uses under one session, which may have ended.
 pub struct Uses {
@@ -36,7 +36,7 @@ pub struct Uses {
 #[derive(Clone, Copy)]
 enum Use {
     /// An attached guest that has no connection may come back until `expected_until`, whoever else has come and gone.
-    Recorded { heard_of: Instant, expected_until: Instant },
+    Recorded { heard_of: Instant, expected_until: Instant, may_have_plain_clients: bool },
     /// Its attachments at this gateway have ended at that time. It lasts only while the gateway can speak for itself.
     Detached(Instant),
 }
@@ -66,13 +66,49 @@ impl Sessions {
     pub fn inherit_uses(&mut self, now: Instant, records: BTreeMap<(SessionId, VolumeId), UseRecord>) {
         for ((id, volume), UseRecord { gateway, .. }) in records {
             let uses = self.uses.entry(id).or_insert(Uses::at(gateway));
-            uses.volumes.insert(volume, Use::Recorded { heard_of: now, expected_until: now });
+            uses.volumes.insert(
+                volume,
+                Use::Recorded { heard_of: now, expected_until: now, may_have_plain_clients: true },
+            );
         }
     }
 
     /// Any gateway may have started again just before this term.
     pub fn expect_inherited_guests(&mut self, now: Instant, volumes: &Volumes) {
         self.uses.values_mut().for_each(|uses| uses.expect_attached_guests(now, volumes));
+    }
+
+    /// A lookup does not say whether its client has an attachment. The volume must exist.
+    pub fn note_lookup(&mut self, cx: &mut Context, id: SessionId, volume: VolumeId) {
+        self.note_use(cx, id, volume);
+        self.set_may_have_plain_clients(id, volume, true);
+    }
+
+    /// The session has said so in a poll that began after the volume's last lookup.
+    pub(super) fn note_only_attached_clients(&mut self, id: SessionId, volume: VolumeId) {
+        self.set_may_have_plain_clients(id, volume, false);
+    }
+
+    fn set_may_have_plain_clients(&mut self, id: SessionId, volume: VolumeId, may: bool) {
+        let one = self.uses.get_mut(&id).and_then(|uses| uses.volumes.get_mut(&volume));
+        if let Some(Use::Recorded { may_have_plain_clients, .. }) = one {
+            *may_have_plain_clients = may;
+        }
+    }
+
+    /// Returns the shared volumes, each with a gateway at which it is attached and may have clients of its plain URI too.
+    pub(super) fn shared_uses_that_may_be_plain(
+        &self,
+        volumes: &Volumes,
+    ) -> impl Iterator<Item = (VolumeId, String)> {
+        self.uses.iter().filter(|(id, _)| self.all.contains_key(id)).flat_map(move |(_, uses)| {
+            let doubtful = uses.volumes.iter().filter(move |&(&id, one)| {
+                matches!(one, Use::Recorded { may_have_plain_clients: true, .. })
+                    && volumes.get(id).is_some_and(|it| it.record.info.shared)
+                    && is_attached_at(volumes, id, &uses.gateway)
+            });
+            doubtful.map(|(&id, _)| (id, uses.gateway.clone()))
+        })
     }
 
     /// The volume must exist.
@@ -83,7 +119,10 @@ impl Sessions {
         if let Some(Use::Recorded { heard_of, .. }) = uses.volumes.get_mut(&volume) {
             *heard_of = cx.now;
         } else {
-            uses.volumes.insert(volume, Use::Recorded { heard_of: cx.now, expected_until: cx.now });
+            uses.volumes.insert(
+                volume,
+                Use::Recorded { heard_of: cx.now, expected_until: cx.now, may_have_plain_clients: true },
+            );
             cx.put(Key::Use(id, volume), &UseRecord { gate: Gate::ALWAYS, gateway: gateway.clone() });
         }
     }
@@ -104,7 +143,7 @@ impl Sessions {
         let Some(confirmed) = self.uses.get(&id).and_then(|uses| uses.confirmed_up_to) else { return };
         self.end_uses_of(cx, id, |_, one| {
             let last = match one {
-                Use::Recorded { heard_of, expected_until } => heard_of.max(expected_until),
+                Use::Recorded { heard_of, expected_until, .. } => heard_of.max(expected_until),
                 Use::Detached(at) => at,
             };
             confirmed > last + REPORTED_WITHIN
@@ -162,10 +201,19 @@ impl Sessions {
         }
     }
 
-    /// The volume has no attachment at these gateways any more.
-    pub fn note_detached(&mut self, cx: &mut Context, volume: VolumeId, gateways: &[&String]) {
+    /// The volume has no attachment at these gateways any more. Unless one `was_holder`, its plain URI may have writers, who may be
+    /// waiting for the same gateway.
+    pub fn note_detached(
+        &mut self,
+        cx: &mut Context,
+        volume: VolumeId,
+        gateways: &[&String],
+        was_holder: bool,
+    ) {
         for (&id, uses) in self.uses.iter_mut().filter(|(_, uses)| gateways.contains(&&uses.gateway)) {
-            if let Some(one) = uses.volumes.get_mut(&volume) {
+            if let Some(one) = uses.volumes.get_mut(&volume)
+                && (was_holder || matches!(one, Use::Recorded { may_have_plain_clients: false, .. }))
+            {
                 *one = Use::Detached(cx.now);
                 cx.delete(Key::Use(id, volume));
             }

@@ -5,6 +5,8 @@
 //! has been opened, so nobody takes over from a writer that has written since. An attachment that has ended is in no
 //! list, so it never writes again.
 
+mod hosts;
+
 use serde::{Deserialize, Serialize};
 use weir_core::FencingToken;
 use weir_core::compat::{Added, Gate};
@@ -20,6 +22,7 @@ pub struct Writers {
     /// The holder's connections with a lower fencing token may not write.
     lowest_fencing_token: FencingToken,
     /// The last claim by each attachment of a shared volume. Any other volume has one, under no attachment.
+    /// The notes about [`hosts`] are here too.
     last_claims: Added<9, Vec<LastClaim>>,
 }
 
@@ -201,7 +204,7 @@ impl Writers {
             }
             (AttachmentChange::AbortMigration, _) => (holder.clone(), Vec::new()),
         };
-        Ok(Self {
+        let after = Self {
             // After a detach, a plain connection from before it must not land a write on those of the attachment.
             lowest_fencing_token: if new_holder == *holder {
                 self.lowest_fencing_token
@@ -215,7 +218,8 @@ impl Writers {
                 sharers: Added::default(),
             },
             last_claims: self.last_claims.clone(),
-        })
+        };
+        Ok(after.without_ended())
     }
 
     /// A detach that finds nothing to end may have overtaken an attach. It raises the revision, which calls that off.
@@ -274,8 +278,7 @@ impl Writers {
         }
         let attachments =
             Attachments { revision: revision + 1, sharers: Added::always(sharers), ..Attachments::default() };
-        let remaining = self.last_claims().filter(|claim| claim.sharer.is_some_and(|id| attachments.has(id)));
-        Ok(Self { last_claims: Added::always(remaining.collect()), attachments, ..self.clone() })
+        Ok(Self { attachments, ..self.clone() }.without_ended())
     }
 
     /// Whether the owner may be writing for somebody who may not write in the `later` state.

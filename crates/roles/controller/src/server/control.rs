@@ -16,7 +16,7 @@ use weir_wire::rpc::{Call, Responder};
 use weir_wire::versions::{Meet, Met};
 
 use super::leader::Leader;
-use super::rival_hosts::{await_gateways, find_rival_host};
+use super::rival_hosts::{admit_host, await_gateways};
 use super::{Dispatcher, authorization};
 use crate::ownership::Priority;
 use crate::state::{ControllerState, WriteTicket};
@@ -203,7 +203,15 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
                 move |leader| meet(leader, call),
             )
         }),
-        ControlCall::FindRivalHost(call, to) => dispatcher.answer(to, |leader| find_rival_host(leader, call)),
+        ControlCall::AdmitHost(call, to) => dispatcher.answer(to, |leader| {
+            once(leader, ControllerState::is_validated, |leader| admit_host(leader, call))
+        }),
+        ControlCall::ReportGuestGone(call, to) => dispatcher.answer(to, |leader| {
+            once(leader, ControllerState::is_validated, move |leader| {
+                leader.decide(|state| state.note_guest_gone(&call));
+                leader.durable(())
+            })
+        }),
         ControlCall::FindAttachment(call, to) => answer_with_denials(dispatcher, to, move |state| {
             state.volumes().name_of_attached(call.attachment)
         }),

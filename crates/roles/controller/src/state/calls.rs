@@ -5,24 +5,24 @@
 use std::collections::BTreeSet;
 
 use weir_core::compat::ClusterVersion;
-use weir_core::{Epoch, ExtentId, FencingToken, NodeId, SessionId, VolumeId};
+use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::admin::{CapVolume, ChangeAttachments, EvictClients, ExtentReport, GrowVolume};
 use weir_wire::control::{
-    AskForHandOver, Cursor, FindRivalHost, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients,
-    ReportExpiries,
+    AdmitHost, AskForHandOver, Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients,
+    ReportExpiries, ReportGuestGone, RivalHost,
 };
 use weir_wire::names::{DeletedVolume, UndeleteVolume};
 use weir_wire::snapshots::{CreateSnapshots, Creation, SnapshotReport};
 use weir_wire::tenants::SetQuota;
 use weir_wire::versions::Meet;
-use weir_wire::writers::{ClientList, Whom};
+use weir_wire::writers::{ClientList, HostDigest, Whom};
 
 use super::ControllerState;
 use crate::extents::Extents;
 use crate::membership::Membership;
-use crate::ownership::{Priority, Sessions, Tenants, Volumes};
+use crate::ownership::{Priority, Sessions, Tenants, Volumes, Writers};
 use crate::records::{Key, Reach};
 use crate::versions::Versions;
 
@@ -128,7 +128,7 @@ impl ControllerState {
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
         let found = self.volumes.lookup(&self.cx, &self.sessions, call)?;
         if let Some(&session) = call.session.get() {
-            self.sessions.note_use(&mut self.cx, session, found.info.id);
+            self.sessions.note_lookup(&mut self.cx, session, found.info.id);
         }
         Some(LookedUp { is_name_checked: self.cell.are_names_checked(&self.cx), ..found })
     }
@@ -158,8 +158,24 @@ impl ControllerState {
         self.volumes.begin_client_poll(&mut self.cx, &mut self.sessions, volumes)
     }
 
-    pub fn begin_poll_for_writer(&mut self, call: &FindRivalHost) -> Option<(PollId, FencingToken)> {
-        self.volumes.begin_poll_for_writer(&mut self.cx, &mut self.sessions, call.volume, call.attachment)
+    pub fn begin_poll_of_users(&mut self, volume: VolumeId) -> PollId {
+        self.volumes.begin_poll_of_users(&mut self.cx, &mut self.sessions, volume)
+    }
+
+    /// Also returns whether the volume's record has changed.
+    pub fn admit_host(&mut self, call: &AdmitHost, poll: PollId) -> (Option<RivalHost>, bool) {
+        (self.volumes.admit_host(&mut self.cx, &self.sessions, call, poll), self.has_changes())
+    }
+
+    pub fn note_guest_gone(&mut self, call: &ReportGuestGone) {
+        self.volumes.note_hosts(&mut self.cx, call.volume, |writers| {
+            writers.after_guest_has_gone(
+                call.attachment,
+                HostDigest::of(&call.name),
+                call.fencing_token,
+                call.fell_silent,
+            )
+        })
     }
 
     pub fn begin_eviction(&mut self, volumes: Vec<VolumeId>, whom: Whom) -> PollId {
@@ -167,7 +183,7 @@ impl ControllerState {
     }
 
     pub fn note_clients(&mut self, call: ReportClients) {
-        self.volumes.note_clients(&mut self.cx, &self.sessions, call)
+        self.volumes.note_clients(&mut self.cx, &mut self.sessions, call)
     }
 
     pub fn end_client_poll(&mut self, id: PollId) -> ClientList {
@@ -190,6 +206,9 @@ impl ControllerState {
         self.volumes.end_lapsed_sessions(&mut self.cx, &mut self.sessions, id);
         if call.whom == Whom::Connections(Vec::new()) {
             self.sessions.give_up_missing_clients(&mut self.cx, &call.volumes);
+            call.volumes
+                .iter()
+                .for_each(|&id| self.volumes.note_hosts(&mut self.cx, id, Writers::without_silent_guests));
         }
         let mut list = self.end_client_poll(id);
         for &volume in &call.volumes {

@@ -72,13 +72,10 @@ impl ControllerState {
 
     pub(super) fn note_former_hosts(&mut self, id: VolumeId, before: &Attachments) {
         let record = &self.volumes[id].record;
-        // Unless an attachment holds the volume, its plain URI may have writers, who may be waiting for the same gateway.
-        if before.holder.is_some() {
-            let is_left =
-                |gateway: &&String| record.writers.attachments.all().all(|it| it.rank_of(gateway).is_none());
-            let left = Vec::from_iter(before.all().flat_map(Attachment::gateways).filter(is_left));
-            self.sessions.note_detached(&mut self.cx, id, &left);
-        }
+        let is_left =
+            |gateway: &&String| record.writers.attachments.all().all(|it| it.rank_of(gateway).is_none());
+        let left = Vec::from_iter(before.all().flat_map(Attachment::gateways).filter(is_left));
+        self.sessions.note_detached(&mut self.cx, id, &left, before.holder.is_some());
         if let Some(gate) = self.recorders_gate() {
             self.volumes.note_former_hosts(&mut self.cx, &mut self.sessions, gate, id, before);
         }

@@ -54,6 +54,11 @@ pub trait Client: Caller + Any {
     /// Whether the connection has been ended. Unlike [`Caller::has_hung_up`], this is cheap enough for every write.
     fn is_disconnected(&self) -> bool;
 
+    /// Whether the connection has ended because nothing came from the client any more.
+    fn has_fallen_silent(&self) -> bool {
+        false
+    }
+
     /// Waits until the answers that have been given so far have left.
     fn flushed(&self) -> LocalBoxFuture<'_, ()> {
         Box::pin(async {})

@@ -3,11 +3,11 @@
 use std::any::Any;
 use std::rc::Rc;
 
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::{FencingToken, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::PollId;
-use weir_wire::writers::{OpenClient, ShutOuts, Whom};
+use weir_wire::control::{PollId, ReportGuestGone};
+use weir_wire::writers::{ConnectionId, OpenClient, ShutOuts, Whom};
 
 use super::{Client, Route};
 
@@ -111,6 +111,21 @@ impl Route {
         if self.limits.is_deleted() {
             self.clients.borrow().iter().for_each(|client| client.disconnect());
         }
+    }
+
+    /// A guest that is cut off is on no list of clients, so the controller has to remember it.
+    pub(super) fn report_guest_gone(&self, id: ConnectionId, client: &dyn Client) {
+        let Some(attachment) = id.attachment.filter(|_| !self.has_moved.get()) else { return };
+        let call = ReportGuestGone {
+            gate: Gate::early(),
+            volume: self.info.id,
+            attachment,
+            name: client.name(),
+            fencing_token: id.fencing_token,
+            fell_silent: client.has_fallen_silent(),
+        };
+        let controllers = self.cell.controllers.clone();
+        self.host.spawn(async move { _ = controllers.call_if_known(call).await });
     }
 
     pub fn shut_outs(&self, now: Instant) -> Option<ShutOuts> {

@@ -1,4 +1,4 @@
-//! Keeps a second NVMe host from writing through an attachment whose writer is still connected.
+//! Keeps a second NVMe host from writing through an attachment whose writer may still be there.
 //!
 //! The controller is asked after a session has got its fencing token, and before it claims. If another host becomes the writer
 //! in between, the claim is refused for that reason, and the session needs a new token. So the answer cannot be out of date.
@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use weir_core::FencingToken;
 use weir_core::compat::Gate;
-use weir_wire::control::FindRivalHost;
-use weir_wire::writers::ConnectionId;
+use weir_nvme::target::Connect;
+use weir_wire::control::{AdmitHost, RivalHost};
+use weir_wire::writers::{ConnectionId, name_of_nvme_host};
 
 use super::{Client, Route};
 
@@ -21,13 +22,15 @@ const ASK_EVERY: Duration = Duration::from_millis(250);
 #[derive(Clone)]
 pub struct NvmeHost {
     pub nqn: String,
+    pub name: String,
     cleared_for: Cell<Option<FencingToken>>,
     has_met_rival: Cell<bool>,
 }
 
 impl NvmeHost {
-    pub fn new(nqn: String) -> Self {
-        Self { nqn, cleared_for: Cell::default(), has_met_rival: Cell::default() }
+    pub fn new(Connect { host, host_id, .. }: &Connect) -> Self {
+        let name = format!("{} with the id {host_id}", name_of_nvme_host(host));
+        Self { nqn: host.clone(), name, cleared_for: Cell::default(), has_met_rival: Cell::default() }
     }
 
     /// This lasts even when the rival has gone, since what this host has read may be out of date.
@@ -38,23 +41,27 @@ impl NvmeHost {
     pub(super) async fn look_for_rival(&self, route: &Route, id: ConnectionId, client: &dyn Client) {
         let is_known = self.has_met_rival() || self.cleared_for.get() == Some(id.fencing_token);
         let Some(attachment) = id.attachment.filter(|_| !is_known) else { return };
-        let call = FindRivalHost {
+        let call = AdmitHost {
             gate: Gate::early(),
             volume: route.info.id,
             attachment,
             fencing_token: id.fencing_token,
-            host_nqn: self.nqn.clone(),
+            name: client.name(),
         };
-        let deadline = route.host.now() + IDLE_RIVAL_AWAITED_FOR;
+        let mut patience = IDLE_RIVAL_AWAITED_FOR;
         let rival = loop {
-            match route.cell.controllers.call_if_known(call.clone()).await.flatten() {
+            let asked_at = route.host.now();
+            let is_idle = match route.cell.controllers.call_if_known(call.clone()).await.flatten() {
                 None => return self.cleared_for.set(Some(id.fencing_token)),
-                Some(rival)
-                    if rival.has_written_since || route.host.now() >= deadline || client.has_hung_up() =>
-                {
-                    break rival.name;
+                Some(RivalHost::Idle(_)) if !patience.is_zero() && !client.has_hung_up() => true,
+                Some(RivalHost::Awaited(_)) if !client.has_hung_up() => false,
+                Some(RivalHost::Writing(rival) | RivalHost::Idle(rival) | RivalHost::Awaited(rival)) => {
+                    break rival;
                 }
-                Some(_) => route.host.sleep(ASK_EVERY).await,
+            };
+            route.host.sleep(ASK_EVERY).await;
+            if is_idle {
+                patience = patience.saturating_sub(route.host.now() - asked_at);
             }
         };
         tracing::warn!(volume = route.info.name, host = ?self.nqn, rival, "refusing the writes of an attachment's second host");

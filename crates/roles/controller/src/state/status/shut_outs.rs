@@ -44,7 +44,7 @@ fn warning(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<Warning> {
         ).volume(volume));
     }
     let why = match is_nvme_host(&latest.1.last_client) && *reason == WriteRefusal::OF_SECOND_HOST {
-        true => "since another host was writing through its attachment. Disconnect it, and give each host an attachment of its own".into(),
+        true => "since another host was writing through its attachment, and may still be there. Disconnect it, and give each host an attachment of its own".into(),
         false => format!("and the client disconnected: {reason}"),
     };
     (age < SINGLE_SHOWN_FOR).then(|| {

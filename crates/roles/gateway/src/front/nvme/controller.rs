@@ -65,7 +65,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
         return;
     };
-    admitted.add_queue(front, association::join(events, has_standby, NvmeHost::new(connect.host.clone())));
+    admitted.add_queue(front, association::join(events, has_standby, NvmeHost::new(&connect)));
 
     let id = nvme.free_id(attachment, rank);
     let subsystem =
@@ -89,7 +89,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let present_size = async || exports::present_size(front, &volume, attachment).await;
     // Whichever ends first ends the controller. The pump comes last, so that it sends what the others have just queued.
     select_all([
-        controller.take_commands(inbox).boxed_local(),
+        controller.take_commands(front, inbox).boxed_local(),
         controller.follow_session(nvme, &volume, attachment, news).boxed_local(),
         controller
             .size_questions
@@ -141,7 +141,13 @@ impl Controller {
         }
     }
 
-    async fn take_commands(&self, mut inbox: Inbox) {
+    fn note_silence(&self, front: &Front) {
+        if let Some(admitted) = &mut *self.admitted.borrow_mut() {
+            admitted.add_queue(front, Box::new(|session| session.peer.note_silence()));
+        }
+    }
+
+    async fn take_commands(&self, front: &Front, mut inbox: Inbox) {
         loop {
             let limit = self.admin.borrow().keep_alive().map(|limit| limit + KEEP_ALIVE_GRACE);
             let command = self.take_command(&mut inbox);
@@ -154,8 +160,12 @@ impl Controller {
                 Ok(Err(Broken::Violation(violation))) => {
                     return queue::terminate(&self.host, &self.replies, violation).await;
                 }
+                Ok(Err(Broken::Io(error))) if session::shows_silence(&error) => {
+                    return self.note_silence(front);
+                }
                 Ok(Err(Broken::Io(_))) => return,
                 Err(_) => {
+                    self.note_silence(front);
                     return tracing::warn!(host = ?self.host_name, "dropping an NVMe host that sends no keep-alives");
                 }
             }
@@ -222,6 +232,7 @@ impl Controller {
         let answered = self.commanded.until(|| self.admin.borrow().is_probe_answered());
         if self.host.timeout(PROBE_ANSWERED_WITHIN, answered).await.is_err() {
             tracing::warn!(volume = volume.name, "disconnecting an NVMe host that has not answered a probe");
+            self.note_silence(front);
             return None;
         }
         tracing::info!(volume = volume.name, "an NVMe host has shown that it may write through this gateway");

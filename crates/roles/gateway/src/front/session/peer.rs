@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use futures::future::{LocalBoxFuture, join_all};
 use weir_core::{FencingToken, Role};
 use weir_host::{Instant, Signal};
-use weir_wire::writers::{AttachmentId, ConnectionId, name_of_nvme_host};
+use weir_wire::writers::{AttachmentId, ConnectionId};
 
 use super::{Admission, Join, Queue, Rights, Session};
 use crate::budget::Budget;
@@ -27,6 +27,7 @@ pub struct Peer {
     queues: RefCell<Vec<Weak<dyn Queue>>>,
     is_paused: Cell<bool>,
     is_disconnected: Cell<bool>,
+    has_fallen_silent: Cell<bool>,
 }
 
 impl Peer {
@@ -43,12 +44,17 @@ impl Peer {
             queues,
             is_paused,
             is_disconnected,
+            has_fallen_silent: Cell::default(),
         }
     }
 
     /// Whether the queues should take no more requests for now, so that the session can move to another thread.
     pub fn is_paused(&self) -> bool {
         self.is_paused.get()
+    }
+
+    pub fn note_silence(&self) {
+        self.has_fallen_silent.set(true);
     }
 
     pub(super) fn add(&self, queue: &Rc<dyn Queue>) {
@@ -72,7 +78,7 @@ impl Caller for Peer {
 impl Client for Peer {
     fn name(&self) -> String {
         let identity = self.admission.identity.as_ref().map(ToString::to_string);
-        let identity = self.nvme_host().map(|host| name_of_nvme_host(&host.nqn)).or(identity);
+        let identity = self.nvme_host().map(|host| host.name.clone()).or(identity);
         match (identity, self.admission.origin.filter(|address| !address.is_loopback())) {
             (Some(identity), Some(address)) => format!("{identity} from {address}"),
             (Some(identity), None) => identity,
@@ -119,6 +125,10 @@ impl Client for Peer {
 
     fn is_disconnected(&self) -> bool {
         self.is_disconnected.get()
+    }
+
+    fn has_fallen_silent(&self) -> bool {
+        self.has_fallen_silent.get()
     }
 
     fn flushed(&self) -> LocalBoxFuture<'_, ()> {

@@ -48,7 +48,9 @@ impl<Unread> Socket<Unread> {
                     host.sleep(LOOK_FOR_PAUSE_EVERY).await;
                 }
             });
-            let _ = outbox.pump_warily(self.session.host(), &*stream).await;
+            if outbox.pump_warily(self.session.host(), &*stream).await.is_err_and(|it| shows_silence(&it)) {
+                self.session.peer.note_silence();
+            }
         }
         self.session.peer.disconnect();
     }
@@ -89,6 +91,12 @@ impl<Unread> Socket<Unread> {
             Some((stream.detach().ok()?, unread))
         }
     }
+}
+
+/// Whether a connection has failed without a word from its other end.
+pub fn shows_silence(error: &io::Error) -> bool {
+    use io::ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
+    matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown)
 }
 
 /// Why no more is being read.
@@ -148,6 +156,9 @@ impl Intake<'_> {
                 if !session.host().is_behind() {
                     self.taken = 0;
                 }
+            }
+            if matches!(&filled, Poll::Ready(Err(error)) if shows_silence(error)) {
+                session.peer.note_silence();
             }
             filled.map_err(Halt::from)
         })

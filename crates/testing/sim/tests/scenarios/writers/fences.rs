@@ -5,7 +5,7 @@ use std::pin::pin;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_nvme::Status;
-use weir_nvme::host::{Controller as Path, HostError, Options};
+use weir_nvme::host::{Controller as Path, HostError};
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Machine, Shape, Uri};
 use weir_wire::ErrorCode;
@@ -24,12 +24,12 @@ use crate::{SECOND, copies, plain_client};
 
 const BLOCK: u32 = 4096;
 
-fn connect(cluster: &Cluster, gateway: usize, uris: &[Uri]) -> Path {
+pub(super) fn connect(cluster: &Cluster, gateway: usize, uris: &[Uri]) -> Path {
     unchecked(cluster, gateway, &uris[0].nqn(), patient()).unwrap()
 }
 
 /// A write that is sent back is tried again.
-fn can_write(cluster: &Cluster, path: &Path) -> bool {
+pub(super) fn can_write(cluster: &Cluster, path: &Path) -> bool {
     (0..3).any(|_| cluster.wait("a write", path.write(0, vec![1; BLOCK as usize].into())).is_ok())
 }
 
@@ -323,7 +323,6 @@ fn a_gateway_that_is_gone_holds_up_no_deletion_once_its_attachment_has_ended() {
 }
 
 #[test]
-#[should_panic(expected = "may have clients that are waiting for g0")]
 fn a_gateway_that_is_gone_holds_up_no_deletion_of_a_shared_volume_that_it_served_only_for_an_attachment() {
     let (cluster, volume, uris) = attached(0, true);
     let path = connect(&cluster, 0, &uris);
@@ -430,91 +429,4 @@ fn no_two_volumes_get_attachments_with_one_token() {
     );
     let outcome = cluster.ask(&ChangeAttachments { volume: other, revision: 0, change });
     assert_eq!(outcome.map_err(|why| why.code), Err(ErrorCode::AttachmentConflict));
-}
-
-#[test]
-fn a_second_nvme_host_on_an_attachment_writes_only_if_it_comes_after_the_first_has_gone() {
-    for (shared, gateway) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
-        let (cluster, _, uris) = attached(0, shared);
-        let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
-        let connect_other = || unchecked(&cluster, gateway, &uris[0].nqn(), other).unwrap();
-        let (first, early) = ([0, 1].map(|gateway| connect(&cluster, gateway, &uris)), connect_other());
-        assert!(can_write(&cluster, &first[0]));
-        assert!(!can_write(&cluster, &early), "both have written");
-        cluster.restart(Controller(0));
-        let late = connect_other();
-        assert!(!can_write(&cluster, &late), "both have written after a failover");
-        let refusal = cluster.wait("a write", late.write(0, vec![2; BLOCK as usize].into()));
-        assert_eq!(refusal, Err(HostError::Failed(Status::RESERVATION_CONFLICT)));
-        assert!(first.iter().all(|path| can_write(&cluster, path)));
-        cluster.world.run_for(3 * SECOND);
-        assert!(cluster.status().warnings.iter().any(|it| it.to_string().contains(other.host_nqn)));
-
-        drop(first);
-        cluster.world.run_for(SECOND);
-        assert!(!can_write(&cluster, &early), "what it has read is out of date");
-        assert!(can_write(&cluster, &connect_other()));
-    }
-}
-
-#[test]
-fn a_guest_migrates_to_another_nvme_host_that_uses_the_same_gateways() {
-    for gateway in [0, 1] {
-        let (cluster, volume, uris) = attached(0, false);
-        let source = connect(&cluster, 0, &uris);
-        assert!(can_write(&cluster, &source));
-        let uris = attach(&cluster, &volume, &[gateway, 1 - gateway], AttachMode::Migrate);
-        let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
-        let target = unchecked(&cluster, gateway, &uris[0].nqn(), other).unwrap();
-        assert!(can_write(&cluster, &source));
-        assert!(can_write(&cluster, &target), "the target has been taken for a second host");
-        assert!(!can_write(&cluster, &source));
-    }
-}
-
-#[test]
-fn an_nvme_host_that_has_connected_again_keeps_its_attachment_before_its_next_write() {
-    let (cluster, _, uris) = attached(0, false);
-    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
-    let first = connect(&cluster, 0, &uris);
-    cluster.world.run_for(10 * SECOND);
-    let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
-    assert!(!can_write(&cluster, &unchecked(&cluster, 1, &uris[0].nqn(), other).unwrap()));
-    assert!(can_write(&cluster, &first));
-}
-
-#[test]
-fn an_nvme_host_that_only_reads_keeps_no_other_from_writing() {
-    let (cluster, _, uris) = attached(0, false);
-    let _reader = connect(&cluster, 0, &uris);
-    cluster.world.run_for(20 * SECOND);
-    let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
-    assert!(can_write(&cluster, &unchecked(&cluster, 1, &uris[0].nqn(), other).unwrap()));
-}
-
-#[test]
-fn an_nvme_host_takes_over_from_one_that_has_crashed_and_still_seems_to_be_connected() {
-    for gateway in [0, 1] {
-        let (cluster, _, uris) = attached(0, false);
-        let (crashing, address, nqn) = (cluster.world.start("h1"), Gateway(0).nvme_address(), uris[0].nqn());
-        let first = cluster
-            .wait("a path", Path::connect(&crashing.host(), &address, &nqn, Options::default()))
-            .unwrap();
-        assert!(can_write(&cluster, &first));
-        cluster.world.isolate("h1");
-        let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
-        assert!(can_write(&cluster, &unchecked(&cluster, gateway, &nqn, other).unwrap()));
-    }
-}
-
-#[test]
-#[should_panic(expected = "the first host has lost its disk")]
-fn an_nvme_host_keeps_its_attachment_while_it_is_between_connections() {
-    let (cluster, _, uris) = attached(0, false);
-    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
-    cluster.world.run_for(SECOND);
-    let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
-    let second = unchecked(&cluster, 1, &uris[0].nqn(), other).unwrap();
-    can_write(&cluster, &second);
-    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)), "the first host has lost its disk");
 }

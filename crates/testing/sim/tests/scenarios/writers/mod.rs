@@ -8,6 +8,7 @@ mod late_writes;
 pub mod nvme;
 mod one_writer;
 mod renamed_attachments;
+mod rival_hosts;
 mod sharing;
 mod silent_gateways;
 mod uses;

@@ -6,8 +6,9 @@ use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Volume};
 use weir_wire::ErrorCode;
-use weir_wire::admin::{AttachmentChange, ChangeAttachments, DeleteVolumes};
+use weir_wire::admin::{AttachmentChange, ChangeAttachments, DeleteVolumes, EvictClients};
 use weir_wire::guarded::DetachIfUnused;
+use weir_wire::writers::Whom;
 
 use super::nvme::{attached, patient, unchecked};
 use crate::{MILLISECOND, SECOND, plain_client};
@@ -61,11 +62,52 @@ fn a_gateway_that_dies_around_a_detach_holds_up_no_deletion_even_after_a_failove
 }
 
 #[test]
-#[should_panic(expected = "the host is still trying")]
 fn a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment() {
-    let (cluster, volume, uris) = attached(0, false);
-    let guest = cluster.connect_over_nvme(&volume, &uris[0], Default::default()).unwrap();
-    guest.lags().iter().for_each(|lag| lag.hold());
-    cluster.world.run_for(120 * SECOND);
-    assert_eq!(detach_if_unused(&cluster, &volume), Err(ErrorCode::VolumeInUse), "the host is still trying");
+    for comes_back in [false, true] {
+        let (cluster, volume, uris) = attached(0, false);
+        let guest = cluster.connect_over_nvme(&volume, &uris[0], Default::default()).unwrap();
+        guest.lags().iter().for_each(|lag| lag.hold());
+        for restarted in [&[][..], &[Controller(0), Gateway(0)]] {
+            restarted.iter().for_each(|&it| cluster.restart(it));
+            cluster.world.run_for(120 * SECOND);
+            assert_eq!(
+                detach_if_unused(&cluster, &volume),
+                Err(ErrorCode::VolumeInUse),
+                "the host is still trying"
+            );
+        }
+
+        let volumes = vec![cluster.report_on(&volume).info.id];
+        match comes_back {
+            true => drop(unchecked(&cluster, 1, &uris[0].nqn(), patient()).unwrap()),
+            false => drop(cluster.ask(&EvictClients { volumes, whom: Whom::Connections(Vec::new()) })),
+        }
+        cluster.world.run_for(SECOND);
+        assert_eq!(detach_if_unused(&cluster, &volume), Ok(()));
+    }
+}
+
+#[test]
+fn a_dead_gateway_keeps_a_detached_shared_volume_in_use_only_if_it_had_a_client_of_the_plain_uri() {
+    for case in 0..12 {
+        let (fails_over, is_early, is_late) = (case & 1 != 0, case & 4 != 0, case & 8 != 0);
+        let (cluster, volume, uris) = attached(case, true);
+        let _guest = match case & 2 {
+            0 => cluster.connect(&volume, &uris[0]),
+            _ => cluster.connect_over_nvme(&volume, &uris[0], patient()),
+        };
+        let _early = is_early.then(|| plain_client(&cluster, 0, "disk"));
+        cluster.world.run_for(20 * SECOND);
+        if fails_over {
+            cluster.restart(Controller(0));
+            cluster.world.run_for(20 * SECOND);
+        }
+        let _late = is_late.then(|| plain_client(&cluster, 0, "disk"));
+        cluster.process(Gateway(0)).pause();
+        cluster.world.run_for(20 * SECOND);
+        cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap();
+        let deletion = DeleteVolumes { names: vec!["disk".into()], force: false, seen: Default::default() };
+        let refusal = cluster.ask(&deletion).err().map(|why| why.code);
+        assert_eq!(refusal, (is_early || is_late).then_some(ErrorCode::VolumeInUse), "in case {case}");
+    }
 }

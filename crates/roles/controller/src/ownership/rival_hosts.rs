@@ -1,0 +1,144 @@
+//! Decides whether an NVMe host may write through an attachment that another may be using.
+//!
+//! The volume's record names the host that was last let in. Another follows it only if that one is connected and has not
+//! written, or if every gateway has been saying for a while that it is not there. `weir_model::rival_hosts` has these rules.
+
+use std::time::Duration;
+
+use weir_core::VolumeId;
+use weir_host::Instant;
+use weir_wire::control::{AdmitHost, PollId, RivalHost};
+use weir_wire::writers::{AttachmentId, HostDigest, OpenClient, id_and_address_in, is_nvme_host};
+
+use super::uses::RECONNECTED_WITHIN;
+use super::{Sessions, Volumes, Writers};
+use crate::context::Context;
+
+/// A host may have come and gone between two looks that are further apart.
+const LOOKED_FOR_EVERY: Duration = Duration::from_secs(5);
+
+/// What a poll has shown of an attachment's hosts.
+pub struct HostSighting<'a> {
+    pub writers: &'a Writers,
+    /// The volume's clients, each with its gateway.
+    pub clients: &'a [(String, OpenClient)],
+    /// One of the attachment's gateways that may have a client, and has not answered.
+    pub silent_gateway: Option<&'a str>,
+    /// Whether a client may have come since the poll began.
+    pub is_outdated: bool,
+    /// Whether the last claim was made ahead, for a host that had not written.
+    pub was_claimed_unwritten: bool,
+}
+
+impl HostSighting<'_> {
+    /// `has_waited` says whether the recorded host has been absent for so long that it is taken to have crashed.
+    pub fn rival_of(&self, call: &AdmitHost, has_waited: bool) -> Option<RivalHost> {
+        let (own, last) = (HostDigest::of(&call.name), self.writers.last_writer_for(call.attachment));
+        // The source of a migration may use the same gateways.
+        let hosts = self
+            .clients
+            .iter()
+            .filter(|(_, it)| it.attachment.get() == Some(&Some(call.attachment)) && is_nvme_host(&it.name));
+        let describe = |(gateway, client): &(String, OpenClient)| format!("{} at {gateway}", client.name);
+        let claimant = hosts.clone().find(|(_, it)| it.fencing_token == last);
+        let recorded = self.writers.host_of(call.attachment).filter(|&host| host != own);
+        match claimant.zip(last) {
+            Some(((_, reader), _)) if self.was_claimed_unwritten && !reader.is_writer => {
+                recorded.filter(|&host| host != HostDigest::of(&reader.name))?;
+            }
+            Some((writer, token)) => {
+                let name = &writer.1.name;
+                if HostDigest::of(name) != own || are_namesakes(hosts.clone(), [name, &call.name]) {
+                    return Some(match self.writers.has_claimed_since(token, call.fencing_token) {
+                        true => RivalHost::Writing(describe(writer)),
+                        false => RivalHost::Idle(describe(writer)),
+                    });
+                }
+            }
+            None => {}
+        }
+        let recorded = recorded?;
+        match (hosts.clone().find(|(_, it)| HostDigest::of(&it.name) == recorded), self.silent_gateway) {
+            (Some(connected), _) => Some(RivalHost::Idle(describe(connected))),
+            (None, Some(gateway)) => {
+                Some(RivalHost::Idle(format!("a host that may be waiting for {gateway}")))
+            }
+            (None, None) if has_waited && !self.is_outdated => None,
+            (None, None) => Some(RivalHost::Awaited("a host that may be between connections".into())),
+        }
+    }
+}
+
+/// Whether two clients with one NQN are two hosts. Their identifiers alone do not show that, since Linux before 6.5 draws one
+/// for each path unless it is given one. But it has only one path to each gateway, and keeps its address when it reboots.
+fn are_namesakes<'a>(
+    hosts: impl Iterator<Item = &'a (String, OpenClient)> + Clone,
+    names: [&str; 2],
+) -> bool {
+    let ids = names.map(|name| id_and_address_in(name).0);
+    let paths_with = |id| {
+        let with_nqn = hosts.clone().filter(|(_, it)| HostDigest::of(&it.name) == HostDigest::of(names[0]));
+        let paths = with_nqn.map(|(gateway, it)| (gateway, id_and_address_in(&it.name)));
+        paths.filter(move |(_, (its_id, _))| *its_id == id).map(|(gateway, (_, address))| (gateway, address))
+    };
+    ids[0] != ids[1]
+        && paths_with(ids[0]).any(|(gateway, address)| {
+            paths_with(ids[1]).any(|other| other.0 == gateway && (address.is_none() || other.1 != address))
+        })
+}
+
+/// For how long an attachment's recorded host has been looked for in vain.
+pub(super) struct Absence {
+    attachment: AttachmentId,
+    since: Instant,
+    until: Instant,
+}
+
+impl Volumes {
+    /// Ends the `poll` of the volume's users.
+    pub fn admit_host(
+        &mut self,
+        cx: &mut Context,
+        sessions: &Sessions,
+        call: &AdmitHost,
+        poll: PollId,
+    ) -> Option<RivalHost> {
+        let (id, is_outdated) = (call.volume, self.is_poll_outdated(poll));
+        let list = self.end_client_poll(sessions, poll);
+        let writers = self.get(id)?.record.writers.clone();
+        let attachment = writers.attachments.all().find(|it| it.id == call.attachment)?;
+        let mut silent = list.silent_gateways.iter().chain(sessions.missing_gateways_of(cx.now, id));
+        let last = writers.last_writer_for(call.attachment);
+        let sighting = HostSighting {
+            writers: &writers,
+            clients: &list.clients,
+            silent_gateway: silent
+                .find(|it| attachment.rank_of(it).is_some() && sessions.is_used_at(it, id))
+                .map(|it| &**it),
+            is_outdated: is_outdated || list.clients.iter().any(|(_, it)| it.fencing_token.is_none()),
+            was_claimed_unwritten: last.is_some_and(|it| self.was_claimed_unwritten(id, it)),
+        };
+        let volume = self.volume_mut(id);
+        volume.absences.retain(|it| cx.now - it.until <= LOOKED_FOR_EVERY);
+        let earlier = volume.absences.extract_if(.., |it| it.attachment == call.attachment).next();
+        let since = earlier.map_or(cx.now, |it| it.since);
+        let rival = sighting.rival_of(call, cx.now - since >= RECONNECTED_WITHIN);
+        match rival {
+            Some(RivalHost::Writing(_) | RivalHost::Idle(_)) => {}
+            Some(RivalHost::Awaited(_)) => {
+                volume.absences.push(Absence { attachment: call.attachment, since, until: cx.now })
+            }
+            None => {
+                volume.claimed_unwritten.retain(|(it, _)| it.attachment != Some(call.attachment));
+                self.note_hosts(cx, id, |it| it.with_host(call.attachment, HostDigest::of(&call.name)));
+            }
+        }
+        rival
+    }
+
+    /// Changes what a volume's record says of its hosts, if it exists.
+    pub fn note_hosts(&mut self, cx: &mut Context, id: VolumeId, change: impl FnOnce(&Writers) -> Writers) {
+        let Some(before) = self.get(id).map(|volume| &volume.record.writers) else { return };
+        self.save_writers(cx, id, Some(change(before)).filter(|after| after != before));
+    }
+}

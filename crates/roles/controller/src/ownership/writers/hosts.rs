@@ -1,0 +1,86 @@
+//! What a volume's record notes of its attachments' hosts: which one writes, and whether one has fallen silent.
+//!
+//! Version 10 has no field for that. So a note has the form of a last claim, by an attachment that does not exist. Earlier
+//! releases never match such a claim. They keep it or drop it, and a note that is out of date only makes somebody wait or ask.
+
+use weir_core::FencingToken;
+use weir_core::compat::Added;
+use weir_wire::writers::{AttachmentId, HostDigest};
+
+use super::{LastClaim, Writers};
+
+/// The number turns an attachment's token into the one under which its note is kept.
+#[derive(Clone, Copy)]
+#[repr(u64)]
+enum Kind {
+    Writes = 0x6a09_e667_f3bc_c908,
+    FellSilent = 0xbb67_ae85_84ca_a73b,
+}
+
+type Note = (HostDigest, FencingToken);
+
+impl Kind {
+    fn key_for(self, attachment: AttachmentId) -> Option<AttachmentId> {
+        Some(AttachmentId(attachment.0 ^ self as u64))
+    }
+}
+
+impl Writers {
+    /// Returns the NVMe host that was last allowed to write through the attachment.
+    pub fn host_of(&self, attachment: AttachmentId) -> Option<HostDigest> {
+        Some(self.note(Kind::Writes, attachment)?.0)
+    }
+
+    pub fn with_host(&self, attachment: AttachmentId, host: HostDigest) -> Self {
+        self.with_note(Kind::Writes, attachment, Some((host, FencingToken::default())))
+    }
+
+    pub fn has_silent_guest(&self, attachment: AttachmentId) -> bool {
+        self.note(Kind::FellSilent, attachment).is_some()
+    }
+
+    /// Returns the state once a `connection` has ended. Only a later one of the same host shows that a silence is over.
+    pub fn after_guest_has_gone(
+        &self,
+        attachment: AttachmentId,
+        host: HostDigest,
+        connection: FencingToken,
+        fell_silent: bool,
+    ) -> Self {
+        match self.note(Kind::FellSilent, attachment) {
+            Some((silent, its_connection)) if silent != host || its_connection >= connection => self.clone(),
+            _ => self.with_note(Kind::FellSilent, attachment, fell_silent.then_some((host, connection))),
+        }
+    }
+
+    pub fn without_silent_guests(&self) -> Self {
+        self.attachments.all().fold(self.clone(), |all, it| all.with_note(Kind::FellSilent, it.id, None))
+    }
+
+    /// Drops the claims and the notes of attachments that have ended.
+    pub(super) fn without_ended(mut self) -> Self {
+        let keys_for = |id| [Some(id), Kind::Writes.key_for(id), Kind::FellSilent.key_for(id)];
+        let lasting = Vec::from_iter(self.attachments.all().flat_map(|it| keys_for(it.id)).chain([None]));
+        self.last_claims.get_mut().into_iter().for_each(|all| all.retain(|it| lasting.contains(&it.sharer)));
+        self
+    }
+
+    fn note(&self, kind: Kind, attachment: AttachmentId) -> Option<Note> {
+        let claim = self.last_claims().find(|claim| claim.sharer == kind.key_for(attachment))?;
+        Some((HostDigest(claim.writer.0), claim.next_fencing_token))
+    }
+
+    fn with_note(&self, kind: Kind, attachment: AttachmentId, note: Option<Note>) -> Self {
+        if note == self.note(kind, attachment) || !self.attachments.has(attachment) {
+            return self.clone();
+        }
+        let sharer = kind.key_for(attachment);
+        let new = note.map(|(host, next_fencing_token)| LastClaim {
+            sharer,
+            writer: FencingToken(host.0),
+            next_fencing_token,
+        });
+        let all = new.into_iter().chain(self.last_claims().filter(|claim| claim.sharer != sharer));
+        Self { last_claims: Added::always(all.collect()), ..self.clone() }.without_ended()
+    }
+}
