@@ -29,6 +29,7 @@ fuzz_target!(|steps: Vec<Step>| {
     let world = World::new(0);
     let _cell = (start_controller(&world, &MemoryStore::default()), start_nodes(&world));
     let config = Config {
+        distrusts_nodes: Default::default(),
         read_cache_bytes: 64 << 10,
         name: "g".into(),
         nbd: vec![NBD.into()],
