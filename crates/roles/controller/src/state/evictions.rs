@@ -64,6 +64,7 @@ impl ControllerState {
         self.volumes.forget_eviction(id);
         let snapshots = self.volumes.snapshots_of(&self.volumes[id].record.info.name);
         for id in Vec::from_iter(snapshots.chain([id])) {
+            self.note_former_tenant(id);
             self.volumes.revise(&mut self.cx, &mut self.sessions, id, |info| info.tenant = tenant.clone());
             self.volumes.note_new_tenant(id);
         }

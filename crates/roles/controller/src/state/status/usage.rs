@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use weir_core::VolumeId;
+use weir_core::{Epoch, VolumeId};
 use weir_host::Instant;
 use weir_wire::health_report::{UsageReport, Use, VolumeUse};
 use weir_wire::usage::Tally;
@@ -16,9 +16,20 @@ use crate::state::ControllerState;
 /// A guest that has been paused by a refusal sends no more writes, so the warning must outlast the shortage.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(3600);
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
+/// An owner that has let go reports its last requests with its next renewal.
+const LAST_REPORT_WITHIN: Duration = Duration::from_millis(500);
+
+/// Whose a volume was until it was deleted, rolled back or given away. Its last requests are reported only after that.
+struct FormerTenant {
+    name: Option<String>,
+    until: Instant,
+    /// A new tenant is served only in a later epoch, except from a snapshot.
+    last_epoch: Option<Epoch>,
+}
 
 #[derive(Default)]
 pub struct Ledger {
+    former_tenants: FxHashMap<VolumeId, FormerTenant>,
     by_volume: FxHashMap<VolumeId, Tally>,
     /// These have snapshots' reads too, and do not fall when a volume is deleted or given away.
     by_tenant: BTreeMap<String, Tally>,
@@ -28,17 +39,39 @@ pub struct Ledger {
 }
 
 impl ControllerState {
-    pub(in crate::state) fn add_tallies(&mut self, tallies: &[(VolumeId, Tally)]) {
+    /// Call this just before the version loses its record or its tenant.
+    pub(in crate::state) fn note_former_tenant(&mut self, id: VolumeId) {
+        let record = &self.volumes[id].record;
+        let last_epoch = (!record.info.is_snapshot).then_some(record.epoch);
+        let former = FormerTenant { name: record.info.tenant.clone(), until: self.cx.now, last_epoch };
+        self.ledger.former_tenants.insert(id, former);
+        self.sweep_ledger();
+    }
+
+    fn sweep_ledger(&mut self) {
         let (now, ledger, volumes) = (self.cx.now, &mut self.ledger, &self.volumes);
         if now >= ledger.next_sweep {
             ledger.next_sweep = now + SWEEP_EVERY;
             ledger.by_volume.retain(|&id, _| volumes.get(id).is_some());
             ledger.refused_at.retain(|_, &mut at| now - at < REFUSAL_SHOWN_FOR);
+            ledger.former_tenants.retain(|_, former| now - former.until < SWEEP_EVERY);
         }
+    }
+
+    pub(in crate::state) fn add_tallies(&mut self, tallies: &[(VolumeId, Tally)]) {
+        self.sweep_ledger();
+        let (now, ledger) = (self.cx.now, &mut self.ledger);
         for (id, tally) in tallies {
-            let Some(volume) = volumes.get(*id) else { continue };
+            let record = self.volumes.get(*id).map(|volume| &volume.record);
+            let former = ledger.former_tenants.get(id).filter(|former| {
+                now - former.until < LAST_REPORT_WITHIN
+                    || record.is_none_or(|it| Some(it.epoch) == former.last_epoch)
+            });
+            let Some(tenant) = former.map(|it| &it.name).or(record.map(|it| &it.info.tenant)) else {
+                continue;
+            };
             ledger.by_volume.entry(*id).or_default().add(tally);
-            if let Some(tenant) = &volume.record.info.tenant {
+            if let Some(tenant) = tenant {
                 ledger.by_tenant.entry(tenant.clone()).or_default().add(tally);
             }
             // An owner reports its successes up to a second after the refusals that followed them.

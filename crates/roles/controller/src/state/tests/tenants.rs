@@ -5,9 +5,10 @@ use std::time::Duration;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::GIB;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, CreateVolumes, GrowVolume};
-use weir_wire::control::{Lookup, Release};
+use weir_wire::control::{Lookup, Release, Renew};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::tenants::{Allocation, SetQuota, SetTenant, TenantQuota};
+use weir_wire::usage::{Answered, Tallies, Tally};
 use weir_wire::writers::{Attachment, AttachmentId};
 use weir_wire::{AdminError, ErrorCode};
 
@@ -237,4 +238,32 @@ fn a_command_that_has_waited_for_a_poll_does_not_act_on_a_volume_that_has_a_new_
     let poll = rig.cell.begin_client_poll(vec![head.volume]);
     give(&mut rig, "v", "blue").unwrap();
     assert_eq!(rig.cell.check_unused(poll, "").map_err(|why| why.code), Err(ErrorCode::VolumeChanged));
+}
+
+#[test]
+fn the_last_requests_before_a_change_of_tenant_or_a_purge_count_for_the_tenant_that_made_them() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (session, owned) = rig.attach(copies(2));
+    let (volume, mut serials) = (owned.volume, 1..);
+    let mut report = |rig: &mut Rig, requests| {
+        let tally = Tally { reads: Answered { requests, ..Answered::default() }, ..Tally::default() };
+        let tallies = Tallies { serial: serials.next().unwrap(), each: vec![(volume, tally)] };
+        rig.cell
+            .renew(Renew { tallies: Added::new(Gate::early(), tallies), ..rig.renewal_call(session) })
+            .unwrap();
+    };
+    give(&mut rig, "v", "blue").unwrap();
+    rig.take_over(session, volume, None);
+    give(&mut rig, "v", "red").unwrap();
+    report(&mut rig, 1);
+    rig.take_over(session, volume, None);
+    rig.run(1.0);
+    report(&mut rig, 10);
+    rig.cell.delete_remaining(&[volume]).and_then(|()| rig.cell.purge_volumes(&[volume])).unwrap();
+    report(&mut rig, 100);
+    let tenants = rig.cell.usage_report().tenants;
+    assert_eq!(
+        ["blue", "red"].map(|name| tenants.get(name).map(|it| it.tally.reads.requests)),
+        [Some(1), Some(110)]
+    );
 }
