@@ -131,7 +131,9 @@ impl Rig {
 
     fn snapshot_names(&self) -> Vec<String> {
         let listed = self.cell.volumes.records_after(None).filter(|it| it.is_listed && it.info.is_snapshot);
-        listed.map(|it| it.info.name.clone()).collect()
+        let mut names = Vec::from_iter(listed.map(|it| it.info.name.clone()));
+        names.sort_by_key(|name| weir_wire::snapshots::volume_name_of(name).to_owned());
+        names
     }
 
     fn grant(&mut self, session: SessionId, name: &str) -> Grant {
