@@ -357,6 +357,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-revisions-that-stood-still](bug-revisions-that-stood-still.md): a rollback, or a setting that was put back, let a late request through
 - [bug-rollback-passes-quota](bug-rollback-passes-quota.md): a tenant's admin passed its quota by rolling back
 - [bug-last-requests-miss-their-tenant](bug-last-requests-miss-their-tenant.md): a tenant's last requests were not counted, or counted for the next
+- [trusted-keys](trusted-keys.md): which known holes in the keys break a promise, and what became of the leads
 - [bug-late-unguarded-requests](bug-late-unguarded-requests.md): a late request without guards undid later ones
 - [bug-snapshot-of-an-unfinished-clone](bug-snapshot-of-an-unfinished-clone.md): an unfinished clone left its snapshot for ever
 - [bug-two-commands-at-once](bug-two-commands-at-once.md): two commands at once ended as neither order would

@@ -17,3 +17,14 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K68 | A store from between two releases may not open | No release wrote one |
 | K79 | `blkid` and `wipefs` show a stopped node's disk as free | Only libblkid can mend that. Another format's signature would invite that format's tools to activate or repair the disk |
 | K80 | The journal named expected failures that are gone | Those three entries now say so at their tops |
+| K11 | An abort, or a 33rd migration, took a running guest's disk | [Mended as far as Weir can know](bug-abort-beside-a-lingering-source.md) |
+| K12 | A late request without guards did harm | [Mended, unless its hang-up is lost too](bug-late-unguarded-requests.md) |
+| K26 to K31, K34 to K36, K38 to K40 | What a stolen key can do, and what is not protected | [They break no promise](trusted-keys.md) |
+| K32 | A former host read on | Mended for [a migration](bug-former-host-reads-on.md) and [a deletion](bug-deleted-volume-served-on.md). The manual promises it only after `weir upgrade finish` |
+| K33 | A revoked key kept etcd, and etcd's own was not checked | [Mended](bug-revoked-operator-keeps-etcd.md) |
+| K37 | The log of changes dropped lines | [Mended up to 4 MiB](bug-unread-log-drops-changes.md). Beyond that it says how many, since to refuse changes would prevent a fence |
+| K76 | The API's schema lacked two rules, and took 2^63 | [Mended](http-api.md#schemathesis) |
+| K77 | An unfinished clone's snapshot stayed | [Mended](bug-snapshot-of-an-unfinished-clone.md) |
+| K78 | Tenants' counters lose requests | [Mended where no process dies](bug-last-requests-miss-their-tenant.md) |
+| K95 | A change of tenant ended unconfirmed, and the new tenant was refused | [It was no bug](promise-check.md) |
+| K119 | Cells that are down stop names, lists and quotas | [No fix is safe](bug-silent-cell.md#what-cannot-be-fixed) |

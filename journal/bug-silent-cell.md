@@ -28,3 +28,6 @@ A restored cell has forgotten what it witnessed, so it counts as unheard. With t
 With four or more, a second witness for each change would let a restored cell serve beside a silent one. That has not been built, since each creation would then take three cells.
 
 **Rejected.** With two cells, the one that is up could vouch that it has never been out of touch for long, if a directory waited that long before it went on without it. That fails when both copies of a store run at once.
+
+**The same holds for lists and quotas.** A term that may lack a name cannot list all names, nor sum up what a tenant has. A quota is confirmed once any one cell has its copy, so for quotas W is a single cell, and R must be all of them.
+A term that set a quota without hearing a cell could give a revision that this cell has for other quotas, and one of two confirmed quotas would be lost. To wait for two copies would only move the refusal, to clusters of two cells with one down. All of these are refusals that say why, and no volume that is being served waits for them.

@@ -71,8 +71,9 @@ Of the 78 scripts for the bugs of 6ad5a2e, 61 pass as written, and none shows it
 | H1 | It asks for more snapshots than a cell may have. With 99,000 it passed twice. In a third run, at a load of 170, the controller did not answer one `snapshot create` in time |
 | R2 | Its old trial gives no `weir node rejoin`, and does not finish. It shows nothing |
 
-**One of the 61 failed once in 12 runs, and that was not traced.** `old-tenant-stays-connected` pauses all nodes during a change of tenant. On b4296b2e the command once ended unconfirmed, and the new tenant was then refused.
-The script thus stopped before it tried the old tenant's connection.
+**One of the 61 failed once in 12 runs.** `old-tenant-stays-connected` pauses all nodes during a change of tenant. On b4296b2e the command once ended unconfirmed, and the new tenant was then refused.
+The script thus stopped before it tried the old tenant's connection. That was traced later, by giving the command at several times after the pause. A leader that hears no nodes takes no change, and the script kills its command.
+So in five runs of six the volume stayed with the old tenant, and the new one had to be refused. A repeat of the command then worked, and the old tenant read nothing in any run.
 
 The 69 tests that came with those bugs are all in the project, one under a new name, and none is marked to fail. They were not run in this check.
 [The changed tests](replaced-tests.md#verdicts-on-the-changes-since-9cdf7740) have their own verdicts.
