@@ -55,3 +55,9 @@ The test is `a_change_of_recorders_is_finished_although_the_former_ones_can_no_l
 
 **What is left.** A leader that takes over in that state must first save its term under both sets, which it cannot. It may not skip that. An earlier leader may have called the change off and saved more with the old set alone,
 and the record of both may never have been saved, so that a recovery would not ask the new set. An expected failure shows it.
+
+**An attempt.** Controllers now remember what was saved, so a new leader might learn that the record of both is. We gave the model's leaders that knowledge for free (`FinishesAnInheritedChange`). All its promises held if no change is ever called off.
+Otherwise it lost a saved change in 14 steps. The new leader saves with the new set alone, the store goes back, and the earlier leader calls the change off. The old set then validates that store without having heard of the new leader.
+
+So one of the two ways out of a change must go. But 0.3.0 calls changes off, and its leaders can precede or follow this one. Without that way, writes also stop if the new set fails instead.
+To drop the old set before its leases have ended would close the window too, but a later leader must then know of those leases, and 0.3.0 would not read such a record. Either needs a new version. Until then a node must return or be forgotten.

@@ -36,6 +36,8 @@ pub enum Flaw {
     DropsTheOldPanelEarly,
     /// The same, with the new panel.
     CallsOffEarly,
+    /// A new leader that knows the roster with both panels to be saved goes on with the new one alone.
+    FinishesAnInheritedChange,
     RecoversByTheFirstRoster,
     AbsenceIsIgnored,
     /// A blank recorder is filled by a leader that too few others still obey.
@@ -311,7 +313,8 @@ impl Recording {
                 && state.entry(entry).stage == stage
                 && self.is_saved(state, it, entry)
         });
-        let is_settled = is_roster_saved || stage == 1 && self.has(Flaw::DropsTheOldPanelEarly);
+        let inherits = self.has(Flaw::FinishesAnInheritedChange) && state.entry(state.saved).stage == 1;
+        let is_settled = is_roster_saved || stage == 1 && (inherits || self.has(Flaw::DropsTheOldPanelEarly));
         if has_store && is_settled && stage < 2 && self.panels.1.is_some() {
             steps.push(Step::ChangeRoster { leader });
         }

@@ -57,6 +57,7 @@ fn a_change_of_recorders_keeps_what_was_saved() {
 #[test]
 fn a_change_of_recorders_that_is_called_off_keeps_what_was_saved() {
     assert_holds(shrinking());
+    assert_holds(Recording { panels: (vec![0, 1], Some(vec![1])), ..shrinking() });
     assert_holds(Recording { has_two_stores: true, ..shrinking() });
 }
 
@@ -91,6 +92,11 @@ fn each_planted_flaw_loses_what_was_saved() {
         (Flaw::ChangesPanelsAtOnce, changing(), KEEPS_SAVED),
         (Flaw::DropsTheOldPanelEarly, changing(), KEEPS_SAVED),
         (Flaw::CallsOffEarly, shrinking(), RECOVERS_ALL),
+        (
+            Flaw::FinishesAnInheritedChange,
+            Recording { panels: (vec![0, 1], Some(vec![1])), ..shrinking() },
+            KEEPS_SAVED,
+        ),
         (Flaw::RecoversByTheFirstRoster, changing(), RECOVERS_ALL),
         (Flaw::AbsenceIsIgnored, with_old_disk(3), SAVES_ONE_HISTORY),
         (Flaw::FillsAnyBlankRecorder, Recording { blank_disks: 1, ..with_two_stores(3) }, SAVES_ONE_HISTORY),
