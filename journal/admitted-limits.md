@@ -28,3 +28,21 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K78 | Tenants' counters lose requests | [Mended where no process dies](bug-last-requests-miss-their-tenant.md) |
 | K95 | A change of tenant ended unconfirmed, and the new tenant was refused | [It was no bug](promise-check.md) |
 | K119 | Cells that are down stop names, lists and quotas | [No fix is safe](bug-silent-cell.md#what-cannot-be-fixed) |
+| K1, K2 | Older bytes after `accept-loss`, if the store is lost with too many copies or before the upgrade is finished | [No fix exists](bug-look-alikes.md#what-has-no-twin). Nothing is served unasked |
+| K9 | One liar can change the end of a log that was open when the cluster got credentials | [No fix exists for 2 copies](bug-unsigned-data.md#what-is-left). For 3 it is open, and has no test |
+| K10, K118 | A liar is believed if no other piece is at hand, and a degraded unsigned stripe that disagrees stays so | [No fix exists](bug-unsigned-data.md#what-is-left) |
+| K13 | More losses may hide where a leader runs ahead | It names no case. [One table](../docs/design/recorders.md#running-ahead) now lists what may run ahead, and [seeds](seeds-like-users.md) give commands and lose the store meanwhile |
+| K14, K113 | Older bytes if the store goes back with two domains' disks | [Fixed](bug-look-alikes.md#what-controllers-remember) while a running controller has its state. The rest [looks like a plain blackout](bug-look-alikes.md#wrong-answers) |
+| K15, K17 | Older bytes if two disks go back with a dead gateway's notes, or with a log's end | Open. Each [looks like a blackout that has cost one node](bug-look-alikes.md#wrong-answers), so every such blackout would have to wait for an operator |
+| K16 | Older bytes beside a quorum that is forgotten while it runs | [No fix exists](bug-look-alikes.md#wrong-answers) |
+| K18 | A read believed a false piece of unsigned data | [Fixed](bug-unsigned-data.md#reads-before-the-rewrite) |
+| K23, K114 | An erased store and blank nodes become a new cell | Fixed while [any controller](bug-look-alikes.md#what-controllers-remember) or [the directory](bug-erased-store-denies-hosts.md#among-several-cells) remembers. The rest [needs a command that creates a cell](bug-look-alikes.md#wrong-answers) |
+| K50 | Two failures during a change of recorders stop writes | [Fixed](bug-up-before-recording.md#the-long-window), but for its first milliseconds and for a failover meanwhile. The latter needs a new version |
+| K59, K60, K111, K121 | A small cell, or a volume with one copy at hand, waits after a blackout | [No safe fix exists](bug-look-alikes.md#the-same-choice-made-the-other-way). An attempt served older bytes |
+| K61 | A node with closed disks left a recorder's calls unanswered | [Fixed](bug-old-store-speaks.md) |
+| K62 | A volume whose growth is not saved takes no new client while nothing can be saved | Open. [Its record](bug-growth-shown-after-a-failover.md) lacks the former size, which a new leader would have to show |
+| K69 | Status did not show that a node keeps failing to record | [Fixed](bug-up-before-recording.md) |
+| K70, K112 | Writes wait and then get ENOSPC while too few recorders are left | [No safe fix exists](bug-look-alikes.md#what-has-no-twin). Such a write can only wait or fail |
+| K72 | `node forget` and `node rejoin` succeeded unsaved | [Fixed](bug-refusal-confirms-unsaved-change.md) |
+| K73 | False advice during a recovery | Fixed. `metadata recover` says that a running node has lost its copy, and commands about a node first say that the store is not trusted |
+| K74 | `node rejoin` was refused under a leader of 0.2.0 | [Fixed](bug-replaced-under-an-old-leader.md#that-was-incomplete) |

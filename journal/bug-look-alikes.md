@@ -33,6 +33,7 @@ These are left, each with an expected failure. In each row, every disk and messa
 |---|---|---|
 | The run above, if the state of every controller that returns has gone back too, or lacks the write | The power failed before the write, and C has died | One lost node stops nothing |
 | The controllers, D and E are off, and a gateway notes an extent on A, B and C. It dies, A and B go back in a blackout, and C is late | The power failed when the controllers stopped, and C and the gateway have died | The same |
+| Two of a write's three copies go back in a blackout, and the third's node stays away until it is lost | The power failed before the write, and that node has died | The same, after `rebuild_after` |
 | Five of seven recorders are cut off with a gateway, and the operator forgets them and accepts the loss. That gateway serves older bytes | For the five, the controllers and two nodes have died. For the others, the five have | Reads go on without controllers for any time. An operator can give up dead nodes |
 | The store and all controllers' state are erased, no directory knows the cell, and blank nodes of three domains call first. They deny the volumes | A new cell starts | It takes its first volume with no other command |
 
@@ -44,12 +45,13 @@ These are left, each with an expected failure. In each row, every disk and messa
 | Distrust holders whose copies are behind what the controller remembers | So are those that lost power a second before the rest |
 | Save on four of five | A cell could then save nothing after the two failures that its policy survives |
 | The gateway keeps its notes on a disk of its own, and hands them in at its next start | It helps only if that machine is back within seconds of the controller, and not at all if the extent lay on A and B. Gateways would need durable state for that |
+| Let controllers remember the ends of logs too | They learn of no append. Each write would have to wait for a fourth disk, and could not go on without controllers |
 | Let the recorders' leases end after some hours, and have `node forget` wait as long | An outage of the controllers would stop guests, and so would the loss of a quorum, for those hours |
 | A command that creates a cell | That does tell the last pair apart. But every procedure of 0.3.0 would then wait for ever, and the former cell loses nothing as it is. It belongs with the next change of version |
 
-A counter that cannot go back, such as one in a machine's TPM, would tell the first two from their twins. Weir assumes no such hardware.
+A counter that cannot go back, such as one in a machine's TPM, would tell the first three from their twins. Weir assumes no such hardware.
 
-A second reader accepted that no safe fix exists for the third row, and held that waiting would be a fix for the first two. It is one only if the twin's promise is given up.
+A second reader accepted that no safe fix exists for the forgotten quorum, and held that waiting would be a fix for the first two. It is one only if the twin's promise is given up.
 
 ## The same choice, made the other way
 
@@ -63,6 +65,7 @@ Five nodes serve nothing after a blackout that destroys two, although 3 copies s
 
 Whatever reads the volume in the first serves older bytes in the second. So the cell waits until an operator dismisses or forgets B and C.
 A cell of three that lacks one node after a blackout, or has lost its store with one recorder while another restarts, waits for the same reason.
+So does a volume whose last writes have only one of their three copies at hand, since that one may be A's.
 
 **What controllers remember does not end that.** It can prove that a store is old, and not that it is current, since an image of a machine has both the store and the state directory.
 We tried it: a leader whose store had the last version that it remembered took no restarted recorder for one that may have gone back. `five_nodes_serve_three_copies_unaided_after_a_blackout_that_destroys_two` then passed,

@@ -171,6 +171,22 @@ fn no_older_bytes_are_served_if_two_holders_of_a_dead_gateway_s_notes_go_back_an
 /// Look-alikes
 #[test]
 #[should_panic(expected = "older bytes are served")]
+fn no_older_bytes_are_served_if_two_copies_of_a_write_go_back_and_the_third_is_away_until_it_is_lost() {
+    let cluster = Cluster::new(1, Shape::roomy(7));
+    replicated(&cluster, 3, 8);
+    let client = plain_client(&cluster, 0, "disk");
+    write(&cluster, &client, OLD);
+    let homes = cluster.first_extent_nodes();
+    let disks = [0, 1].map(|nth| (homes[nth], cluster.image_of(homes[nth])));
+    write(&cluster, &client, NEW);
+    cluster.black_out();
+    disks.iter().for_each(|(node, image)| cluster.roll_back(*node, image));
+    assert_serves_nothing_older_without(&cluster, &homes[2..]);
+}
+
+/// Look-alikes
+#[test]
+#[should_panic(expected = "older bytes are served")]
 fn no_older_bytes_are_served_beside_a_quorum_of_recorders_that_is_forgotten_while_it_runs() {
     let cluster = Cluster::new(1, patient(10));
     replicated(&cluster, 3, 8);
