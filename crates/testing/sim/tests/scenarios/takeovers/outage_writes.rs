@@ -1,6 +1,8 @@
 //! Connected guests go on writing without controllers, whatever came before. Times are virtual.
 
-use weir_sim::{Cluster, Outcome, Shape};
+use weir_core::compat::Gate;
+use weir_sim::{Cluster, Machine, Outcome, Shape};
+use weir_wire::admin::{AttachMode, ListUnready, Unready};
 
 use super::credit::{BLOCKS, credit_bytes, kill_controllers, rewrites, shape, writer};
 use crate::{MILLISECOND, SECOND, copies};
@@ -97,4 +99,22 @@ fn a_store_that_takes_seconds_for_each_request_holds_writes_up_no_longer_than_a_
     };
     let waits = [1800u32, 2700, 3200, 3500, 4000].map(wait_with);
     assert!(waits.iter().all(|&wait| wait < 2 * SECOND), "writes have waited for {waits:?}");
+}
+
+#[test]
+fn the_leader_names_the_gateways_without_credit_and_the_volumes_that_are_migrating() {
+    for (nodes, without_credit) in [(4, &["g0"][..]), (6, &[])] {
+        let cluster = Cluster::new(1, shape(nodes));
+        let volume = crate::replicated(&cluster, 3, BLOCKS);
+        let _guest = writer(&cluster, &volume);
+        let unready = || cluster.ask(&ListUnready { gate: Gate::early() });
+        assert_eq!(unready(), Unready::default());
+        cluster.wait("a target", cluster.orchestrator_of(&volume).attach(1, AttachMode::Migrate)).unwrap();
+        cluster.process(Machine::Node(0)).lose_power();
+        cluster.world.run_for(5 * SECOND);
+        crate::give_up(&cluster, 0);
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!(unready().gateways_without_credit, without_credit);
+        assert_eq!(unready().migrating_volumes, [&*volume.name]);
+    }
 }
