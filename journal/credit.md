@@ -73,7 +73,7 @@ On a still earlier build, a scrub did not end while a node stayed slow (1127 wit
 - An hour at 300,000 op/s has not been run. By the sizes alone it fits, if the cell has 3 TB of spare room. A credit has at most 131,072 notes.
 - How long a takeover takes after such an hour, and how much memory its replay needs.
 - What the check of the cover costs the leader with a thousand gateways.
-- Groups are spread so that some outlast any one failure. In a small cell, two failures may leave none.
+- Groups are spread so that some outlast any one failure. In a small cell, two failures [could leave none](#two-failures-in-a-small-cell).
 
 ## An independent review
 
@@ -117,3 +117,10 @@ The price is that a connection which is opened during the move itself may have t
 
 **Status** counted every credit on record. It now counts one only if its gateway has named it, the recorders would extend its lease, and a quorum of its holders has not restarted. Of that it counts the groups whose nodes all answer and have not restarted.
 At the same 500 moments it never showed credit before a guest stopped. It does not know of a connection that has yet to claim its volume.
+
+## Two failures in a small cell
+
+Each group went round the domains that the others used most. That repeats a few patterns, so on five equal nodes the loss of n0 and n3 left no group of three.
+A group of three now first goes round a pair that would take all groups so far. `some_credit_for_three_copies_outlasts_any_two_nodes_of_a_small_cell` tries every pair of 5, 6 and 7 nodes, and fails without that.
+
+It still does not where the group would strand free space, as one does that goes round the only two large nodes. That room [has been reported as free](bug-credit-strands-space.md), and a wait is the lesser harm.

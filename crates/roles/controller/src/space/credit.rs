@@ -57,6 +57,17 @@ fn floor_bytes(level: &Level) -> u64 {
     level.tight_bytes().max(level.new_data_floor_bytes())
 }
 
+/// Returns the first two of the `domains` whose failure would leave none of the groups.
+fn fatal_pair<'a>(nodes: &Membership, groups: &[Group], domains: &[&'a str]) -> Option<[&'a str; 2]> {
+    let hits =
+        |group: &Group, domains: &[&str]| group.nodes.iter().any(|&id| domains.contains(&&*nodes[id].domain));
+    let first = groups.first()?;
+    let ones = domains.iter().filter(|&&one| hits(first, &[one]));
+    let mut pairs =
+        ones.flat_map(|&one| domains.iter().filter(move |&&it| it != one).map(move |&other| [one, other]));
+    pairs.find(|pair| groups.iter().all(|group| hits(group, pair)))
+}
+
 impl SpaceAccounts {
     /// Returns the numbers of copies with which some volume can be written.
     fn writable_copies(&self, volumes: &Volumes) -> impl Iterator<Item = u8> {
@@ -199,8 +210,9 @@ impl SpaceAccounts {
         placed
     }
 
-    /// Each group goes round the failure domains that the others use most, so that about half outlast any one of them. It goes
-    /// round fewer if it would otherwise take more of the free space than its size, as one on small nodes does.
+    /// Each group goes round the failure domains that the others use most, so that about half outlast any one of them. With three
+    /// copies it first goes round two that no group outlasts so far. It goes round fewer if it would otherwise take more of the
+    /// free space than its size, as one on small nodes does.
     fn choose_groups(
         &mut self,
         cx: &Context,
@@ -229,6 +241,11 @@ impl SpaceAccounts {
             let must_go_round = most_used
                 .first()
                 .is_some_and(|domain| (given_bytes - uses[domain]) * LEAST_OUTLASTING < given_bytes);
+            if let Some(pair) =
+                fatal_pair(nodes, &groups, &most_used).filter(|_| copies > 2 && !must_go_round)
+            {
+                most_used.sort_by_key(|domain| !pair.contains(domain));
+            }
             let candidates = (0..=most_used.len().min(copies.into())).rev().filter_map(|count| {
                 let is_avoided =
                     |&id: &NodeId| is_used_up(id) || most_used[..count].contains(&&*nodes[id].domain);

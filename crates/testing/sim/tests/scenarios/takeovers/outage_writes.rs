@@ -118,3 +118,19 @@ fn the_leader_names_the_gateways_without_credit_and_the_volumes_that_are_migrati
         assert_eq!(unready().migrating_volumes, [&*volume.name]);
     }
 }
+
+#[test]
+fn some_credit_for_three_copies_outlasts_any_two_nodes_of_a_small_cell() {
+    for nodes in 5..=7 {
+        for pair in (0..nodes).flat_map(|one| (0..one).map(move |other| [one, other])) {
+            let cluster = Cluster::new(1, shape(nodes));
+            let guest = writer(&cluster, &crate::replicated(&cluster, 3, BLOCKS));
+            kill_controllers(&cluster);
+            pair.into_iter().for_each(|node| cluster.process(Machine::Node(node)).lose_power());
+            cluster.world.run_for(5 * SECOND);
+            let write = |first| cluster.world.try_block_on(10 * SECOND, guest.begin_write(first..first + 8));
+            let goes_on = (0..BLOCKS).step_by(8).all(|first| write(first) == Some(Outcome::Done));
+            assert!(goes_on, "{pair:?} of {nodes} nodes");
+        }
+    }
+}
