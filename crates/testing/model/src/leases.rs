@@ -32,6 +32,8 @@ pub enum Flaw {
     GivesARollUnconfirmed,
     DropsTheOldPanelEarly,
     RecordersIgnoreTheRoster,
+    /// The leader counts the answer of a recorder that has spared its former roll.
+    CountsASparedRoll,
 }
 
 #[derive(Clone, Debug)]
@@ -41,6 +43,8 @@ pub struct Leasing {
     pub has_two_leaders: bool,
     /// Whether a recorder may restart once, on a disk that has forgotten its promise.
     pub has_restart: bool,
+    /// Whether any order that recalls nobody may spare the former roll.
+    pub may_spare: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -54,6 +58,8 @@ struct Node {
     promise: u8,
     /// The stage of the roster under which it has the session on its roll.
     listed_in: Option<u8>,
+    /// Likewise for a roll that it has spared.
+    spared_in: Option<u8>,
     has_given: bool,
     has_recalled_lease: bool,
 }
@@ -93,8 +99,8 @@ pub struct State {
 pub enum Step {
     Ask { recorder: usize },
     LearnRoster,
-    Order { recorder: usize },
-    OrderWhenDeposed { recorder: usize },
+    Order { recorder: usize, spares: bool },
+    OrderWhenDeposed { recorder: usize, spares: bool },
     Confirm,
     BeginRecall,
     Revive,
@@ -109,6 +115,10 @@ fn number(name: &str) -> usize {
     name.parse().expect("a recorder is named by its number")
 }
 
+fn sparing(orders: Orders) -> Orders {
+    Orders { recall: Recall::sparing_former_roll(), ..orders }
+}
+
 impl Leasing {
     pub fn new(first: &[usize], second: Option<&[usize]>) -> Self {
         let panel = |members: &[usize]| Panel::new(members.iter().map(usize::to_string).collect(), 1);
@@ -117,7 +127,7 @@ impl Leasing {
             stages.push(Roster { present: panel(first), next: Some(panel(second)) });
             stages.push(Roster { present: panel(second), next: None });
         }
-        Self { stages, has_two_leaders: true, has_restart: true, flaw: None }
+        Self { stages, has_two_leaders: true, has_restart: true, may_spare: false, flaw: None }
     }
 
     /// Has the change end with the first panel again.
@@ -155,13 +165,23 @@ impl Leasing {
     fn with_holder<T>(&self, node: &mut Node, call: impl FnOnce(&mut Holder) -> T) -> T {
         let started = if node.has_recalled_lease { NOW } else { Instant(0) };
         let mut holder = Holder::new(HolderRun(node.run.into()), started);
-        if let Some(stage) = node.listed_in {
+        if let Some(stage) = node.spared_in {
             holder.obey(NOW, self.orders(stage, Some(node.run)));
+            holder.obey(NOW, sparing(Orders { roster: Roster::default(), ..self.orders(stage, None) }));
+        }
+        if let Some(stage) = node.listed_in {
+            holder.obey(NOW, sparing(self.orders(stage, Some(node.run))));
             assert!(!node.has_given || holder.extend(NOW, &self.extension(stage)));
         }
         let outcome = call(&mut holder);
-        let mut stages = 0..self.stages.len() as u8;
-        node.listed_in = stages.find(|&stage| holder.clone().extend(NOW, &self.extension(stage)));
+        let stages =
+            (0..self.stages.len() as u8).filter(|&stage| holder.clone().extend(NOW, &self.extension(stage)));
+        let (present, spared): (Vec<_>, Vec<_>) = stages.partition(|&stage| {
+            let mut holder = holder.clone();
+            holder.obey(NOW, Orders { recall: Recall::Sessions(Vec::new()), ..self.orders(stage, None) });
+            holder.extend(NOW, &self.extension(stage))
+        });
+        (node.listed_in, node.spared_in) = (present.first().copied(), spared.first().copied());
         let mut leaves_a_lease =
             |run| !holder.obey(NOW, self.orders(node.listed_in.unwrap_or(0), run)).recalled_within.is_zero();
         node.has_recalled_lease = leaves_a_lease(Some(node.run));
@@ -169,12 +189,27 @@ impl Leasing {
         outcome
     }
 
-    fn order(&self, node: &mut Node, recorder: usize, leader: &Leader, term: u8) -> Option<Word> {
+    fn order(
+        &self,
+        node: &mut Node,
+        recorder: usize,
+        leader: &Leader,
+        term: u8,
+        spares: bool,
+    ) -> Option<Word> {
         (node.promise <= term || self.has(Flaw::RecordersTakeLowerBallots)).then_some(())?;
         node.promise = node.promise.max(term);
         let run = if self.has(Flaw::GivesARollUnconfirmed) { node.run } else { leader.runs[recorder] };
         let orders = self.orders(leader.stage, (!leader.is_recalling).then_some(run));
+        let orders = if spares && !leader.is_recalling { sparing(orders) } else { orders };
         let within = self.with_holder(node, |holder| holder.obey(NOW, orders)).recalled_within;
+        if spares && within > LEASE + LEASE_MARGIN {
+            return Some(if self.has(Flaw::CountsASparedRoll) {
+                Word::OverAfterATick
+            } else {
+                Word::Nothing
+            });
+        }
         assert!(within <= LEASE + LEASE_MARGIN, "a tick outlasts every lease");
         Some(if within.is_zero() || self.has(Flaw::DoesNotWaitOut) {
             Word::Over
@@ -203,9 +238,11 @@ impl Model for Leasing {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let leader = &state.leader;
         steps.extend(self.members(state.known_stage).map(|recorder| Step::Ask { recorder }));
-        steps.extend(self.members(leader.stage).map(|recorder| Step::Order { recorder }));
-        let former = state.deposed.iter().flat_map(|deposed| self.members(deposed.stage));
-        steps.extend(former.map(|recorder| Step::OrderWhenDeposed { recorder }));
+        for spares in [false].into_iter().chain(self.may_spare.then_some(true)) {
+            steps.extend(self.members(leader.stage).map(|recorder| Step::Order { recorder, spares }));
+            let former = state.deposed.iter().flat_map(|deposed| self.members(deposed.stage));
+            steps.extend(former.map(|recorder| Step::OrderWhenDeposed { recorder, spares }));
+        }
         if self.has_restart && state.nodes.iter().all(|node| node.run == 0) {
             steps.extend(self.members(0).map(|recorder| Step::Restart { recorder }));
         }
@@ -242,12 +279,13 @@ impl Model for Leasing {
                     self.stages[usize::from(state.known_stage)].gives_lease(|it| state.agreed[number(it)]);
             }
             Step::LearnRoster => (state.known_stage, state.agreed) = (leader.stage, Default::default()),
-            Step::Order { recorder } => {
+            Step::Order { recorder, spares } => {
                 let word = self.order(
                     &mut state.nodes[recorder],
                     recorder,
                     leader,
                     before.deposed.is_some().into(),
+                    spares,
                 )?;
                 if leader.is_recalling && !state.has_ended {
                     leader.since_recall[recorder] = word;
@@ -256,8 +294,8 @@ impl Model for Leasing {
                     leader.since_change[recorder] = word;
                 }
             }
-            Step::OrderWhenDeposed { recorder } => {
-                _ = self.order(&mut state.nodes[recorder], recorder, &before.deposed?, 0)?
+            Step::OrderWhenDeposed { recorder, spares } => {
+                _ = self.order(&mut state.nodes[recorder], recorder, &before.deposed?, 0, spares)?
             }
             Step::Confirm => leader.runs = runs,
             Step::BeginRecall => leader.is_recalling = true,

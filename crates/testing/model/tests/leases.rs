@@ -12,6 +12,12 @@ fn changing() -> Leasing {
     Leasing::new(&[0, 1], Some(&[1, 2]))
 }
 
+fn sparing() -> Leasing {
+    let mut model = changing();
+    (model.may_spare, model.has_restart) = (true, false);
+    model
+}
+
 fn assert_holds(model: Leasing) {
     let checker = model.checker().threads(4).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
@@ -41,6 +47,12 @@ fn a_session_that_has_ended_has_no_lease_through_a_failover_an_old_disk_and_a_ch
 }
 
 #[test]
+fn a_session_that_has_ended_has_no_lease_although_recorders_spare_their_former_rolls() {
+    assert_holds(sparing());
+    assert_holds(sparing().called_off());
+}
+
+#[test]
 fn every_planted_flaw_leaves_an_ended_session_its_lease() {
     use Flaw::*;
     let in_one_panel = [
@@ -53,6 +65,7 @@ fn every_planted_flaw_leaves_an_ended_session_its_lease() {
         GivesARollUnconfirmed,
     ];
     let in_a_change = [DropsTheOldPanelEarly, RecordersIgnoreTheRoster].map(|flaw| (flaw, changing()));
+    let in_a_change = in_a_change.into_iter().chain([(CountsASparedRoll, sparing())]);
     for (flaw, mut model) in in_one_panel.map(|flaw| (flaw, three())).into_iter().chain(in_a_change) {
         model.flaw = Some(flaw);
         let checker = model.checker().finish_when(HasDiscoveries::AnyFailures);

@@ -46,7 +46,7 @@ pub struct RecallAll {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Orders {
-    /// A roll that was given under any other roster is dropped.
+    /// A roll that was given under any other roster is dropped, unless it is [spared](Recall::sparing_former_roll).
     pub roster: Roster<String>,
     /// A new roll, and the run of the recorder that it is for. The leader has confirmed its term since it heard of that
     /// run. So a deposed one gives no roll to a recorder whose disk has forgotten a promise.
@@ -59,6 +59,17 @@ pub enum Recall {
     Sessions(Vec<SessionId>),
     All,
 }
+
+impl Recall {
+    /// Recalls nothing, and lets the recorder go on under the last roster too, until the next orders that say otherwise.
+    /// No session has this number. So a recorder of 0.3.0 drops that roll as ever, and says so.
+    pub fn sparing_former_roll() -> Self {
+        Self::Sessions(vec![SessionId(u64::MAX)])
+    }
+}
+
+/// A recorder that has spared a roll says this, since it cannot tell when the leases under that roll will end.
+const FOR_EVER: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 /// Identifies one run of a recorder's process. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,6 +99,7 @@ pub struct Delegated {
 pub struct Holder {
     run: HolderRun,
     roll: Option<(Roster<String>, Roll)>,
+    former_roll: Option<(Roster<String>, Roll)>,
     /// When the leases end that it has given to sessions on the roll.
     given: BTreeMap<SessionId, Instant>,
     /// When all others have ended.
@@ -96,12 +108,21 @@ pub struct Holder {
 
 impl Holder {
     pub fn new(run: HolderRun, now: Instant) -> Self {
-        Self { run, roll: None, given: BTreeMap::new(), recalled_at: now + LEASE + LEASE_MARGIN }
+        Self {
+            run,
+            roll: None,
+            former_roll: None,
+            given: BTreeMap::new(),
+            recalled_at: now + LEASE + LEASE_MARGIN,
+        }
     }
 
     pub fn extend(&mut self, now: Instant, Extend { session, roster, lasts, .. }: &Extend) -> bool {
-        let is_listed =
-            self.roll.as_ref().is_some_and(|(own, roll)| own == roster && roll.0.contains(session));
+        let is_listed = self
+            .roll
+            .iter()
+            .chain(&self.former_roll)
+            .any(|(own, roll)| own == roster && roll.0.contains(session));
         let agrees = is_listed && *lasts <= LEASE;
         if agrees {
             let end = self.given.entry(*session).or_default();
@@ -113,7 +134,11 @@ impl Holder {
     /// The recorder must have taken the mandate that came with these.
     pub fn obey(&mut self, now: Instant, Orders { roster, roll, recall }: Orders) -> Delegated {
         if self.roll.as_ref().is_some_and(|(own, _)| *own != roster) {
-            self.recall_all();
+            self.former_roll = self.roll.take();
+        }
+        if recall != Recall::sparing_former_roll() && self.former_roll.take().is_some() {
+            self.recalled_at =
+                std::mem::take(&mut self.given).into_values().fold(self.recalled_at, Instant::max);
         }
         if let Some((_, roll)) = roll.filter(|&(run, _)| run == self.run) {
             self.roll = Some((roster, roll));
@@ -126,12 +151,13 @@ impl Holder {
         }
         self.note_recalled();
         let digest = self.roll.as_ref().map(|(_, roll)| roll.digest());
-        Delegated { run: self.run, digest, recalled_within: self.recalled_at - now }
+        let recalled_within = if self.former_roll.is_some() { FOR_EVER } else { self.recalled_at - now };
+        Delegated { run: self.run, digest, recalled_within }
     }
 
     /// Call this too when a leader says that it runs ahead. A later one may lack what it grants, and could not recall that.
     pub fn recall_all(&mut self) {
-        self.roll = None;
+        (self.roll, self.former_roll) = (None, None);
         self.note_recalled();
     }
 

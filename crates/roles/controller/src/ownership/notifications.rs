@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use weir_core::{PieceId, SessionId, VolumeId};
+use weir_host::Instant;
 use weir_wire::control::{Cursor, LeaseGrant, Notification, Space, WriteAdmission};
 
 use super::{Sessions, Volumes};
@@ -38,6 +39,8 @@ pub struct NotificationQueue {
     urgent_end: u64,
     told: Option<([WriteAdmission; 2], bool, bool)>,
     provisions: Provisions,
+    /// The serial of the roster that the gateway had been told of before it last renewed.
+    heard_roster: u64,
     lease: LeaseGrant,
     /// Whether the lease is better than the one that the gateway has been told of. The gateway may be waiting for that.
     has_better_lease: bool,
@@ -58,7 +61,8 @@ impl NotificationQueue {
         self.provisions != Provisions { credit: credit.or(self.provisions.credit), roster_serial }
     }
 
-    pub(super) fn note_lease(&mut self, lease: LeaseGrant) {
+    pub(super) fn note_renewal(&mut self, lease: LeaseGrant) {
+        self.heard_roster = self.provisions.roster_serial;
         self.has_better_lease = lease > std::mem::replace(&mut self.lease, lease);
     }
 
@@ -86,6 +90,11 @@ impl Sessions {
         if is_urgent {
             notifications.urgent_end = notifications.end();
         }
+    }
+
+    /// Only the gateways that are renewing count.
+    pub fn have_all_heard_of_roster(&self, now: Instant, serial: u64) -> bool {
+        self.values().all(|it| it.steady_for(now).is_none() || it.notifications.heard_roster == serial)
     }
 
     pub fn tell_owner(

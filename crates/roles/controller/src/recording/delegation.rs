@@ -2,12 +2,18 @@
 //! have answered.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use weir_core::SessionId;
 use weir_host::Instant;
 use weir_wire::recorder::{Delegated, HolderRun, Orders, Recall, Roll};
 
 use super::{Errand, Recording};
+
+/// A change of recorders waits this long for gateways to hear of it, and for a quorum to take the new roll.
+const SPARED_FOR: Duration = Duration::from_secs(1);
+/// It waits for longer on a slow store. A leader that has lost its store has resigned by then.
+const SPARED_AT_MOST: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 struct Answer {
@@ -32,6 +38,8 @@ pub(super) struct Delegation {
     answers: BTreeMap<String, Answer>,
     /// The sessions whose leases a quorum is ready to extend, as far as is known.
     covered: Roll,
+    /// Since when the recorders may go on under the last roster. Gateways would otherwise have no lease if an outage began now.
+    spares_since: Option<Instant>,
 }
 
 /// A roll that a recorder lacks. It is compared, to see that nothing has changed while the term was being confirmed.
@@ -51,6 +59,28 @@ impl Recording {
     pub(super) fn note_new_roster(&mut self) {
         self.delegation.roster_serial = self.next_serial();
         self.delegation.edition += 1;
+    }
+
+    /// Call this as the roster changes.
+    pub(super) fn spare_former_roll(&mut self, now: Instant) {
+        self.delegation.spares_since =
+            (!self.is_stalled && !self.delegation.covered.0.is_empty()).then_some(now);
+    }
+
+    /// Has the former roll dropped, once it is of no more use. `is_known` says whether every gateway has heard of the roster.
+    pub fn review_former_roll(
+        &mut self,
+        now: Instant,
+        is_store_slow: bool,
+        is_known: impl FnOnce(u64) -> bool,
+    ) {
+        let it = &mut self.delegation;
+        let Some(since) = it.spares_since else { return };
+        let is_replaced = !it.covered.0.is_empty() && is_known(it.roster_serial);
+        let is_overdue = now - since >= if is_store_slow { SPARED_AT_MOST } else { SPARED_FOR };
+        if is_replaced || is_overdue {
+            (it.spares_since, it.edition) = (None, it.edition + 1);
+        }
     }
 
     /// Returns a number that changes with the roster.
@@ -112,7 +142,13 @@ impl Recording {
         self.edition_of_orders(name)?;
         let due = due.filter(|&due| self.roll_due_at(name) == Some(due));
         let roll = due.zip(self.delegation.roll.as_ref()).map(|(due, (roll, _))| (due.run, roll.clone()));
-        Some(Orders { roster: self.roster.clone()?, roll, recall: self.delegation.recall.clone()? })
+        let recall = match self.delegation.recall.clone()? {
+            Recall::Sessions(none) if none.is_empty() && self.delegation.spares_since.is_some() => {
+                Recall::sparing_former_roll()
+            }
+            recall => recall,
+        };
+        Some(Orders { roster: self.roster.clone()?, roll, recall })
     }
 
     pub fn note_delegated(&mut self, now: Instant, name: &str, errand: Errand, answer: Delegated) {

@@ -374,6 +374,7 @@ impl Recording {
             tracing::info!(recorders = ?roster.members(), "these nodes now keep a copy of the metadata");
         }
         (self.roster, self.wanted, self.shrinks_needlessly) = (Some(roster), None, false);
+        self.spare_former_roll(cx.now);
         self.save(cx, gate);
         true
     }

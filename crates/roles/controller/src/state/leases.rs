@@ -32,5 +32,11 @@ impl ControllerState {
         let is_restored = self.cell.kept_below() > PieceId(0);
         let recall = if is_restored && is_in_grace { Recall::All } else { Recall::Sessions(recalled) };
         self.nodes.recording.delegate(self.cx.now, recall, roll);
+        let (now, sessions) = (self.cx.now, &self.sessions);
+        let is_store_slow =
+            sessions.values().any(|it| it.steady_for(now).is_some()) && self.credits.is_store_slow(now);
+        self.nodes
+            .recording
+            .review_former_roll(now, is_store_slow, |serial| sessions.have_all_heard_of_roster(now, serial));
     }
 }

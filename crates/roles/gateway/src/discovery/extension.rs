@@ -55,17 +55,23 @@ pub async fn extend_when_overdue<T>(cell: &Rc<Membership>, session: SessionId) -
             links.retain(|_, _| !caution.takes_short_lease(now));
             continue;
         }
-        let Some((gate, roster)) = cell.recorders() else { continue };
-        keep_links(cell, &roster, &mut links);
-        let at_hand = links.iter().filter(|(_, link)| Rc::strong_count(link) <= MOST_UNANSWERED);
+        let Some((gate, rosters)) = cell.recorders() else { continue };
+        keep_links(cell, &rosters, &mut links);
         let lasts = if caution.takes_short_lease(now) { SHORT_LEASE } else { LEASE };
-        let asked = Vec::from_iter(at_hand.map(|(name, link)| (name.clone(), link.clone())));
-        host.spawn(extend(cell.clone(), caution.clone(), asked, Extend { gate, session, roster, lasts }));
+        for roster in rosters {
+            let members = roster.members();
+            let at_hand = links
+                .iter()
+                .filter(|(name, link)| members.contains(name) && Rc::strong_count(link) <= MOST_UNANSWERED);
+            let asked = Vec::from_iter(at_hand.map(|(name, link)| (name.clone(), link.clone())));
+            host.spawn(extend(cell.clone(), caution.clone(), asked, Extend { gate, session, roster, lasts }));
+        }
     }
 }
 
-fn keep_links(cell: &Membership, roster: &Roster<String>, links: &mut BTreeMap<String, Rc<Link>>) {
-    let (members, mut former) = (roster.members(), std::mem::take(links));
+fn keep_links(cell: &Membership, rosters: &[Roster<String>], links: &mut BTreeMap<String, Rc<Link>>) {
+    let (members, mut former) =
+        (BTreeSet::from_iter(rosters.iter().flat_map(Roster::members)), std::mem::take(links));
     let (Some(nodes), Some(store)) = (cell.nodes(), cell.shared.store()) else { return };
     for node in nodes.iter().filter(|node| members.contains(&node.name)) {
         let connect =

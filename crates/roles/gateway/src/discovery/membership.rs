@@ -17,7 +17,7 @@ use weir_core::{CellId, Roster, SessionId, VolumeId};
 use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::Controllers;
 use weir_wire::control::{
-    FindEndedAttachments, Leave, ListSnapshotNames, LookedUp, Lookup, NodeView, WantsGateway,
+    FindEndedAttachments, LEASE, Leave, ListSnapshotNames, LookedUp, Lookup, NodeView, WantsGateway,
 };
 use weir_wire::writers::AttachmentId;
 
@@ -40,7 +40,8 @@ pub struct Membership {
     pub(super) controllers: Rc<Controllers>,
     state: RefCell<CellState>,
     /// The recorders, as the last renewal has them.
-    recorders: RefCell<Option<Roster<String>>>,
+    /// Each roster that a renewal has named lately, and when one last did.
+    recorders: RefCell<Vec<(Roster<String>, Instant)>>,
     /// Whether the controller has refused this gateway since its state last changed.
     is_refused: Cell<bool>,
     state_changed: Signal,
@@ -162,12 +163,16 @@ impl Membership {
         self.state.borrow().nodes.clone()
     }
 
-    pub(super) fn recorders(&self) -> Option<(Gate<10>, Roster<String>)> {
-        Gate::open(self.cluster_version()?).ok().zip(self.recorders.borrow().clone())
+    /// Returns the rosters under which the recorders may extend the lease. Just after a change they may still go by an earlier one.
+    pub(super) fn recorders(&self) -> Option<(Gate<10>, Vec<Roster<String>>)> {
+        let rosters = self.recorders.borrow().iter().map(|(roster, _)| roster.clone()).collect();
+        Some((Gate::open(self.cluster_version()?).ok()?, rosters))
     }
 
     pub(super) fn set_recorders(&self, roster: Option<Roster<String>>) {
-        self.recorders.replace(roster);
+        let (now, mut rosters) = (self.host.now(), self.recorders.borrow_mut());
+        rosters.retain(|(known, named_at)| Some(known) != roster.as_ref() && now - *named_at < LEASE);
+        rosters.extend(roster.map(|roster| (roster, now)));
     }
 
     pub(super) fn lease(&self) -> Option<Lease> {

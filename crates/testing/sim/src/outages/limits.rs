@@ -19,7 +19,6 @@ pub(super) enum Limit {
     CreditIsBeingReplaced,
     /// This gateway may have owned no volume until just now.
     FirstCreditIsDue(usize),
-    RecordersAreChanging,
     /// It is on its way between two threads of its owner.
     VolumeIsMoving,
     /// The client has had no answer since this volume may have changed hands, and its gateway has not asked yet.
@@ -32,7 +31,6 @@ impl Limit {
         Duration::from_secs(match self {
             Self::WriteMustClaim | Self::VolumeIsMoving => 0,
             Self::CreditIsBeingReplaced | Self::FirstCreditIsDue(_) => 4,
-            Self::RecordersAreChanging => 3,
             Self::OwnerIsUnknown(_) => 18,
         })
     }
@@ -103,7 +101,7 @@ impl Limits {
         let applies = |limit: &Limit, cause| match limit {
             Limit::WriteMustClaim | Limit::CreditIsBeingReplaced => is_write,
             Limit::FirstCreditIsDue(gateway) => is_write && *gateway == client.gateway(),
-            Limit::RecordersAreChanging | Limit::VolumeIsMoving => true,
+            Limit::VolumeIsMoving => true,
             Limit::OwnerIsUnknown(name) => {
                 *name == client.volume().name && client.last_answered(request) <= Some(cause)
             }

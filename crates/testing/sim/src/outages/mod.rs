@@ -207,7 +207,6 @@ impl Life<'_> {
                 self.cluster.resume_all();
                 self.cluster.drain(node);
                 self.limits.note(Limit::CreditIsBeingReplaced);
-                self.limits.note(Limit::RecordersAreChanging);
             }
             (Event::Failover, Some(volume)) => {
                 let leader = self.cluster.active_controller();

@@ -5,7 +5,7 @@ use weir_gateway::Threads;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Shape, Volume};
-use weir_wire::admin::ChangePolicy;
+use weir_wire::admin::{ChangePolicy, DrainNode};
 
 use super::credit::{BLOCKS, credit_bytes, kill_controllers, rewrites, shape, writer};
 use crate::{MILLISECOND, replicated};
@@ -203,7 +203,7 @@ fn a_guest_goes_on_if_the_controllers_are_lost_again_while_its_used_credit_is_be
 /// The store is slow enough for the outage to fall between all the steps that follow the `event`.
 #[track_caller]
 fn assert_reads_go_on(event: Event) {
-    for delay in (0..1500).step_by(30).map(|count| count * MILLISECOND) {
+    for delay in (0..900).step_by(15).map(|count| count * MILLISECOND) {
         let cluster = Cluster::new(1, Shape { gateway_threads: Threads::between(1, 2).unwrap(), ..shape(8) });
         let volume = replicated(&cluster, 2, BLOCKS);
         let guest = writer(&cluster, &volume);
@@ -221,4 +221,9 @@ fn assert_reads_go_on(event: Event) {
 #[should_panic(expected = "has stopped the guest")]
 fn reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_move_between_threads() {
     assert_reads_go_on(move_between_threads);
+}
+
+#[test]
+fn reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_change_of_recorders() {
+    assert_reads_go_on(|cluster, _| cluster.tell(DrainNode { name: Node(0).to_string() }));
 }
