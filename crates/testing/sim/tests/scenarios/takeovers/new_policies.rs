@@ -1,7 +1,10 @@
 //! An owner is slow to seal what it has opened under an earlier policy. Times are virtual.
 
-use weir_sim::{Cluster, Volume};
+use weir_core::Epoch;
+use weir_core::compat::Gate;
+use weir_sim::{Cluster, Outcome, Volume};
 use weir_wire::admin::ChangePolicy;
+use weir_wire::control::AskForHandOver;
 
 use super::credit::{BLOCKS, shape, writer};
 use crate::{MILLISECOND, SECOND, copies, replicated};
@@ -36,5 +39,25 @@ fn a_new_policy_on_a_slow_store_disconnects_nobody() {
             cluster.stores[0].set_faults(|faults| faults.delay = delay * MILLISECOND);
             cluster.tell(call);
         });
+    }
+}
+
+#[test]
+fn a_hand_over_for_a_new_policy_lets_the_writes_under_way_end() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, shape(7));
+        let volume = replicated(&cluster, 2, BLOCKS);
+        let (guest, id) = (writer(&cluster, &volume), cluster.report_on(&volume).info.id);
+        guest.write(0..1);
+        cluster.ask(&third_copy(&volume)).unwrap();
+        (0..7).for_each(|node| cluster.world.slow_down("g0", &format!("n{node}"), 300 * MILLISECOND));
+        let write = guest.begin_write(0..16);
+        cluster.world.run_for(10 * MILLISECOND);
+        // The leader does this by itself while a long round of cleaning keeps an outdated extent open.
+        cluster.ask(&AskForHandOver { gate: Gate::ALWAYS, volume: id, epoch: Epoch(1) });
+        cluster.world.run_for(SECOND);
+        cluster.heal();
+        assert_eq!(cluster.wait("the write", write), Outcome::Done, "seed {seed}");
+        guest.write(0..BLOCKS);
     }
 }
