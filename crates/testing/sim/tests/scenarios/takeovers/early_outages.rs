@@ -227,3 +227,9 @@ fn reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_move_between_threa
 fn reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_change_of_recorders() {
     assert_reads_go_on(|cluster, _| cluster.tell(DrainNode { name: Node(0).to_string() }));
 }
+
+#[test]
+#[should_panic(expected = "has stopped the guest")]
+fn a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout() {
+    assert_goes_on(blackout_of_all_but_gateways, [5000]);
+}
