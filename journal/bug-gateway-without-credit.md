@@ -11,3 +11,8 @@ An independent test of the control plane at 4c34823a found this. Guests started 
 **Status** showed only the sum of all credit. It now names each gateway that owns a volume and has none, and each volume with a pending migration. That takes a call of its own, since the format of status is fixed. It is no warning, because a cell of three nodes would never be healthy then.
 
 **Test.** `every_gateway_gets_credit_if_their_guests_start_one_after_another_on_unequal_nodes` in [`outage_writes.rs`](../crates/testing/sim/tests/scenarios/takeovers/outage_writes.rs).
+
+## A share that is too small
+
+A simulated cell with 15 volumes at one gateway and one at another gave the second no credit, since its share was below the 4 MB that sixteen groups need. Each gateway now gets at least that, if all together would take no more than half of the room for credit.
+The test is `a_gateway_with_one_volume_gets_credit_beside_one_with_many`, which fails without that.

@@ -26,6 +26,7 @@ const LEAST_GROUPS: u64 = 16;
 const MOST_GROUPS: usize = 96;
 /// A smaller group would not hold one extent of an idle volume.
 const LEAST_GROUP_BYTES: u64 = slot::piece_bytes(64);
+pub const LEAST_CREDIT_BYTES: u64 = LEAST_GROUPS * LEAST_GROUP_BYTES;
 /// A node gets no group that would be so many times smaller than another node could take.
 const MOST_GROUP_RATIO: u64 = 16;
 /// One part in so many of a credit is to outlast any one failure domain, even if that strands free space.
@@ -82,10 +83,6 @@ impl SpaceAccounts {
     /// Returns how much credit all sessions may have together.
     pub fn bytes_for_credit(&self, volumes: &Volumes) -> u64 {
         self.spare_bytes(volumes) / 2
-    }
-
-    pub fn is_worth_a_credit(&self, bytes: u64) -> bool {
-        bytes >= LEAST_GROUPS * LEAST_GROUP_BYTES
     }
 
     /// Returns how many entries of the nodes' tables go with so much credit.

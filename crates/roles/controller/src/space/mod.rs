@@ -58,7 +58,7 @@ use crate::membership::Membership;
 
 pub use admission::{Backlog, Growth};
 pub use conversions::Conversion;
-pub use credit::Cover;
+pub use credit::{Cover, LEAST_CREDIT_BYTES};
 pub use drain_trial::{BeforeDrain, DrainOutcome};
 pub use garbage::WriteHistory;
 pub use moves::{Move, planned_node};

@@ -14,7 +14,7 @@ use weir_wire::credit_revision::{Editions, ReviseCredit};
 use super::ControllerState;
 use crate::membership::Node;
 use crate::ownership::{CreditRecord, OpenCredit};
-use crate::space::Cover;
+use crate::space::{Cover, LEAST_CREDIT_BYTES};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A step gives no more credits than this, and begins to replace no more.
@@ -142,18 +142,21 @@ impl ControllerState {
         Some(Roster { present: Panel::new(able, per_domain), next: None })
     }
 
-    /// Sessions share the room by how many volumes they could write.
+    /// Sessions share the room by how many volumes they could write. Each gets enough for a credit, if there is ample for all.
     fn needs(&self) -> BTreeMap<SessionId, Need> {
         let heads_of = |session: SessionId| {
             let infos = self.sessions[&session].volumes.iter().map(|&id| &self.volumes[id].record.info);
             infos.filter(|info| !info.is_snapshot && !info.is_deleted)
         };
         let heads = self.sessions.keys().flat_map(|&id| heads_of(id)).count() as u64;
-        let bytes_per_head = self.space.bytes_for_credit(&self.volumes) / heads.max(1);
+        let bytes = self.space.bytes_for_credit(&self.volumes);
+        let owners = self.sessions.keys().filter(|&&id| heads_of(id).next().is_some()).count() as u64;
+        let least_bytes = if bytes >= 2 * owners * LEAST_CREDIT_BYTES { LEAST_CREDIT_BYTES } else { 0 };
         let need_of = |&id: &SessionId| {
             let copies = heads_of(id).map(|info| info.policy.copies()).max()?;
             let widened = heads_of(id).map(|info| info.id).filter(|&id| self.is_widened(id)).collect();
-            Some((id, Need { copies, share_bytes: bytes_per_head * heads_of(id).count() as u64, widened }))
+            let share_bytes = least_bytes.max(bytes / heads * heads_of(id).count() as u64);
+            Some((id, Need { copies, share_bytes, widened }))
         };
         self.sessions.keys().filter_map(need_of).collect()
     }
@@ -224,7 +227,7 @@ impl ControllerState {
 
     /// With fewer holders, a note would not outlast the failures that its extent does.
     fn could_meet(&self, need: &Need, holders: &Roster<NodeId>) -> bool {
-        self.space.is_worth_a_credit(need.share_bytes) && holders.present.domains() > need.copies.into()
+        need.share_bytes >= LEAST_CREDIT_BYTES && holders.present.domains() > need.copies.into()
     }
 
     /// Returns a credit whose piece identifiers have yet to be issued, and that has no key.

@@ -134,3 +134,18 @@ fn some_credit_for_three_copies_outlasts_any_two_nodes_of_a_small_cell() {
         }
     }
 }
+
+#[test]
+fn a_gateway_with_one_volume_gets_credit_beside_one_with_many() {
+    let cluster = Cluster::new(1, shape(5));
+    let open = |number, gateway| {
+        let guest =
+            cluster.attach(&cluster.create_volume(&format!("v{number}"), BLOCKS, copies(3), false), gateway);
+        guest.write(0..1);
+        guest
+    };
+    let (_many, lone) = (Vec::from_iter((0..30).map(|number| open(number, 0))), open(30, 1));
+    cluster.world.run_for(20 * SECOND);
+    kill_controllers(&cluster);
+    assert!(rewrites(&cluster, &lone));
+}
