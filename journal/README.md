@@ -419,6 +419,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-rejected-notes](bug-rejected-notes.md): notes of credit were confirmed although they had not been taken
 - [bug-new-policy-disconnects](bug-new-policy-disconnects.md): a new policy disconnected a volume's only client
 - [bug-gap-in-the-roll](bug-gap-in-the-roll.md): reads stopped if an outage began during a change of recorders
+- [bug-waits-in-an-outage](bug-waits-in-an-outage.md): what must wait for a controller, and why
 - [bug-gap-in-credit](bug-gap-in-credit.md): writes stopped if an outage began while a credit was being replaced
 - [bug-slow-store-leaves-credit-unused](bug-slow-store-leaves-credit-unused.md): a slow store held writes up where a dead one did not
 - [bug-look-stops-writes](bug-look-stops-writes.md): a look at a volume stopped its guest's writes in a later outage

@@ -46,3 +46,11 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K72 | `node forget` and `node rejoin` succeeded unsaved | [Fixed](bug-refusal-confirms-unsaved-change.md) |
 | K73 | False advice during a recovery | Fixed. `metadata recover` says that a running node has lost its copy, and commands about a node first say that the store is not trusted |
 | K74 | `node rejoin` was refused under a leader of 0.2.0 | [Fixed](bug-replaced-under-an-old-leader.md#that-was-incomplete) |
+| K56 | Without a controller, a connected guest's write waited for a claim | [Fixed in most cases](bug-look-stops-writes.md), by claims ahead and by giving way. For a migration's target [no fix is safe](bug-look-stops-writes.md#the-target-of-a-pending-migration) |
+| K57 | Without a controller, reads of data that had just moved waited, and whoever restarted stayed out | The first is [fixed in most cases](bug-stale-layouts.md#news-that-comes-too-late). For the second [no fix is safe](bug-waits-in-an-outage.md#no-safe-fix) |
+| K58 | Two failures in a small cell could leave no usable credit | [Fixed](credit.md#two-failures-in-a-small-cell), unless that would strand free space |
+| K71 | Status showed credit although a write would wait | [Fixed in part](bug-gateway-without-credit.md). It names gateways without credit and pending migrations, but not a connection that cannot claim ahead |
+| K96 | Some writers stopped without controllers on real processes | It was never traced. It fits the gap at each change of shares, which is [fixed](bug-gap-in-credit.md), and eight outages under such a load have stopped no writer since |
+| K110 | An outage within 7 s after a blackout stops guests | [Open](bug-waits-in-an-outage.md#open-the-first-7-s-after-a-blackout) |
+| K123 | Credit runs out, a nearly full cell has none, and nothing connects | [No fix is safe](bug-waits-in-an-outage.md#no-safe-fix) |
+| K124 | Lost notes of credit, and forgotten recorders that run on | Each [has a twin](bug-look-alikes.md#wrong-answers) in which the cell must serve. Notes that a running gateway still has are [no longer lost](bug-rejected-notes.md) |

@@ -30,7 +30,7 @@ Now the size goes by the credit as before, and the gateway makes it smaller when
 
 These credits still end before the next is given:
 
-- One that has been used. A holder that has restarted cannot add to its notebook, and a new notebook would number the pieces and derive their keys differently. That needs two credits at a time, and so version 11.
+- One that has been used. A holder that has restarted cannot add to its notebook, and a new notebook would number the pieces and derive their keys differently. That needs two credits at a time, and [so version 11](#why-a-used-credit-needs-version-11).
 - One whose room is needed at once, as when a node drains that has most of it.
 - One that must grow more than eightfold, or needs more holders than it had when the leader took over. Only the leader that gave it knows that it has spare identifiers.
 - One whose gateway runs another release than the leader.
@@ -39,10 +39,27 @@ These credits still end before the next is given:
 
 On real processes four volumes kept moving among three gateways, and the controller was killed eight times. No writer waited for a second, and no block was lost. One gateway ran 4c34823a, and so did the controller in two of the rounds.
 
-With fewer excuses, 210 of 212 seeds with `--outages` were clean, on a build just before 734dabb0. In the other two a read waited. Neither has been traced or mended:
+With fewer excuses, 210 of 212 seeds with `--outages` were clean, on a build just before 734dabb0. In the other two a read waited.
 
-- In seed 55 a resting reader's volume had changed owners 25 s before. Its route kept moving between threads, and each move begins the 15 s to the next inquiry anew.
-- In seed 117 the store failed 17 ms into a new term, after two failovers in 5 s.
+- In seed 55 a resting reader's volume had changed owners 25 s before. That has been [mended](bug-moves-before-an-outage.md).
+- In seed 117 the store failed 17 ms into a new term, after two failovers in 5 s. It has not been traced, and later builds pass that seed.
+
+## Why a used credit needs version 11
+
+A leader of 0.3.0 may take over at any moment, and must then lose no write.
+
+1. It takes a note only from the credit that is filed under the session that owns the volume. Any other it drops, and still confirms the hand-in. `a_credit_without_a_session_opens_no_extent_of_a_volume_that_has_an_owner` shows that with the same rule of this release. So a second credit under a fresh session loses writes, and only one recorded credit counts for a volume.
+2. A gateway cannot learn of a commit at the instant that it happens. To draw at every moment, it must therefore make notes that mean the same before and after each change of that record.
+3. A note's pieces follow from the credit's origin and the note's index, and with credentials its key follows from the credit's key and that index. So no such change can set the index back, or move the origin.
+4. The notebook lies just below the origin, and has a slot for each index. So the same holders can never be given a fresh notebook. It is closed when its holder restarts, and it has at most 131,072 slots.
+
+Sooner or later a used credit must therefore end before the next can be drawn on. These ways round that were rejected on paper:
+
+| Option | Against |
+|---|---|
+| Revise a used credit for as long as its notebook serves | The expected failure would pass, but the gap would only move to the next restart of a holder. Meanwhile every holder would keep an open piece of a 32nd of the credit, which the space map does not count |
+| Pass through an edition without a key, so that the origin can move | All that is written in an outage at that moment would be unsigned, and a holder could forge notes |
+| Record two credits in a way that 0.3.0 refuses | A cell that goes back to 0.3.0 at that moment would have no leader |
 
 ## A pending revision outlived its premises
 

@@ -5,5 +5,5 @@
 ## Leads
 
 - `a_quiet_volume_does_not_wait_for_a_slow_store_when_a_flood_drives_it_off_its_nodes` saw one write of 107 ms, where 100 are allowed, on one intermediate build. It passed on later ones unchanged, so it depends on the schedule.
-- In seeds 55 and 117 of `weir-sim sweep --outages`, at about 627d75ac, a read waited. In the first, each move between threads probably resets `unsure_since`. In the second, the store died 17 ms into a new term.
+- In seed 117 of `weir-sim sweep --outages`, at about 627d75ac, a read waited after the store had died 17 ms into a new term. Later builds pass that seed.
 - Seed 120000016 of `--bad-sectors` at baa4d157 fails a check that lacks the excuse for a stated limit.
