@@ -35,3 +35,9 @@ The guards cover both cases, but for a creation. A leader or an API server of an
 
 **Tests.** `commands::interruptions::no_command_that_has_been_given_up_lands_after_later_ones` and the tests beside it, in the simulator. With real processes, the two of a caller that hangs up in `real::api::late_requests`,
 and the Cinder driver's `test_a_late_request_does_not_create_a_deleted_volume_again`.
+
+## A deletion that the cell had not heard of
+
+An independent test of these fixes at d604642b cut the directory off from a cell, gave up on a forced deletion, and attached the volume. The guest wrote, and lost its disk when the link returned. Release 0.3.0 does the same.
+The directory records such a deletion without the cell, and the cell alone decides an attach. So an attach now asks the directory first, after the lookup that voids any deletion which is not recorded yet. It costs one round trip.
+To refuse a forced deletion while its cell is down was rejected, since the manual offers that, and the link could still die just after the cell's answer. The test is `no_attach_is_confirmed_while_a_forced_deletion_has_yet_to_reach_the_cell`.

@@ -108,3 +108,10 @@ pub struct GetNamingRequest {
     pub gate: Gate<10>,
     pub volume: VolumeId,
 }
+
+/// Fails if the directory has recorded the volume's deletion, of which its cell may not have heard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckIsStaying {
+    pub gate: Gate<10>,
+    pub name: String,
+}

@@ -172,6 +172,13 @@ impl Dispatcher {
                     }
                 });
             }
+            DirectoryCall::CheckIsStaying(call, to) => {
+                let scope = Scope::of(to.caller());
+                self.answer(&turn, to, async move |leader| {
+                    let seen = leader.check_sees(&scope, std::slice::from_ref(&call.name)).await;
+                    leader.read(|index| seen.and_then(|()| index.check_is_staying(&call.name))).await
+                });
+            }
             DirectoryCall::CreateVolumes(call, to) => {
                 self.carry_out(change, turn.clone(), to, async move |leader, scope| {
                     scope.check_creates_for(call.tenant.as_deref())?;

@@ -417,6 +417,15 @@ impl VolumeIndex {
         Ok(())
     }
 
+    pub fn check_is_staying(&self, name: &str) -> Result<(), AdminError> {
+        match self.entries.get(name) {
+            Some(Entry { stage: Stage::Going, .. }) => {
+                Err(refusal!(Busy, "volume '{name}' is being deleted").volume(name))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the cells that have yet to create or delete one of these volumes.
     pub fn lagging_cells(&self, names: &[String]) -> BTreeSet<CellId> {
         let entries = names.iter().filter_map(|name| self.entries.get(name));

@@ -10,10 +10,11 @@ use weir_core::compat::Gate;
 use weir_wire::admin::{GetStatus, ListCells};
 use weir_wire::control::Answer;
 use weir_wire::directory::{FindCell, GetRoom, ListCellStores};
+use weir_wire::names::CheckIsStaying;
 use weir_wire::rpc::Call;
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::status::Status;
-use weir_wire::{AdminError, Warning, refusal, warning};
+use weir_wire::{AdminError, ErrorCode, Warning, refusal, warning};
 
 use super::{Client, Peer};
 use crate::Result;
@@ -159,6 +160,17 @@ impl Client {
         self.keep_to_own_cells().await?;
         let found = cell.and_then(|cell| cells.get(usize::from(cell.0)).copied());
         found.ok_or_else(|| no_such_volume(volume_name_of(name)))
+    }
+
+    /// A forced deletion is recorded even while the volume's `cell` cannot be told. A cell that stands alone knows of all.
+    pub(crate) async fn check_is_staying(&self, cell: &Client, name: &str) -> Result<()> {
+        if std::ptr::eq(cell, self) {
+            return Ok(());
+        }
+        match self.ask(&CheckIsStaying { gate: Gate::early(), name: name.into() }).await {
+            Err(why) if why.code == ErrorCode::NeedsUpgrade => Ok(()),
+            answer => answer?,
+        }
     }
 
     /// Sorts the names of volumes or snapshots by their cells, and leaves out the cells that have none of them.

@@ -285,6 +285,21 @@ fn a_deletion_with_a_purge_in_several_cells_does_all_or_nothing() {
     }
 }
 
+#[test]
+fn no_attach_is_confirmed_while_a_forced_deletion_has_yet_to_reach_the_cell() {
+    let Desk { cluster, client } = Desk::new(2);
+    let made = cluster.wait("a volume", client.ensure_volume(creation("v".into(), Some(CellId(1)))));
+    let volume = made.unwrap().it.named();
+    cluster.world.partition("d0", "c1");
+    let delete = Delete { volumes: vec![volume.clone()], force: true, purge: false };
+    assert!(cluster.world.try_block_on(3 * SECOND, client.delete_volumes(delete)).is_none());
+    let attached = cluster.wait("an answer", Command::ForceAttach.give(&client, &volume));
+    assert_eq!(attached.map_err(|why| why.code), Err(ErrorCode::Busy));
+    cluster.heal();
+    let attached = cluster.wait("an answer", Command::ForceAttach.settle(&client, &volume));
+    assert_eq!(attached.map_err(|why| why.code), Err(ErrorCode::NoSuchVolume));
+}
+
 /// Another client gives the `late` command, and the network holds up one of its calls until it has given up and the `later` work
 /// is done. Returns the waits at which that changes the result.
 fn harm_done_by(late: Command, later: impl Fn(&Desk, &Named)) -> Vec<usize> {
