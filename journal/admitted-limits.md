@@ -54,3 +54,15 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K110 | An outage within 7 s after a blackout stops guests | [Open](bug-waits-in-an-outage.md#open-the-first-7-s-after-a-blackout) |
 | K123 | Credit runs out, a nearly full cell has none, and nothing connects | [No fix is safe](bug-waits-in-an-outage.md#no-safe-fix) |
 | K124 | Lost notes of credit, and forgotten recorders that run on | Each [has a twin](bug-look-alikes.md#wrong-answers) in which the cell must serve. Notes that a running gateway still has are [no longer lost](bug-rejected-notes.md) |
+| K52 | A cleaner that lacked a few slots stopped a full cell | [Traced](bug-no-room-for-a-checkpoint.md#extents-of-16-slots-still-run-out). It remains in simulated cells with extents of 16 slots, and was not seen at any real size |
+| K53 | Placements wasted room until a crashed node was suspect | [Fixed](bug-no-room-for-a-checkpoint.md#the-waste-after-a-crash), but for 0.6 s after a loss of power |
+| K54, K83 | Garbage became padding, and only simulated cells got a larger reserve | [Fixed](bug-no-room-for-a-checkpoint.md#rounds-that-took-more-than-they-freed), and that reserve is gone |
+| K55 | A copy of the metadata that moved to a spindle took offered room | It now [fits in the offer's margin](bug-no-room-for-a-checkpoint.md#the-copy-of-the-metadata) |
+| K63 | A loss stops writes if the stripes do not fit as copies | [The fourth promise requires that](narrowing.md#why-a-loss-can-still-stop-writes) |
+| K64 | A refusal could take over a minute | [A fixed limit would refuse writes that fit](bug-full-cell-hangs.md#why-a-refusal-can-take-over-a-minute) |
+| K75 | A cell that was 49% full was warned that a loss could stop writes | [Fixed](bug-false-warning-of-a-loss.md) |
+| K98 | Trims were refused with two nodes left for 2 copies | [It is the limit on recorders](bug-full-cell-hangs.md#trims-with-two-nodes-left-of-ten) |
+| K109 | A fast fill got ENOSPC | [Fixed](bug-fast-fill-is-refused.md) |
+| K115 | A full cell refused trims of shared blocks | [Fixed after a rollback](bug-trims-of-shared-blocks.md#after-a-rollback). After a loss they would stop all writes |
+| K116 | A flattening waited in a full cell | [Fixed](bug-promised-room-was-taken.md#a-flattening-that-was-accepted-and-never-ended), unless a loss has taken its room |
+| K117 | A drain waited for an old piece of a stripe | [Fixed](bug-drains-that-never-end.md#old-pieces-are-moved), unless two of its pieces are damaged |

@@ -25,3 +25,14 @@ It had writes refused in flight in 77 seeds, around cuts, pauses, failovers and 
 Redundancy returned in all of 8 seeds in which the largest node died just as an absent one returned to a full cell.
 The guests of random seeds took the refusal of a trim for a bug, even with two of four nodes destroyed. They now accept it while nodes that were destroyed leave fewer failure domains than the volume has copies.
 At first they excused it throughout the faults, whether or not anything had been lost, which an independent review found too lenient.
+
+## Why a refusal can take over a minute
+
+The minute runs from the last progress, as the promise says. Progress is a level higher than any since the wait began, or a cleaner's extent within two minutes of that, or an extent for a writer of the same kind.
+So a wait is prolonged only while room is being made. A fixed limit would give ENOSPC to an overwrite that is about to fit, and its guest would stay paused until an operator resumed it.
+
+## Trims with two nodes left of ten
+
+[An audit](promise-check.md) had trims refused while eight of ten nodes took no writes, although the volume had 2 copies. The simulator shows the same, and status then says that too few nodes can save a change.
+An extent that the recorders have not saved would be lost with the store, and the trim with it. That is the stated limit on recorders.
+The test is `a_trim_that_has_nodes_for_its_copies_is_refused_while_too_few_can_record_its_extent`.

@@ -213,3 +213,20 @@ A room on a spindle grew in steps of 1/64 of it, however small the copy. That is
 Its first part is now 1/1024, and the later ones double. A copy of 100 KiB takes 512 KiB of a spindle of 512 MiB, where it took 8 MiB. The test is `a_copy_that_moves_to_a_spindle_takes_little_more_than_it_needs`.
 
 That is a margin and no account: a cell of very short extents has more metadata for each byte. Earlier releases read parts of any size.
+
+## Extents of 16 slots still run out
+
+With the larger reserve gone, the cell of [the cleaner that lacks a few slots](#a-cleaner-that-lacks-a-few-slots) was run again. Of 277 seeds, three had overwrites refused, one waited for over 120 s, and one for 15 s.
+
+**The cause.** Garbage is spread at about one slot in each victim, and the reserve of 68 slots moves three victims. Their round frees less than the headers and padding of the short stripe that ends it.
+In seed 121 the garbage fell from 92 slots to 47, while the level fell from 55 to 17. The program has no setting for the size of extents, and its shortest have 256 slots. Four of those free about 40.
+
+| The same shape with extents of 256 slots | Seeds | Overwrites in each | Refused | Longest wait |
+|---|---|---|---|---|
+| The same nodes | 60 | 4,000 | 0 | 0.7 s |
+| Four times as large | 30 | 4,000 | 0 | 0.7 s |
+| Sixteen times as large | 10 | 9,600 | 0 | 5.2 s |
+
+**Attempts that failed,** with seeds 100 to 169 and 16 slots. Choosing victims without regard to age took the longest wait from 14.3 s to 13.8 s. Merging the short extents first, and not last, made the first seed hang.
+
+So it stays, for simulated cells alone. It has no expected failure, since any change of timing moves it to other seeds. For the same reason that test's three seeds will fail after about one such change in 25.

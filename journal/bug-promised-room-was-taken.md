@@ -86,3 +86,9 @@ A policy that takes more for cold data is refused while that volume has unused r
 **Left.** A loss can take the room. Going on would then take the room of overwrites or the headroom, so it waits.
 
 **Tests.** `a_flattening_that_was_accepted_ends_although_another_volume_fills_the_cell`. It passed with a first version that still gave no extent below the floor for new data, which `a_flattening_gets_its_room_and_little_more_while_new_blocks_are_refused` shows.
+
+## Runs after these fixes
+
+- `--promised-room` passed 522 seeds of 522, from 2000, 3040 and 4000 on. Half of the last 357 could order flattenings. `--full` passed 72 of 72, from 5000 on.
+- `scripts/aged-main-job` filled its cell with no cap, once, with a test build. It was stopped after the fill, since the machine was too busy to judge latency.
+- The scripts of the independent tests of room passed, with their triggers and without.

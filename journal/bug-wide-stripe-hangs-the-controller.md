@@ -24,6 +24,19 @@ In the scene that showed the bug, a test build of the controller now computes fo
 
 **Cost.** The bound is safe but not exact, so the last 2% of the ceiling may not be reached. That lies within the reserves.
 
-**Left.** A deep row that is not cached is still counted from all the sets of domains. Cells with very many wide extents have not been timed.
+**Left.** A deep row that is not cached is still counted from all the sets of domains.
 
 **Tests.** `wide_stripes.rs` among placement's properties fills such cells, and compares the bound with brute force.
+
+## 10+2 with 100,000 extents
+
+The controller's state was filled with 10+2 stripes until it offered nothing, against nodes that are only lists of pieces. No real processes ran. These are the longest steps in ms of processor time, from one run each of a test build on a busy machine.
+They include the work of those nodes and of the store.
+
+| Nodes | Extents | Opening | Tick when full | Start of a term | Tick after a loss | Status after a loss |
+|---|---|---|---|---|---|---|
+| 13 equal | 101,302 | 3 | 8 | 604 | 217 | 24 |
+| 16 unequal | 98,598 | 4 | 6 | 850 | 227 | 27 |
+| 20 equal | 101,296 | 19 | 6 | 887 | 782 | 19 |
+
+The 782 ms are near the second after which a leader is deposed. We did not profile that tick. The controller's `wide_stripes.rs` keeps the equal cells as tests, which count the repairs that each step plans.

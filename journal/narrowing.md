@@ -63,3 +63,10 @@ It includes the narrowing from the moment at which a suspect's loss would call f
 ## Tests that were replaced
 
 `cold_data_becomes_stripes_that_survive_the_loss_of_two_nodes` keeps its name, and has nine nodes in place of eight. It destroys two nodes, and then two more of one stripe to see that the rebuilt pieces are right. On the six that eight would leave, that stripe now becomes copies.
+
+## Why a loss can still stop writes
+
+The fourth promise refuses writes while any extent could not be rebuilt after a further loss. One stripe that stays too wide is enough for that, so narrowing only a part cannot let writes go on.
+Narrowing to 3+2 would fit more often than copies, but it would give a volume a stripe that its policy does not name. Nor would it end the limit: seven full nodes leave six that are 94% full, and headroom needs them under 83%.
+
+A drain that would leave a stripe too wide is refused at once and changes nothing. Giving the volumes another policy first does the same work, and says beforehand whether it fits.
