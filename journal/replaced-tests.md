@@ -662,3 +662,4 @@ Two tests attached a volume just after a failover, so that its forced deletion w
 | `two_terms_that_begin_with_the_same_records_give_out_different_epochs` | The same | It needs a rollback that nothing notices |
 | `nodes_that_a_blackout_has_destroyed_are_forgotten_without_insistence_while_a_third_copy_answers` | The survivor is a node that has every extent | It was any holder of the first. With another schedule the second extent lay on the three absent nodes, and the refusal was right |
 | `a_false_piece_of_data_that_was_written_unsigned_is_read_around_before_that_has_been_rewritten` | The gateways are restarted, and it is no longer expected to fail | A real gateway gets credentials only by a restart |
+| `a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_back_in_time` | Only what has been written since the guest began rots | With another schedule a flipped bit hit the disk's label first. The volume then waited as it must, but with the warning for a lost disk |

@@ -3,7 +3,7 @@
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::control::{LEASE, LEASE_MARGIN};
-use weir_world::Latency;
+use weir_world::{Drive, Latency, Rot};
 
 use crate::{MILLISECOND, SECOND, replicated};
 
@@ -219,6 +219,8 @@ fn a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_ba
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 2, 400);
     let guest = cluster.attach(&volume, 0);
+    let images_of = |node| Vec::from_iter(cluster.drives_of(node, "").iter().map(Drive::image));
+    let before_writes = Vec::from_iter((0..4).map(images_of));
     (0..8).for_each(|block| guest.write(block..block + 1));
     let homes = cluster.first_extent_nodes();
     cluster.process(Gateway(0)).crash();
@@ -228,7 +230,10 @@ fn a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_ba
     cluster.destroy(homes[0]);
     cluster.heal();
     cluster.wait_until("the volume to be given up for now", || {
-        cluster.drives_of(homes[1], "").iter().for_each(|disk| (0..200).for_each(|_| disk.flip_random_bit()));
+        // A disk with a rotten label would be taken for another, which is a different case.
+        for (disk, image) in cluster.drives_of(homes[1], "").iter().zip(&before_writes[homes[1]]) {
+            (0..200).for_each(|_| disk.rot_at_random_since(image, Rot::FlippedBit));
+        }
         cluster.status().warnings.iter().any(|warning| warning.message.contains("cannot be attached"))
     });
 
