@@ -15,6 +15,13 @@ pub struct IoError {
     pub what: String,
 }
 
+pub struct RefusedTrim {
+    pub at: Instant,
+    /// The name of the volume, and the most copies that it may have.
+    pub name: String,
+    pub copies: u8,
+}
+
 pub struct Timeline {
     pub host: Host,
     /// While nodes that were destroyed are away, the fewest failure domains that a cell has left.
@@ -23,6 +30,8 @@ pub struct Timeline {
     pub has_faults: Cell<bool>,
     /// While this is set, an I/O error is kept here with its time. Whoever has set it must show that the policy was exceeded.
     pub io_errors: RefCell<Option<Vec<IoError>>>,
+    /// The same for trims that got ENOSPC. Whoever has set it must show that there were too few failure domains.
+    pub refused_trims: RefCell<Option<Vec<RefusedTrim>>>,
     events: Cell<u64>,
     commands_asked: Cell<u64>,
     asked: Signal,
@@ -37,6 +46,7 @@ impl Timeline {
             fewest_domains: Cell::new(None),
             has_faults: Cell::new(false),
             io_errors: RefCell::default(),
+            refused_trims: RefCell::default(),
             events: Cell::new(0),
             commands_asked: Cell::new(0),
             asked: Signal::default(),
@@ -71,6 +81,12 @@ impl Timeline {
             }
             _ => panic!("{what}"),
         }
+    }
+
+    /// Returns whether somebody will judge the refusal.
+    pub(super) fn keep_refused_trim(&self, name: &str, copies: u8) -> bool {
+        let refused = RefusedTrim { at: self.host.now(), name: name.into(), copies };
+        self.refused_trims.borrow_mut().as_mut().map(|all| all.push(refused)).is_some()
     }
 
     pub fn now(&self) -> Moment {

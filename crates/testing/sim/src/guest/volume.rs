@@ -160,6 +160,7 @@ impl Volume {
         let copies = self.copies.get().max(self.policy.copies());
         (self.may_share_blocks() && (!is_whole || self.timeline.may_have_lost_room()))
             || self.timeline.fewest_domains.get().is_some_and(|domains| domains < copies.into())
+            || self.timeline.keep_refused_trim(&self.name, copies)
     }
 
     pub fn tally(&self) -> Tally {

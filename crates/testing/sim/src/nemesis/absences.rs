@@ -1,7 +1,8 @@
 //! Counts a node that has been declared lost as a failure, for as long as other nodes have damaged disks.
 //!
 //! Together they may exceed a volume's policy. Its blocks may then give errors, but only while status says that this
-//! volume has lost some. Every block must be read again once the faults are over.
+//! volume has lost some. Every block must be read again once the faults are over. A trim may be refused, but only while
+//! status shows that lost nodes leave fewer failure domains than its volume has copies.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -39,6 +40,8 @@ struct Look {
     until: Instant,
     given_up: Vec<String>,
     losses: Vec<Warning>,
+    /// The nodes that are not lost, and have a spindle left.
+    remaining: Vec<String>,
 }
 
 /// Whether the controller has stopped waiting for the node, or for one of its disks.
@@ -70,16 +73,38 @@ impl Nemesis<'_> {
                 let asked = host.now();
                 let Status { nodes, warnings: mut losses, .. } = controllers.call(&GetStatus).await;
                 losses.retain(|warning| LOSSES.contains(&warning.code));
+                let remaining =
+                    nodes.iter().filter(|it| it.state != NodeState::Lost && it.capacity_bytes > 0);
+                let remaining = remaining.map(|it| it.name.clone()).collect();
                 let given_up =
                     nodes.into_iter().filter(|it| has_been_given_up(it, &losses)).map(|it| it.name).collect();
                 seen.borrow_mut().last_mut().into_iter().for_each(|last| last.until = host.now());
-                seen.borrow_mut().push(Look { from, until: Instant(u64::MAX), given_up, losses });
+                seen.borrow_mut().push(Look { from, until: Instant(u64::MAX), given_up, losses, remaining });
                 from = asked;
                 host.sleep(LOOK_EVERY).await;
             }
         });
         self.absences = Some(Absences { looks, _watch });
         self.cluster.timeline.io_errors.replace(Some(Vec::new()));
+        self.cluster.timeline.refused_trims.replace(Some(Vec::new()));
+    }
+
+    fn judge_refused_trims(&self, looks: &[Look]) {
+        let shape = &self.cluster.shape;
+        let domains_left = |look: &Look, cell| {
+            let is_left = |&node: &usize| {
+                shape.cell_of(node) == cell && look.remaining.contains(&Machine::Node(node).to_string())
+            };
+            BTreeSet::from_iter((0..shape.nodes()).filter(is_left).map(|node| shape.domain_of(node))).len()
+        };
+        for trim in self.cluster.timeline.refused_trims.take().into_iter().flatten() {
+            let then = looks.iter().filter(|look| (look.from..=look.until).contains(&trim.at));
+            let fewest =
+                then.flat_map(|look| (0..shape.cells).map(move |cell| domains_left(look, cell))).min();
+            let what = format!("a trim of {} was refused at {:?}", trim.name, trim.at - Instant(0));
+            assert!(fewest.is_some_and(|it| it < trim.copies.into()), "with {fewest:?} domains, {what}");
+            tracing::info!("with too few domains, {what}");
+        }
     }
 
     /// Call this once the cluster has settled, with the nodes that had been `harmed`.
@@ -88,6 +113,7 @@ impl Nemesis<'_> {
             return;
         };
         let looks = looks.take();
+        self.judge_refused_trims(&looks);
         for IoError { at, name, copies, what } in self.cluster.timeline.io_errors.take().into_iter().flatten()
         {
             let was_lost = |node| {
