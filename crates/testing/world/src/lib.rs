@@ -17,7 +17,8 @@
 //! assert_eq!(drives.get("sda").unwrap().read(0, 2), [7, 7]);
 //! ```
 //!
-//! Set `WEIR_LOG=debug` to see what the processes log, in virtual time.
+//! Set `WEIR_LOG=debug` to see what the processes log, in virtual time. `WEIR_SEED_SHIFT=N` adds N to every world's seed,
+//! which shows whether a test holds only by the luck of its own.
 
 mod clock;
 mod conditions;
@@ -55,7 +56,9 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64) -> Self {
-        let kernel = Rc::new(Kernel::new(seed));
+        let shift =
+            std::env::var("WEIR_SEED_SHIFT").map_or(0, |it| it.parse().expect("WEIR_SEED_SHIFT is a number"));
+        let kernel = Rc::new(Kernel::new(seed.wrapping_add(shift)));
         trace::follow(&kernel);
         let net = Rc::new(Net::new(kernel.clone()));
         let observer = Process::start(&kernel, &net, OBSERVER, Clock::default());
