@@ -52,7 +52,7 @@ fn row(seed: u64, nodes: std::ops::Range<usize>, lateness: Lateness) -> String {
     let _pauses = Vec::from_iter(nodes.map(|node| trial.make_late(node, lateness)));
     let mut before = trial.cluster.status().counters;
     let figures = STRETCHES.map(|seconds| {
-        let LateFigures { reads, writes } = trial.load(Duration::from_secs(seconds));
+        let LateFigures { reads, writes, .. } = trial.load(Duration::from_secs(seconds));
         let now = trial.cluster.status().counters;
         let counted = now.since(std::mem::replace(&mut before, now));
         format!(

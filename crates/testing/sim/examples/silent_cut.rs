@@ -30,7 +30,7 @@ fn main() {
     trial.load(Duration::from_secs(10));
     for node in 0..5 {
         trial.load(Duration::from_secs(2));
-        let figures = trial.cut_off(node).map(|LateFigures { reads, writes }| {
+        let figures = trial.cut_off(node).map(|LateFigures { reads, writes, .. }| {
             format!(
                 " | {:6.2} {:6.2} {:5}",
                 reads.slow_percent(),

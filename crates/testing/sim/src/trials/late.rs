@@ -65,6 +65,8 @@ impl Waits {
 pub struct LateFigures {
     pub reads: Waits,
     pub writes: Waits,
+    /// The same writes, timed from when they had a place in the window.
+    pub sent_writes: Waits,
 }
 
 struct HotVolume {
@@ -211,12 +213,16 @@ impl LateTrial {
                         break (block, version + u32::from(!is_read));
                     }
                 };
+                let sent_at = host.now();
                 match is_read {
                     true => volume.disk.verify(block..block + 1, |_| version).await,
                     false => volume.disk.write(block..block + 1, version).await,
                 }
                 volume.versions[block as usize].set(Some(version));
-                let LateFigures { reads, writes } = &mut *figures.borrow_mut();
+                let LateFigures { reads, writes, sent_writes } = &mut *figures.borrow_mut();
+                if !is_read {
+                    sent_writes.note(host.now() - sent_at);
+                }
                 if is_read { reads } else { writes }.note(host.now() - due);
             }
         };

@@ -1,5 +1,6 @@
 //! A hot volume does not wait for one late node, and a cell that is slow everywhere blames none.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -12,7 +13,7 @@ use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, longest_wait_in_streams, plain_client, replicated};
 
-const LARGE_NODE: usize = 2;
+const LARGE_NODES: Range<usize> = 0..5;
 const STUTTER: Lateness = pauses(45, 50);
 
 const fn pauses(stopped_ms: u64, period_ms: u64) -> Lateness {
@@ -33,13 +34,19 @@ fn late_warnings(cluster: &Cluster) -> Vec<Warning> {
     cluster.status().warnings.into_iter().filter(|warning| warning.code == WarningCode::NodeLate).collect()
 }
 
+/// It takes about a second to find a node late. If it has the hottest blocks, reads fill the guest's window until then,
+/// so that writes are sent late. Which node has them is a matter of chance.
 fn assert_is_gone_around(lateness: Lateness) {
-    let trial = warm();
-    let _pauses = trial.make_late(LARGE_NODE, lateness);
-    let at_first = trial.load(2 * SECOND);
-    assert!(at_first.writes.slow_percent() < 1.0, "{at_first:?}");
-    let LateFigures { reads, writes } = trial.load(2 * SECOND);
-    assert!(reads.slow_percent() < 0.2 && writes.slow == 0, "{reads:?} {writes:?}");
+    let first_writes = Vec::from_iter(LARGE_NODES.map(|node| {
+        let trial = warm();
+        let _pauses = trial.make_late(node, lateness);
+        let at_first = trial.load(2 * SECOND);
+        assert!(at_first.sent_writes.slow_percent() < 1.0, "n{node}: {at_first:?}");
+        let LateFigures { reads, writes, .. } = trial.load(2 * SECOND);
+        assert!(reads.slow_percent() < 0.2 && writes.slow == 0, "n{node}: {reads:?} {writes:?}");
+        at_first.writes
+    }));
+    assert!(first_writes.iter().any(|writes| writes.slow_percent() < 1.0), "{first_writes:?}");
 }
 
 #[test]
