@@ -71,7 +71,7 @@ What is left grows with one volume and its snapshots, apart from the start of a 
 ## Grants and policies
 
 **A grant now comes in pages** of 8,192 extents. Each further page names the epoch and the version that granted it, and is refused once that epoch is over or the store has gone back.
-We had feared that pages needed the table to stand still. They do not: only the owner adds to its lineage or deletes what it needs, and a layout may be stale at any time anyway. It has no model. Random seeds use pages of 12.
+We had feared that pages needed the table to stand still. They do not: only the owner adds to its lineage or deletes what it needs, and a layout may be stale at any time anyway. A [small model](../crates/testing/model/src/grants.rs) shows that both refusals are needed. Random seeds use pages of 12.
 
 **The check of a policy** tallies 8,192 extents in a step, and then takes them out of a copy of the space map on another thread, as the dry run of a drain does.
 Sums for each volume would have been shorter, but an extent's new scheme depends on its own length, and its room on its own nodes.

@@ -32,6 +32,8 @@ pub enum Flaw {
     /// The leader counts its quorum among the recorders of the day, and not among the credit's holders.
     AsksThePresentRecorders,
     OpensBeforeHandingIn,
+    /// The leader opens an extent first, and then takes the notes that came with that call.
+    TakesCarriedNotesLast,
     ReleasesBeforeHandingIn,
     ConfirmsAnUnsavedHandIn,
     ShowsAnUnsavedCredit,
@@ -75,6 +77,8 @@ struct Gateway {
     noted: [Extents; 2],
     handed_in: Extents,
     asked_for: Extents,
+    /// The openings that carry the notes before them.
+    carrying: Extents,
     written: Extents,
     next_extent: u8,
     /// The extents in a grant that is on its way, and those that had been noted when it was asked for.
@@ -101,6 +105,7 @@ pub enum Step {
     Note,
     Append { credit: usize, holder: usize },
     AskToOpen,
+    AskToOpenWithNotes,
     Open { number: u8 },
     HandIn { credit: usize },
     LearnOfCredit,
@@ -141,6 +146,15 @@ impl Store {
         self.open(gateway.notes(credit).nth(taken.into())?);
         self.credit = Some((credit, taken + 1));
         Some(())
+    }
+
+    /// Takes the notes that came with an opening. They are of the last credit that had any by then.
+    fn take_carried_notes(&mut self, gateway: &Gateway, number: u8) {
+        let then = Gateway { noted: gateway.noted.map(|noted| noted & ((1 << number) - 1)), ..*gateway };
+        let credit = then.noted.iter().rposition(|&noted| noted != 0);
+        if gateway.carrying >> number & 1 == 1 && self.credit.map(|(open, _)| open) == credit {
+            while self.take_note(&then).is_some() {}
+        }
     }
 }
 
@@ -234,9 +248,11 @@ impl Model for Crediting {
         let asked = store.credit.iter().flat_map(|&(credit, _)| self.holders_of(self.asked_about(credit)));
         steps.extend(asked.map(|holder| Step::Fence { holder }));
         let owes_nothing = gateway.handed_in == gateway.all_noted();
+        let debts = gateway.noted.iter().filter(|&noted| noted & !gateway.handed_in != 0).count();
         let has_more = |(_, taken)| state.heard.iter().flatten().any(|&(notes, _)| notes > taken);
         let possible = [
             (Step::AskToOpen, may_open && (owes_nothing || self.has(Flaw::OpensBeforeHandingIn))),
+            (Step::AskToOpenWithNotes, may_open && debts == 1),
             (Step::Release, owes_nothing || self.has(Flaw::ReleasesBeforeHandingIn)),
             (Step::Claim, owes_nothing && gateway.grant.is_none()),
             (Step::TakeGrant, true),
@@ -256,7 +272,8 @@ impl Model for Crediting {
         let mut state = *before;
         let (gateway, store) = (&mut state.gateway, &mut state.store);
         match step {
-            Step::Note | Step::AskToOpen => {
+            Step::Note | Step::AskToOpen | Step::AskToOpenWithNotes => {
+                gateway.carrying |= u8::from(step == Step::AskToOpenWithNotes) << gateway.next_extent;
                 let set = if step == Step::Note {
                     &mut gateway.noted[gateway.credit]
                 } else {
@@ -266,7 +283,14 @@ impl Model for Crediting {
                 gateway.next_extent += 1;
             }
             Step::Append { credit, holder } => self.append(&mut state, credit, holder)?,
-            Step::Open { number } => store.open(number),
+            Step::Open { number } if self.has(Flaw::TakesCarriedNotesLast) => {
+                store.open(number);
+                store.take_carried_notes(gateway, number);
+            }
+            Step::Open { number } => {
+                store.take_carried_notes(gateway, number);
+                store.open(number);
+            }
             Step::HandIn { credit } => {
                 while store.credit.is_some_and(|(open, _)| open == credit)
                     && store.take_note(gateway).is_some()

@@ -17,6 +17,7 @@
 //! [`credit`] has the extents that a gateway opens without a controller, and [`credit_revision`] how their room is changed.
 //! [`writers`] has which of a volume's connections may write.
 //! [`fences`] has how a client's right to write is ended, and [`rival_hosts`] which of two NVMe hosts may write.
+//! [`grants`] has a grant that comes in pages.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
 pub mod commits;
@@ -25,6 +26,7 @@ pub mod credit;
 pub mod credit_revision;
 mod cut;
 pub mod fences;
+pub mod grants;
 pub mod leases;
 mod promise;
 pub mod recorders;

@@ -46,12 +46,17 @@ fn every_planted_flaw_loses_an_extent() {
         HoldersIgnoreTheirIncarnation,
         AsksThePresentRecorders,
         OpensBeforeHandingIn,
+        TakesCarriedNotesLast,
         ReleasesBeforeHandingIn,
         ConfirmsAnUnsavedHandIn,
         ShowsAnUnsavedCredit,
         TakesAnOvertakenGrant,
     ] {
-        let mut model = if flaw == OpensBeforeHandingIn { two_extents() } else { changing() };
+        let mut model = if matches!(flaw, OpensBeforeHandingIn | TakesCarriedNotesLast) {
+            two_extents()
+        } else {
+            changing()
+        };
         model.flaw = Some(flaw);
         let checker = model.checker().finish_when(HasDiscoveries::AnyFailures);
         let path = checker.spawn_bfs().join().discovery(REPLAYS_ALL);
