@@ -81,6 +81,10 @@ END",
     );
     cluster.run("volume create web-1 --size 1GiB");
     cluster.write_pattern("web-1", "first", [0..24 * MIB, 1000 * MIB..1008 * MIB]);
+    cluster.run("snapshot create web-1@sunday");
+    cluster.write_pattern("web-1", "undone", [20 * MIB..28 * MIB, 500 * MIB..501 * MIB]);
+    cluster.run("snapshot rollback web-1@sunday --yes");
+    cluster.run("snapshot delete web-1@sunday --yes");
     site.run(recipe(FULL_BACKUP));
     let scattered = (0..100).map(|n| n * 100_003..n * 100_003 + 700);
     cluster.write_pattern("web-1", "second", scattered.chain([300 * MIB..305 * MIB, 1023 * MIB..1024 * MIB]));

@@ -469,3 +469,23 @@ fn a_detach_that_was_decided_on_attachments_which_the_store_has_lost_is_refused(
         assert_eq!(writers.changed_while_shared(&AttachmentChange::Detach, revision).is_ok(), is_done);
     }
 }
+
+#[test]
+fn a_tenure_outlasts_a_failover_and_many_leases_but_only_for_the_same_claimant() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (session, volume) = (rig.join("g0"), rig.create("v", copies(3)).unwrap());
+    let tenure_of = |rig: &mut Rig, claimant| {
+        rig.run(12.0);
+        let claimant = weir_core::compat::Added::always(claimant);
+        let claimed =
+            rig.cell.claim(Claim { session, volume, held: None, seen: None, writer: None, claimant });
+        let Ok(Claimed::Granted(grant)) = claimed else { panic!("{claimed:?}") };
+        rig.flush();
+        (*grant.tenure_began.get().unwrap(), grant.epoch)
+    };
+    let (began, first) = tenure_of(&mut rig, 1);
+    rig.fail_over();
+    assert_eq!((began, tenure_of(&mut rig, 1).0), (first, first));
+    let (began, epoch) = tenure_of(&mut rig, 2);
+    assert_eq!(began, epoch);
+}

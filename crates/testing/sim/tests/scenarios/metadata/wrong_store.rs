@@ -69,6 +69,47 @@ fn an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store() {
     }
 }
 
+/// Its writes are answered, so they must be there whichever store the cell goes on with.
+#[test]
+fn what_an_owner_writes_on_credit_beside_an_old_store_outlasts_the_return_of_the_right_one() {
+    for seed in 0..24 {
+        let cluster = Cluster::new(seed, Shape::roomy(NODES));
+        let volume = replicated(&cluster, 3, 16);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..16);
+        cluster.world.run_for(30 * SECOND);
+        let (old, is_ignorant) = (cluster.stores[0].image(), seed % 2 == 0);
+        if is_ignorant {
+            cluster.partition(Gateway(0), Controller(0));
+        }
+        cluster.create_volume("later", 8, volume.policy, false);
+        cluster.world.run_for(2 * SECOND);
+
+        cluster.process(Controller(0)).lose_power();
+        cluster.world.heal();
+        (0..NODES).filter(|_| is_ignorant).for_each(|node| cluster.partition(Node(node), Controller(0)));
+        guest.write(0..8);
+        cluster.world.run_for(seed as u32 * 7 * MILLISECOND);
+        let right = put_in(&cluster, old);
+        cluster.world.run_for([1, 3, 10][seed as usize % 3] * SECOND);
+        let mut write = Box::pin(guest.begin_write(4..12));
+        let is_waiting = cluster.world.try_block_on(SECOND, &mut write).is_none();
+
+        if seed >= 12 {
+            cluster.process(Gateway(0)).crash();
+        }
+        put_in(&cluster, right);
+        cluster.heal();
+        if is_waiting {
+            cluster.wait("the write", write);
+        }
+        cluster.read_back(&volume, 1);
+        assert_accepted(&cluster);
+        cluster.process(Gateway(0)).crash();
+        cluster.read_back(&volume, 1);
+    }
+}
+
 #[test]
 fn a_store_that_no_node_has_validated_finds_no_volume_and_takes_no_command() {
     let cluster = Cluster::new(1, Shape::roomy(NODES));

@@ -360,12 +360,20 @@ fn a_clone_is_flattened_with_a_block_that_is_lost_for_good_and_the_block_counts_
 #[test]
 fn a_mark_that_one_node_has_forged_loses_no_block() {
     let runs =
-        (1..=4).flat_map(|seed| [0, 1, 2].map(|forger| check_forged_mark_loses_no_block(seed, forger)));
-    assert!(Vec::from_iter(runs).contains(&true), "no forgery has been read");
+        [1, 2, 3, 4].map(|seed| [0, 1, 2].map(|forger| check_forged_mark_loses_no_block(seed, forger)));
+    assert!(runs.iter().all(|seed| seed.iter().any(Option::is_some)), "no forgery has been read: {runs:?}");
+    assert!(runs.as_flattened().contains(&Some(Finder::Checker)), "{runs:?}");
 }
 
-/// Returns whether the forgery has been noticed.
-fn check_forged_mark_loses_no_block(seed: u64, forger: usize) -> bool {
+#[derive(Debug, PartialEq)]
+enum Finder {
+    /// It has compared its sources, and refused the job.
+    Worker,
+    Checker,
+}
+
+/// Returns who has noticed the forgery.
+fn check_forged_mark_loses_no_block(seed: u64, forger: usize) -> Option<Finder> {
     let cluster = Cluster::new(seed, shape(true));
     let disk = settled(&cluster, copies(3));
     let nodes = cluster.first_extent_nodes();
@@ -382,10 +390,18 @@ fn check_forged_mark_loses_no_block(seed: u64, forger: usize) -> bool {
     // Other damage in every copy makes the repair a salvage.
     nodes.iter().for_each(|&node| disk.rot(node, 7));
     cluster.scrub();
-    cluster.world.run_for(100 * SECOND);
-    let is_noticed = cluster.status().warns(WarningCode::JobFailedCheck);
+    let mut finder = None;
+    for _ in 0..100 {
+        cluster.world.run_for(SECOND);
+        let status = cluster.status();
+        if status.warns(WarningCode::JobFailedCheck) {
+            finder = Some(Finder::Checker);
+        } else if status.no_bound_reason.is_some_and(|why| why.contains("do not agree")) {
+            finder.get_or_insert(Finder::Worker);
+        }
+    }
     assert_eq!(disk.unreadable(), [7]);
-    is_noticed
+    finder
 }
 
 #[test]
