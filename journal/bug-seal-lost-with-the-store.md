@@ -65,7 +65,7 @@ under the lost epoch then took the writer's for over, did not tell the owner of 
 
 | Where a gateway compares epochs | What it does now |
 |---|---|
-| Whether the owner need be told of a new connection | A later epoch counts only if the controller names it after the lookup. An earlier one is believed after two answers. Only the first has a scenario |
+| Whether the owner need be told of a new connection | A later epoch counts only if the controller names it after the lookup. An earlier one is believed after two answers. The second got [its scenario](tests-that-guard.md) later |
 | Whether a silent owner has been replaced | Any other epoch counts |
 | How far the owners' logs have come, for repeats of writes | That is forgotten when a lower epoch is named, and a new epoch's position replaces the old |
 | Whether an epoch has been released | That is forgotten with the session |

@@ -37,7 +37,7 @@ As a side effect, a false data piece of an unsigned 4+2 stripe is now rebuilt. I
 
 The review's scene was run on real processes with TLS: 0.1.0 made the cell, 0.2.0 wrote 8 MiB before its `upgrade finish`, and this release took over.
 All of it was signed within 3 s of the finish, and the altered copy was read around. Without the finish, a scrub found six false pieces and had them rebuilt. Each case ran once.
-Twenty random seeds get their credentials under load, so that their faults meet the signing. No test is known to fail without the check for a read that began unsigned.
+Twenty random seeds get their credentials under load, so that their faults meet the signing. The check for a read that began unsigned got [its scenario](tests-that-guard.md) later.
 
 ## Reads before the rewrite
 

@@ -38,7 +38,7 @@ It has one volume, two credits with different holders, any number of leaders tha
 It has no leases: a session may end at any moment. The rules held at the first run, and all 13 planted flaws are caught.
 
 With two extents, the search had 8,317,054 states for four holders and 28,990,714 for a change of holders. That ran once, in 320 s. The tests use one extent for those, and two extents with two holders.
-Notes that ride on an opening came later. They are a hand-in and an opening in one commit, and are not in the model.
+Notes that ride on an opening came later. They are a hand-in and an opening in one commit. The model has them too, with a fourteenth flaw that opens the extent first.
 
 ## What the simulator found
 
@@ -53,7 +53,7 @@ Notes that ride on an opening came later. They are a hand-in and an opening in o
 | **An older bug:** when a recorder's copy grew, its flash cache lost the last half second of promotions, which were the blocks just rewarmed | A small index is saved first |
 | A volume that has moved to another thread needs a controller for its next write, since its permit stays behind | It [claims at once](#outages-just-after-another-event) |
 
-Three scenarios of a late node failed when credit drew on the controller's random numbers, with 31 to 57% of writes slow at first. They pass since credit has numbers of its own. So they hold only for some placements.
+Three scenarios of a late node failed when credit drew on the controller's random numbers, with 31 to 57% of writes slow at first. They pass since credit has numbers of its own. So they held only for some placements, which [has since been traced](tests-that-guard.md#tests-that-held-by-luck).
 
 ## Results
 

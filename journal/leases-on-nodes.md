@@ -90,7 +90,7 @@ These are the kernel's counts of bytes on the controllers' TCP connections, both
 ## What the tests missed
 
 With the wait for the recorders taken out, the first fourteen scenarios and 24 random seeds all passed. The leader's own 6.4 s hid it, since a recall begins after 4. It shows only when a client hurries an owner that is cut off from the controllers alone, and that has a scenario now.
-Taking out the wait before an old panel is dropped fails no scenario. Only the model shows that rule to be needed.
+Taking out the wait before an old panel is dropped failed no scenario either, [until one was written for it](tests-that-guard.md).
 
 **The first build read older bytes without end in one case,** which an independent review found. A cell had gone on from an old store, [beyond the tolerance](../docs/reference/promises.md#beyond-the-tolerance), and a late node had exposed that.
 The leader stopped renewing, as it always had, but that no longer stops anybody. It has no ballot then, so it now has the rolls dropped by a call that needs none. It does so only if no copy is newer than its store, or every recovery would stop the reads.

@@ -79,3 +79,14 @@ fn a_credit_without_a_session_opens_no_extent_of_a_volume_that_has_an_owner() {
     hand_in(&mut rig, nobody, owned.volume, 16);
     assert!(rig.cell.extents.is_empty());
 }
+
+#[test]
+fn credits_that_do_not_fit_together_are_all_made_smaller_so_that_none_is_left_out() {
+    let mut rig = Rig::new(&[4096; 7]);
+    rig.attach(copies(3));
+    rig.run(1.0);
+    let cell = &mut rig.cell;
+    let wanted = [(3, cell.space.bytes_for_credit(&cell.volumes)); 4];
+    let placed = cell.space.place_credits(&cell.cx, (&cell.nodes, &cell.volumes), [].iter(), &wanted);
+    assert_eq!(placed.iter().filter(|groups| !groups.is_empty()).count(), 4);
+}

@@ -316,6 +316,44 @@ fn a_gateway_that_forwarded_under_a_lost_epoch_lets_no_late_write_land() {
     }
 }
 
+/// The lookup names an epoch that is then lost, and the owner in that epoch never answers. The next is lower in about half
+/// of the seeds.
+#[test]
+fn a_handshake_that_was_to_tell_the_owner_of_a_lost_epoch_ends() {
+    for seed in 0..8 {
+        let cluster =
+            Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, gateways: 3, ..Shape::roomy(7) });
+        let volume = replicated(&cluster, 2, 8);
+        let writer = cluster.attach(&volume, 0);
+        writer.write(0..8);
+        cluster.process(Gateway(0)).crash();
+        cluster.world.run_for(20 * SECOND);
+        cluster.close_volumes();
+        cluster.restart(Controller(0));
+        cluster.world.run_for(20 * SECOND);
+        let (saved, disks) = (cluster.stores[0].image(), [4, 5].map(|node| (node, cluster.image_of(node))));
+        (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+        let reader = cluster.attach(&volume, 2);
+        reader.verify(0..1);
+        reader.leave_write(7..8);
+        cluster.world.run_for(100 * MILLISECOND);
+        cluster.partition(Gateway(1), Gateway(2));
+        let (host, address) = (cluster.world.host(), Gateway(1).nbd_address());
+        let mut handshake = Box::pin(weir_nbd::Client::connect(&host, &address, "disk"));
+        assert!(cluster.world.try_block_on(50 * MILLISECOND, &mut handshake).is_none());
+
+        cluster.world.reset_connections("c0");
+        [Controller(0), Node(6), Gateway(2)].into_iter().for_each(|it| cluster.process(it).lose_power());
+        disks.iter().for_each(|(node, image)| cluster.roll_back(*node, image));
+        cluster.stores[0].replace(saved);
+        cluster.heal_but_for(&[6]);
+        // After 15 s the client would be let in without the right to write.
+        let answer = cluster.world.try_block_on(14 * SECOND, handshake);
+        assert!(matches!(answer, Some(Ok(_))), "seed {seed}");
+        cluster.read_back(&volume, 1);
+    }
+}
+
 /// The first gateway only forwards, and learns of the deletion from a list of clients.
 fn with_a_lost_deletion() -> (Cluster, Rc<Volume>) {
     let shape = Shape { rebuild_after: 3600 * SECOND, keep_deleted: 3600 * SECOND, ..Shape::roomy(4) };

@@ -135,8 +135,32 @@ fn the_bound_is_withdrawn_no_later_than_its_end_when_disks_are_slower_than_it_as
 
 #[test]
 fn a_repair_begins_again_after_the_node_that_was_to_check_it_has_restarted() {
-    for (seed, restarted) in (0..4).flat_map(|seed| (0..8).map(move |node| (seed, node))) {
-        let cluster = Cluster::new(seed, Shape { checks_jobs: true, ..Shape::roomy(8) });
+    let cell = |seed| Cluster::new(seed, Shape { checks_jobs: true, ..Shape::roomy(8) });
+    assert_repair_outlasts(cell, |cluster, node| cluster.restart(Node(node)));
+}
+
+/// No call fails here. The controller abandons the job when it misses the node. The nodes that joined first check the first
+/// jobs, and they are small so that they have no other part in them.
+#[test]
+fn a_repair_begins_again_after_the_node_that_was_to_check_it_has_been_silent() {
+    let cell = |seed| {
+        let shape = Shape { checks_jobs: true, ..Shape::of_mebibytes(&[8, 8, 8, 256, 256, 256, 256, 256]) };
+        let cluster = Cluster::without_nodes(seed, shape, &[3, 4, 5, 6, 7]);
+        cluster.heal();
+        cluster.settle();
+        cluster
+    };
+    assert_repair_outlasts(cell, |cluster, node| {
+        cluster.process(Node(node)).lose_power();
+        cluster.world.run_for(2 * SECOND);
+        cluster.ensure_running(Node(node));
+    });
+}
+
+/// The fault strikes each node in turn, during a repair that is checked.
+fn assert_repair_outlasts(cell: impl Fn(u64) -> Cluster, fault: impl Fn(&Cluster, usize)) {
+    for (seed, struck) in (0..4).flat_map(|seed| (0..8).map(move |node| (seed, node))) {
+        let cluster = cell(seed);
         let volume = cluster.create_volume("disk", 32, copies(3), false);
         cluster.attach(&volume, 0).write(0..32);
         cluster.close_volumes();
@@ -153,7 +177,7 @@ fn a_repair_begins_again_after_the_node_that_was_to_check_it_has_restarted() {
         });
         cluster.world.run_for(SECOND);
         assert_ne!(cluster.status().degraded_bytes, 0, "the repair must still be under way");
-        cluster.restart(Node(restarted));
+        fault(&cluster, struck);
         cluster.wait_until("the repair", || cluster.status().degraded_bytes == 0);
     }
 }

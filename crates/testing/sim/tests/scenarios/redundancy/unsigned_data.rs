@@ -106,6 +106,36 @@ fn a_piece_that_was_falsified_before_the_rewrite_is_outvoted() {
     }
 }
 
+/// The false answer is held up on its way. Either gateway may be the one that signs, so each is the reader in turn.
+#[test]
+fn a_read_that_began_unsigned_gives_no_false_bytes_once_all_is_signed() {
+    let mut overtaken = 0;
+    for (gateway, place) in (0..2).flat_map(|gateway| (0..3).map(move |place| (gateway, place))) {
+        let cluster = written_unsigned(4, copies(3));
+        cluster.close_volumes();
+        forge(&cluster, cluster.first_extent_nodes()[place]);
+        let client = plain_client(&cluster, gateway, "disk");
+        cluster.wait("the map", client.read((BLOCKS - 1) * BLOCK, BLOCK as u32)).unwrap();
+        (0..4).for_each(|node| {
+            cluster.world.partition_one_way(&Node(node).to_string(), &Gateway(gateway).to_string())
+        });
+        let mut read = Box::pin(client.read(0, BLOCK as u32));
+        assert!(cluster.world.try_block_on(MILLISECOND, &mut read).is_none());
+        cluster.finish_upgrade();
+        let is_signed = (0..100).any(|_| {
+            cluster.world.run_for(50 * MILLISECOND);
+            !warns(&cluster, UnsignedData)
+        });
+        if is_signed {
+            overtaken += 1;
+            cluster.world.run_for(50 * MILLISECOND);
+            cluster.world.heal();
+            assert!(cluster.wait("the read", read).unwrap() == contents(0), "false bytes were read");
+        }
+    }
+    assert!(overtaken >= 3, "the signing has overtaken only {overtaken} reads");
+}
+
 #[test]
 fn a_scrub_has_a_false_unsigned_piece_rebuilt_from_those_that_agree() {
     for (nodes, policy, pieces) in [(5, copies(3), 3), (8, striped(), 6)] {

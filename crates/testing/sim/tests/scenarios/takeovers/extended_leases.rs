@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
-use weir_wire::admin::EvictClients;
+use weir_wire::admin::{EvictClients, MaintainNode};
 use weir_wire::control::LEASE;
 use weir_wire::writers::Whom;
 
@@ -190,6 +190,28 @@ fn recorders_that_have_been_replaced_give_no_lease_to_an_owner_that_has_not_hear
         .inspect(|it| _ = cluster.world.try_block_on(30 * SECOND, it.begin_write(0..8)));
     cluster.process(Gateway(0)).resume();
     assert!(!reads_within(&cluster, &reader, 30 * SECOND));
+}
+
+/// Two new recorders and one that the owner cannot reach are enough to recall a lease, and they have given none.
+#[test]
+fn a_successor_waits_out_what_recorders_have_given_just_before_they_were_replaced() {
+    for seed in 0..8 {
+        let cluster = Cluster::without_nodes(seed, shape(10), &[7, 8, 9]);
+        let (volume, reader) = in_use(&cluster);
+        cluster.heal();
+        cluster.world.run_for(30 * SECOND);
+        let homes = cluster.first_extent_nodes();
+        let mut recorders = (0..7).filter(|node| !homes.contains(node));
+        cluster.partition(Gateway(0), Node(recorders.next().unwrap()));
+        cut_off(&cluster, Gateway(0));
+        reads_without_a_pause_for(&cluster, &reader, 2 * SECOND + seed as u32 * 200 * MILLISECOND);
+        for node in recorders.take(2) {
+            cluster.ask(&MaintainNode { name: Node(node).to_string(), period: 600 * SECOND }).unwrap();
+        }
+        cluster.world.run_for(500 * MILLISECOND);
+        cluster.attach(&volume, 1).write(0..8);
+        assert!(!reads_within(&cluster, &reader, 10 * SECOND), "seed {seed}");
+    }
 }
 
 #[test]
