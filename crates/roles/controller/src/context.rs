@@ -51,6 +51,8 @@ pub struct Context {
     /// The level that is in force in this term.
     pub failure_domain: FailureDomain,
     pub term: Term,
+    /// This stands for the term in what gateways echo. Its number would not do, since a store that goes back gives that out again.
+    pub term_identity: Term,
     pub now: Instant,
     /// How far the store is known to have come.
     pub metadata_version: MetadataVersion,
@@ -86,6 +88,7 @@ impl Context {
             config,
             failure_domain,
             term,
+            term_identity: Term(metadata_version.term_nonce.0),
             now,
             metadata_version,
             rng,

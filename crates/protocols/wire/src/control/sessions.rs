@@ -150,6 +150,7 @@ pub struct Activity {
 /// How much a gateway has heard from the controller, so that a renewal need bring only what is newer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
+    /// This differs from term to term. It need not be the term's number, and has no order.
     pub term: Term,
     pub notifications: u64,
     pub nodes: u64,

@@ -253,7 +253,7 @@ impl Credits {
         share_bytes: u64,
     ) {
         self.offers += 1;
-        let offer = (OfferId(cx.term, self.offers), next);
+        let offer = (OfferId(cx.term_identity, self.offers), next);
         let revision = Revision { offer, offered_at: cx.now, last_step, share_bytes };
         self.all.entry(id).and_modify(|open| open.revision = Some(revision));
     }

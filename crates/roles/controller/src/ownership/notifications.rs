@@ -119,7 +119,7 @@ impl Sessions {
         cursor: Option<Cursor>,
         provisions: Provisions,
     ) -> Priority {
-        let cursor = cursor.filter(|cursor| cursor.term == cx.term);
+        let cursor = cursor.filter(|cursor| cursor.term == cx.term_identity);
         let (Some(session), Some(cursor)) = (self.get(&id), cursor) else {
             return Priority::Now;
         };

@@ -129,7 +129,7 @@ impl ControllerState {
         let provisions = self.provisions_for(session);
         let (notifications, end) =
             self.sessions.next_notifications(session, space, provisions).ok_or(Refusal::SessionEnded)?;
-        let next = Cursor { term: self.cx.term, notifications: end, nodes: self.nodes.version() };
+        let next = Cursor { term: self.cx.term_identity, notifications: end, nodes: self.nodes.version() };
         let knows_nodes = cursor.is_some_and(|cursor| (cursor.term, cursor.nodes) == (next.term, next.nodes));
         Ok(Renewal {
             lease,

@@ -2,7 +2,9 @@ use weir_core::SessionId;
 use weir_core::size::{GIB, TIB};
 use weir_wire::ErrorCode;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, CreateVolumes};
-use weir_wire::control::{Claim, Claimed, Lookup, Notification, Opened, Purpose, Refusal, Release};
+use weir_wire::control::{
+    Claim, Claimed, Cursor, Lookup, Notification, Opened, Purpose, Refusal, Release, Renew,
+};
 use weir_wire::tenants::SetTenant;
 use weir_wire::writers::{Attachment, AttachmentId, ConnectionId};
 
@@ -488,4 +490,23 @@ fn a_tenure_outlasts_a_failover_and_many_leases_but_only_for_the_same_claimant()
     assert_eq!((began, tenure_of(&mut rig, 1).0), (first, first));
     let (began, epoch) = tenure_of(&mut rig, 2);
     assert_eq!(began, epoch);
+}
+
+/// A store that is recovered twice from the same copy gives out one number twice.
+#[test]
+fn a_cursor_from_a_lost_term_of_the_same_number_confirms_nothing_and_hides_no_node() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (session, owned) = rig.attach(copies(3));
+    let (number, lost) = (rig.cell.cx.term, rig.renewal_call(session).cursor.unwrap());
+    rig.fail_over();
+    rig.cell.cx.term = number;
+    rig.hear_nodes();
+    rig.cell.sessions.tell(&mut rig.cell.cx, session, Notification::HandOver(owned.volume, owned.epoch));
+
+    let cursor = Some(Cursor { notifications: 100, nodes: rig.cell.nodes.version(), ..lost });
+    let lease = rig.cell.renew(Renew { cursor, ..rig.renewal_call(session) }).unwrap();
+    let renewal = rig.cell.renewal(session, cursor, Default::default(), lease).unwrap();
+    let is_told = renewal.notifications.iter().any(|it| matches!(it, Notification::HandOver(..)));
+    assert_eq!((is_told, renewal.nodes.is_some()), (true, true));
+    assert_ne!(renewal.cursor.term, lost.term, "the gateway must know that it may have missed news");
 }
