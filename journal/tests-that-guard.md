@@ -8,7 +8,7 @@ A review of 4c34823a listed rules that no test guarded, and tests that held only
 | The rule | The test | Without the rule |
 |---|---|---|
 | An old panel of recorders is dropped only once its leases are over | `a_successor_waits_out_what_recorders_have_given_just_before_they_were_replaced` | The former owner serves older bytes |
-| A read that began unsigned is repeated if its extent has been signed meanwhile | `a_read_that_began_unsigned_gives_no_false_bytes_once_all_is_signed` | False bytes were read, on a build whose reads did not yet compare unsigned pieces |
+| A read that began unsigned is repeated if its extent has been signed meanwhile | `a_read_that_began_unsigned_gives_no_false_bytes_once_all_is_signed` | False bytes were read. But see below |
 | An earlier epoch is believed after two answers | `a_handshake_that_was_to_tell_the_owner_of_a_lost_epoch_ends` | The handshake does not end within 14 s |
 | A repair is queued again when its checker is missed | `a_repair_begins_again_after_the_node_that_was_to_check_it_has_been_silent` | The extent stays degraded |
 | A tenure outlasts a failover and a lease | `a_tenure_outlasts_a_failover_and_many_leases_but_only_for_the_same_claimant`, in the controller | A new tenure begins |
@@ -18,7 +18,8 @@ The older test of a repair passed without its fix in its four seeds, and failed 
 
 **What is still not guarded.**
 
-- The check of a read that began unsigned has two more instances, for long reads and for squeezed extents. Reads of 16 blocks did not reach the first.
+- Reads have since begun to compare unsigned pieces, and the scenario of a read that began unsigned now passes without its check. So did a form in which every copy lies, probably because such a read gives up its calls before the signing ends.
+  The same check for long reads and for squeezed extents has no test either.
 - No scenario fails because an earlier epoch is believed after one answer. That needs an answer which is overtaken by a later lookup's.
 - `every_gateway_gets_credit_if_their_guests_start_one_after_another_on_unequal_nodes` fails only if both [its own fix](bug-gateway-without-credit.md) and [the next](bug-credit-strands-space.md) are off. The second took away the cause.
   With it, the first changed nothing in 37 cells of random sizes with eight gateways, or in cells that filled up before a gateway came. So no test needs the move of the largest credit by itself.
