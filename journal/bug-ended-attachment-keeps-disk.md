@@ -19,3 +19,10 @@ To show any unknown subsystem as empty would need no memory. That was rejected, 
 
 An independent test of the clients at c910624c migrated a guest away from Linux 6.1. The disk went, but its controllers stayed and tried every second for good, since the plugin found them only through the disk.
 It now notes each disk's subsystem when it connects. That costs a link in `/run`. The test is "controllers are deleted although their disk has gone" in `host.t`.
+
+## The empty subsystem had no bound on memory
+
+An independent test of the clients at c910624c came back under 40 NQNs, and sent all but a byte of 8 MiB on each queue. The gateway grew from 26 to 1,311 MiB, since those queues belong to no session.
+
+Their data is now dropped as it comes, and they count among the handshakes. To refuse large commands would have been simpler, but a host without multipath sends its old writes first, and would then have kept its disk.
+The test is `hosts_whose_attachment_has_ended_pin_little_with_half_writes`.

@@ -5,7 +5,7 @@ use std::io;
 use std::rc::Rc;
 use std::task::Context;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 
 use crate::net::Stream;
 
@@ -74,6 +74,17 @@ impl Inbox {
         };
         if poll_fn(read).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(())
+    }
+
+    /// Drops this many bytes as they come.
+    pub async fn skip(&mut self, mut bytes: usize) -> io::Result<()> {
+        while bytes > 0 {
+            self.fill(1).await?;
+            let dropped = bytes.min(self.buffer.len());
+            self.buffer.advance(dropped);
+            bytes -= dropped;
         }
         Ok(())
     }

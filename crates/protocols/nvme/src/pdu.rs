@@ -6,6 +6,7 @@ use weir_host::{Inbox, Outbox};
 
 use crate::command::COMMAND_BYTES;
 use crate::layout::Fields;
+use crate::{Command, MAX_TRANSFER_BYTES};
 
 /// Every header begins with its kind, its flags, its length, where the data begins, and the whole length.
 const COMMON_BYTES: usize = 8;
@@ -197,6 +198,24 @@ impl Digests {
             match self.parse(&mut inbox.buffer, max_data_bytes)? {
                 Parsed::NeedsHeader(bytes) | Parsed::NeedsData { bytes, .. } => inbox.fill(bytes).await?,
                 Parsed::Pdu(pdu) => return Ok(pdu),
+            }
+        }
+    }
+
+    /// Waits for the next unit, which must be a command, and drops its data as that comes.
+    pub async fn receive_bare_command(self, inbox: &mut Inbox) -> Result<Command, Broken> {
+        loop {
+            match self.parse(&mut inbox.buffer, MAX_TRANSFER_BYTES as usize)? {
+                Parsed::NeedsHeader(bytes) => inbox.fill(bytes).await?,
+                Parsed::Pdu(Pdu { kind: Kind::Command, header, .. }) => return Ok(Command(header)),
+                Parsed::NeedsData { kind: Kind::Command, bytes, .. } => {
+                    let header = *inbox.buffer[COMMON_BYTES..].first_chunk().expect("it has been parsed");
+                    inbox.skip(bytes).await?;
+                    return Ok(Command(header));
+                }
+                Parsed::Pdu(Pdu { kind, .. }) | Parsed::NeedsData { kind, .. } => {
+                    return Err(Violation::OutOfSequence(kind).into());
+                }
             }
         }
     }

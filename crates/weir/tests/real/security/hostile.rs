@@ -1,6 +1,8 @@
 //! A client that takes all that it can leaves enough for the others. The numbers are the protocols'.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -18,7 +20,8 @@ use weir_wire::rpc::Link;
 
 use super::revocation::{hand_list_to, revoke};
 use super::{holding, on_host, secured};
-use crate::support::{Cluster, eventually, pattern, succeed};
+use crate::nvme::GREETING;
+use crate::support::{Cluster, eventually, pattern, spec, succeed};
 
 const READ: u16 = 0;
 const WRITE: u16 = 1;
@@ -147,6 +150,60 @@ fn a_member_that_sends_half_frames_pins_little_and_starves_nobody() {
         use_volume(&holding(host, &cluster.issue("tenant", "blue")), &cluster, "blue").await;
         assert!(peak_mib(&cluster, "n0") < 512, "{} MiB", peak_mib(&cluster, "n0"));
     });
+}
+
+fn capsule(command: [u8; 64], data: &[u8]) -> Vec<u8> {
+    [&[4, 0, 72, 72][..], &(72 + data.len() as u32).to_le_bytes(), &command, data].concat()
+}
+
+/// Returns the queue and its controller, unless it is refused.
+fn add_queue(
+    target: &serde_json::Value,
+    host: &str,
+    queue: u8,
+    controller: [u8; 2],
+) -> Option<(TcpStream, [u8; 2])> {
+    let (mut connect, mut data, mut answer) = ([0; 64], [0; 1024], [0; 128 + 24]);
+    for (at, byte) in [(0, 0x7f), (1, 0x40), (4, 1), (33, 4), (39, 1), (42, queue), (44, 31)] {
+        connect[at] = byte;
+    }
+    for (at, field) in
+        [(16, &controller[..]), (256, target["nqn"].as_str()?.as_bytes()), (512, host.as_bytes())]
+    {
+        data[at..][..field.len()].copy_from_slice(field);
+    }
+    let mut stream = TcpStream::connect(target["portals"][0].as_str()?).unwrap();
+    stream.write_all(&[&GREETING[..], &[0; 120], &capsule(connect, &data)].concat()).unwrap();
+    stream.read_exact(&mut answer).unwrap();
+    answer.ends_with(&[0, 0]).then_some((stream, [answer[136], answer[137]]))
+}
+
+#[test]
+fn hosts_whose_attachment_has_ended_pin_little_with_half_writes() {
+    const ANY: [u8; 2] = [0xff; 2];
+    let cluster = Cluster::start(&spec("nvme = true", &[256; 4]));
+    cluster.run("volume create disk --size 16MiB");
+    let target = &cluster.json("volume attach disk --gateway g0")["nvme"];
+    let hosts = Vec::from_iter((0..16).map(|nth| format!("nqn.host{nth}")));
+    let _paths = Vec::from_iter(hosts.iter().map(|host| add_queue(target, host, 0, ANY).unwrap()));
+    cluster.run("volume detach disk");
+    let (before, write, mut hoard) =
+        (peak_mib(&cluster, "g0"), capsule([1; 64], &vec![1; 8 << 20]), Vec::new());
+    // Taken in, these would pin 512 MiB.
+    for host in &hosts {
+        let mut admin = None;
+        eventually("it is shown an empty subsystem", || {
+            admin = add_queue(target, host, 0, ANY);
+            admin.is_some()
+        });
+        let (_admin, controller) = admin.unwrap();
+        for (mut stream, _) in (1..=4).map(|queue| add_queue(target, host, queue, controller).unwrap()) {
+            let _unless_its_time_is_up = stream.write_all(&write[..write.len() - 1]);
+            hoard.push(stream);
+        }
+    }
+    let grown = peak_mib(&cluster, "g0") - before;
+    assert!(grown < 128, "{grown} MiB");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures::future::{Either, select};
 use weir_nvme::target::{Action, Io, Transfers};
 use weir_nvme::{Kind, MAX_TRANSFER_BYTES, Parsed, Status, Violation, id_of_capsule};
@@ -342,15 +342,10 @@ impl Reader<'_> {
     }
 
     /// Holds the command at the front of the inbox. That needs no room, since its data is dropped as it comes.
-    async fn skip_capsule(&mut self, mut bytes: usize) -> Result<(), Halt> {
+    async fn skip_capsule(&mut self, bytes: usize) -> Result<(), Halt> {
         let owed = self.owed(id_of_capsule(&self.intake.inbox.buffer));
-        let (inbox, ledger) = (&mut self.intake.inbox, &self.queue.association.ledger);
-        while bytes > 0 {
-            inbox.fill(1).await?;
-            let dropped = bytes.min(inbox.buffer.len());
-            inbox.buffer.advance(dropped);
-            bytes -= dropped;
-        }
+        let ledger = &self.queue.association.ledger;
+        self.intake.inbox.skip(bytes).await?;
         self.note_command();
         ledger.hold(owed);
         if !self.drops_writes() {

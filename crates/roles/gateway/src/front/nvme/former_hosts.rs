@@ -12,8 +12,8 @@ use std::time::Duration;
 use weir_core::NvmeKey;
 use weir_host::Instant;
 use weir_host::net::Stream;
-use weir_nvme::target::{Admin, Connect, Greeted, MAX_ADMIN_DATA_BYTES, PathState, Replies, Subsystem};
-use weir_nvme::{Broken, Command, Kind, MAX_TRANSFER_BYTES, Status, Violation};
+use weir_nvme::target::{Admin, Connect, Greeted, PathState, Replies, Subsystem};
+use weir_nvme::{Broken, Status};
 use weir_wire::writers::AttachmentId;
 
 use super::access::Proof;
@@ -79,7 +79,7 @@ impl FormerHosts {
     }
 }
 
-/// A controller that has no namespace.
+/// A controller that has no namespace. It has no session's room either, so it keeps no data, and its queues count as handshakes.
 pub struct Empty {
     attachment: AttachmentId,
     controller: u16,
@@ -90,18 +90,16 @@ impl Empty {
         let Greeted { mut inbox, dialect, connect } = greeted;
         let (replies, mut admin) =
             (Replies::new(dialect), (dialect.queue == 0).then(|| self.admin(&connect)));
-        let most_bytes = if admin.is_some() { MAX_ADMIN_DATA_BYTES } else { MAX_TRANSFER_BYTES as usize };
         connect.accept(&replies, self.controller);
         loop {
             replies.flush(stream).await;
-            let pdu = dialect.digests.receive(&mut inbox, most_bytes).await?;
-            match (pdu.kind, &mut admin) {
-                (Kind::Command, Some(admin)) => admin.execute(&Command(pdu.header), &replies),
-                (Kind::Command, None) => {
+            let command = dialect.digests.receive_bare_command(&mut inbox).await?;
+            match &mut admin {
+                Some(admin) => admin.execute(&command, &replies),
+                None => {
                     replies.note_command();
-                    replies.complete(Command(pdu.header).id(), Status::INVALID_NAMESPACE);
+                    replies.complete(command.id(), Status::INVALID_NAMESPACE);
                 }
-                (other, _) => return Err(Violation::OutOfSequence(other).into()),
             }
         }
     }

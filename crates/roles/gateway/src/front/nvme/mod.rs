@@ -123,7 +123,8 @@ impl Nvme {
         if matches!(refusal, Refusal::NoSuchAttachment | Refusal::NoController)
             && let Some(empty) = self.former_hosts.let_in(&greeted, &proof)
         {
-            let _ = self.front.host.timeout(SHOWN_EMPTY_FOR, Box::pin(empty.serve(&*stream, greeted))).await;
+            let shown = self.front.host.timeout(SHOWN_EMPTY_FOR, Box::pin(empty.serve(&*stream, greeted)));
+            self.front.within_handshake(over_ip, shown).await;
             return;
         }
         let Greeted { dialect, connect, .. } = greeted;
