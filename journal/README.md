@@ -435,3 +435,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-forget-and-validation-wait-for-each-other](bug-forget-and-validation-wait-for-each-other.md): a store waited for a node that could not be forgotten
 - [tests-that-guard](tests-that-guard.md): rules that no test guarded, and tests that held only for their own seed
 - [bug-two-terms-of-one-number](bug-two-terms-of-one-number.md): after two recoveries, a gateway kept a lost view of the nodes
+- [bug-warnings-without-alerts](bug-warnings-without-alerts.md): some warnings of status reached no alert

@@ -86,6 +86,28 @@ tests:
     alert_rule_test:
       - { eval_time: 35m, alertname: WeirRepairStalled }
 
+  - name: maintenance hides neither an obstacle to repair nor a lost node's data, but a node that has been rebuilt is no alarm
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_node_in_maintenance{cell="0", node="n3"}', values: "1x40" }
+      - { series: 'weir_cell_degraded_bytes{cell="0"}', values: "1000x40" }
+      - { series: 'weir_cell_pieces_rebuilt_total{cell="0"}', values: "0x40" }
+      - { series: 'weir_cell_node_in_maintenance{cell="1", node="n3"}', values: "1x40" }
+      - { series: 'weir_cell_degraded_bytes{cell="1"}', values: "1000x40" }
+      - { series: 'weir_cell_pieces_rebuilt_total{cell="1"}', values: "0x40" }
+      - { series: 'weir_cell_node_in_maintenance{cell="2", node="n3"}', values: "1x40" }
+      - { series: 'weir_cell_degraded_bytes{cell="2"}', values: "1000x40" }
+      - { series: 'weir_cell_pieces_rebuilt_total{cell="2"}', values: "0x40" }
+      - { series: 'weir_cell_redundancy_bound_seconds{cell="0"}', values: "4294967295x40" }
+      - { series: 'weir_cell_node_state{cell="1", node="n4", state="lost"}', values: "1x40" }
+      - { series: 'weir_cell_node_used_bytes{cell="1", node="n4"}', values: "500x40" }
+      - { series: 'weir_cell_node_state{cell="2", node="n4", state="lost"}', values: "1x40" }
+      - { series: 'weir_cell_node_used_bytes{cell="2", node="n4"}', values: "0x40" }
+    promql_expr_test:
+      - expr: count by (cell) (ALERTS{alertname="WeirRepairStalled", alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{ labels: '{cell="0"}', value: 1 }, { labels: '{cell="1"}', value: 1 }]
+
   - name: fullness goes by what can be written, however much is stranded
     interval: 1m
     input_series:

@@ -13,6 +13,22 @@ groups:
         annotations:
           summary: No controller is active. Nothing connects or is repaired until one is.
 
+      - alert: WeirNoActiveDirectory
+        expr: >
+          max without (instance) (weir_directory_active) == 0
+          or (max without (instance) (max_over_time(weir_directory_active[1d])) unless max without (instance) (weir_directory_active))
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No directory is active. No volume is created, or found by a new gateway, until one is.
+
+      - alert: WeirCellUnusable
+        expr: max without (instance, code) (weir_directory_warning and on (job, instance) weir_directory_active == 1)
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The directory cannot use cell {{ $labels.about }}, so its volumes cannot be opened. `weir status` says why."
+
       - alert: WeirProcessNotReady
         expr: up{job="weir"} == 0 or weir_ready == 0
         for: 5m
@@ -45,11 +61,24 @@ groups:
         annotations:
           summary: Blocks are lost, or may be. `weir status` says which, and what could bring them back.
 
+      - alert: WeirGuestsWait
+        expr: >
+          max without (instance, about) (weir_cell_warning{code=~"too_few_pieces|reads_wait|log_end_unknown|log_copy_unplaced|loss_awaits_acceptance|volume_cannot_open|names_(clash|unchecked)|wrong_store|store_(rolled_back|recovering|unvalidated)|writes_(await|lack)_witnesses|lease_not_renewed"}) == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Some volumes cannot be read or written, because of {{ $labels.code }}. `weir status` says what to do."
+
+      # Maintenance explains that nothing is rebuilt, unless repair has met an obstacle or a lost node still has data.
       - alert: WeirRepairStalled
         expr: |
           max without (instance) (weir_cell_degraded_bytes) > 0
             and sum without (instance) (increase(weir_cell_pieces_rebuilt_total[10m])) == 0
-            unless max without (instance, node) (weir_cell_node_in_maintenance) == 1
+            unless (
+              max without (instance, node) (weir_cell_node_in_maintenance) == 1
+                unless max without (instance) (weir_cell_redundancy_bound_seconds) == 4294967295
+                unless max without (instance, node) (weir_cell_node_used_bytes and ignoring (state) weir_cell_node_state{state="lost"} == 1) > 0
+            )
         # Longer than --rebuild-after, during which a silent node is waited for.
         for: 20m
         labels: { severity: page }
@@ -160,10 +189,18 @@ groups:
         annotations:
           summary: "Node {{ $labels.about }} or one of its disks is slow. Mend it or drain it."
 
-      # Whatever else status warns of, apart from what the operator has chosen.
+      - alert: WeirLongMaintenance
+        expr: max without (instance, code) (weir_cell_warning{code="node_in_maintenance"}) == 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Node {{ $labels.about }} has been in maintenance for half an hour."
+
+      # Whatever else status warns of. Leave a code out only if a rule above fires on that very warning.
       - alert: WeirNeedsAttention
         expr: >
-          max without (instance, about) (weir_cell_warning{code!~"node_in_maintenance|not_striped|certificate_due|(spare_)?gateway_missing|standby_.*|etcd_.*|disk_(slow|failed|missing|errors)|node_late|blocks_.*|filling_up|loss_could_stop_writes|all_writes_refused|writes_(were_refused|unplaced)"}) == 1
+          max without (instance, about) (weir_cell_warning{code!~"node_in_maintenance|(spare_|migration_)?gateway_missing|standby_(down|unfit|unreached)|etcd_(member_down|nearly_full)|disk_slow|node_late|blocks_(may_be_)?lost|filling_up|loss_could_stop_writes|all_writes_refused|writes_(were_refused|unplaced)"}) == 1
+          or max without (instance, about) (weir_directory_warning) == 1
         for: 30m
         labels: { severity: ticket }
         annotations:

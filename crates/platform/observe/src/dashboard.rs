@@ -5,14 +5,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use weir_core::CellId;
 use weir_host::Host;
-use weir_wire::Controllers;
 use weir_wire::admin::{GetStatus, ListVolumes};
 use weir_wire::control::Answer;
+use weir_wire::directory::GetRoom;
 use weir_wire::health_report::{Monitor, RoleMetrics};
 use weir_wire::rpc::Call;
 use weir_wire::status::Status;
-use weir_wire::warning;
+use weir_wire::{Controllers, WarningCode, warning};
 
 use crate::volumes::Volumes;
 
@@ -92,6 +93,24 @@ impl Source {
         });
         status.warnings.splice(..0, silent);
         Ok(status)
+    }
+
+    /// Returns the cells that this directory process could not use. No cell can give these warnings of itself.
+    pub async fn unusable_cells(&self) -> Vec<(CellId, WarningCode)> {
+        let Cells::All(cells) = &self.cells else { return Vec::new() };
+        let check = async |(controllers, cell): (&Controllers, CellId)| match self
+            .ask(controllers, &GetRoom { cell, copies: 2 })
+            .await
+        {
+            Ok(Ok(_)) => None,
+            Ok(Err(_)) => Some((cell, WarningCode::CellRefusesDirectory)),
+            Err(_) => Some((cell, WarningCode::CellUnreachable)),
+        };
+        join_all(cells.iter().zip((0..=u16::MAX).map(CellId)).map(check))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     pub async fn volumes(&self) -> Result<Volumes, String> {

@@ -11,7 +11,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use prometheus_client::encoding::prometheus_text;
 use serde::Serialize;
-use weir_core::Expiry;
+use weir_core::{CellId, Expiry};
+use weir_wire::WarningCode;
 use weir_wire::health_report::{HealthReport, RoleMetrics, UsageReport};
 use weir_wire::status::Status;
 
@@ -40,24 +41,25 @@ pub struct AppState {
     pub health_report: StateCache<HealthReport>,
     pub usage: StateCache<Option<UsageReport>>,
     pub expiries: StateCache<Vec<Expiry>>,
-    pub dashboard: Option<DashboardState>,
+    pub dashboard: Option<Arc<DashboardState>>,
 }
 
 pub struct DashboardState {
     pub status: StateCache<Result<Status, String>>,
     pub volumes: StateCache<Result<Volumes, String>>,
+    pub unusable_cells: StateCache<Vec<(CellId, WarningCode)>>,
     pub history: StateCache<Vec<Point>>,
 }
 
-pub fn router(mut app: AppState) -> Router {
+pub fn router(app: AppState) -> Router {
     let mut router =
         Router::new().route("/alive", get(alive)).route("/ready", get(ready)).route("/metrics", get(scrape));
-    if let Some(dashboard) = app.dashboard.take() {
+    if let Some(dashboard) = app.dashboard.clone() {
         let figures = Router::new()
             .route("/status.json", get(status))
             .route("/volumes.json", get(volumes))
             .route("/history.json", get(history));
-        router = router.merge(figures.with_state(Arc::new(dashboard)));
+        router = router.merge(figures.with_state(dashboard));
         for (path, kind, text) in DASHBOARD {
             router = router.route(path, get(move || async move { ([(CONTENT_TYPE, kind)], text) }));
         }
@@ -111,6 +113,10 @@ async fn scrape(State(app): State<Arc<AppState>>) -> Result<impl IntoResponse, U
         let usage = app.usage.fresh().await.ok_or_else(Unavailable::stuck)?;
         let of_volumes = usage.body(|| usage.value.as_ref().map(metrics::usage::render).unwrap_or_default());
         body = [body, of_volumes].concat().into();
+    }
+    if let (RoleMetrics::Directory { .. }, Some(dashboard)) = (&health_report.value.figures, &app.dashboard) {
+        let unusable = dashboard.unusable_cells.fresh().await.ok_or_else(Unavailable::stuck)?;
+        body = [body, unusable.body(|| metrics::render_unusable_cells(&unusable.value))].concat().into();
     }
     Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body))
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
+use weir_core::Expiry;
 
 use crate::latency::Latencies;
 use crate::status::{Counters, NodeLoad, Status};
@@ -65,6 +66,7 @@ pub struct Use {
 
 type Reader = Box<dyn Fn() -> HealthReport>;
 type UsageReader = Box<dyn Fn() -> Option<UsageReport>>;
+type ExpiryReader = Box<dyn Fn() -> Vec<Expiry>>;
 type RollCall = Box<dyn Fn() -> LocalBoxFuture<'static, ()>>;
 
 /// Lets the owner of a role look inside it. The role does no work for it until somebody looks.
@@ -75,6 +77,7 @@ pub struct Monitor(Rc<Attached>);
 struct Attached {
     read: RefCell<Option<Reader>>,
     read_usage: RefCell<Option<UsageReader>>,
+    read_expiries: RefCell<Option<ExpiryReader>>,
     call_threads: RefCell<Option<RollCall>>,
 }
 
@@ -91,6 +94,15 @@ impl Monitor {
     /// Only an active controller has this.
     pub fn read_usage(&self) -> Option<UsageReport> {
         self.0.read_usage.borrow().as_ref()?()
+    }
+
+    pub fn attach_expiries(&self, read: impl Fn() -> Vec<Expiry> + 'static) {
+        self.0.read_expiries.replace(Some(Box::new(read)));
+    }
+
+    /// Returns the certificates that any process has reported as due. Only an active controller has them.
+    pub fn read_expiries(&self) -> Vec<Expiry> {
+        self.0.read_expiries.borrow().as_ref().map(|read| read()).unwrap_or_default()
     }
 
     /// A role that cannot work without other threads gives a way to wait until each has answered.

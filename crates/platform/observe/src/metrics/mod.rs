@@ -10,8 +10,10 @@ pub mod usage;
 
 use std::time::Duration;
 
-use weir_core::Expiry;
 use weir_core::compat::VERSION;
+use weir_core::{CellId, Expiry};
+use weir_wire::WarningCode;
+use weir_wire::codes::Code;
 use weir_wire::health_report::{HealthReport, RoleMetrics};
 use weir_wire::latency::Latencies;
 use weir_wire::slow::Stage;
@@ -83,6 +85,15 @@ pub fn render(subject: &Subject, health_report: &HealthReport, expiries: &[Expir
         RoleMetrics::Standby(_) => activity(&mut metrics, "controller", false),
         RoleMetrics::Directory { is_active } => activity(&mut metrics, "directory", *is_active),
     }
+    metrics.into_text()
+}
+
+pub fn render_unusable_cells(cells: &[(CellId, WarningCode)]) -> String {
+    let named = Vec::from_iter(cells.iter().map(|(cell, code)| (code.name(), cell.0.to_string())));
+    let series = named.iter().map(|(code, cell)| ([code, cell.as_str()], 1.0));
+    let (mut metrics, help) =
+        (MetricSet::default(), "1 for each cell that this process cannot use, with the reason.");
+    metrics.gauges("directory_warning", help, ["code", "about"], series);
     metrics.into_text()
 }
 

@@ -4,9 +4,13 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
+use weir_observe::Dashboard;
+use weir_wire::codes::Code;
 use weir_wire::health_report::{HealthReport, RoleMetrics};
+use weir_wire::status::Status;
+use weir_wire::{Warning, WarningCode};
 
-use crate::rig::{HOSTILE, active, request, serve, status};
+use crate::rig::{HOSTILE, active, request, serve, serve_with, status};
 
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/prometheus");
 
@@ -61,7 +65,7 @@ fn the_alerts_fire_when_they_should_and_use_metrics_that_exist() {
     promtool("test rules alerts.test.yml", "");
     let rules = std::fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap();
     let warnings = vec![weir_wire::warning!(StandbyDown, "It is down.")];
-    let text = scrape(active(&weir_wire::status::Status { warnings, ..status(8) }));
+    let text = scrape(active(&Status { warnings, ..status(8) })) + &scrape_lonely_directory();
     for name in
         rules.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("weir_"))
     {
@@ -81,7 +85,10 @@ fn expect_page(case: &str, cell_0_stops: bool) {
             "{{series: 'weir_controller_active{labels}', values: {active}}}, {{series: 'up{labels}', values: {up}}}"
         )
     };
-    let series = [cell(0, cell_0_stops), cell(1, true)].join(", ");
+    expect_alert(case, &[cell(0, cell_0_stops), cell(1, true)].join(", "), "page", 45);
+}
+
+fn expect_alert(case: &str, series: &str, severity: &str, minutes: u32) {
     let test = format!(
         r#"# {case}
 rule_files: ['{RULES}/alerts.yml']
@@ -89,8 +96,8 @@ tests:
   - interval: 15s
     input_series: [{series}]
     promql_expr_test:
-      - expr: count(ALERTS{{severity="page", alertstate="firing"}}) > bool 0
-        eval_time: 45m
+      - expr: count(ALERTS{{severity=~"{severity}", alertstate="firing"}}) > bool 0
+        eval_time: {minutes}m
         exp_samples: [{{labels: "{{}}", value: 1}}]
 "#
     );
@@ -114,4 +121,54 @@ fn the_metrics_of_volumes_and_tenants_pass_the_linter_and_only_the_active_contro
         !scrape(HealthReport { not_ready_reason: None, figures: RoleMetrics::Standby(None) })
             .contains("disk")
     );
+}
+
+/// Its only cell hangs up on it.
+fn scrape_lonely_directory() -> String {
+    let cell = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let cells = Dashboard::Cells(vec![vec![cell.local_addr().unwrap().to_string()]]);
+    std::thread::spawn(move || cell.incoming().for_each(drop));
+    let report =
+        || HealthReport { not_ready_reason: None, figures: RoleMetrics::Directory { is_active: true } };
+    request(serve_with(cells, report), "GET /metrics").1
+}
+
+/// Only what a scrape says of warnings is kept, so that nothing else can fire.
+fn expect_alert_of_warning(case: &str, scraped: &str, severity: &str, minutes: u32) {
+    let names = ["weir_cell_warning", "weir_cell_blocks_lost", "weir_directory_"];
+    let lines = scraped.lines().filter(|line| names.iter().any(|name| line.starts_with(name)));
+    let samples = lines.chain(["weir_controller_active 1"]).filter_map(|line| line.rsplit_once(' '));
+    let series = samples.map(|(series, value)| format!("{{series: '{series}', values: {value}x200}}"));
+    expect_alert(case, &Vec::from_iter(series).join(", "), severity, minutes);
+}
+
+fn scrape_warning(code: WarningCode) -> String {
+    scrape(active(&Status { warnings: vec![Warning::new(code, "It is wrong.")], ..Status::default() }))
+}
+
+#[test]
+fn every_warning_reaches_an_alert_in_half_an_hour() {
+    for &code in WarningCode::ALL {
+        expect_alert_of_warning(code.name(), &scrape_warning(code), "page|ticket", 31);
+    }
+}
+
+#[test]
+fn a_volume_that_cannot_be_read_is_a_page_within_minutes() {
+    for code in [WarningCode::TooFewPieces, WarningCode::ReadsWait, WarningCode::NamesClash] {
+        expect_alert_of_warning(code.name(), &scrape_warning(code), "page", 3);
+    }
+}
+
+#[test]
+fn a_cell_that_only_the_directory_cannot_reach_is_a_page_within_minutes() {
+    expect_alert_of_warning("the directory", &scrape_lonely_directory(), "page", 3);
+}
+
+#[test]
+fn the_active_controller_shows_the_first_certificate_to_expire_of_a_process_that_is_not_scraped() {
+    let text = scrape(active(&status(8)));
+    let left =
+        text.lines().filter_map(|it| it.strip_prefix("weir_credential_left_seconds{holder=\"api 'a0'\"} "));
+    assert_eq!(Vec::from_iter(left.map(|it| it.parse::<f64>().unwrap())), [60.0]);
 }

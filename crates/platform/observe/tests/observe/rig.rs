@@ -20,6 +20,10 @@ pub const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 pub const HOSTILE: &str = "<img src=x onerror=alert(1)>\"\\\n</script>";
 
 pub fn serve(read: impl Fn() -> HealthReport + Send + 'static) -> SocketAddr {
+    serve_with(Dashboard::OwnCell("127.0.0.1:1".into()), read)
+}
+
+pub fn serve_with(dashboard: Dashboard, read: impl Fn() -> HealthReport + Send + 'static) -> SocketAddr {
     let (tell, told) = mpsc::channel();
     std::thread::spawn(move || {
         weir_linux::run(async |host| {
@@ -28,6 +32,9 @@ pub fn serve(read: impl Fn() -> HealthReport + Send + 'static) -> SocketAddr {
             let host = weir_tls::secure(&host, credentials).unwrap();
             let monitor = Monitor::default();
             monitor.attach(read);
+            monitor.attach_expiries(|| {
+                [90, 60].map(|left| weir_core::Expiry::new("api 'a0'".into(), 3600, left)).into()
+            });
             monitor.attach_usage(|| {
                 let volume =
                     VolumeUse { name: "disk".into(), tenant: Some(HOSTILE.into()), used: Use::default() };
@@ -36,11 +43,7 @@ pub fn serve(read: impl Fn() -> HealthReport + Send + 'static) -> SocketAddr {
                     tenants: [(HOSTILE.into(), Use::default())].into(),
                 })
             });
-            let subject = Subject {
-                role: "controller",
-                name: "c0".into(),
-                dashboard: Dashboard::OwnCell("127.0.0.1:1".into()),
-            };
+            let subject = Subject { role: "controller", name: "c0".into(), dashboard };
             tell.send(weir_observe::start(&host, "127.0.0.1:0", subject, &monitor).unwrap()).unwrap();
             std::future::pending::<()>().await
         })

@@ -96,6 +96,10 @@ pub async fn run_monitored(
     monitor.attach(move || health_report(&monitored));
     let metered = dispatcher.clone();
     monitor.attach_usage(move || Some(metered.leader.borrow().as_ref()?.look(ControllerState::usage_report)));
+    let told = dispatcher.clone();
+    monitor.attach_expiries(move || {
+        told.leader.borrow().as_ref().map(|it| it.look(ControllerState::due_certificates)).unwrap_or_default()
+    });
     seal.until_ready().await;
     let memory = Rc::new(memory);
     let _remembering = host.spawn_scoped({

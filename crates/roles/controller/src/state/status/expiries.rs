@@ -31,15 +31,18 @@ impl Expiries {
         }
     }
 
-    /// Returns one for the authority and one for all others, however many have reported them.
-    pub(super) fn warnings(&self, now: Instant) -> impl Iterator<Item = Warning> {
-        let recent = self.by_reporter.values().filter(|(at, _)| now - *at < KEPT_FOR);
-        let as_of_now = recent.flat_map(|(at, due)| {
+    pub(super) fn due(&self, now: Instant) -> impl Iterator<Item = Expiry> {
+        let recent = self.by_reporter.values().filter(move |(at, _)| now - *at < KEPT_FOR);
+        recent.flat_map(move |(at, due)| {
             let passed = (now - *at).as_secs().cast_signed();
             due.iter()
                 .map(move |it| Expiry { seconds_left: it.seconds_left.saturating_sub(passed), ..it.clone() })
-        });
-        let groups: (Vec<_>, Vec<_>) = as_of_now.partition(|expiry| expiry.holder == Expiry::AUTHORITY);
+        })
+    }
+
+    /// Returns one for the authority and one for all others, however many have reported them.
+    pub(super) fn warnings(&self, now: Instant) -> impl Iterator<Item = Warning> {
+        let groups: (Vec<_>, Vec<_>) = self.due(now).partition(|expiry| expiry.holder == Expiry::AUTHORITY);
         <[_; 2]>::from(groups).into_iter().filter_map(|group| {
             let first = group.iter().min_by_key(|expiry| expiry.seconds_left)?;
             let others =
