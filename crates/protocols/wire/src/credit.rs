@@ -89,8 +89,12 @@ pub struct ReadNotes {
     pub count: u32,
 }
 
+const SMALL_EXTENT_SLOTS: u32 = 64;
 /// A notebook is no longer than takes a note for so much of its credit.
-pub const LEAST_BYTES_PER_NOTE: u64 = slot::piece_bytes(64) / 2;
+pub const LEAST_BYTES_PER_NOTE: u64 = slot::piece_bytes(SMALL_EXTENT_SLOTS) / 2;
+
+/// A group that has room for fewer is not drawn on.
+pub const LEAST_SLOTS: u32 = 16;
 
 /// No call carries more notes than this.
 pub const MAX_NOTES_PER_CALL: u32 = 256;
@@ -104,6 +108,14 @@ pub enum CreditNews {
     /// If the gateway has an edition of it, it should [ask](crate::credit_revision::ReviseCredit) how that stands. It must stop
     /// at once to draw on the groups that have no room here.
     New(Box<Credit>),
+}
+
+impl Group {
+    /// Returns how much data it is sure to take. A log's smallest extents lose the most to their slots' tags and to rounding.
+    pub fn data_bytes(&self) -> u64 {
+        let drawn_bytes = self.piece_bytes.saturating_sub(slot::piece_bytes(LEAST_SLOTS));
+        slot::slots_in(drawn_bytes, SMALL_EXTENT_SLOTS) * slot::BLOCK_BYTES as u64
+    }
 }
 
 impl Credit {

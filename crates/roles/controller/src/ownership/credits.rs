@@ -121,7 +121,7 @@ impl OpenCredit {
         Editions { recorded: self.record.credit.clone(), offer: self.revision().map(|it| it.offer.clone()) }
     }
 
-    /// Returns how much of it the gateway could draw now. A node that has restarted takes no append under the credit.
+    /// Returns how much data the gateway could write on it now. A node that has restarted takes no append under the credit.
     pub fn usable_bytes(&self, now: Instant, nodes: &Membership) -> u64 {
         let Credit { holders, groups, incarnations, .. } = &self.record.credit;
         let serves = |id: &NodeId| {
@@ -130,7 +130,7 @@ impl OpenCredit {
         if !self.is_held || self.record.is_ending || !holders.is_saved(serves) {
             return 0;
         }
-        groups.iter().filter(|group| group.nodes.iter().all(serves)).map(|group| group.piece_bytes).sum()
+        groups.iter().filter(|group| group.nodes.iter().all(serves)).map(|group| group.data_bytes()).sum()
     }
 
     fn answer_of(&self, node: NodeId) -> Answer {

@@ -11,13 +11,14 @@ use weir_core::{
 };
 use weir_host::{Instant, SharedSignal};
 use weir_wire::control::Extent;
-use weir_wire::credit::{Credit, CreditNews, HandIn, LEAST_BYTES_PER_NOTE, MAX_NOTES_PER_CALL, Note};
+use weir_wire::credit::{
+    Credit, CreditNews, HandIn, LEAST_BYTES_PER_NOTE, LEAST_SLOTS, MAX_NOTES_PER_CALL, Note,
+};
 use weir_wire::credit_revision::{Editions, OfferId};
 
 const UNPOISONED: &str = "nothing that holds the lock panics";
 /// Once the holders have saved nothing for this long, further notes would only use up the credit.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
-const LEAST_SLOTS: u32 = 16;
 
 /// The newest credit, and any earlier ones that have notes to hand in.
 #[derive(Default)]

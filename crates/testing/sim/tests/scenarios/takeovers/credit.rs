@@ -219,6 +219,23 @@ fn a_gateway_that_has_used_up_its_credit_waits_and_has_kept_the_headroom() {
 }
 
 #[test]
+fn all_the_credit_that_status_states_can_be_written() {
+    for max_extent_slots in [64, 1024] {
+        let cluster = Cluster::new(1, Shape { max_extent_slots, ..shape(5) });
+        let volume = replicated(&cluster, 3, 40_000);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..1);
+        cluster.world.run_for(60 * SECOND);
+        let stated = (credit_bytes(&cluster) >> 12) as u32;
+        kill_controllers(&cluster);
+        let write =
+            |&first: &u32| cluster.world.try_block_on(10 * SECOND, guest.begin_write(first..first + 1));
+        let written = (0..volume.blocks).find(|first| write(first) != Some(Outcome::Done)).unwrap();
+        assert!((stated..stated / 10 * 11).contains(&written), "{written} of {stated}, {max_extent_slots}");
+    }
+}
+
+#[test]
 fn credit_hides_no_free_space_and_is_gone_before_a_write_is_refused() {
     let cluster = Cluster::new(1, Shape { capacities: Shape::roomy(5).capacities, ..shape(5) });
     let volume = replicated(&cluster, 3, 20_000);
