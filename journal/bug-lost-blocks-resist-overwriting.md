@@ -9,8 +9,16 @@ And if a volume ended within a lost block, that stayed lost after an overwrite a
 
 **An option that was rejected.** To fill the rest of the block with zeros would turn an error into wrong bytes.
 
-**Cost.** Such a volume's fragments can take up to 8 MiB of memory and of each checkpoint, beyond its thread's limit. In a full cell it is 64 KiB instead of 32.
+**Cost.** Such a volume's fragments can take up to 8 MiB of memory and of each checkpoint, beyond its thread's limit.
 
 **What is left.** Beyond that bound, a write to a part of a further lost block fails until others have been completed, written whole or trimmed. To lift it needs a kind of slot that says which sectors are lost, which is a new format.
 
 **Tests.** `lost_blocks_can_be_overwritten_by_sectors_*` and `a_lost_block_within_which_the_volume_ends_*`, in the simulator's `redundancy::lost_slots`.
+
+## In a full cell
+
+An independent test of the clients at c910624c found that every such write still failed once the cell was full. The limit then fell to 64 KiB, which was less than the volume had by then, and such fragments never go by themselves.
+
+The limit no longer depends on the room. A volume could bring as much into a full cell before, and it is at most the half extent that is reserved for a checkpoint. The cost is that cleaning such a volume frees less, until its lost blocks have been completed.
+A block that has been given up has no room any more, so a full cell still refuses it as a new block, with ENOSPC. To let it pass would take the room that is kept for everybody's overwrites.
+The test is `lost_blocks_can_be_overwritten_by_sectors_in_a_full_cell`.

@@ -56,6 +56,7 @@ impl Volume {
 
     /// Reserves room beyond the budget, for a write to a lost block. No read can fill that out, so its fragments go only once
     /// the guest has completed it. The last of the room is therefore kept for blocks that it has begun.
+    /// The limit does not fall in a full cell, since those that are there already would stay above it.
     pub(super) fn overdraw_partial(&self, range: &Range<u64>) -> Option<Reservation<'_>> {
         let is_begun = |block| self.map.borrow().partial().first_among(&(block..block + 1)).is_some();
         let begins_none =
@@ -86,7 +87,7 @@ impl Volume {
         // The cell keeps at least half an extent in reserve for a checkpoint.
         let reserve_bytes =
             u64::from(self.ownership.cell.settings().max_extent_slots) * BLOCK_BYTES as u64 / 2;
-        if self.ownership.has_ample_room() { MOST_BYTES_PER_VOLUME.min(reserve_bytes) } else { LEAST_BYTES }
+        MOST_BYTES_PER_VOLUME.min(reserve_bytes)
     }
 
     /// Returns the share of this volume's budget that is in use.

@@ -590,12 +590,28 @@ fn lose(cluster: &Cluster, disk: &Ledger, blocks: std::ops::Range<u64>) {
 
 #[test]
 fn lost_blocks_can_be_overwritten_by_sectors_although_their_fragments_have_used_up_the_budget() {
-    let (cluster, blocks) = (cell(false), 100);
+    overwrite_lost_blocks_by_sectors(cell(false), false);
+}
+
+#[test]
+fn lost_blocks_can_be_overwritten_by_sectors_in_a_full_cell() {
+    let shape = Shape { throttle: false, ..Shape::of_mebibytes(&[16; 4]) };
+    overwrite_lost_blocks_by_sectors(Cluster::new(1, shape), true);
+}
+
+fn overwrite_lost_blocks_by_sectors(cluster: Cluster, is_full: bool) {
+    let blocks = 100;
     cluster.create_volume("disk", blocks as u32, copies(2), false);
     let mut disk = Ledger::new(&cluster, "disk", blocks);
     disk.write(0..blocks);
     lose(&cluster, &disk, 0..blocks);
-    assert_eq!(disk.unreadable().len() as u64, blocks);
+    // Reads would have the blocks given up, and the filler would take their room.
+    if is_full {
+        cluster.attach(&cluster.create_volume("filler", 20_000, copies(2), false), 0).fill(20_000);
+        cluster.world.run_for(SECOND);
+    } else {
+        assert_eq!(disk.unreadable().len() as u64, blocks);
+    }
     let client = disk.connect();
     for sector in (0..blocks).map(|block| block * 8 + 7).chain(0..blocks * 8) {
         let write = cluster.wait("a write", client.write(sector * 512, vec![7; 512].into()));
