@@ -437,3 +437,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-two-terms-of-one-number](bug-two-terms-of-one-number.md): after two recoveries, a gateway kept a lost view of the nodes
 - [bug-warnings-without-alerts](bug-warnings-without-alerts.md): some warnings of status reached no alert
 - [bug-credit-overstated](bug-credit-overstated.md): status stated a little more credit than could be written
+- [bug-failover-forgets-refusals](bug-failover-forgets-refusals.md): a change of controller ended the warning of refused writes

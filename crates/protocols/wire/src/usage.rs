@@ -1,10 +1,11 @@
 //! The rate limits of a volume, and the measured traffic of its clients.
 
 use std::num::{NonZeroU32, NonZeroU64};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::VolumeId;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 
 use crate::slow::SlowRequests;
 
@@ -51,6 +52,16 @@ pub struct Tallies {
     /// This rises from 1 in each session.
     pub serial: u64,
     pub each: Vec<(VolumeId, Tally)>,
+}
+
+/// A guest that has been paused by a refusal sends no more writes, so the warning must outlast the shortage.
+pub const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(3600);
+
+/// Tells a leader that may be new how long ago each volume was refused a write. The answer has those that status still names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecallRefusals {
+    pub gate: Gate<10>,
+    pub ages: Vec<(VolumeId, Duration)>,
 }
 
 /// Sums over clients' requests.

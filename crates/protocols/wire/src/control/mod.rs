@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate};
-use weir_core::{Expiry, ExtentNumber, SessionId};
+use weir_core::{Expiry, ExtentNumber, SessionId, VolumeId};
 
 pub use self::extents::*;
 pub use self::nodes::*;
@@ -27,6 +27,7 @@ use crate::recorder::{Remind, Reminded};
 use crate::refit::Refitted;
 use crate::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
 use crate::spares::{GetReadiness, Readiness, ReportSpares};
+use crate::usage::RecallRefusals;
 use crate::versions::{CommitCut, CutCommitted, FinishFlatten, Meet, Met, Review, Squeeze, Squeezed};
 use crate::writers::AttachmentId;
 
@@ -51,6 +52,7 @@ crate::service! {
         1024: FindEndedAttachments by Gateway => Answer<Vec<AttachmentId>>,
         1700: AdmitHost by Gateway => Answer<Option<RivalHost>>,
         1701: ReportGuestGone by Gateway => Answer<()>,
+        1840: RecallRefusals by Gateway => Answer<Vec<VolumeId>>,
         318: ReportClients by Gateway => Answer<()>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,
         320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,

@@ -5,6 +5,7 @@ mod extension;
 mod locator;
 mod membership;
 mod notes;
+mod refusals;
 mod renewal;
 mod revisions;
 mod turns;

@@ -7,14 +7,14 @@ use rustc_hash::FxHashMap;
 use weir_core::{Epoch, VolumeId};
 use weir_host::Instant;
 use weir_wire::health_report::{UsageReport, Use, VolumeUse};
-use weir_wire::usage::Tally;
+use weir_wire::usage::{REFUSAL_SHOWN_FOR, Tally};
 use weir_wire::{Subject, Warning, warning};
 
 use super::warnings::list;
 use crate::state::ControllerState;
 
-/// A guest that has been paused by a refusal sends no more writes, so the warning must outlast the shortage.
-const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(3600);
+/// An owner reports its successes up to a second after the refusals that followed them.
+const SUCCESS_REPORTED_WITHIN: Duration = Duration::from_secs(2);
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 /// An owner that has let go reports its last requests with its next renewal.
 const LAST_REPORT_WITHIN: Duration = Duration::from_millis(500);
@@ -33,9 +33,36 @@ pub struct Ledger {
     by_volume: FxHashMap<VolumeId, Tally>,
     /// These have snapshots' reads too, and do not fall when a volume is deleted or given away.
     by_tenant: BTreeMap<String, Tally>,
-    /// When each volume was last refused a write, unless one has succeeded since.
-    refused_at: BTreeMap<VolumeId, Instant>,
+    /// Until when each volume's last refused write is shown, unless one has succeeded since.
+    shown_until: BTreeMap<VolumeId, Instant>,
+    /// When each volume's last successful write was reported.
+    written_at: FxHashMap<VolumeId, Instant>,
     next_sweep: Instant,
+}
+
+impl Ledger {
+    /// Returns whether status is to name the volume.
+    fn note_refusal(&mut self, now: Instant, id: VolumeId, age: Duration) -> bool {
+        let has_written =
+            self.written_at.get(&id).is_some_and(|&at| now - at + SUCCESS_REPORTED_WITHIN < age);
+        let counts = age < REFUSAL_SHOWN_FOR && !has_written;
+        if counts {
+            let until = self.shown_until.entry(id).or_default();
+            *until = (*until).max(now + (REFUSAL_SHOWN_FOR - age));
+        }
+        counts
+    }
+
+    fn note_write(&mut self, now: Instant, id: VolumeId) {
+        self.written_at.insert(id, now);
+        if self
+            .shown_until
+            .get(&id)
+            .is_some_and(|&until| until + SUCCESS_REPORTED_WITHIN < now + REFUSAL_SHOWN_FOR)
+        {
+            self.shown_until.remove(&id);
+        }
+    }
 }
 
 impl ControllerState {
@@ -53,8 +80,9 @@ impl ControllerState {
         if now >= ledger.next_sweep {
             ledger.next_sweep = now + SWEEP_EVERY;
             ledger.by_volume.retain(|&id, _| volumes.get(id).is_some());
-            ledger.refused_at.retain(|_, &mut at| now - at < REFUSAL_SHOWN_FOR);
             ledger.former_tenants.retain(|_, former| now - former.until < SWEEP_EVERY);
+            ledger.shown_until.retain(|_, &mut until| now < until);
+            ledger.written_at.retain(|_, &mut at| now - at < REFUSAL_SHOWN_FOR);
         }
     }
 
@@ -74,14 +102,21 @@ impl ControllerState {
             if let Some(tenant) = tenant {
                 ledger.by_tenant.entry(tenant.clone()).or_default().add(tally);
             }
-            // An owner reports its successes up to a second after the refusals that followed them.
-            let is_over = |at: &Instant| tally.writes.requests > 0 && now - *at > Duration::from_secs(2);
             if tally.refused_writes > 0 {
-                ledger.refused_at.insert(*id, now);
-            } else if ledger.refused_at.get(id).is_some_and(is_over) {
-                ledger.refused_at.remove(id);
+                ledger.note_refusal(now, *id, Duration::ZERO);
+            } else if tally.writes.requests > 0 {
+                ledger.note_write(now, *id);
             }
         }
+    }
+
+    /// Returns the volumes that the gateway should go on recalling. A store that is not validated may lack some.
+    pub fn recall_refusals(&mut self, ages: &[(VolumeId, Duration)]) -> Vec<VolumeId> {
+        let counts = |&&(id, age): &&(VolumeId, Duration)| match self.volumes.get(id) {
+            Some(_) => self.ledger.note_refusal(self.cx.now, id, age),
+            None => !self.is_validated(),
+        };
+        ages.iter().filter(counts).map(|&(id, _)| id).collect()
     }
 
     pub fn usage_report(&self) -> UsageReport {
@@ -119,7 +154,7 @@ impl ControllerState {
     }
 
     pub(super) fn refused_writes_warning(&self) -> Option<Warning> {
-        let recent = self.ledger.refused_at.iter().filter(|&(_, &at)| self.cx.now - at < REFUSAL_SHOWN_FOR);
+        let recent = self.ledger.shown_until.iter().filter(|&(_, &until)| self.cx.now < until);
         let records =
             recent.filter_map(|(&id, _)| Some(&self.volumes.get(id)?.record)).filter(|it| it.is_listed);
         let volumes = list(records.clone().map(|record| record.info.name.as_str()));

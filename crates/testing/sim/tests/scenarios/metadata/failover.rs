@@ -7,6 +7,7 @@ use rand::Rng;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_wire::WarningCode;
 use weir_wire::control::LEASE;
 
 use crate::{MILLISECOND, SECOND, replicated};
@@ -255,5 +256,26 @@ fn a_store_that_keeps_going_away_for_half_a_lease_stalls_no_read() {
         lose_the_store_for(&cluster, 3200 * MILLISECOND);
         assert_eq!(cluster.world.try_block_on(SECOND / 10, guest.begin_read(0..1)), Some(Outcome::Done));
         cluster.world.run_for(600 * MILLISECOND);
+    }
+}
+
+#[test]
+fn refused_writes_are_named_across_failovers_until_one_succeeds_anywhere_or_for_an_hour() {
+    for writes_again in [true, false] {
+        let cluster = Cluster::new(1, Shape::of_mebibytes(&[8; 4]));
+        let volume = replicated(&cluster, 3, 20_000);
+        let is_named_after_failover = || {
+            cluster.world.run_for(5 * SECOND);
+            cluster.restart(Controller(0));
+            cluster.world.run_for(15 * SECOND);
+            cluster.status().warns(WarningCode::WritesWereRefused)
+        };
+        cluster.attach(&volume, 0).fill(20_000);
+        assert!(is_named_after_failover() && is_named_after_failover());
+        match writes_again {
+            true => cluster.attach(&volume, 1).write(0..1),
+            false => cluster.world.run_for(3550 * SECOND),
+        }
+        assert!(!is_named_after_failover());
     }
 }
