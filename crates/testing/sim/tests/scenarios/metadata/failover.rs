@@ -279,3 +279,40 @@ fn refused_writes_are_named_across_failovers_until_one_succeeds_anywhere_or_for_
         assert!(!is_named_after_failover());
     }
 }
+
+/// Two nodes take the successor's extents from a gateway, but never hear from the successor itself.
+#[test]
+fn a_deposed_leader_that_wakes_up_deletes_none_of_its_successors_pieces() {
+    let mut scenes = 0;
+    for seed in 0..12 {
+        let (sizes, unaware) = (Shape::of_mebibytes(&[32, 32, 32, 32, 32, 32, 128, 128]), [6, 7]);
+        let shape = Shape { controllers: 2, rebuild_after: 3600 * SECOND, throttle: false, ..sizes };
+        let cluster = Cluster::without_nodes(seed, shape, &unaware);
+        let volume = replicated(&cluster, 2, 1024);
+        unaware.into_iter().for_each(|node| cluster.ensure_running(Node(node)));
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..1);
+        // Their next inventories fall due during the pause.
+        cluster.world.run_for(8 * SECOND + seed as u32 * 150 * MILLISECOND);
+        let deposed = cluster.active_controller();
+        let successor = Controller(usize::from(deposed == Controller(0)));
+        let keep_unaware = || unaware.into_iter().for_each(|node| cluster.partition(successor, Node(node)));
+        keep_unaware();
+        cluster.shape.machines().into_iter().for_each(|other| cluster.partition(deposed, other));
+        cluster.world.sever(&Gateway(0).to_string(), &deposed.to_string());
+        cluster.process(deposed).pause();
+        cluster.stores[0].set_faults(|faults| _ = faults.cut_off.insert(deposed.to_string()));
+        guest.write(0..1024);
+        cluster.world.run_for(2 * SECOND);
+        let is_only_on_unaware = |nodes: &[String]| nodes.iter().all(|node| node.as_str() >= "n6");
+        scenes += usize::from(cluster.extents().iter().any(|it| is_only_on_unaware(&it.nodes)));
+        cluster.world.heal();
+        keep_unaware();
+        cluster.partition(deposed, successor);
+        cluster.process(deposed).resume();
+        cluster.world.run_for(10 * SECOND);
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+    }
+    assert!(scenes > 0);
+}
