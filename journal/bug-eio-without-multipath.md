@@ -14,3 +14,21 @@ The fix was undone for a while, since a fuzzer read older bytes more often with 
 **Cost.** Such a host's waiting writes take room, within the session's bound.
 
 **Test.** `gateways::linux_hosts::hosts_without_multipath_that_overwrite_each_others_blocks_use_up_no_retries`. Three in ten of the random seeds' hosts now lack multipath.
+
+## After a reconnect
+
+An independent test of the clients at c910624c restarted such a host's gateway beside a busy neighbour. No write ended for three minutes, and then came EIO.
+
+**Cause.** `nvme_tcp_configure_io_queues` sends the old commands and waits 30 s for them. Only then does `nvme_start_ctrl` ask for events. So a write that conflicted waited for a probe that could not be answered.
+
+**Fix.** Those writes no longer conflict. When the host asks for its first I/O queue, the owner holds the whole volume for it, and the session is opened again. That needs no probe, since no write can have been sent.
+The hold ends when the host asks for events. Hosts that come back together take turns. The rule that keeps late writes out has not changed.
+
+**An attempt that failed.** We first sent one refused write back as a probe, and took the next command with its tag as the answer. That passed in the simulator, and hung on Linux 6.1: under `mq-deadline` a repeat gets a new tag.
+Nothing else tells a repeat from an equal write that was given up. It also used up retries.
+
+**Cost.** Whenever such a host connects, the volume's other writers wait until it is live, for 2 s at most. That takes one more lookup, and the new call `HoldVolume`.
+
+**What is left.** The host still loses 30 s and one retry if the hold lapses first, if the owner changes just then, or if an ordinary volume needs a reopening at that moment. An owner of 0.3.0 holds nothing.
+
+**Tests.** `the_old_writes_of_hosts_that_connect_again_*` in `gateways::linux_hosts`, and `writes_that_a_host_gave_up_while_it_was_connecting_again_do_not_land`.

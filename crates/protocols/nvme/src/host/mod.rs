@@ -81,6 +81,8 @@ pub struct Options {
     /// Longer data is sent only when the controller asks for it, even if a capsule could hold it.
     pub max_capsule_bytes: usize,
     pub keep_alive: Duration,
+    /// After a reconnect, Linux does not until the commands from before have ended.
+    pub asks_for_events: bool,
     /// With a key, every queue uses TLS.
     pub key: Option<NvmeKey>,
     /// A host with multipath asks for its path's state when it connects, and sends a command again as often as it is told to.
@@ -97,6 +99,7 @@ impl Default for Options {
             digests: Digests::default(),
             max_capsule_bytes: usize::MAX,
             keep_alive: Duration::from_secs(5),
+            asks_for_events: true,
             key: None,
             has_multipath: true,
             host_nqn: "nqn.2027-01.weir:host",
@@ -172,9 +175,15 @@ impl Controller {
         if new.size_bytes() == 0 {
             return Err(HostError::Failed(Status::INVALID_NAMESPACE));
         }
-        new.run(host, shared.clone().follow_events());
+        if options.asks_for_events {
+            new.ask_for_events(host);
+        }
         new.run(host, shared.keep_alive(host.clone(), options.keep_alive));
         Ok(new)
+    }
+
+    pub fn ask_for_events(&mut self, host: &Host) {
+        self.run(host, self.shared.clone().follow_events());
     }
 
     async fn add_queue(

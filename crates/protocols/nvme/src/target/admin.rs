@@ -41,6 +41,7 @@ pub struct Admin {
     enabled_notices: u32,
     due_notices: u32,
     event_request: Option<u16>,
+    has_asked_for_events: bool,
     probe: Probe,
 }
 
@@ -76,6 +77,7 @@ impl Admin {
             enabled_notices: 0,
             due_notices: 0,
             event_request: None,
+            has_asked_for_events: false,
             probe: Probe::Idle,
         }
     }
@@ -132,6 +134,10 @@ impl Admin {
         }
     }
 
+    pub fn has_asked_for_events(&self) -> bool {
+        self.has_asked_for_events
+    }
+
     pub fn is_probe_answered(&self) -> bool {
         self.probe == Probe::Answered
     }
@@ -167,6 +173,7 @@ impl Admin {
     }
 
     fn answer(&mut self, command: &Command) -> Result<Answer, Status> {
+        self.has_asked_for_events |= command.opcode() == opcode::REQUEST_EVENT;
         match command.opcode() {
             _ if command.is_fused() => Err(Status::INVALID_FIELD),
             opcode::FABRICS => self.access_property(command).map(Answer::Result),

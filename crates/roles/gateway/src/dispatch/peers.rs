@@ -1,5 +1,6 @@
 //! Accepts the requests that other gateways forward, and passes each to its volume's shard.
 
+use std::future::ready;
 use std::rc::Rc;
 
 use bytes::BytesMut;
@@ -52,6 +53,12 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
             dispatcher
                 .host
                 .spawn(async move { responder.reply(answer.await.flatten().unwrap_or(Rivalry::Over)) });
+        }
+        GatewayCall::HoldVolume(call, responder) => {
+            let must_wait = dispatcher.call(call.volume, move |shard| {
+                ready(shard.routes.get(call.volume).is_some_and(|route| route.hold_here(call)))
+            });
+            dispatcher.host.spawn(async move { responder.reply(must_wait.await.unwrap_or(false)) });
         }
         GatewayCall::WithdrawOpening(WithdrawOpening { volume, epoch, fencing_token, .. }, responder) => {
             dispatcher.send(volume, move |shard| {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use weir_wire::writers::Attachment;
+use weir_core::CellId;
+use weir_wire::control::VolumeInfo;
+use weir_wire::writers::{Attachment, AttachmentId};
 
 use super::Front;
 use super::exports::Export;
@@ -21,6 +23,20 @@ pub async fn open_for_writes(front: &Front, export: &mut Export) {
     if !export.is_read_only {
         export.opened = front.host.timeout(OPENED_WITHIN, open(front, export)).await.ok().flatten();
     }
+}
+
+/// Has a shared volume's other writers wait until the result is dropped, but only for a moment.
+pub async fn hold_volume(
+    front: &Front,
+    cell: CellId,
+    volume: VolumeInfo,
+    attachment: AttachmentId,
+) -> impl Sized + use<> {
+    let (held, guard) = oneshot::channel();
+    front.locator.dispatcher.with_route(cell, volume, move |route| {
+        route.host.clone().spawn(async move { route.hold_volume(attachment, held).await })
+    });
+    guard.await.ok()
 }
 
 async fn open(front: &Front, export: &Export) -> Option<Opened> {
@@ -43,7 +59,7 @@ async fn open(front: &Front, export: &Export) -> Option<Opened> {
     }
 }
 
-impl Caller for oneshot::Sender<Result<Opened, NotOpened>> {
+impl<T> Caller for oneshot::Sender<T> {
     fn has_hung_up(&self) -> bool {
         self.is_canceled()
     }

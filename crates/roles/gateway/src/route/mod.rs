@@ -16,6 +16,7 @@ mod forwarding;
 mod giving_way;
 mod guest_errors;
 mod hand_over;
+mod holding;
 mod inquiries;
 mod layouts;
 mod nvme_host;

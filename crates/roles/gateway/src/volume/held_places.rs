@@ -1,6 +1,7 @@
 //! Keeps bytes of a shared volume free for an attachment whose write of them was refused, while it connects again.
 //!
 //! Its repeat is accepted only if nobody else writes those bytes meanwhile, so a busy writer could keep it out for ever.
+//! A client that could not show that it is still there has the whole volume held instead, so that no write of its is refused.
 //! A place only makes others wait, and safety rests neither on it nor on its clock. Nothing here does I/O.
 
 use std::ops::Range;
@@ -23,7 +24,8 @@ pub struct HeldPlaces(Vec<Place>);
 
 struct Place {
     attachment: AttachmentId,
-    refused: FencingToken,
+    /// There is none if the whole volume is held.
+    refused: Option<FencingToken>,
     bytes: Range<u64>,
     until: Instant,
 }
@@ -31,6 +33,10 @@ struct Place {
 impl Place {
     fn is_for(&self, writer: Writer) -> bool {
         writer.attachment.get() == Some(&self.attachment)
+    }
+
+    fn is_volume_of(&self, attachment: AttachmentId) -> bool {
+        self.attachment == attachment && self.refused.is_none()
     }
 
     fn overlaps(&self, bytes: &Range<u64>) -> bool {
@@ -42,9 +48,29 @@ impl HeldPlaces {
     /// A write that is refused again keeps its place in line.
     pub fn hold(&mut self, writer: Writer, bytes: &Range<u64>, now: Instant) {
         let Some(&attachment) = writer.attachment.get() else { return };
-        let new =
-            Place { attachment, refused: writer.fencing_token, bytes: bytes.clone(), until: now + HELD_FOR };
-        match self.0.iter().position(|place| place.is_for(writer) && place.bytes == *bytes) {
+        let new = Place {
+            attachment,
+            refused: Some(writer.fencing_token),
+            bytes: bytes.clone(),
+            until: now + HELD_FOR,
+        };
+        self.add(new);
+    }
+
+    /// Returns whether others are ahead, and so may still write.
+    pub fn hold_volume(&mut self, attachment: AttachmentId, now: Instant) -> bool {
+        self.0.retain(|place| now < place.until);
+        self.add(Place { attachment, refused: None, bytes: 0..u64::MAX, until: now + HELD_FOR });
+        let mut ahead = self.0.iter().take_while(|place| !place.is_volume_of(attachment));
+        ahead.any(|place| place.attachment != attachment)
+    }
+
+    pub fn leave_volume(&mut self, attachment: AttachmentId) {
+        self.0.retain(|place| !place.is_volume_of(attachment));
+    }
+
+    fn add(&mut self, new: Place) {
+        match self.0.iter().position(|place| place.attachment == new.attachment && place.bytes == new.bytes) {
             Some(index) => self.0[index] = new,
             None if self.0.len() < MAX_PLACES => self.0.push(new),
             None => {}
@@ -60,13 +86,13 @@ impl HeldPlaces {
 
     /// Whether the connection has had a write refused, and so is about to be closed.
     pub fn has_refused(&self, writer: Writer) -> bool {
-        self.0.iter().any(|place| place.refused == writer.fencing_token)
+        self.0.iter().any(|place| place.refused == Some(writer.fencing_token))
     }
 
     /// Gives up the places for a write that has been accepted. Returns whether there were any.
     pub fn leave(&mut self, writer: Writer, bytes: &Range<u64>) -> bool {
         let before = self.0.len();
-        self.0.retain(|place| !(place.is_for(writer) && place.overlaps(bytes)));
+        self.0.retain(|place| !(place.is_for(writer) && place.refused.is_some() && place.overlaps(bytes)));
         self.0.len() < before
     }
 }

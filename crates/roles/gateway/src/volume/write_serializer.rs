@@ -14,7 +14,7 @@ use std::rc::Rc;
 
 use weir_core::FencingToken;
 use weir_host::{Instant, Signal};
-use weir_wire::forward::{WriteSequence, Writer};
+use weir_wire::forward::{HoldVolume, WriteSequence, Writer};
 use weir_wire::writers::AttachmentId;
 
 use super::LastWriters;
@@ -122,6 +122,16 @@ impl WriteSerializer {
             self.places_changed.raise();
         }
         Ok(self.locks.enqueue(bytes, true))
+    }
+
+    /// Returns whether others are still ahead.
+    pub fn hold_volume(&self, call: HoldVolume, now: Instant) -> bool {
+        if call.is_over {
+            self.places.borrow_mut().leave_volume(call.attachment);
+            self.places_changed.raise();
+            return false;
+        }
+        self.places.borrow_mut().hold_volume(call.attachment, now)
     }
 
     /// Returns once it is worth trying again to queue a write that was to wait `until` some time. It does not watch the clock.

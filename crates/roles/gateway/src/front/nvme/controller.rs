@@ -11,19 +11,20 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::mpsc;
-use futures::future::select_all;
+use futures::future::{pending, select_all};
 use futures::{FutureExt, StreamExt};
-use weir_core::NvmeKey;
+use weir_core::{CellId, NvmeKey};
 use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Signal};
 use weir_nvme::target::{Admin, Greeted, MAX_ADMIN_DATA_BYTES, Replies, Subsystem};
 use weir_nvme::{Broken, Command, Kind, Violation};
 use weir_wire::control::VolumeInfo;
-use weir_wire::writers::AttachmentId;
+use weir_wire::writers::{Attachment, AttachmentId};
 
 use super::association::{self, Event};
 use super::size::SizeQuestions;
 use super::{Nvme, Path, look_up, queue};
+use crate::front::exports::Export;
 use crate::front::session::{self, Admitted, Rights};
 use crate::front::{Front, exports, opening};
 use crate::route::{Client, NvmeHost};
@@ -32,6 +33,8 @@ use crate::route::{Client, NvmeHost};
 const KEEP_ALIVE_GRACE: Duration = Duration::from_secs(10);
 /// This is well within the 30 s for which Linux waits for the writes that are held meanwhile.
 const PROBE_ANSWERED_WITHIN: Duration = Duration::from_secs(10);
+/// A host sends no keep-alives while its queues wait for this.
+const WAY_CLEARED_WITHIN: Duration = Duration::from_secs(5);
 /// A host that disconnects closes its I/O queues first, and then shuts the controller down through the admin queue.
 const OUTLASTS_SESSION_BY: Duration = Duration::from_secs(5);
 
@@ -45,7 +48,7 @@ pub struct Controller {
     /// An attachment's key never changes.
     pub key: Option<NvmeKey>,
     admin: RefCell<Admin>,
-    /// This is raised after each command.
+    /// This is raised after each command, and when `queues` or `takes_queues` changes.
     commanded: Signal,
     size_questions: SizeQuestions,
     replies: Replies,
@@ -53,6 +56,7 @@ pub struct Controller {
     admitted: RefCell<Option<Admitted>>,
     /// There is a bit for each I/O queue that has joined.
     queues: Cell<u32>,
+    takes_queues: Cell<bool>,
 }
 
 /// Serves an admin queue, and returns when its session has ended too.
@@ -62,6 +66,9 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let volume = export.info.clone();
     let has_standby = export.attachment.as_ref().is_some_and(|made| rank + 1 < made.gateways().count());
     let key = export.attachment.as_ref().and_then(|made| made.nvme_key.get().copied());
+    let accepts_late_writes = export.attachment.as_ref().is_some_and(Attachment::accepts_late_writes);
+    let may_conflict = volume.shared && !export.is_read_only && !accepts_late_writes;
+    let cell = export.guard.cell.shared.id;
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
         return;
     };
@@ -83,6 +90,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         replies: Replies::new(dialect),
         admitted: Some(admitted).into(),
         queues: Cell::new(0),
+        takes_queues: false.into(),
     });
     connect.accept(&controller.replies, id);
     nvme.controllers.borrow_mut().insert((attachment, id), controller.clone());
@@ -92,6 +100,10 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         controller.take_commands(front, inbox).boxed_local(),
         controller.follow_session(nvme, &volume, attachment, news).boxed_local(),
         controller
+            .let_queues_in(front, cell, &volume, attachment, may_conflict)
+            .then(|()| pending())
+            .boxed_local(),
+        controller
             .size_questions
             .answer(&front.host, &controller.admin, &controller.replies, present_size)
             .boxed_local(),
@@ -99,6 +111,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     ])
     .await;
     nvme.controllers.borrow_mut().remove(&(attachment, id));
+    controller.stop_holding_queues();
     match controller.admin.borrow().has_stopped() {
         true => nvme.former_hosts.forget(attachment, &connect.host),
         false => nvme.former_hosts.note(attachment, &connect.host, id, key, front.host.now()),
@@ -119,10 +132,46 @@ impl Controller {
     /// Whether the host may add the I/O queue of this number, which it then must.
     pub fn take_place(&self, host_name: &str, queue: u16) -> bool {
         let is_own = host_name == self.host_name && self.admin.borrow().is_ready();
+        self.commanded.raise();
         is_own && self.queues.replace(self.queues.get() | 1 << queue) & 1 << queue == 0
     }
 
-    pub fn add_queue(&self, front: &Front, stream: Rc<dyn Stream>, greeted: Greeted) {
+    /// After a reconnect, Linux without multipath answers no probe until its old writes have ended, so they must not conflict.
+    /// The volume is therefore held, and the session opened again. That needs no probe, since no I/O queue has been accepted.
+    async fn let_queues_in(
+        &self,
+        front: &Front,
+        cell: CellId,
+        volume: &VolumeInfo,
+        attachment: AttachmentId,
+        may_conflict: bool,
+    ) {
+        self.commanded.until(|| self.queues.get() != 0).await;
+        let can_be_probed = || self.admin.borrow().has_asked_for_events();
+        if !may_conflict || self.admin.borrow().has_multipath() || can_be_probed() {
+            return self.stop_holding_queues();
+        }
+        let clear_way = async {
+            let hold = opening::hold_volume(front, cell, volume.clone(), attachment).await;
+            let rights = rights_of(&open_again(front, volume, attachment).await?)?;
+            self.admitted
+                .borrow_mut()
+                .as_mut()?
+                .add_queue(front, Box::new(move |session| session.reopen(rights)));
+            Some(hold)
+        };
+        let _hold = self.host.timeout(WAY_CLEARED_WITHIN, Box::pin(clear_way)).await;
+        self.stop_holding_queues();
+        self.commanded.until(can_be_probed).await;
+    }
+
+    fn stop_holding_queues(&self) {
+        self.takes_queues.set(true);
+        self.commanded.raise();
+    }
+
+    pub async fn add_queue(&self, front: &Front, stream: Rc<dyn Stream>, greeted: Greeted) {
+        self.commanded.until(|| self.takes_queues.get()).await;
         let Greeted { inbox, dialect, connect } = greeted;
         let unread = queue::Unread { bytes: inbox.into_buffer(), backlog: Default::default() };
         match (stream.detach(), &mut *self.admitted.borrow_mut()) {
@@ -225,9 +274,7 @@ impl Controller {
     }
 
     async fn reopen(&self, front: &Front, volume: &VolumeInfo, attachment: AttachmentId) -> Option<Rights> {
-        let mut export =
-            look_up(front, &volume.name, attachment).await.ok().filter(|it| it.info.id == volume.id)?;
-        opening::open_for_writes(front, &mut export).await;
+        let export = open_again(front, volume, attachment).await?;
         self.admin.borrow_mut().probe(&self.replies);
         let answered = self.commanded.until(|| self.admin.borrow().is_probe_answered());
         if self.host.timeout(PROBE_ANSWERED_WITHIN, answered).await.is_err() {
@@ -236,6 +283,17 @@ impl Controller {
             return None;
         }
         tracing::info!(volume = volume.name, "an NVMe host has shown that it may write through this gateway");
-        (!export.is_evicted()).then_some(Rights { id: export.connection, opened: export.opened })
+        rights_of(&export)
     }
+}
+
+async fn open_again(front: &Front, volume: &VolumeInfo, attachment: AttachmentId) -> Option<Export> {
+    let mut export =
+        look_up(front, &volume.name, attachment).await.ok().filter(|it| it.info.id == volume.id)?;
+    opening::open_for_writes(front, &mut export).await;
+    Some(export)
+}
+
+fn rights_of(export: &Export) -> Option<Rights> {
+    (!export.is_evicted()).then_some(Rights { id: export.connection, opened: export.opened })
 }

@@ -117,7 +117,7 @@ impl Nvme {
         };
         let refusal = match place {
             Ok(Place::Admin(path)) => return controller::serve(&self, stream, greeted, *path).await,
-            Ok(Place::Io(controller)) => return controller.add_queue(&self.front, stream, greeted),
+            Ok(Place::Io(controller)) => return controller.add_queue(&self.front, stream, greeted).await,
             Err(refusal) => refusal,
         };
         if matches!(refusal, Refusal::NoSuchAttachment | Refusal::NoController)

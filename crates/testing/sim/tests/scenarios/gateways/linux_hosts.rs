@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{Either, join, join_all, select};
+use futures::future::{Either, join, join_all, select, try_join_all};
 use rand::Rng;
 use weir_nvme::Status;
 use weir_nvme::host::{Controller, HostError, Options};
@@ -198,6 +198,35 @@ fn hosts_without_multipath_that_overwrite_each_others_blocks_use_up_no_retries()
             }
         };
         cluster.wait("the writes", join_all(hosts.iter().cycle().take(32).map(job)));
+    }
+}
+
+#[test]
+fn the_old_writes_of_hosts_that_connect_again_end_beside_a_busy_neighbour_before_they_ask_for_events() {
+    for seed in 0..8 {
+        let (cluster, volume, _) = attached(seed, true);
+        let (host, options) = (cluster.world.host(), Options { has_multipath: false, ..Options::default() });
+        let attach_at = |gateway| attach(&cluster, &volume, &[gateway], AttachMode::Exclusive).remove(0);
+        let neighbour = connect(&cluster, &attach_at(seed as usize % 2), options);
+        let overwrite = || insist(&cluster, || neighbour.write(0, filled(1, 256 * KIB)));
+        cluster.wait("a write", overwrite());
+        let come_back = async |uri: Uri| {
+            let options = Options { queues: 4, asks_for_events: false, ..options };
+            let mut path =
+                Controller::connect(&host, &Gateway(0).nvme_address(), &uri.nqn(), options).await?;
+            host.sleep(SECOND / 10).await;
+            try_join_all((0..64).map(|nth| path.write((nth * 4 * KIB).into(), filled(2, 4 * KIB)))).await?;
+            path.ask_for_events(&host);
+            host.sleep(SECOND).await;
+            path.write(0, filled(2, 4 * KIB)).await
+        };
+        let hosts = try_join_all([0, 0].map(attach_at).map(&come_back));
+        let keep_busy = async {
+            loop {
+                host.timeout(SECOND, overwrite()).await.expect("the volume is held for too long");
+            }
+        };
+        within(&cluster, 5 * SECOND, select(hosts, keep_busy.boxed_local())).factor_first().0.unwrap();
     }
 }
 

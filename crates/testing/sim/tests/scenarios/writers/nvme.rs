@@ -107,6 +107,29 @@ fn writes_that_were_held_up_on_a_path_that_was_given_up_do_not_land() {
     }
 }
 
+/// The volume is held for it, but only for a while.
+#[test]
+fn writes_that_a_host_gave_up_while_it_was_connecting_again_do_not_land() {
+    for seed in 0..4 {
+        let (cluster, volume, uris) = attached(seed, true);
+        let options = Options { has_multipath: false, asks_for_events: false, ..patient() };
+        let first = cluster.connect_over_nvme(&volume, &uris[0], options).unwrap();
+        let others = attach(&cluster, &volume, &[1], AttachMode::Exclusive);
+        let neighbour = cluster.connect_over_nvme(&volume, &others[0], patient()).unwrap();
+        let lags = first.lags().to_vec();
+        leave_writes(&first, [0, 0, 1, 2]);
+        lags[0].hold();
+        drop(first);
+        (0..3).for_each(|block| _ = write_insistently(&neighbour, block));
+        for _ in 0..4 {
+            lags[1].let_one_go();
+            cluster.world.run_for(SECOND);
+        }
+        neighbour.verify(0..3);
+        read_back_later(&cluster, &volume);
+    }
+}
+
 /// The answer shows only that the host was there after the reopening. What it wrote elsewhere since must still count.
 #[test]
 fn an_answer_to_a_probe_that_arrives_after_the_host_has_moved_on_lets_no_write_land() {
