@@ -32,3 +32,10 @@ Nothing else tells a repeat from an equal write that was given up. It also used 
 **What is left.** The host still loses 30 s and one retry if the hold lapses first, if the owner changes just then, or if an ordinary volume needs a reopening at that moment. An owner of 0.3.0 holds nothing.
 
 **Tests.** `the_old_writes_of_hosts_that_connect_again_*` in `gateways::linux_hosts`, and `writes_that_a_host_gave_up_while_it_was_connecting_again_do_not_land`.
+
+## When the gateway stops
+
+With that mended, the same scene showed another cause on a loaded machine, in 4 runs of 4. A gateway that stopped in order closed the I/O queues first. Linux 6.1 sent a command six times into the closed socket before its recovery had stopped the queue, and gave EIO.
+
+For such a host the gateway now closes only the admin queue, and waits up to 0.7 s for it to close the others. A gateway that is killed cannot do that, so only native multipath is safe from it.
+The test is `a_gateway_that_stops_lets_a_host_without_multipath_close_its_io_queues_itself_for_a_while`.

@@ -142,7 +142,9 @@ pub async fn run_monitored(
     let leave = async {
         dispatcher.prepare_to_leave().await;
         drop(accepting);
-        nvme.iter().for_each(|nvme| nvme.announce_leaving());
+        if let Some(nvme) = &nvme {
+            nvme.announce_leaving().await;
+        }
         host.sleep(SOCKETS_TAKEN_WITHIN).await;
         tracing::info!("disconnecting clients, and handing volumes back");
         dispatcher.leave().await;

@@ -35,6 +35,7 @@ const KEEP_ALIVE_GRACE: Duration = Duration::from_secs(10);
 const PROBE_ANSWERED_WITHIN: Duration = Duration::from_secs(10);
 /// A host sends no keep-alives while its queues wait for this.
 const WAY_CLEARED_WITHIN: Duration = Duration::from_secs(5);
+const HANGS_UP_WITHIN: Duration = Duration::from_millis(700);
 /// A host that disconnects closes its I/O queues first, and then shuts the controller down through the admin queue.
 const OUTLASTS_SESSION_BY: Duration = Duration::from_secs(5);
 
@@ -48,7 +49,7 @@ pub struct Controller {
     /// An attachment's key never changes.
     pub key: Option<NvmeKey>,
     admin: RefCell<Admin>,
-    /// This is raised after each command, and when `queues` or `takes_queues` changes.
+    /// This is raised after each command, and when the path, `queues` or `takes_queues` changes.
     commanded: Signal,
     size_questions: SizeQuestions,
     replies: Replies,
@@ -95,6 +96,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     connect.accept(&controller.replies, id);
     nvme.controllers.borrow_mut().insert((attachment, id), controller.clone());
     let present_size = async || exports::present_size(front, &volume, attachment).await;
+    let is_sent_away = || nvme.is_leaving.get() && !controller.has_multipath();
     // Whichever ends first ends the controller. The pump comes last, so that it sends what the others have just queued.
     select_all([
         controller.take_commands(front, inbox).boxed_local(),
@@ -107,17 +109,25 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
             .size_questions
             .answer(&front.host, &controller.admin, &controller.replies, present_size)
             .boxed_local(),
+        controller.commanded.until(is_sent_away).boxed_local(),
         controller.replies.outbox.pump(&*stream).map(drop).boxed_local(),
     ])
     .await;
+    let mut admitted = controller.admitted.take();
+    if let Some(admitted) = admitted.as_mut().filter(|_| is_sent_away()) {
+        // Linux would use up a command's retries on an I/O queue that has been closed, so it is left to close those itself.
+        stream.close();
+        let _ = front.host.timeout(HANGS_UP_WITHIN, admitted.ended()).await;
+    }
     nvme.controllers.borrow_mut().remove(&(attachment, id));
+    nvme.controller_ended.raise();
     controller.stop_holding_queues();
     match controller.admin.borrow().has_stopped() {
         true => nvme.former_hosts.forget(attachment, &connect.host),
         false => nvme.former_hosts.note(attachment, &connect.host, id, key, front.host.now()),
     }
     drop(stream);
-    if let Some(mut admitted) = controller.admitted.take() {
+    if let Some(mut admitted) = admitted {
         admitted.add_queue(front, Box::new(|session| session.peer.disconnect()));
         admitted.ended().await;
     }
@@ -127,6 +137,11 @@ impl Controller {
     pub fn report_path(&self, nvme: &Nvme) {
         let state = nvme.state_of(self.rank, self.is_cut_off.get());
         self.admin.borrow_mut().set_path(state, &self.replies);
+        self.commanded.raise();
+    }
+
+    pub fn has_multipath(&self) -> bool {
+        self.admin.borrow().has_multipath()
     }
 
     /// Whether the host may add the I/O queue of this number, which it then must.
@@ -148,7 +163,7 @@ impl Controller {
     ) {
         self.commanded.until(|| self.queues.get() != 0).await;
         let can_be_probed = || self.admin.borrow().has_asked_for_events();
-        if !may_conflict || self.admin.borrow().has_multipath() || can_be_probed() {
+        if !may_conflict || self.has_multipath() || can_be_probed() {
             return self.stop_holding_queues();
         }
         let clear_way = async {
@@ -177,13 +192,7 @@ impl Controller {
         match (stream.detach(), &mut *self.admitted.borrow_mut()) {
             (Ok(stream), Some(admitted)) => admitted.add_queue(
                 front,
-                queue::join(
-                    stream,
-                    unread,
-                    dialect,
-                    self.admin.borrow().has_multipath(),
-                    Some((connect, self.id)),
-                ),
+                queue::join(stream, unread, dialect, self.has_multipath(), Some((connect, self.id))),
             ),
             (Err(error), _) => tracing::warn!(%error, "dropping a queue that cannot be handed to its thread"),
             (_, None) => {}

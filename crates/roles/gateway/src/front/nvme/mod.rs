@@ -24,6 +24,7 @@ use access::Proof;
 use controller::Controller;
 use former_hosts::{FormerHosts, SHOWN_EMPTY_FOR};
 use refusal::Refusal;
+use weir_host::Signal;
 use weir_host::net::{Listener, Stream};
 use weir_nvme::Broken;
 use weir_nvme::target::{self, Connect, Greeted, PathState, Replies};
@@ -44,6 +45,7 @@ pub struct Nvme {
     front: Rc<Front>,
     config: NvmeConfig,
     controllers: RefCell<BTreeMap<(AttachmentId, u16), Rc<Controller>>>,
+    controller_ended: Signal,
     former_hosts: FormerHosts,
     is_leaving: Cell<bool>,
     doorway: Doorway,
@@ -71,6 +73,7 @@ impl Nvme {
             front: front.clone(),
             config,
             controllers: Default::default(),
+            controller_ended: Signal::default(),
             former_hosts: FormerHosts::default(),
             is_leaving: false.into(),
             doorway: Doorway::default(),
@@ -88,10 +91,11 @@ impl Nvme {
         }
     }
 
-    /// Tells the hosts to use their other paths, since the gateway is about to stop.
-    pub fn announce_leaving(&self) {
+    /// Tells the hosts to use their other paths, since the gateway is about to stop. Returns once those without any have gone.
+    pub async fn announce_leaving(&self) {
         self.is_leaving.set(true);
         self.controllers.borrow().values().for_each(|controller| controller.report_path(self));
+        self.controller_ended.until(|| self.controllers.borrow().values().all(|it| it.has_multipath())).await;
     }
 
     async fn serve_connection(self: Rc<Self>, stream: Rc<dyn Stream>, origin: IpAddr) {

@@ -231,6 +231,25 @@ fn the_old_writes_of_hosts_that_connect_again_end_beside_a_busy_neighbour_before
 }
 
 #[test]
+fn a_gateway_that_stops_lets_a_host_without_multipath_close_its_io_queues_itself_for_a_while() {
+    let (cluster, _, uris) = attached(0, false);
+    let (machine, streams) = (cluster.process(Gateway(2)), std::cell::RefCell::new(Vec::new()));
+    let (host, options) = (machine.host(), Options { has_multipath: false, ..Options::default() });
+    let dial = async || {
+        host.connect(&Gateway(0).nvme_address()).await.inspect(|it| streams.borrow_mut().push(it.clone()))
+    };
+    let _path =
+        cluster.wait("a path", Controller::connect_over(&host, dial, &uris[0].nqn(), options)).unwrap();
+    machine.pause();
+    cluster.ask_gateway_to_stop(0);
+    let is_closed = |queue: usize| streams.borrow()[queue].peer_has_closed();
+    cluster.world.run_for(SECOND / 2);
+    assert_eq!([0, 1].map(is_closed), [true, false]);
+    cluster.world.run_for(SECOND);
+    assert!(is_closed(1));
+}
+
+#[test]
 fn a_former_host_that_comes_back_after_its_refusal_is_shown_once_that_its_disk_is_gone() {
     let (cluster, volume, uris) = attached(0, false);
     let _path = connect(&cluster, &uris[0], Options::default());
