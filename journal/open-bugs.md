@@ -14,6 +14,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 What is left of the bugs that were found at 4c34823a and later is in their own files. These tests are expected to fail for them:
 
+- [`a_detach_leaves_a_volume_in_use_for_a_plain_reader_at_the_same_silent_gateway`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
 - [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
 - [`a_waiting_write_does_not_cost_a_host_without_multipath_its_path`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
 - [`reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_move_between_threads`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs)

@@ -111,3 +111,16 @@ fn a_dead_gateway_keeps_a_detached_shared_volume_in_use_only_if_it_had_a_client_
         assert_eq!(refusal, (is_early || is_late).then_some(ErrorCode::VolumeInUse), "in case {case}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the reader is still connected")]
+fn a_detach_leaves_a_volume_in_use_for_a_plain_reader_at_the_same_silent_gateway() {
+    let (cluster, volume, _) = attached(0, false);
+    let _reader = plain_client(&cluster, 0, "disk");
+    cluster.world.run_for(20 * SECOND);
+    cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap();
+    cluster.process(Gateway(0)).pause();
+    cluster.world.run_for(20 * SECOND);
+    let deletion = DeleteVolumes { names: vec!["disk".into()], force: false, seen: Default::default() };
+    assert!(cluster.ask(&deletion).is_err(), "the reader is still connected");
+}
