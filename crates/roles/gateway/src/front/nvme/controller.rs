@@ -98,7 +98,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let present_size = async || exports::present_size(front, &volume, attachment).await;
     let is_sent_away = || nvme.is_leaving.get() && !controller.has_multipath();
     // Whichever ends first ends the controller. The pump comes last, so that it sends what the others have just queued.
-    select_all([
+    let ((), _, unfinished) = select_all([
         controller.take_commands(front, inbox).boxed_local(),
         controller.follow_session(nvme, &volume, attachment, news).boxed_local(),
         controller
@@ -119,6 +119,8 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         stream.close();
         let _ = front.host.timeout(HANGS_UP_WITHIN, admitted.ended()).await;
     }
+    // This disconnects a session that is waiting to be reopened.
+    drop(unfinished);
     nvme.controllers.borrow_mut().remove(&(attachment, id));
     nvme.controller_ended.raise();
     controller.stop_holding_queues();
