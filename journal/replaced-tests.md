@@ -671,3 +671,13 @@ Two tests attached a volume just after a failover, so that its forced deletion w
 | The three scenarios `a_hot_volume_goes_around…` try five nodes for one. The limit on the first writes holds for each from when a write is sent, and for one at least from when it is due | From when it is due, it holds only for [a node without the hottest blocks](tests-that-guard.md#tests-that-held-by-luck) |
 | `a_mark_that_one_node_has_forged_loses_no_block` wants the forgery noticed in each seed again | Stricter. The checker must still notice one of them |
 | While disks have unreadable slots, a seed's trim may get ENOSPC. Status must show at that very moment that lost nodes leave a cell fewer failure domains than that volume has copies | **A new excuse,** for a stated limit. In seed 120000016 with `--bad-sectors` at baa4d157, two of four nodes were lost under 3 copies. With only this change, that seed passes there |
+
+## Three scenes that were set by luck
+
+They failed at 5194e33b, when timings had shifted. No assertion, limit or seed has changed.
+
+| Test | What it now arranges |
+|---|---|
+| `withdrawn_disks_with_last_copies_are_taken_back…` | All data lies on the withdrawn disks, and it replaces that of a node with data. The old scene had left no last copy on n0, as a read of everything without that disk showed |
+| `two_failure_domains_behind_one_firewall…` | Only one copy is hidden. Seed 2 had hidden both, so that no node could rebuild them |
+| `a_thread_is_not_stopped_while_a_scrub_waits_for_it` | The load begins after the first grant. It had spent its 5 s waiting for that, and so started no thread. Real processes at c910624c have the same wait in version 9 |

@@ -354,16 +354,19 @@ fn added_disks_whose_names_shift_into_a_freed_path_of_the_flags_all_stay_in_serv
 fn withdrawn_disks_with_last_copies_are_taken_back_by_an_addition_and_not_replaced_by_one() {
     let cluster = Cluster::new(1, shape(4, 1));
     (0..4).for_each(|node| cluster.add_disk(node, "slow/added", 1 << 30).unwrap());
+    (0..4).for_each(|node| cluster.command_disk(node, "slow/spindle-0", DiskAction::Drain).unwrap());
     let (cluster, volume) = with_data(cluster, 2);
+    (0..4).for_each(|node| cluster.command_disk(node, "slow/spindle-0", DiskAction::Resume).unwrap());
     cluster.world.run_for(30 * SECOND);
+    let home = cluster.first_extent_nodes()[0];
     cluster.black_out();
     cluster.rename_flagged_disks();
     cluster.shape.controllers_of(0).chain((0..4).map(Node)).for_each(|it| cluster.ensure_running(it));
     cluster.world.run_for(30 * SECOND);
     let add = DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false };
-    let hidden = cluster.disks[0].cover("slow/added");
-    assert_eq!(cluster.command_disk(0, "slow/added", add).unwrap_err().code, ErrorCode::LastCopy);
-    cluster.disks[0].uncover("slow/added", hidden);
+    let hidden = cluster.disks[home].cover("slow/added");
+    assert_eq!(cluster.command_disk(home, "slow/added", add).unwrap_err().code, ErrorCode::LastCopy);
+    cluster.disks[home].uncover("slow/added", hidden);
 
     (0..4).for_each(|node| cluster.command_disk(node, "slow/added", add).unwrap());
     cluster.heal();

@@ -153,6 +153,8 @@ fn a_thread_is_not_stopped_while_a_scrub_waits_for_it() {
     cluster.attach(&crate::replicated(&cluster, 3, 4096), 0).write(0..4096);
     cluster.begin_checking_jobs();
     let guests: Vec<_> = volumes(&cluster, 6, false).iter().map(|volume| cluster.attach(volume, 0)).collect();
+    // The new term grants nothing at first, and guests that wait are no load.
+    guests[0].write(0..1);
     cluster.world.adjust(|conditions| conditions.poll_cost = MILLISECOND);
     load(&cluster, &guests, 5 * SECOND);
     cluster.world.adjust(|conditions| conditions.poll_cost = Duration::ZERO);

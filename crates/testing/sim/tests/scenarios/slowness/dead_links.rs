@@ -169,7 +169,8 @@ fn hide_two_nodes_that_reach_each_other(nodes_per_machine: usize) {
         let guest = cluster.attach(&volume, 0);
         guest.write(0..256);
         let homes = cluster.first_extent_nodes();
-        let rack = [homes[0], homes[0] ^ 1].map(Node);
+        // With both copies behind the firewall, nobody could rebuild them.
+        let rack = [homes[0], homes[0] ^ if homes[1] == homes[0] ^ 1 { 2 } else { 1 }].map(Node);
         let others = cluster.shape.machines().into_iter().filter(|it| matches!(it, Gateway(_) | Node(_)));
         for other in others.filter(|other| !rack.contains(other)) {
             rack.iter().for_each(|&node| cluster.partition(other, node));
