@@ -72,8 +72,23 @@ Each is a patch in `crates/testing/sim/plants`. `scripts/plant` applies them one
 | `no-rivals` | 199 | An abandoned write landed late |
 
 The bugs that were planted since are listed with [unaligned writes](unaligned-writes.md#checks), the [checked counts](gateway-floors.md) and [snapshots](checking-snapshots.md#planted-bugs).
-That is the latest run of these, made just as [withdrawals](abandoned-writes.md#lines-that-grew-faster-than-they-moved) were added. Five patches had to be brought up to date first.
+That run was made just as [withdrawals](abandoned-writes.md#lines-that-grew-faster-than-they-moved) were added. Five patches had to be brought up to date first.
 Seeds 199 and 280 pass without their patches.
+
+Seven patches were brought up to date after 0.3.0. They ran together with seven that had been updated before and never run, in one debug build with a switch for each fault. All were caught, and each of these seeds passes without its fault.
+
+| Patch | Seed | How |
+|---|---|---|
+| `no-fence`, `no-ticket` | 2, 1 | A superseded connection wrote |
+| `no-rivals`, `no-second-claim` | 2, 41 | An older write was seen |
+| `snapshot-straddling-extent` | 1 | A command never ended |
+| `snapshot-old-summary` | 6 | The check of histories failed |
+| `unsynced-table` | 1 | A read hung |
+| `unsynced-journal` | 4 | Too few good pieces were left |
+| `early-acknowledgement` | 8 | A node could not be forgotten. Seed 0 used to show a stale read |
+| `outages-late-gateway` | 1 | A write waited for the controllers |
+| `orphans` | 3 | Leaked space |
+| `blind-switch`, `uncounted-move` | 0, 1 | An assertion of the product |
 
 ## Hunts so far
 
@@ -271,7 +286,7 @@ Temporary probes counted the seeds that reached each path, at c099771d. No seed 
 
 The first version's journals were too small, since a journal gets only 16% of the flash. Half of the seeds now have 160 MiB, and a reader keeps the spindles busy before half of the faults.
 **The committed seeds still seldom put off a destage,** which takes a journal that is over half full. The last row covered that once, with a change to the node that was not kept.
-No bug was planted to test these seeds. In a debug build a seed takes 17 s of CPU time on average, and some take over 2 GB of memory.
+The one bug that has been planted for them, `blind-adoption`, gave a stale read in seed 0. In a debug build a seed takes 17 s of CPU time on average, and some take over 2 GB of memory.
 
 ## The sweeps after 9ec143b3
 
