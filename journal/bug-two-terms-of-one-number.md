@@ -9,7 +9,7 @@ The counts of changes happened to be equal, so the second leader never sent its 
 
 **Cost.** Up to nine more bytes in a renewal and in its answer.
 
-**Test.** `a_cursor_from_a_lost_term_of_the_same_number_confirms_nothing_and_hides_no_node` in the controller's [`ownership.rs`](../crates/roles/controller/src/state/tests/ownership.rs).
+**Test.** `a_cursor_from_a_lost_term_of_the_same_number_confirms_nothing_and_hides_no_node` in the controller's [`ownership.rs`](../crates/roles/controller/src/state/tests/ownership.rs). With seven bits of the nonce added at c7db06f0, the seed still has both terms, and passes.
 
 **What is left.** These two were found by reading, and not reproduced. A poll of clients is named by a fencing token, which has the term's number. So an answer that is held up across such a recovery could count for a poll with the same token.
 And `weir scrub --wait` notices a new leader by its number.
