@@ -66,3 +66,22 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K115 | A full cell refused trims of shared blocks | [Fixed after a rollback](bug-trims-of-shared-blocks.md#after-a-rollback). After a loss they would stop all writes |
 | K116 | A flattening waited in a full cell | [Fixed](bug-promised-room-was-taken.md#a-flattening-that-was-accepted-and-never-ended), unless a loss has taken its room |
 | K117 | A drain waited for an old piece of a stripe | [Fixed](bug-drains-that-never-end.md#old-pieces-are-moved), unless two of its pieces are damaged |
+| K81 | A test of a node's identity failed once in CI | [It bound its port twice](flakes.md#what-is-left), which is mended |
+| K82 | Two failures during a change of recorders stalled a test | That window is K50 |
+| K84 to K88 | The seeds excused too much, kept faults apart, and had a careless operator | [Narrowed](replaced-tests.md#the-seeds-excuses). That table says what is left of each |
+| K89 | Two seeds began to pass with no fix | 93001352 [was traced and fixed](bug-no-room-for-a-checkpoint.md#a-level-that-hid-wasteful-placements). 95000211 was replayed at 21f389c9: its cell of four nodes had no free space for 3 copies and no garbage, and status said so. Nothing had kept room for the flattening, as [one account](bug-promised-room-was-taken.md) now does |
+| K90 | No test showed a tenure that outlasts a lease | [One does again](tests-that-guard.md) |
+| K91 | No test put the right store back under an owner with credit | `what_an_owner_writes_on_credit_beside_an_old_store_outlasts_the_return_of_the_right_one` does, in 24 seeds |
+| K92 | Tests gave up availability after blackouts and restores | Not restored. The old cases ask for answers [that can be older bytes](bug-look-alikes.md#the-same-choice-made-the-other-way) |
+| K93 | Four smaller weakenings | The forged mark must be [noticed in each seed](tests-that-guard.md#tests-that-held-by-luck), and the backups have their rollback and their check of snapshots. Two stay. `disk remove` is rightly refused while a disk that fails only writes still has pieces. The torn page is excused only for what the same seed loses without the tear |
+| K94 | Rewarming missed blocks in one seed | [It can no longer be reproduced](tests-that-guard.md#tests-that-held-by-luck), and was never traced |
+| K97, K99 | Long waits of real processes on an overloaded machine | Not traced, and not run again. None of those runs gave a wrong answer |
+| K100 | Four runs with lost stores ended in a wait | Not traced, and not run again. The unreadable snapshot was on a build without [the fix for lost releases](bug-seal-lost-with-the-store.md), which has a scenario |
+| K101 | Four seeds were judged only from their logs | They cannot be replayed, since their builds were not named. [Later seeds](bug-rare-seeds.md) in which a scrub did not end and a node gave up were traced and fixed, but nothing shows that the causes were the same. The missing spindle is unexplained |
+| K102 | Too few seeds ran on the last build | That was a gap in one release's checks, and names no fault |
+| K103 | Old scripts expect old options or behaviour | Open. They have not been rewritten |
+| K104 | Four things had no model | [Paged grants](../crates/testing/model/src/grants.rs), [notes that ride on an opening](../crates/testing/model/src/credit.rs) and [the wait in a detach](../crates/testing/model/src/fences.rs) have one. That of credit needs no leases, since it lets a session end at any moment |
+| K105 | Three rules had no scenario, and a test of repair passed without its fix | [Three of the four are guarded](tests-that-guard.md). The scenario of a read that began unsigned no longer needs its check |
+| K106 | Crowded seeds, planted bugs and NVMe had thin coverage | [The plants were run](simulator.md#planted-bugs), one of them in crowded seeds, and `--lifelike` grows the volumes of NVMe hosts. Crowded seeds still seldom put off a destage |
+| K107 | Tests held only by luck | [Those of late nodes](tests-that-guard.md#tests-that-held-by-luck) try every large node. The flash scenario's heat no longer halves, and [the dashboard's test](flakes.md#what-is-left) takes no screenshot. Real tests still fail if the disks stall for 1.5 s |
+| K108 | Six things were never run | Open. They have not been tried since |
