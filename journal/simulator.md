@@ -82,7 +82,7 @@ Seven patches were brought up to date after 0.3.0. They ran together with seven 
 | `no-fence`, `no-ticket` | 2, 1 | A superseded connection wrote |
 | `no-rivals`, `no-second-claim` | 2, 41 | An older write was seen |
 | `snapshot-straddling-extent` | 1 | A command never ended |
-| `snapshot-old-summary` | 6 | The check of histories failed |
+| `snapshot-old-summary` | 6 | A snapshot had older bytes |
 | `unsynced-table` | 1 | A read hung |
 | `unsynced-journal` | 4 | Too few good pieces were left |
 | `early-acknowledgement` | 8 | A node could not be forgotten. Seed 0 used to show a stale read |
