@@ -16,4 +16,4 @@ The order is the recall of a session number that nobody has. A recorder of 0.3.0
 
 **What is left.** Nothing is spared while too few recorders can save, when an operator gives one up, or by a leader that takes over in the middle of a change.
 
-**Test.** `reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_change_of_recorders` in [`early_outages.rs`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs) tries 60 moments, and fails without the fix. The seeds with `--outages` no longer excuse such a wait.
+**Test.** `reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_change_of_recorders` in [`early_outages.rs`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs) tries 60 moments, and fails without the fix. The seeds with `--outages` no longer excuse such a wait, and the first 99 were clean.
