@@ -87,3 +87,13 @@ This is one run of `long-steps commands --largest-volume 800000`, in a cell of 1
 | The leader's death | 1 s, rounded |
 
 **The start of a term and the copy of the map still grow with the cell.** A standby would have to keep each version's totals, and an extent's keeper changes with the tree of versions, without a change to its own record. That was not built.
+
+## The start of a term
+
+We had looked for a way to spare a new leader the count. It only has to be let finish it. The count now goes in steps of 8,192 extents, before the leader answers anybody (`state/beginning.rs`).
+Between steps it asks the store for a confirmation. Standbys of every release take that for a leader at work, so their 5 s apply to each step, and not to all.
+
+**Cost.** A failover takes as long as before, and a starved controller is now waited for, where a healthy standby would have replaced it after 5 s.
+
+**What is still one step.** The check of the records and the table's sums each go through the extents once, with no search. The volumes are taken up in one step, and so is the first reading of the space map. None of this was timed at true size,
+and no test has a starved controller with standbys. `a_term_takes_up_the_extents_of_a_large_cell_in_slices` counts the extents of each step.

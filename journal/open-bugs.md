@@ -8,7 +8,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | C1 | Found later, in 0.3.0. A session has one credit at a time, so [it has none for a moment](bug-gap-in-credit.md#what-is-left) when that cannot be revised. | [`a_guest_goes_on_if_the_controllers_are_lost_again_while_its_used_credit_is_being_replaced`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs) |
 | P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`a_gateway_with_a_slow_link_does_not_waste_its_first_appends`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
 | P16 | For a few seconds after a spindle with an open piece is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards`](../crates/roles/node/tests/node/disks.rs) |
-| H1 | What is left of it: the start of a term visits every extent, and the space map is copied in one step. See [the rest](bug-long-steps.md#grants-and-policies). | [`a_term_takes_up_the_extents_of_a_large_cell_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
 | Look-alikes | Four runs beyond the tolerance [are not told from others](bug-look-alikes.md#wrong-answers) in which the cell serves. Each fix that is left would break a promise in the other run. | [`look_alikes.rs`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs) |
 | Few recorders | A new leader [needs both sets of recorders](bug-up-before-recording.md#the-long-window) while they are being changed, and [four of five](bug-look-alikes.md#the-same-choice-made-the-other-way) after a blackout. | [`five_nodes_serve_three_copies_unaided_after_a_blackout_that_destroys_two`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs), [`a_new_leader_finishes_a_change_of_recorders_although_the_former_ones_can_no_longer_save`](../crates/testing/sim/tests/scenarios/metadata/changing_recorders.rs) |
 
@@ -21,5 +20,4 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs)
 - [`the_target_of_a_pending_migration_goes_on_once_its_source_has_left`](../crates/testing/sim/tests/scenarios/takeovers/ready_writers.rs)
 
-**What the tests do not show.** That of H1 counts the work in one step at a small size.
-The missed 10 ms has no test, since tests never assert speed.
+**What the tests do not show.** The missed 10 ms has no test, since tests never assert speed.

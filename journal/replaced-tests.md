@@ -626,6 +626,10 @@ It now checks that the deletion is neither confirmed nor shown until they answer
 `an_nvme_host_keeps_its_attachment_while_it_is_between_connections` kept the first host away until the second had an answer, however long that took. That is the scene of a crash, where its neighbour wants the opposite.
 The first host now returns after 15 s, in sixteen cases, and the second's write must neither succeed before nor after that.
 
+## An expected failure that assumed its fix
+
+`a_term_takes_up_the_extents_of_a_large_cell_in_slices` looked only at a term that had begun. It now applies the same bound to every step of the beginning, and checks that the totals come out right.
+
 ## Copies of two scripts
 
 The script of D7 needs a fragile stripe, which is no longer built. An independent test of the disks at baa4d157 wrote a copy with the same faults and verdict, which fails at 4c34823a and passes there. It has had no second reader.

@@ -120,7 +120,8 @@ pub async fn run_monitored(
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
         let standby_state = standby.into_state(config.cell)?;
         tracing::info!(term = %leadership.term(), extents = standby_state.records.extents.len(), "now the active controller");
-        let leader = Leader::new(&host, config.clone(), standby_state, leadership, seal.clone(), &memory);
+        let leader =
+            Leader::new(&host, config.clone(), standby_state, leadership, seal.clone(), &memory).await;
         dispatcher.leader.replace(Some(leader.clone()));
         leader.run(dispatcher.callers.clone()).await;
         dispatcher.leader.replace(None);

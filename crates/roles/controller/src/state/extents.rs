@@ -3,7 +3,7 @@
 //! An extent enters only through `put_extent` and leaves only through `take_extent`, and a change is one of each. That keeps
 //! the space map, the nodes' lists of pieces, the volumes' totals and the queues in step with the table.
 
-use weir_core::{ExtentId, Piece, Scheme, VolumeId};
+use weir_core::{ExtentId, Piece};
 use weir_wire::control::Extent;
 
 use super::ControllerState;
@@ -12,59 +12,6 @@ use crate::membership::PieceFault;
 use crate::records::Key;
 
 impl ControllerState {
-    /// Counts the extents at the start of a term. The space map and the nodes know of them already, and most need no
-    /// second look.
-    pub(super) fn inherit_extents(&mut self) {
-        let (mut encodable, mut convertible, mut unsound) = (Vec::new(), Vec::new(), Vec::new());
-        let mut harmed = Vec::new();
-        let keepers = self.extents.keys().copied().map(self.versions.tree().keepers_in_order());
-        let keepers: Vec<VolumeId> =
-            keepers.map(|keeper| keeper.expect("every extent has a keeper")).collect();
-        for ((&id, extent), keeper) in self.extents.iter().zip(keepers) {
-            self.volumes.add_extent(keeper, id, extent);
-            self.nodes.count_striped_bytes(extent);
-            self.rewrites.refits.consider(&self.cx, id, extent);
-            let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
-            let policy = self.versions.policy_of_keeper(&self.volumes, keeper);
-            if !policy.allows(extent.layout.scheme()) {
-                convertible.push(id);
-            } else if is_replicated && policy.stripe().is_some() {
-                encodable.push(id);
-            }
-            if !self.nodes.is_sound(extent) {
-                unsound.push(id);
-            }
-            harmed.extend(extent.losses.get().map(|_| (id, extent.clone())));
-        }
-
-        harmed.iter().for_each(|(id, extent)| self.follow_losses(*id, None, Some(extent)));
-        let seconds = self.clock.read_seconds(self.cx.now);
-        for id in encodable {
-            let waited = self.extents[&id].sealed_at.get().map_or(0, |&at| seconds.saturating_sub(at));
-            let left =
-                self.cx.config.encode_after.saturating_sub(std::time::Duration::from_secs(waited.into()));
-            self.rewrites.queue_for_encoding(
-                &self.cx,
-                &self.volumes,
-                &self.versions,
-                &self.extents,
-                id,
-                self.cx.now + left,
-            );
-        }
-        convertible.into_iter().for_each(|id| {
-            self.rewrites.consider_for_conversion(
-                &self.cx,
-                &self.volumes,
-                &self.versions,
-                &self.extents,
-                &self.space,
-                id,
-            )
-        });
-        self.with_repairs(|repairs, env| repairs.recheck_extents(env, unsound));
-    }
-
     pub(super) fn put_extent(&mut self, id: ExtentId, extent: Extent) {
         self.cx.put(Key::Extent(id), &extent);
         self.space.add_extent(&extent);

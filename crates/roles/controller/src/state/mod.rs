@@ -5,6 +5,7 @@
 //! store, and is thrown away if the term ends.
 
 mod background;
+mod beginning;
 mod calls;
 mod credit;
 mod credit_review;
@@ -39,6 +40,7 @@ mod volumes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use beginning::Beginning;
 pub use policy_check::BeforePolicy;
 use policy_check::LongCheck;
 use rand::rngs::{SmallRng, StdRng};
@@ -61,7 +63,6 @@ use crate::extents::Extents;
 use crate::membership::{Membership, SaveTicket};
 use crate::ownership::{Credits, Sessions, Tenants, Trash, Volumes};
 use crate::recording::Recording;
-use crate::records::VolumeRecord;
 use crate::space::growth::Growth;
 use crate::space::{PieceIds, SpaceAccounts};
 use crate::standby_state::StandbyState;
@@ -135,13 +136,13 @@ pub struct ControllerState {
 
 impl ControllerState {
     /// Begins a term. The records must have passed [`Records::check`](crate::records::Records::check).
-    pub fn new(
+    pub fn begin(
         config: Config,
         standby_state: StandbyState,
         start: TermStart,
         now: Instant,
         rng: SmallRng,
-    ) -> Self {
+    ) -> Beginning {
         let StandbyState { records, space_map, pieces, .. } = standby_state;
         let TermStart {
             term,
@@ -216,32 +217,7 @@ impl ControllerState {
         state.sessions.inherit_uses(now, records.uses);
         state.credits.keys().for_each(|&id| state.sessions.set_has_credit(id, true));
         state.note_memory(&state.cx.config.name.clone(), remembered);
-        state.resume(records.volumes);
-        state
-    }
-
-    /// Works out all that follows from the records, and starts the work that is due.
-    fn resume(&mut self, volumes: BTreeMap<VolumeId, VolumeRecord>) {
-        self.nodes.ids().for_each(|id| self.describe_node(id));
-        for volume in volumes.into_values() {
-            self.volumes.add_volume(self.cx.now, &mut self.sessions, volume);
-        }
-        if self.nodes.has_recorders() {
-            self.volumes.doubt_inherited_owners(self.cx.now);
-        }
-        self.sessions.expect_inherited_guests(self.cx.now, &self.volumes);
-        self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);
-        self.volumes.resume_former_hosts(&mut self.cx);
-        self.versions.work_out_shared_policies(&self.volumes);
-        self.space.evaluate_stripes(&self.volumes, &self.versions);
-        self.inherit_extents();
-        self.volumes.resume_fences();
-        self.end_doubts_that_were_passed_over();
-        self.distrust_extents_of_earlier_restores();
-        self.measure_members();
-        self.space.note_fault(self.cx.now);
-        self.review_validation();
-        self.dispatch();
+        Beginning::new(state, records.volumes)
     }
 
     /// Sets the time, and comes before every call. A pause of the controller's own does not count as anybody's silence.

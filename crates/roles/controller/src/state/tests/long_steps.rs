@@ -306,9 +306,7 @@ fn a_large_volume_is_granted_in_slices() {
     assert_eq!(complete(&rig), Err(Refusal::NotOwner));
 }
 
-// H1
 #[test]
-#[should_panic(expected = "extents are visited as the term begins")]
 fn a_term_takes_up_the_extents_of_a_large_cell_in_slices() {
     let mut rig = Rig::new(&[96 << 10; 4]);
     rig.hold_builds = true;
@@ -318,9 +316,23 @@ fn a_term_takes_up_the_extents_of_a_large_cell_in_slices() {
         .change_policy(ChangePolicy { name: "v".into(), policy: copies(3), seen: Default::default() })
         .unwrap();
     rig.flush();
-    rig.fail_over();
-    let queued = rig.cell.rewrites.conversions().data_bytes() / slot::bytes_of(SLOTS);
-    assert!(queued <= 10_000, "{queued} extents are visited as the term begins");
+    let (config, now) = (rig.cell.cx.config.clone(), rig.cell.cx.now);
+    let mut beginning = super::rig::begin_term(config, &rig.store, weir_core::Term(9), now);
+    let queued = |state: &crate::state::ControllerState| {
+        state.rewrites.conversions().data_bytes() / slot::bytes_of(SLOTS)
+    };
+    let mut counts = vec![0, queued(&beginning.state)];
+    while beginning.take_step() {
+        counts.push(queued(&beginning.state));
+    }
+    let state = beginning.finish();
+    counts.push(queued(&state));
+    assert!(
+        counts.windows(2).all(|it| it[1] - it[0] <= 10_000),
+        "{counts:?} extents are visited as the term begins"
+    );
+    assert_eq!(queued(&state), 30_000);
+    assert_eq!(state.volumes[owned.volume].kept, rig.cell.volumes[owned.volume].kept);
 }
 
 #[test]

@@ -85,7 +85,7 @@ pub fn striped(count: u8) -> Policy {
     Policy::with_usual_stripe(count).unwrap()
 }
 
-fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> ControllerState {
+pub fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> crate::state::Beginning {
     let mut records = Records::default();
     store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
     records.check().unwrap();
@@ -98,7 +98,7 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Contro
     let standby_state =
         crate::standby_state::StandbyState::of(records, config.failure_domain.unwrap_or_default());
     let secrets = config.checks_jobs.then(|| rand::rngs::StdRng::seed_from_u64(term.0));
-    ControllerState::new(
+    ControllerState::begin(
         config,
         standby_state,
         TermStart {
@@ -145,7 +145,7 @@ impl Rig {
         let metadata_version = MetadataVersion { store: StoreId(1), revision: 0, term_nonce: TermNonce(1) };
         let store = Store { records: BTreeMap::new(), metadata_version, restoration: None };
         let mut rig = Self {
-            cell: begin_term(config, &store, Term(1), Instant(1)),
+            cell: begin_term(config, &store, Term(1), Instant(1)).finish(),
             store,
             nodes: Vec::new(),
             gateways: BTreeMap::new(),
@@ -224,7 +224,7 @@ impl Rig {
             self.build(worker, &build);
         }
         let term = Term(self.cell.cx.term.0 + 1);
-        self.cell = begin_term(self.cell.cx.config.clone(), &self.store, term, self.cell.cx.now);
+        self.cell = begin_term(self.cell.cx.config.clone(), &self.store, term, self.cell.cx.now).finish();
         self.store.metadata_version.term_nonce = TermNonce(term.0);
     }
 
@@ -476,7 +476,8 @@ impl Rig {
             assert!(!node.is_alive || node.pieces.keys().eq(&pieces), "the disk of node {id}");
         }
         let reloaded =
-            begin_term(self.cell.cx.config.clone(), &self.store, self.cell.cx.term, self.cell.cx.now);
+            begin_term(self.cell.cx.config.clone(), &self.store, self.cell.cx.term, self.cell.cx.now)
+                .finish();
         assert_eq!(*reloaded.extents, *self.cell.extents);
     }
 }
