@@ -85,3 +85,13 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K106 | Crowded seeds, planted bugs and NVMe had thin coverage | [The plants were run](simulator.md#planted-bugs), one of them in crowded seeds, and `--lifelike` grows the volumes of NVMe hosts. Crowded seeds still seldom put off a destage |
 | K107 | Tests held only by luck | [Those of late nodes](tests-that-guard.md#tests-that-held-by-luck) try every large node. The flash scenario's heat no longer halves, and [the dashboard's test](flakes.md#what-is-left) takes no screenshot. Real tests still fail if the disks stall for 1.5 s |
 | K108 | Six things were never run | Open. They have not been tried since |
+| K19 | With `--accept-late-writes`, an abandoned write lands on another client's | No fix exists for a client that cannot connect again. A write that was given up and one that is meant [are the same bytes at the same time](bug-migration.md#late-writes), and only closing the connection tells them apart. The default closes it |
+| K20 | A VM that is started twice on a plain URI has two writers that take turns | No fix exists. NBD carries no identity of a process, so the second QEMU looks like the first one connecting again beside a dead connection, which must be let in. An attachment is that identity, and both drivers use one |
+| K21 | Two NVMe hosts on one attachment took turns unnoticed | [Fixed](bug-nvme-hosts-take-turns.md), unless nothing tells the hosts apart |
+| K22 | A late write may land with an NVMe host other than a recent Linux | Open, and not tried. It takes a host that repeats a write elsewhere and still answers a probe on the first controller. A gateway cannot tell which host it has, so the only fix is [to close every standby at its first write](nvme.md), which costs each failover 10 s |
+| K46 | The start of a term visited every extent in one step | [Fixed](bug-long-steps.md#the-start-of-a-term), apart from two plain passes |
+| K65 | A gateway that is frozen for 2.4 s can lose its clients | No fix exists. Silence does not tell a frozen gateway from a dead one, so any longer lease stalls each real failover as much longer. The short wait applies only while somebody needs one of its volumes. Its clients connect again, and lose nothing |
+| K66 | An NVMe host with TLS tried for ever after its attachment had ended | [Fixed](bug-ended-attachment-keeps-disk.md) at a gateway that has served it. Any other would need a key that must end with the attachment. A key that is inserted twice is revoked within the host, where no target can help. A host with only `ffdhe3072` needs a key exchange that Weir's TLS library lacks |
+| K67 | A migration's target without `reconnect-delay` gets an error at its first write | No fix exists. A migration that succeeds and one that fails [show a server the same three events](bug-migration.md#late-writes), so it is this error or K19 |
+| K120 | A shared volume's writer is disconnected when its owner freezes, or is stopped in good order | A frozen owner can pass nothing on, and [neither the log nor a checkpoint has room](bug-owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) for who wrote what. The orderly stop is open. A call could hand that memory to the next owner, and none was built |
+| K122 | An NBD guest waits until its own gateway is back | No fix exists in a server. NBD cannot redirect a client, and a gateway that is down could not send that anyway. The 20 s are [QEMU's pause between tries](recipes.md). NVMe/TCP has several paths |

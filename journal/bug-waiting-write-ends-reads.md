@@ -33,3 +33,17 @@ When it was sent back, the room of its full size was set aside, and the budget's
 The test is `a_command_that_a_growth_has_made_valid_while_it_waited_can_be_sent_back`.
 
 That test of hosts also saw a backlog of 20 s lose about a tenth of its cap, and once 28%, to commands that were carried out twice. By reading, an orphan's error is dropped, so a refusal that always took over 25 s would never reach the host.
+
+## Why a host without multipath has no safe fix
+
+A write that needs a controller cannot be confirmed, for as long as the outage lasts. Within 30 s a gateway can do only these things with it:
+
+| The gateway | Linux, by `nvme_decide_disposition` and `nvme_retry_req` |
+|---|---|
+| Completes it with any error | Counts a retry, and gives its user EIO at the sixth. Only a request with `REQ_NVME_MPATH` gets new retries |
+| Does so, and asks for a delay | The same, but later. The write then also waits out that delay when the outage is over |
+| Lets it time out, and lets the host connect again | Counts a retry, and sends the write again, so EIO comes after six rounds |
+| Lets it time out, and keeps the host out | Counts one retry, and holds all requests for as long as it takes |
+
+So a write waits without bound only while the path is down, and reads share that path. Every other choice trades a pause for an error, which makes a guest's file system read-only.
+To spend only some retries would keep the reads for a minute longer. But a repeat does not say how many it has had, and the reopening after the outage needs one too.

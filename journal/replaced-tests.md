@@ -624,7 +624,7 @@ If the error comes sooner, it connects again at once, and that must neither succ
 It now checks that the deletion is neither confirmed nor shown until they answer, in one cell and through the directory.
 
 `an_nvme_host_keeps_its_attachment_while_it_is_between_connections` kept the first host away until the second had an answer, however long that took. That is the scene of a crash, where its neighbour wants the opposite.
-The first host now returns after 15 s, in sixteen cases, and the second's write must neither succeed before nor after that.
+The first host now returns after 15 s, in sixteen cases, and the second's write must neither succeed before nor after that. The old scene stays an expected failure, as `an_nvme_host_keeps_its_attachment_however_long_it_is_away`.
 
 ## An expected failure that assumed its fix
 

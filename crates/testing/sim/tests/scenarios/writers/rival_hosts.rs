@@ -192,3 +192,26 @@ fn a_second_host_that_only_rests_does_not_get_the_disk_by_being_back_first() {
         assert!(can_write(&cluster, &connect(&cluster, 0, &uris)), "the first host has lost its disk");
     }
 }
+
+// It looks just like a host that has rebooted with a new NQN.
+#[test]
+#[should_panic(expected = "the first host has lost its disk")]
+fn an_nvme_host_keeps_its_attachment_however_long_it_is_away() {
+    let (cluster, _, uris) = attached(0, false);
+    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+    cluster.world.run_for(SECOND);
+    let second = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
+    can_write(&cluster, &second);
+    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)), "the first host has lost its disk");
+}
+
+// They look just like one host that draws an identifier for each path.
+#[test]
+#[should_panic(expected = "both have written")]
+fn two_hosts_with_one_nqn_and_no_gateway_in_common_do_not_both_write() {
+    let (cluster, _, uris) = attached(0, false);
+    let hosts = [0, 1].map(|it| {
+        unchecked(&cluster, it, &uris[0].nqn(), Options { host_id: it as u128, ..patient() }).unwrap()
+    });
+    assert!(!hosts.iter().all(|it| can_write(&cluster, it)), "both have written");
+}

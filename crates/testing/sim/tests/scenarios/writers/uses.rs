@@ -124,3 +124,17 @@ fn a_detach_leaves_a_volume_in_use_for_a_plain_reader_at_the_same_silent_gateway
     let deletion = DeleteVolumes { names: vec!["disk".into()], force: false, seen: Default::default() };
     assert!(cluster.ask(&deletion).is_err(), "the reader is still connected");
 }
+
+// It looks just like a client that has been killed.
+#[test]
+#[should_panic(expected = "the host may still be trying")]
+fn a_host_whose_connections_were_reset_as_it_was_cut_off_keeps_its_attachment() {
+    let (cluster, volume, uris) = attached(0, false);
+    drop(unchecked(&cluster, 0, &uris[0].nqn(), patient()).unwrap());
+    cluster.world.run_for(120 * SECOND);
+    assert_eq!(
+        detach_if_unused(&cluster, &volume),
+        Err(ErrorCode::VolumeInUse),
+        "the host may still be trying"
+    );
+}
