@@ -33,9 +33,12 @@ None was kept. They ran in that test's scene, where the link needs 16 s, the lim
 | Count a node's window as full once its link has 1 MiB queued, in place of 16 | First answers came after 4 s, but the load took 41 to 52 s. With whole segments it took 18.7 to 20.6 s. It misses signed appends, which are queued later, and a fast link would wait for an answer before each append |
 | Keep each append in its log until its links have under 1 MiB queued, as one is that is being signed | With whole segments, 13 of 16 seeds took 18.7 to 19.6 s, with no wait over 4.1 s. The unchanged gateway takes 24 to 27 s there, with waits of up to 9.8. But three took 26 to 33 s, and one had no answer for 15.8 s |
 | The same, and the cleaner's output waits likewise | No change |
+| The third, and the cleaner sends 256 KiB in each call | The test's own two seeds took 20.8 and 21.6 s. With whole segments, 14 of 16 seeds took 18.5 to 19.4 s, and the others 20.9 and 30.2 s |
 
 **The simulator's sockets distort this scene.** They take any few bytes that they have room for, and each segment costs a narrow link 1 KiB more. So the window of a socket that stays full crumbles.
 "Whole segments" means that a socket was made to wait for a third of its buffer, as Linux does. The test probably needs that before any fix can pass it.
 
 **The third attempt is the one to go on with.** Its three bad seeds were those in which the cleaner ran. Its calls of 4 MiB probably take the link for seconds, so that the log moves, and then keeps its window of 128 KiB,
 which grows only by prompt answers. With 3.5 times the load, that attempt and the unchanged gateway took equally long. The cleaner's calls must shrink on a slow link first.
+
+The last attempt did shrink them, but on every link, which would cost spindles many more seeks. It came close, and still missed the test. So a safe fix probably exists. It needs a measure of when a link is slow, and runs of the main job.
