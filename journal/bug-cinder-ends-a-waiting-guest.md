@@ -23,7 +23,10 @@ A host that is cut off sends just what one that has crashed sends, which is noth
 
 **Fix.** A gateway tells the controller of each attached connection that ends, and whether it ended in silence: no keep-alive, no answer to a probe, or a time-out of TCP, which covers NBD too.
 The volume's record notes a silence, [as it notes the writing host](bug-nvme-hosts-take-turns.md#the-first-host-was-not-there-to-be-seen), and `if_unused` is refused while it does.
-The note ends with the attachment, with `weir volume evict --all`, or when a later connection of that host ends otherwise.
+The note ends with the attachment, with `weir volume evict --all`, or when that host hangs up.
+
+At first any connection with a higher token ended the note. An independent test at 11d2111a showed that a gateway which had lost its session thus erased it, and that a hang-up on the older path did not.
+A connection that a gateway drops for its own trouble now counts as silent, and one that it drops as it stops counts as nothing.
 
 To refuse unless the host has shut its controller down was rejected. Every client in user space that is killed would then need an operator.
 

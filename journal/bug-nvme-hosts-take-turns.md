@@ -35,7 +35,8 @@ it got the disk by a claim ahead, if it was back first after a gateway's restart
 | The recorded host | The other's write |
 |---|---|
 | Is connected, and has only been claimed ahead | Goes ahead |
-| Is connected, or may be at a gateway that is silent or missing | Is refused, after 20 s unless the first has written meanwhile |
+| Is connected | Is refused, after 20 s unless the first has written meanwhile |
+| May be at a gateway that is silent or missing | Waits |
 | Is at no gateway, as all of them say | Waits, and goes ahead once that has been so for 20 s |
 
 Version 10 needed no new field. The note is a last claim of an attachment that does not exist, which 0.2.0 and 0.3.0 keep or drop, and never match (`ownership/writers/hosts.rs`).
@@ -48,8 +49,21 @@ and its former self sends what a host that is cut off sends, which is nothing. S
 
 **The model** is `weir_model::rival_hosts`. It showed that a host which has asked to write must stop counting as a reader at once, before its claim.
 
-**Cost.** The first write of another host on a used attachment waits for 20 s, and for 35 s after a crash. While a gateway of the former host is dead, it is refused until `weir volume evict --all`. A host's first write takes a poll and a commit more.
+**Cost.** The first write of another host on a used attachment waits for 20 s, and for 35 s after a crash. While a gateway of the former host is dead, it waits until `weir volume evict --all`. A host's first write takes a poll and a commit more.
 Under a leader of an earlier release nothing is refused.
 
 **Tests.** These failed without the fix, in `writers::rival_hosts`: `an_nvme_host_keeps_its_attachment_while_it_is_between_connections`, `an_nvme_host_keeps_its_attachment_however_long_its_gateway_is_silent`,
 `two_hosts_with_one_nqn_do_not_both_write` and `a_second_host_that_only_rests_does_not_get_the_disk_by_being_back_first`.
+
+## The record refused an only host
+
+An independent test of that fix at 11d2111a found two regressions, each for a host with a new NQN.
+
+| It showed | The cause | The fix |
+|---|---|---|
+| A host that had begun to write under 0.3.0 got reservation conflicts when its gateway died | 0.3.0 had kept the note of its predecessor | The note has the newest fencing token that was admitted, and is void once a later one has claimed |
+| A host that had only read for a minute was refused when its standby died, and waited in an outage | Its predecessor's absence was counted only while a write asked | The polls of claims ahead count it too, and drop the note. The successor counts as a reader until it writes |
+
+A silent gateway now makes the write wait, and the log says why. So only a rival that is seen causes a refusal. Each admission under a new token writes the record, and does not wait for that.
+
+The tests are `a_host_is_forgotten_once_an_earlier_release_has_let_a_later_connection_write`, `a_host_that_left_long_ago_does_not_hold_up_its_successor_at_a_fault` and the one after it. They were written with the fix, so only that test's scripts were seen to fail.

@@ -108,7 +108,8 @@ impl State {
     }
 
     fn record_host(&mut self, host: usize) {
-        self.record.0 = self.record.0.with_host(ATTACHMENT, HostDigest::of(&name_of(host)));
+        let token = FencingToken(self.hosts[host].path.expect("it has asked over a path").token);
+        self.record.0 = self.record.0.with_host(ATTACHMENT, HostDigest::of(&name_of(host)), token);
     }
 }
 
@@ -147,13 +148,17 @@ impl Rivalry {
     }
 
     fn claim_ahead(&self, state: &mut State, host: usize) -> Option<()> {
+        let other = Some(HostDigest::of(&name_of(1 - host)));
+        if state.hosts[1 - host].has_crashed && state.record.0.host_of(ATTACHMENT) == other {
+            state.record.0 = state.record.0.without_host(ATTACHMENT);
+        }
         let (writers, path) = (&state.record.0, state.hosts[host].path.filter(|it| !it.is_refused)?);
         let is_anothers = writers.host_of(ATTACHMENT).is_some_and(|it| it != HostDigest::of(&name_of(host)));
         let shuts_out = state.clone().claim(1 - host).is_some();
         if shuts_out || is_anothers && !self.has(Flaw::ClaimsAheadForAnotherHost) {
             return None;
         }
-        let last = writers.last_writer_for(ATTACHMENT);
+        let last = writers.host_of(ATTACHMENT).and(writers.last_writer_for(ATTACHMENT));
         if !path.has_sent_a_write
             && last.is_none_or(|it| it.0 == path.token && Some(it.0) == state.claimed_unwritten)
         {

@@ -134,9 +134,9 @@ pub struct AdmitHost {
 pub enum RivalHost {
     /// It has written since the caller's fencing token was issued.
     Writing(String),
-    /// It is connected, or may be. It may also have crashed just now.
+    /// It seems to be connected, but may have crashed just now.
     Idle(String),
-    /// It has no connection, and is given a while to make one.
+    /// It has no connection that can be seen, and may yet turn up.
     Awaited(String),
 }
 

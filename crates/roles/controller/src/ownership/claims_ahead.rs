@@ -21,9 +21,7 @@ impl Volumes {
         let (volume, gateway) = (self.get(call.volume)?, &sessions.get(&call.session)?.record.name);
         let (record, owner) = (&volume.record, self.live_owner_of(cx.now, sessions, call.volume)?);
         let after = record.writers.taken_over_by(call.writer, gateway, self.next_fencing_token(cx)).ok()?;
-        let recorded = call.writer.attachment.and_then(|id| record.writers.host_of(id));
         (record.epoch == call.epoch
-            && recorded.zip(host_of(call)).is_none_or(|(recorded, own)| recorded == own)
             && (owner == call.session || record.info.shared)
             && after.attachments == record.writers.attachments
             && volume.looked_up_at.is_none_or(|time| cx.now - time >= JOINED_WITHIN))
@@ -42,6 +40,14 @@ impl Volumes {
         let Some((clients, after)) = clients.zip(self.writers_after(cx, sessions, call)) else {
             return false;
         };
+        let mut recorded = None;
+        if let Some((attachment, own)) = call.writer.attachment.zip(host_of(call)) {
+            self.forget_host_if_gone(cx, sessions, call.volume, attachment, &clients);
+            recorded = self[call.volume].record.writers.host_of(attachment);
+            if recorded.is_some_and(|host| host != own) {
+                return false;
+            }
+        }
         let own_host = call.host_nqn.as_deref().map(name_of_nvme_host);
         let is_unharmed = |(gateway, client): &(String, OpenClient)| {
             let (Some(fencing_token), Some(&attachment)) = (client.fencing_token, client.attachment.get())
@@ -62,7 +68,7 @@ impl Volumes {
         let last = call.writer.attachment.and_then(|id| self[call.volume].record.writers.last_writer_for(id));
         if is_allowed
             && !call.has_written
-            && last.is_none_or(|it| {
+            && last.filter(|_| recorded.is_some()).is_none_or(|it| {
                 it == call.writer.fencing_token && self.was_claimed_unwritten(call.volume, it)
             })
         {
@@ -71,7 +77,9 @@ impl Volumes {
             unwritten.push((call.writer, call.epoch));
         }
         if let Some((attachment, host)) = call.writer.attachment.zip(host_of(call)).filter(|_| is_allowed) {
-            self.note_hosts(cx, call.volume, |writers| writers.with_host(attachment, host));
+            self.note_hosts(cx, call.volume, |writers| {
+                writers.with_host(attachment, host, call.writer.fencing_token)
+            });
         }
         is_allowed
     }

@@ -14,8 +14,8 @@ use super::uses::RECONNECTED_WITHIN;
 use super::{Sessions, Volumes, Writers};
 use crate::context::Context;
 
-/// A host may have come and gone between two looks that are further apart.
-const LOOKED_FOR_EVERY: Duration = Duration::from_secs(5);
+/// A host may have come and gone between two looks that are further apart. Claims ahead are tried more often.
+const LOOKED_FOR_EVERY: Duration = Duration::from_secs(19);
 
 /// What a poll has shown of an attachment's hosts.
 pub struct HostSighting<'a> {
@@ -61,7 +61,7 @@ impl HostSighting<'_> {
         match (hosts.clone().find(|(_, it)| HostDigest::of(&it.name) == recorded), self.silent_gateway) {
             (Some(connected), _) => Some(RivalHost::Idle(describe(connected))),
             (None, Some(gateway)) => {
-                Some(RivalHost::Idle(format!("a host that may be waiting for {gateway}")))
+                Some(RivalHost::Awaited(format!("a host that may be waiting for {gateway}")))
             }
             (None, None) if has_waited && !self.is_outdated => None,
             (None, None) => Some(RivalHost::Awaited("a host that may be between connections".into())),
@@ -118,22 +118,52 @@ impl Volumes {
             is_outdated: is_outdated || list.clients.iter().any(|(_, it)| it.fencing_token.is_none()),
             was_claimed_unwritten: last.is_some_and(|it| self.was_claimed_unwritten(id, it)),
         };
-        let volume = self.volume_mut(id);
-        volume.absences.retain(|it| cx.now - it.until <= LOOKED_FOR_EVERY);
-        let earlier = volume.absences.extract_if(.., |it| it.attachment == call.attachment).next();
-        let since = earlier.map_or(cx.now, |it| it.since);
-        let rival = sighting.rival_of(call, cx.now - since >= RECONNECTED_WITHIN);
-        match rival {
-            Some(RivalHost::Writing(_) | RivalHost::Idle(_)) => {}
-            Some(RivalHost::Awaited(_)) => {
-                volume.absences.push(Absence { attachment: call.attachment, since, until: cx.now })
-            }
-            None => {
-                volume.claimed_unwritten.retain(|(it, _)| it.attachment != Some(call.attachment));
-                self.note_hosts(cx, id, |it| it.with_host(call.attachment, HostDigest::of(&call.name)));
-            }
+        let is_absent = sighting.silent_gateway.is_none()
+            && matches!(sighting.rival_of(call, false), Some(RivalHost::Awaited(_)));
+        let rival = sighting.rival_of(call, self.has_stayed_away(cx.now, id, call.attachment, is_absent));
+        if rival.is_none() {
+            let volume = self.volume_mut(id);
+            volume.absences.retain(|it| it.attachment != call.attachment);
+            volume.claimed_unwritten.retain(|(it, _)| it.attachment != Some(call.attachment));
+            let host = HostDigest::of(&call.name);
+            self.note_hosts(cx, id, |it| it.with_host(call.attachment, host, call.fencing_token));
         }
         rival
+    }
+
+    /// Looks for the recorded host among all the volume's `clients`, so that a successor that rests does not have to wait for it later.
+    pub(super) fn forget_host_if_gone(
+        &mut self,
+        cx: &mut Context,
+        sessions: &Sessions,
+        id: VolumeId,
+        attachment: AttachmentId,
+        clients: &[(String, OpenClient)],
+    ) {
+        let is_absent = self[id].record.writers.host_of(attachment).is_some_and(|host| {
+            clients.iter().all(|(_, it)| it.fencing_token.is_some() && HostDigest::of(&it.name) != host)
+                && sessions.missing_gateways_of(cx.now, id).next().is_none()
+        });
+        if self.has_stayed_away(cx.now, id, attachment, is_absent) {
+            self.volume_mut(id).absences.retain(|it| it.attachment != attachment);
+            self.note_hosts(cx, id, |it| it.without_host(attachment));
+        }
+    }
+
+    /// Notes a look for the recorded host, and returns whether that is now taken to have crashed.
+    fn has_stayed_away(
+        &mut self,
+        now: Instant,
+        id: VolumeId,
+        attachment: AttachmentId,
+        is_absent: bool,
+    ) -> bool {
+        let absences = &mut self.volume_mut(id).absences;
+        absences.retain(|it| now - it.until <= LOOKED_FOR_EVERY);
+        let since =
+            absences.extract_if(.., |it| it.attachment == attachment).next().map_or(now, |it| it.since);
+        absences.extend(is_absent.then_some(Absence { attachment, since, until: now }));
+        is_absent && now - since >= RECONNECTED_WITHIN
     }
 
     /// Changes what a volume's record says of its hosts, if it exists.

@@ -162,9 +162,11 @@ impl ControllerState {
         self.volumes.begin_poll_of_users(&mut self.cx, &mut self.sessions, volume)
     }
 
-    /// Also returns whether the volume's record has changed.
+    /// Also returns whether the volume's record names another host now.
     pub fn admit_host(&mut self, call: &AdmitHost, poll: PollId) -> (Option<RivalHost>, bool) {
-        (self.volumes.admit_host(&mut self.cx, &self.sessions, call, poll), self.has_changes())
+        let recorded = |state: &Self| state.volumes.get(call.volume)?.record.writers.host_of(call.attachment);
+        let before = recorded(self);
+        (self.volumes.admit_host(&mut self.cx, &self.sessions, call, poll), recorded(self) != before)
     }
 
     pub fn note_guest_gone(&mut self, call: &ReportGuestGone) {

@@ -54,7 +54,10 @@ pub trait Client: Caller + Any {
     /// Whether the connection has been ended. Unlike [`Caller::has_hung_up`], this is cheap enough for every write.
     fn is_disconnected(&self) -> bool;
 
-    /// Whether the connection has ended because nothing came from the client any more.
+    /// Call this before ending a connection whose client may be waiting, and has not been heard.
+    fn note_silence(&self) {}
+
+    /// Whether the connection has ended without a word from the client.
     fn has_fallen_silent(&self) -> bool {
         false
     }

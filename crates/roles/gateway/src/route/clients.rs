@@ -115,7 +115,9 @@ impl Route {
 
     /// A guest that is cut off is on no list of clients, so the controller has to remember it.
     pub(super) fn report_guest_gone(&self, id: ConnectionId, client: &dyn Client) {
-        let Some(attachment) = id.attachment.filter(|_| !self.has_moved.get()) else { return };
+        let Some(attachment) = id.attachment.filter(|_| !self.has_moved.get() && !self.is_shut.get()) else {
+            return;
+        };
         let call = ReportGuestGone {
             gate: Gate::early(),
             volume: self.info.id,

@@ -79,6 +79,7 @@ impl Route {
         }
         self.last_writers.borrow_mut().forget_eviction();
         self.released.take();
+        self.clients.borrow().iter().filter(|it| !it.is_disconnected()).for_each(|it| it.note_silence());
         self.disconnect_clients();
     }
 

@@ -48,13 +48,18 @@ impl NvmeHost {
             fencing_token: id.fencing_token,
             name: client.name(),
         };
-        let mut patience = IDLE_RIVAL_AWAITED_FOR;
+        let (mut patience, mut awaited) = (IDLE_RIVAL_AWAITED_FOR, None);
         let rival = loop {
             let asked_at = route.host.now();
             let is_idle = match route.cell.controllers.call_if_known(call.clone()).await.flatten() {
                 None => return self.cleared_for.set(Some(id.fencing_token)),
                 Some(RivalHost::Idle(_)) if !patience.is_zero() && !client.has_hung_up() => true,
-                Some(RivalHost::Awaited(_)) if !client.has_hung_up() => false,
+                Some(RivalHost::Awaited(rival)) if !client.has_hung_up() => {
+                    if awaited.replace(rival.clone()).as_ref() != Some(&rival) {
+                        tracing::warn!(volume = route.info.name, host = ?self.nqn, rival, "a new host's writes wait for the attachment's last one");
+                    }
+                    false
+                }
                 Some(RivalHost::Writing(rival) | RivalHost::Idle(rival) | RivalHost::Awaited(rival)) => {
                     break rival;
                 }

@@ -1,7 +1,7 @@
 //! What a volume's record notes of its attachments' hosts: which one writes, and whether one has fallen silent.
 //!
 //! Version 10 has no field for that. So a note has the form of a last claim, by an attachment that does not exist. Earlier
-//! releases never match such a claim. They keep it or drop it, and a note that is out of date only makes somebody wait or ask.
+//! releases never match such a claim. They keep it or drop it, so a note may be out of date.
 
 use weir_core::FencingToken;
 use weir_core::compat::Added;
@@ -26,20 +26,27 @@ impl Kind {
 }
 
 impl Writers {
-    /// Returns the NVMe host that was last allowed to write through the attachment.
+    /// Returns the NVMe host that was last allowed to write through the attachment, unless a later connection has claimed unasked.
     pub fn host_of(&self, attachment: AttachmentId) -> Option<HostDigest> {
-        Some(self.note(Kind::Writes, attachment)?.0)
+        let (host, newest) = self.note(Kind::Writes, attachment)?;
+        (self.last_writer_for(attachment) <= Some(newest)).then_some(host)
     }
 
-    pub fn with_host(&self, attachment: AttachmentId, host: HostDigest) -> Self {
-        self.with_note(Kind::Writes, attachment, Some((host, FencingToken::default())))
+    pub fn with_host(&self, attachment: AttachmentId, host: HostDigest, connection: FencingToken) -> Self {
+        let earlier =
+            self.note(Kind::Writes, attachment).map(|it| it.1).max(self.last_writer_for(attachment));
+        self.with_note(Kind::Writes, attachment, Some((host, connection.max(earlier.unwrap_or_default()))))
+    }
+
+    pub fn without_host(&self, attachment: AttachmentId) -> Self {
+        self.with_note(Kind::Writes, attachment, None)
     }
 
     pub fn has_silent_guest(&self, attachment: AttachmentId) -> bool {
         self.note(Kind::FellSilent, attachment).is_some()
     }
 
-    /// Returns the state once a `connection` has ended. Only a later one of the same host shows that a silence is over.
+    /// Returns the state once a `connection` has ended. Only a hang-up of the same host shows that a silence is over.
     pub fn after_guest_has_gone(
         &self,
         attachment: AttachmentId,
@@ -48,7 +55,7 @@ impl Writers {
         fell_silent: bool,
     ) -> Self {
         match self.note(Kind::FellSilent, attachment) {
-            Some((silent, its_connection)) if silent != host || its_connection >= connection => self.clone(),
+            Some((silent, _)) if silent != host || fell_silent => self.clone(),
             _ => self.with_note(Kind::FellSilent, attachment, fell_silent.then_some((host, connection))),
         }
     }
@@ -82,5 +89,30 @@ impl Writers {
         });
         let all = new.into_iter().chain(self.last_claims().filter(|claim| claim.sharer != sharer));
         Self { last_claims: Added::always(all.collect()), ..self.clone() }.without_ended()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_wire::admin::{AttachMode, AttachmentChange};
+    use weir_wire::writers::{Attachment, ConnectionId};
+
+    use super::*;
+
+    #[test]
+    fn a_host_is_forgotten_once_an_earlier_release_has_let_a_later_connection_write() {
+        let (id, host) = (AttachmentId(1), HostDigest(7));
+        let attach = AttachmentChange::Attach(
+            Attachment::at(id, "g0".into(), "".into(), false),
+            AttachMode::Exclusive,
+        );
+        let claim = |writers: Writers, token| {
+            let connection = ConnectionId { fencing_token: FencingToken(token), attachment: Some(id) };
+            writers.taken_over_by(connection, "g0", FencingToken(token + 1)).unwrap()
+        };
+        let attached = Writers::default().changed(&attach, 0, FencingToken(1)).unwrap();
+        let written = claim(attached.with_host(id, host, FencingToken(5)), 5);
+        assert_eq!(written.with_host(id, host, FencingToken(3)).host_of(id), Some(host));
+        assert_eq!(claim(written, 6).host_of(id), None);
     }
 }

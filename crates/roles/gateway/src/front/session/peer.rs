@@ -53,10 +53,6 @@ impl Peer {
         self.is_paused.get()
     }
 
-    pub fn note_silence(&self) {
-        self.has_fallen_silent.set(true);
-    }
-
     pub(super) fn add(&self, queue: &Rc<dyn Queue>) {
         let mut queues = self.queues.borrow_mut();
         queues.retain(|other| other.strong_count() > 0);
@@ -125,6 +121,10 @@ impl Client for Peer {
 
     fn is_disconnected(&self) -> bool {
         self.is_disconnected.get()
+    }
+
+    fn note_silence(&self) {
+        self.has_fallen_silent.set(true);
     }
 
     fn has_fallen_silent(&self) -> bool {

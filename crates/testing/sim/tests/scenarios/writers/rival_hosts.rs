@@ -215,3 +215,31 @@ fn two_hosts_with_one_nqn_and_no_gateway_in_common_do_not_both_write() {
     });
     assert!(!hosts.iter().all(|it| can_write(&cluster, it)), "both have written");
 }
+
+#[test]
+fn a_host_that_left_long_ago_does_not_hold_up_its_successor_at_a_fault() {
+    for (shared, failed) in [(false, Gateway(1)), (true, Gateway(1)), (false, Controller(0))] {
+        let (cluster, _, uris) = attached(0, shared);
+        assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+        cluster.world.run_for(2 * SECOND);
+        let paths = [0, 1].map(|it| unchecked(&cluster, it, &uris[0].nqn(), another_host()).unwrap());
+        cluster.world.run_for(60 * SECOND);
+        cluster.process(failed).crash();
+        assert!(can_write(&cluster, &paths[0]), "{failed} has failed");
+    }
+}
+
+#[test]
+fn a_host_with_a_new_nqn_gets_no_error_while_a_gateway_of_its_former_self_is_away() {
+    let (cluster, _, uris) = attached(0, false);
+    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+    cluster.process(Gateway(0)).crash();
+    let path = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
+    for _ in 0..4 {
+        let outcome = cluster.wait("a write", path.write(0, vec![2; BLOCK as usize].into()));
+        assert_eq!(outcome, Err(HostError::Failed(Status::PATH_ERROR)));
+    }
+    cluster.ensure_running(Gateway(0));
+    cluster.world.run_for(40 * SECOND);
+    assert!(can_write(&cluster, &path));
+}

@@ -138,3 +138,27 @@ fn a_host_whose_connections_were_reset_as_it_was_cut_off_keeps_its_attachment() 
         "the host may still be trying"
     );
 }
+
+#[test]
+fn a_host_that_is_cut_off_keeps_its_attachment_if_its_gateway_loses_its_session() {
+    let (cluster, volume, uris) = attached(0, false);
+    let guest = cluster.connect_over_nvme(&volume, &uris[0], patient()).unwrap();
+    guest.lags().iter().for_each(|lag| lag.hold());
+    cluster.process(Gateway(0)).pause();
+    cluster.world.run_for(120 * SECOND);
+    cluster.process(Gateway(0)).resume();
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(detach_if_unused(&cluster, &volume), Err(ErrorCode::VolumeInUse));
+}
+
+#[test]
+fn a_host_that_hangs_up_has_gone_although_its_standby_path_had_fallen_silent() {
+    let (cluster, volume, uris) = attached(0, false);
+    let first = unchecked(&cluster, 0, &uris[0].nqn(), patient()).unwrap();
+    let standby = cluster.connect_over_nvme(&volume, &uris[1], Default::default()).unwrap();
+    standby.lags().iter().for_each(|lag| lag.hold());
+    cluster.world.run_for(60 * SECOND);
+    drop(first);
+    cluster.world.run_for(SECOND);
+    assert_eq!(detach_if_unused(&cluster, &volume), Ok(()));
+}
