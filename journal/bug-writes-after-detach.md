@@ -47,7 +47,8 @@ To keep a deleted volume's name in the directory's list was rejected too, since 
 **Cost.** While the end of a log cannot be sealed and one of its nodes is silent, a deletion is refused with `busy` after 10 s. A forced one has disconnected the guest by then, and through the directory it stays recorded.
 A purge needs no fence, since nothing is kept. The first change of attachments or eviction after a failover moves a writing volume's log once.
 
-**The one exception** is beyond the tolerance. A log that has lost too many copies can never be sealed, so a deletion does not wait for a node that counts as lost, or for a failed disk.
+**The one exception** is beyond the tolerance. A log that has lost too many copies can never be sealed, so a deletion does not wait for a node that has been forgotten, or for a failed disk.
+At first it passed over lost nodes too. A review showed that such a node may only be cut off, and still take the write.
 
 **Tests.** In `writers::fences`, `a_write_that_is_on_its_way_to_silent_nodes_does_not_land_after_a_deletion` and `an_eviction_waits_for_the_fence_of_an_owner_that_is_recovering_even_after_a_failover` failed without the fix.
 Only the model, `weir_model::fences`, shows the third hole. The table in `writers::ended_rights` had lacked the detach of one sharer, that of all others, an eviction of all, a deletion through the directory,

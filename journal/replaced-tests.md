@@ -621,7 +621,7 @@ If the error comes sooner, it connects again at once, and that must neither succ
 ## Expected failures that asked for the impossible
 
 `a_write_that_is_on_its_way_to_silent_nodes_does_not_land_after_a_deletion` had a deletion confirmed while every holder of the log's end was silent, and then wanted no write to land. Nothing can tell those nodes.
-It now checks that the deletion is neither confirmed nor shown until they answer, in one cell and through the directory.
+It now checks that the deletion is neither confirmed nor shown until they answer, in one cell and through the directory. It runs with the old 5 s until a node is lost, and with 600 s. Its first version had only the latter, which hid a hole.
 
 `an_nvme_host_keeps_its_attachment_while_it_is_between_connections` kept the first host away until the second had an answer, however long that took. That is the scene of a crash, where its neighbour wants the opposite.
 The first host now returns after 15 s, in sixteen cases, and the second's write must neither succeed before nor after that. The old scene stays an expected failure, as `an_nvme_host_keeps_its_attachment_however_long_it_is_away`.

@@ -51,7 +51,7 @@ impl Volumes {
     }
 
     /// Returns the name of a gateway or a node for which that fence is waiting. A log that has lost too many of its copies
-    /// can never be sealed, and its volume must still be deleted. So lost nodes and failed disks are not waited for.
+    /// can never be sealed, and its volume must still be deleted. So forgotten nodes and failed disks are not waited for.
     pub fn awaited_for_deletion(
         &self,
         sessions: &Sessions,
@@ -65,7 +65,7 @@ impl Volumes {
         let mut copies = self.unfenced_copies(sessions, extents, id).filter(|_| !self.is_fenced(id));
         let awaited = copies.find(|&(extent, piece, _)| {
             let (node, progress) = (&nodes[piece.node].record, self.fenced_copies.get(&(extent, piece.id)));
-            !node.lost && !node.forgotten && progress.is_none_or(|&it| it == Progress::Asked)
+            !node.forgotten && progress.is_none_or(|&it| it == Progress::Asked)
         });
         awaited.map(|(_, piece, _)| nodes[piece.node].name().into())
     }
@@ -84,7 +84,7 @@ impl Volumes {
         let why = refusal!(
             Busy,
             "a write may still land in {}, since {awaited} does not answer. It can be deleted once that is back or \
-             counts as lost, or now with --purge",
+             has been forgotten, or now with --purge",
             info.title()
         );
         Err(why.volume(&info.name))

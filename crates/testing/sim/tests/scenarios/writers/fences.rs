@@ -205,13 +205,13 @@ fn deliver_what_was_held(cluster: &Cluster) {
 
 #[test]
 fn a_write_that_is_on_its_way_to_silent_nodes_does_not_land_after_a_deletion() {
-    for cells in [1, 2] {
+    for (cells, lost_after) in [(1, 5), (1, 600), (2, 5), (2, 600)] {
         let cluster = Cluster::new(
             0,
             Shape {
                 cells,
                 keep_deleted: 3600 * SECOND,
-                rebuild_after: 600 * SECOND,
+                rebuild_after: lost_after * SECOND,
                 ..Shape::roomy(8 * cells)
             },
         );
@@ -231,14 +231,17 @@ fn a_write_that_is_on_its_way_to_silent_nodes_does_not_land_after_a_deletion() {
 }
 
 #[test]
-fn a_volume_whose_log_ends_on_silent_nodes_can_be_purged_at_once_and_deleted_once_they_are_lost() {
+fn a_volume_whose_log_ends_on_silent_nodes_can_be_purged_at_once_and_deleted_once_they_are_forgotten() {
     for purge in [false, true] {
         let cluster = Cluster::new(
             0,
             Shape { keep_deleted: 3600 * SECOND, rebuild_after: 60 * SECOND, ..Shape::roomy(8) },
         );
-        leave_a_write_on_its_way(&cluster).1.into_iter().for_each(|node| cluster.process(node).crash());
+        let holders = leave_a_write_on_its_way(&cluster).1;
+        holders.iter().for_each(|&node| cluster.process(node).crash());
         cluster.world.run_for(if purge { SECOND } else { 120 * SECOND });
+        let forgotten = (0..cluster.shape.nodes()).filter(|&it| !purge && holders.contains(&Node(it)));
+        forgotten.for_each(|node| crate::give_up(&cluster, node));
         cluster.ask(&RemoveVolumes { purge, ..deletion(true).into() }).unwrap();
     }
 }
