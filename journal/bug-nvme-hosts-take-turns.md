@@ -67,3 +67,5 @@ An independent test of that fix at 11d2111a found two regressions, each for a ho
 A silent gateway now makes the write wait, and the log says why. So only a rival that is seen causes a refusal. Each admission under a new token writes the record, and does not wait for that.
 
 The tests are `a_host_is_forgotten_once_an_earlier_release_has_let_a_later_connection_write`, `a_host_that_left_long_ago_does_not_hold_up_its_successor_at_a_fault` and the one after it. They were written with the fix, so only that test's scripts were seen to fail.
+
+By reading, a standby of 0.3.0 could pass for the leader during a failover, and so admit any host. A gateway now believes that the call is lacking only just after a leader has answered. No test has that mix.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_core::FencingToken;
 use weir_core::compat::Gate;
 use weir_nvme::target::Connect;
-use weir_wire::control::{AdmitHost, RivalHost};
+use weir_wire::control::{AdmitHost, RivalHost, WantsGateway};
 use weir_wire::writers::{ConnectionId, name_of_nvme_host};
 
 use super::{Client, Route};
@@ -51,7 +51,7 @@ impl NvmeHost {
         let (mut patience, mut awaited) = (IDLE_RIVAL_AWAITED_FOR, None);
         let rival = loop {
             let asked_at = route.host.now();
-            let is_idle = match route.cell.controllers.call_if_known(call.clone()).await.flatten() {
+            let is_idle = match ask_leader(route, &call).await {
                 None => return self.cleared_for.set(Some(id.fencing_token)),
                 Some(RivalHost::Idle(_)) if !patience.is_zero() && !client.has_hung_up() => true,
                 Some(RivalHost::Awaited(rival)) if !client.has_hung_up() => {
@@ -72,4 +72,15 @@ impl NvmeHost {
         tracing::warn!(volume = route.info.name, host = ?self.nqn, rival, "refusing the writes of an attachment's second host");
         self.has_met_rival.set(true);
     }
+}
+
+/// A leader of an earlier release admits every host. While there is no leader, a standby of one looks the same.
+async fn ask_leader(route: &Route, call: &AdmitHost) -> Option<RivalHost> {
+    let controllers = &route.cell.controllers;
+    if let Some(answer) = controllers.call_if_known(call.clone()).await {
+        return answer;
+    }
+    // Only a leader answers this, of whatever release.
+    controllers.call(&WantsGateway { besides: None }).await;
+    controllers.call_if_known(call.clone()).await.flatten()
 }
