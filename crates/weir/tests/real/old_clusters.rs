@@ -34,7 +34,7 @@ fn change_manifest(cluster: &Cluster, change: impl FnOnce(&mut Value)) {
 
 fn assert_matches_its_images(cluster: &Cluster) {
     let images = Vec::from_iter(fs::read_dir(cluster.path("images")).unwrap().map(|it| it.unwrap().path()));
-    assert_eq!(images.len(), 6);
+    assert_eq!(images.len(), 6 + usize::from(cluster.path("images/clone@third").exists()));
     for path in images {
         let (name, image) = (path.file_name().unwrap().to_str().unwrap(), fs::read(&path).unwrap());
         let read = cluster.attach("g1", name, async |client| {
@@ -63,15 +63,33 @@ fn what_the_first_two_releases_wrote_opens_whole_and_outlasts_the_upgrade_and_a_
     cluster.run("volume undelete deleted");
     assert_matches_its_images(&cluster);
     finish_upgrade(&cluster);
+    assert_outlasts_a_crash_and_a_loss(&cluster);
+}
+
+#[test]
+fn what_the_first_three_releases_wrote_opens_whole_with_its_store_or_from_the_nodes_copies() {
+    for keeps_store in [true, false] {
+        let cluster = unpack(10);
+        if !keeps_store {
+            fs::remove_dir_all(cluster.path("cluster/c0")).unwrap();
+        }
+        cluster.run("up --detach");
+        cluster.run("volume undelete deleted");
+        assert_matches_its_images(&cluster);
+        assert_outlasts_a_crash_and_a_loss(&cluster);
+    }
+}
+
+fn assert_outlasts_a_crash_and_a_loss(cluster: &Cluster) {
     cluster.await_redundancy(&[]);
     assert_eq!(cluster.json("scrub --wait")["damaged_pieces"], 0);
 
     cluster.kill(&["c0", "g0", "g1", "n0", "n1", "n2", "n3", "n4", "n5", "n6", "n7"]);
     cluster.ensure_running();
     cluster.await_redundancy(&[]);
-    assert_matches_its_images(&cluster);
+    assert_matches_its_images(cluster);
     cluster.kill(&["n0"]);
-    assert_matches_its_images(&cluster);
+    assert_matches_its_images(cluster);
 }
 
 #[test]
