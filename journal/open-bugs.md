@@ -6,6 +6,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | | Cause | Tests |
 |---|---|---|
 | C1 | Found later, in 0.3.0. A session has one credit at a time, so [it has none for a moment](bug-gap-in-credit.md#what-is-left) when that cannot be revised. | [`a_guest_goes_on_if_the_controllers_are_lost_again_while_its_used_credit_is_being_replaced`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs) |
+| K9 | One liar can change the end of a log that was open when the cluster got its credentials. With 3 copies [a vote could decide](bug-unsigned-data.md#what-is-left). | [`one_node_of_three_does_not_cut_off_the_end_of_an_unsigned_extent`](../crates/logic/core/src/log_end/tests.rs) |
 | P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`a_gateway_with_a_slow_link_does_not_waste_its_first_appends`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
 | P16 | For a few seconds after a spindle with an open piece is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards`](../crates/roles/node/tests/node/disks.rs) |
 | Look-alikes | Four runs beyond the tolerance [are not told from others](bug-look-alikes.md#wrong-answers) in which the cell serves. Each fix that is left would break a promise in the other run. | [`look_alikes.rs`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs) |

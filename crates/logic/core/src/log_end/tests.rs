@@ -21,6 +21,17 @@ fn one_node_s_word_does_not_cut_off_the_last_append() {
     assert_eq!(decide(&[0, 9, 9].map(|slots| copy(slots, Authoritative))), Decision::End(end(0, 9, 0)));
 }
 
+// K9: without signatures only `slots` are kept.
+#[test]
+#[should_panic(expected = "one node has cut off the last append")]
+fn one_node_of_three_does_not_cut_off_the_end_of_an_unsigned_extent() {
+    let decision = decide(&[0, 9, 9].map(|slots| copy(slots, Authoritative)));
+    assert!(
+        !matches!(decision, Decision::End(End { slots: ..9, .. })),
+        "one node has cut off the last append"
+    );
+}
+
 #[test]
 fn a_rolled_back_copy_does_not_shorten_the_log() {
     assert_eq!(decide(&[0, 9, 4].map(|slots| copy(slots, Intact))), Decision::End(end(9, 9, 0)));
