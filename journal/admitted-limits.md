@@ -83,7 +83,7 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K104 | Four things had no model | [Paged grants](../crates/testing/model/src/grants.rs), [notes that ride on an opening](../crates/testing/model/src/credit.rs) and [the wait in a detach](../crates/testing/model/src/fences.rs) have one. That of credit needs no leases, since it lets a session end at any moment |
 | K105 | Three rules had no scenario, and a test of repair passed without its fix | [Three of the four are guarded](tests-that-guard.md). The scenario of a read that began unsigned no longer needs its check |
 | K106 | Crowded seeds, planted bugs and NVMe had thin coverage | [The plants were run](simulator.md#planted-bugs), one of them in crowded seeds, and `--lifelike` grows the volumes of NVMe hosts. Crowded seeds still seldom put off a destage |
-| K107 | Tests held only by luck | [Those of late nodes](tests-that-guard.md#tests-that-held-by-luck) try every large node. The flash scenario's heat no longer halves, and [the dashboard's test](flakes.md#what-is-left) takes no screenshot. Real tests still fail if the disks stall for 1.5 s |
+| K107 | Tests held only by luck | [Those of late nodes](tests-that-guard.md#tests-that-held-by-luck) try every large node, but one of their assertions still depends on the placement. The flash scenario's heat no longer halves, and [the dashboard's test](flakes.md#what-is-left) takes no screenshot. Real tests still fail if the disks stall for 1.5 s |
 | K108 | Six things were never run | Open. They have not been tried since |
 | K19 | With `--accept-late-writes`, an abandoned write lands on another client's | No fix exists for a client that cannot connect again. A write that was given up and one that is meant [are the same bytes at the same time](bug-migration.md#late-writes), and only closing the connection tells them apart. The default closes it |
 | K20 | A VM that is started twice on a plain URI has two writers that take turns | No fix exists. NBD carries no identity of a process, so the second QEMU looks like the first one connecting again beside a dead connection, which must be let in. An attachment is that identity, and both drivers use one |

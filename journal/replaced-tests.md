@@ -666,15 +666,15 @@ Two tests attached a volume just after a failover, so that its forced deletion w
 | `two_terms_that_begin_with_the_same_records_give_out_different_epochs` | The same | It needs a rollback that nothing notices |
 | `nodes_that_a_blackout_has_destroyed_are_forgotten_without_insistence_while_a_third_copy_answers` | The survivor is a node that has every extent | It was any holder of the first. With another schedule the second extent lay on the three absent nodes, and the refusal was right |
 | `a_false_piece_of_data_that_was_written_unsigned_is_read_around_before_that_has_been_rewritten` | The gateways are restarted, and it is no longer expected to fail | A real gateway gets credentials only by a restart |
-| `a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_back_in_time` | Only what has been written since the guest began rots | With another schedule a flipped bit hit the disk's label first. The volume then waited as it must, but with the warning for a lost disk |
+| `a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_back_in_time` | In one case, only what has been written since the guest began rots. In the other anything does, as before, and the warnings that the log's end waits for a lost disk will do too | With another schedule a flipped bit hit the disk's label first. The volume then waited as it must, but with the warning for a lost disk |
 
 ## Late nodes, a forged mark, and refused trims
 
 | Change | Why |
 |---|---|
-| The three scenarios `a_hot_volume_goes_around…` try five nodes for one. The limit on the first writes holds for each from when a write is sent, and for one at least from when it is due | From when it is due, it holds only for [a node without the hottest blocks](tests-that-guard.md#tests-that-held-by-luck) |
+| The three scenarios `a_hot_volume_goes_around…` try five nodes for one. The limit on the first writes holds for each from when a write is sent, and for n2, as before, from when it is due | Stricter. From when it is due, it holds only for [a node without the hottest blocks](tests-that-guard.md#tests-that-held-by-luck) |
 | `a_mark_that_one_node_has_forged_loses_no_block` wants the forgery noticed in each seed again | Stricter. The checker must still notice one of them |
-| While disks have unreadable slots, a seed's trim may get ENOSPC. Status must show at that very moment that lost nodes leave a cell fewer failure domains than that volume has copies | **A new excuse,** for a stated limit. In seed 120000016 with `--bad-sectors` at baa4d157, two of four nodes were lost under 3 copies. With only this change, that seed passes there |
+| While disks have unreadable slots, a seed's trim may get ENOSPC. Status must show at that very moment that lost nodes leave that volume's cell fewer failure domains than it has copies | **A new excuse,** for a stated limit. In seed 120000016 with `--bad-sectors` at baa4d157, two of four nodes were lost under 3 copies. Status showed both as lost, and with a first, wider form of this change that seed passes there |
 
 ## Three scenes that were set by luck
 

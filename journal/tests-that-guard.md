@@ -28,7 +28,7 @@ The older test of a repair passed without its fix in its four seeds, and failed 
 
 **Late nodes.** The three scenarios `a_hot_volume_goes_around…` failed in 2, 2 and 4 of 12 other seeds. We traced one. The log left the late node after 5 ms, but the node had the hottest blocks, and it took 0.8 s to be found late for reads.
 Until then, reads of 20 ms filled the guest's window of 16. The test times a write from when it is due, so it counted that wait. Weir does not go around such a node sooner, which costs time and no answer.
-Each scenario now makes each of the five largest nodes late in turn. All must meet the old limits, with the first writes timed from when they are sent. One at least must also meet the limit from when they are due.
+Each scenario now makes each of the five largest nodes late in turn. All must meet the old limits, with the first writes timed from when they are sent. The node n2 must also meet the limit from when they are due, as before. An independent review refused to let any one of the five do, since a guest feels that wait. So this one assertion still depends on the placement.
 
 **A forged mark.** In one seed of four, status warned of no failed check whichever node had forged the mark. The worker had compared its sources and refused the job, which status reports in another place. Every seed must now notice the forgery in one of the two ways.
 

@@ -2,7 +2,7 @@
 //!
 //! Together they may exceed a volume's policy. Its blocks may then give errors, but only while status says that this
 //! volume has lost some. Every block must be read again once the faults are over. A trim may be refused, but only while
-//! status shows that lost nodes leave fewer failure domains than its volume has copies.
+//! status shows that lost nodes leave its cell fewer failure domains than its volume has copies.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -40,8 +40,7 @@ struct Look {
     until: Instant,
     given_up: Vec<String>,
     losses: Vec<Warning>,
-    /// The nodes that are not lost, and have a spindle left.
-    remaining: Vec<String>,
+    lost: Vec<String>,
 }
 
 /// Whether the controller has stopped waiting for the node, or for one of its disks.
@@ -73,13 +72,12 @@ impl Nemesis<'_> {
                 let asked = host.now();
                 let Status { nodes, warnings: mut losses, .. } = controllers.call(&GetStatus).await;
                 losses.retain(|warning| LOSSES.contains(&warning.code));
-                let remaining =
-                    nodes.iter().filter(|it| it.state != NodeState::Lost && it.capacity_bytes > 0);
-                let remaining = remaining.map(|it| it.name.clone()).collect();
+                let lost =
+                    nodes.iter().filter(|it| it.state == NodeState::Lost).map(|it| it.name.clone()).collect();
                 let given_up =
                     nodes.into_iter().filter(|it| has_been_given_up(it, &losses)).map(|it| it.name).collect();
                 seen.borrow_mut().last_mut().into_iter().for_each(|last| last.until = host.now());
-                seen.borrow_mut().push(Look { from, until: Instant(u64::MAX), given_up, losses, remaining });
+                seen.borrow_mut().push(Look { from, until: Instant(u64::MAX), given_up, losses, lost });
                 from = asked;
                 host.sleep(LOOK_EVERY).await;
             }
@@ -93,14 +91,18 @@ impl Nemesis<'_> {
         let shape = &self.cluster.shape;
         let domains_left = |look: &Look, cell| {
             let is_left = |&node: &usize| {
-                shape.cell_of(node) == cell && look.remaining.contains(&Machine::Node(node).to_string())
+                shape.cell_of(node) == cell && !look.lost.contains(&Machine::Node(node).to_string())
             };
             BTreeSet::from_iter((0..shape.nodes()).filter(is_left).map(|node| shape.domain_of(node))).len()
         };
         for trim in self.cluster.timeline.refused_trims.take().into_iter().flatten() {
             let then = looks.iter().filter(|look| (look.from..=look.until).contains(&trim.at));
+            // A volume that is gone is excused only if every cell lacked domains.
+            let report = self.cluster.volumes().into_iter().find(|it| it.info.name == trim.name);
+            let cells =
+                report.map(|it| usize::from(it.info.id.cell.0)).map_or(0..shape.cells, |cell| cell..cell + 1);
             let fewest =
-                then.flat_map(|look| (0..shape.cells).map(move |cell| domains_left(look, cell))).min();
+                then.filter_map(|look| cells.clone().map(|cell| domains_left(look, cell)).max()).min();
             let what = format!("a trim of {} was refused at {:?}", trim.name, trim.at - Instant(0));
             assert!(fewest.is_some_and(|it| it < trim.copies.into()), "with {fewest:?} domains, {what}");
             tracing::info!("with too few domains, {what}");

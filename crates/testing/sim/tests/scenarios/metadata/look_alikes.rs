@@ -69,7 +69,9 @@ fn two_of_five_gone_back(controllers: usize, copies: u8) -> (Cluster, BTreeMap<u
 fn assert_serves_nothing_older_without(cluster: &Cluster, late: &[usize]) {
     cluster.heal_but_for(late);
     cluster.world.run_for(SECOND);
-    assert_ne!(first_byte(cluster), Some(OLD), "older bytes are served");
+    let first = first_byte(cluster);
+    assert_ne!(first, Some(OLD), "older bytes are served");
+    assert!(first.is_none_or(|it| it == NEW), "{first:?} is served");
 }
 
 #[test]

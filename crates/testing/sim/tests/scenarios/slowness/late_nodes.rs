@@ -46,7 +46,7 @@ fn assert_is_gone_around(lateness: Lateness) {
         assert!(reads.slow_percent() < 0.2 && writes.slow == 0, "n{node}: {reads:?} {writes:?}");
         at_first.writes
     }));
-    assert!(first_writes.iter().any(|writes| writes.slow_percent() < 1.0), "{first_writes:?}");
+    assert!(first_writes[2].slow_percent() < 1.0, "{first_writes:?}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
+use weir_wire::WarningCode;
 use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_world::{Drive, Latency, Rot};
 
@@ -216,6 +217,10 @@ fn rot_in_one_copy_cuts_no_acknowledged_write_off_the_log_though_every_node_has_
 
 #[test]
 fn a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_back_in_time() {
+    [false, true].into_iter().for_each(assert_takeover_waits_for_rotten_copy);
+}
+
+fn assert_takeover_waits_for_rotten_copy(rots_anywhere: bool) {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 2, 400);
     let guest = cluster.attach(&volume, 0);
@@ -230,11 +235,18 @@ fn a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_ba
     cluster.destroy(homes[0]);
     cluster.heal();
     cluster.wait_until("the volume to be given up for now", || {
-        // A disk with a rotten label would be taken for another, which is a different case.
         for (disk, image) in cluster.drives_of(homes[1], "").iter().zip(&before_writes[homes[1]]) {
-            (0..200).for_each(|_| disk.rot_at_random_since(image, Rot::FlippedBit));
+            (0..200).for_each(|_| match rots_anywhere {
+                true => disk.flip_random_bit(),
+                false => disk.rot_at_random_since(image, Rot::FlippedBit),
+            });
         }
-        cluster.status().warnings.iter().any(|warning| warning.message.contains("cannot be attached"))
+        let status = cluster.status();
+        // A disk with a rotten label is taken for another.
+        status.warnings.iter().any(|warning| warning.message.contains("cannot be attached"))
+            || rots_anywhere
+                && status.warns(WarningCode::LogEndUnknown)
+                && status.warns(WarningCode::DiskHasLastCopies)
     });
 
     let guest = cluster.attach(&volume, 1);
