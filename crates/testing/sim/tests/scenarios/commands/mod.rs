@@ -1,6 +1,7 @@
 //! Operators' commands on volumes that are in use.
 
 mod deleted_volumes;
+mod desk;
 mod interruptions;
 mod long_lists;
 mod new_policy;
