@@ -116,7 +116,8 @@ pub fn no_such_volume(name: &str) -> AdminError {
 
 async fn identify_all(cell: &Client, names: &[String]) -> Result<Identifiers> {
     let ids = identify(cell, names).await?;
-    names.iter().find(|&name| !ids.contains_key(name)).map_or(Ok(ids), |name| Err(no_such_volume(name)))
+    let missing = names.iter().find(|&name| !ids.contains_key(name));
+    missing.map_or(Ok(ids), |name| Err(cell.for_cluster(no_such_volume(name))))
 }
 
 /// Returns the identifiers of those of the names that exist.

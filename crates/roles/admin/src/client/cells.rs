@@ -162,6 +162,18 @@ impl Client {
         found.ok_or_else(|| no_such_volume(volume_name_of(name)))
     }
 
+    /// The directory records a name before its cell has the volume, and gives it up afterwards. So a cell to which it has sent
+    /// the command cannot deny the volume for the cluster.
+    pub(crate) fn for_cluster(&self, why: AdminError) -> AdminError {
+        match (self.peer, why.code) {
+            (Peer::Cell(cell), ErrorCode::NoSuchVolume) => {
+                refusal!(Busy, "{why} in cell {cell} just now, since it is being made, renamed or deleted")
+                    .cell(cell)
+            }
+            _ => why,
+        }
+    }
+
     /// A forced deletion is recorded even while the volume's `cell` cannot be told. A cell that stands alone knows of all.
     pub(crate) async fn check_is_staying(&self, cell: &Client, name: &str) -> Result<()> {
         if std::ptr::eq(cell, self) {
@@ -169,7 +181,7 @@ impl Client {
         }
         match self.ask(&CheckIsStaying { gate: Gate::early(), name: name.into() }).await {
             Err(why) if why.code == ErrorCode::NeedsUpgrade => Ok(()),
-            answer => answer?,
+            answer => answer?.map_err(|why| cell.for_cluster(why)),
         }
     }
 

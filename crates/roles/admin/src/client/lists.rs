@@ -30,7 +30,8 @@ impl Client {
     }
 
     pub(crate) async fn snapshots_in_cell(&self, volumes: Vec<String>) -> Result<Vec<SnapshotReport>> {
-        self.ask_in_parts(&ListSnapshots { volumes }, |listed| listed, |it| it.info.id).await
+        let listed = self.ask_in_parts(&ListSnapshots { volumes }, |listed| listed, |it| it.info.id).await;
+        listed.map_err(|why| self.for_cluster(why))
     }
 
     /// Asks all cells at once. Each may fail by itself.

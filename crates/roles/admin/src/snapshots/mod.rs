@@ -4,6 +4,7 @@ mod list;
 mod take;
 
 use std::collections::BTreeMap;
+use std::slice;
 
 pub use list::Snapshot;
 use serde::Serialize;
@@ -12,10 +13,13 @@ use weir_core::compat::Gate;
 use weir_core::{CellId, VolumeId};
 use weir_wire::guarded::{Revisions, RollBackIfUnchanged};
 use weir_wire::seen::no_longer_the_same;
-use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport};
+use weir_wire::snapshots::{
+    DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport, volume_name_of,
+};
 use weir_wire::{ErrorCode, refusal};
 
 use crate::phrase::some_of;
+use crate::sighting::Sighting;
 use crate::{Client, Named, RequestId, Result};
 
 /// A snapshot, and its volume as it was when the snapshot was looked up. A [`Snapshot`] has the same fields.
@@ -41,7 +45,7 @@ impl Client {
     pub async fn find_snapshots(&self, names: &[String]) -> Result<Vec<Found>> {
         let mut found = BTreeMap::new();
         for (cell, names) in self.by_cell(names).await? {
-            let reports = cell.ask(&FindSnapshots { names: names.clone() }).await??;
+            let reports = self.find_snapshots_in(cell, &names).await?;
             found.extend(names.into_iter().zip(reports));
         }
         let find = |name: &String| {
@@ -51,10 +55,26 @@ impl Client {
         names.iter().map(find).collect()
     }
 
+    /// A cell's denial counts only once it has the volumes, which a rename may be about to bring with their snapshots.
+    async fn find_snapshots_in(&self, cell: &Client, names: &[String]) -> Result<Vec<SnapshotReport>> {
+        let call = FindSnapshots { names: names.to_vec() };
+        match cell.ask(&call).await? {
+            Err(why) if why.code == ErrorCode::NoSuchSnapshot && !std::ptr::eq(cell, self) => {
+                Sighting::in_cell(
+                    cell,
+                    &Vec::from_iter(names.iter().map(|name| volume_name_of(name).into())),
+                )
+                .await?;
+                cell.ask(&call).await?
+            }
+            found => found,
+        }
+    }
+
     /// Returns the client of the snapshot's cell, and the snapshot's report.
     pub(crate) async fn describe_snapshot(&self, snapshot: &Named) -> Result<(&Client, SnapshotReport)> {
         let cell = self.cell_of_volume(&snapshot.name).await?;
-        let report = cell.ask(&FindSnapshots { names: vec![snapshot.name.clone()] }).await??.pop();
+        let report = self.find_snapshots_in(cell, slice::from_ref(&snapshot.name)).await?.pop();
         let report = report.ok_or_else(|| no_such_snapshot(&snapshot.name))?;
         snapshot.check(report.info.id).map(|()| (cell, report))
     }

@@ -81,8 +81,7 @@ impl Client {
             attach;
         let gateway =
             gateways.first().ok_or_else(|| refusal!(InvalidRequest, "an attachment needs a gateway"))?;
-        let (cell, mut volume) = self.describe(&volume).await?;
-        self.check_is_staying(cell, &volume.info.name).await?;
+        let (cell, mut volume) = self.describe_to_change(&volume).await?;
         // An attachment's identifier comes from this and the revision at which it is made. So a repeat finds its own, and once
         // that has ended, gets another: the URI of an attachment that has ended must never write again.
         let seed = request

@@ -73,7 +73,8 @@ impl Client {
                 Named { id: Some(found.lasting_id()), ..volume.clone() },
                 with_snapshots && found.snapshots > 0,
             ),
-            Err(why) if is_missed(&why) => (volume.clone(), false),
+            // The directory can call off a creation that the cell has not carried out.
+            Err(why) if is_missed(&why) || why.code == ErrorCode::Busy => (volume.clone(), false),
             Err(why) => return Err(why),
         };
         let outcome = match delete(&volume, takes_snapshots).await {
@@ -227,7 +228,10 @@ impl Deletion<'_> {
                     self.to_purge.retain(|id| !purged.contains(&id.now));
                     if has_directory {
                         // This has the directory free the names now. Otherwise it does when it next hears from the cell.
-                        let _ = self.client.order(&DeleteVolumes { force: false, ..call }).await;
+                        if self.client.order(&DeleteVolumes { force: false, ..call }).await.is_err() {
+                            // A tenant's admin is refused, and can only wait for that.
+                            let _ = self.client.describe(&self.request.volumes[0]).await;
+                        }
                     }
                 }
                 outcome

@@ -20,7 +20,7 @@ impl Client {
         let (name, mut is_new, mut outdated) = (&attach.volume.name, false, None);
         for _ in 0..MAX_TRIES {
             let (cell, volume) = self
-                .describe(&attach.volume)
+                .describe_to_change(&attach.volume)
                 .await
                 .map_err(|why| if is_new { why.in_part() } else { why })?;
             if let Some(found) = volume.attachments.all().find(|it| it.key() == Some(&key)) {

@@ -14,18 +14,22 @@ mod report;
 mod rewrite;
 mod settings;
 
+use std::time::Duration;
+
 pub use attach::{Attach, Attached, Detach, Detached, Ending};
 pub use clients::{Clients, Connection, Evicted};
 pub use create::{Cloned, Create, Created, MakeClones};
 pub use delete::{Delete, Deleted, Deletion};
 pub use deleted::{Kept, Purged, Undelete, Undeleted};
 pub use ensure::{Ensured, WantedClone};
+use futures::future::join;
 pub use paths::NvmeTarget;
 pub use report::{Attachment, Volume, VolumeInUse};
 pub use rewrite::{Converting, Flattening, policy_of};
 pub use settings::{Given, Grown, LossAccepted, Renamed};
 use weir_wire::admin::{DescribeVolume, VolumeReport};
 use weir_wire::control::VolumeInfo;
+use weir_wire::directory::WATCH_EVERY;
 use weir_wire::seen::no_longer_the_same;
 
 use crate::sighting::no_such_volume;
@@ -33,14 +37,43 @@ use crate::{Client, Named, Result};
 
 /// A change is tried this often while others keep changing the volume.
 const MAX_TRIES: usize = 64;
+/// A cell and the directory agree on a name within this time, unless one of them is in trouble.
+const AGREED_WITHIN: Duration = WATCH_EVERY.saturating_mul(2);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
 impl Client {
     /// Returns the client of the volume's cell, and the volume's report.
     pub(crate) async fn describe(&self, volume: &Named) -> Result<(&Client, VolumeReport)> {
         let cell = self.cell_of_volume(&volume.name).await?;
-        let report = cell.ask(&DescribeVolume { name: volume.name.clone() }).await?;
-        let report = report.ok_or_else(|| no_such_volume(&volume.name))?;
-        volume.check(report.lasting_id()).map(|()| (cell, report))
+        self.describe_from(cell, volume).await
+    }
+
+    /// Does the same for a change, which a deletion that is on its way to the cell must not overtake.
+    async fn describe_to_change(&self, volume: &Named) -> Result<(&Client, VolumeReport)> {
+        // This voids any deletion that the directory has not recorded yet.
+        let cell = self.cell_of_volume(&volume.name).await?;
+        let (described, staying) =
+            join(self.describe_from(cell, volume), self.check_is_staying(cell, &volume.name)).await;
+        described.and_then(|described| staying.map(|()| described))
+    }
+
+    /// Begins with the `cell` that the directory has named.
+    async fn describe_from<'a>(
+        &'a self,
+        mut cell: &'a Client,
+        volume: &Named,
+    ) -> Result<(&'a Client, VolumeReport)> {
+        let deadline = self.host().now() + AGREED_WITHIN;
+        loop {
+            if let Some(report) = cell.ask(&DescribeVolume { name: volume.name.clone() }).await? {
+                return volume.check(report.lasting_id()).map(|()| (cell, report));
+            }
+            if std::ptr::eq(cell, self) || self.host().now() >= deadline {
+                return Err(cell.for_cluster(no_such_volume(&volume.name)));
+            }
+            self.host().sleep(BETWEEN_LOOKS).await;
+            cell = self.cell_of_volume(&volume.name).await?;
+        }
     }
 
     /// Returns a new report on a volume of this cell that the command has seen before.

@@ -57,7 +57,7 @@ impl Client {
         keeps_some: bool,
         plan: impl Fn(&mut VolumeInfo) -> Result<VolumeChange>,
     ) -> Result<(&Client, VolumeInfo)> {
-        let (cell, mut report) = self.describe(volume).await?;
+        let (cell, mut report) = self.describe_to_change(volume).await?;
         let mut may_have_changed = false;
         let tries = async {
             for _ in 0..MAX_TRIES {
@@ -112,7 +112,7 @@ impl Client {
     /// Takes the new size and not how much more, so that a repeat adds nothing. Returns once every gateway that serves the
     /// volume has that size.
     pub async fn grow_volume(&self, volume: &Named, size_bytes: u64) -> Result<Grown> {
-        let report = self.describe(volume).await?.1;
+        let report = self.describe_to_change(volume).await?.1;
         volume.revisions.check(&report.info, &report.attachments)?;
         let info = report.info;
         // Only the directory knows the quotas, and the volume may be getting a tenant.

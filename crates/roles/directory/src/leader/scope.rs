@@ -70,6 +70,10 @@ impl Leader {
                 .await?
                 .map(|it| it.info)
         };
+        // A deletion that the cell has decided has not freed the name yet.
+        if info.is_none() {
+            cell.wake();
+        }
         info.filter(|info| scope.sees(info)).map(|info| info.id).ok_or_else(|| unseen(name))
     }
 }

@@ -5,5 +5,6 @@ mod desk;
 mod interruptions;
 mod long_lists;
 mod new_policy;
+mod pending_names;
 mod policies;
 mod repeated_commands;
