@@ -52,6 +52,14 @@ impl Client {
         )
     }
 
+    /// Fails if the tenant cannot have `more` now. It sets nothing aside.
+    pub(crate) async fn check_quota(&self, tenant: &str, more: Allocation) -> Result<()> {
+        let Some(quota) = self.ask(&ListQuotas).await?.remove(tenant) else { return Ok(()) };
+        let cells = self.ask_all(&ListAllocations).await?;
+        let held = cells.iter().filter_map(|cell| cell.get(tenant)).copied();
+        quota.admit(tenant, held.fold(Allocation::default(), Allocation::plus), more)
+    }
+
     pub async fn set_quota(&self, tenant: &str, change: QuotaChange) -> Result<QuotaSet> {
         let TenantQuota { volumes, size_bytes, .. } =
             self.adjust_quota(tenant, change, CapsChange::default()).await?;

@@ -12,6 +12,7 @@ use weir_wire::control::VolumeInfo;
 use weir_wire::guarded::Revisions;
 use weir_wire::names::GetNamingRequest;
 use weir_wire::snapshots::{CloneSnapshot, PASSING_PREFIX};
+use weir_wire::tenants::Allocation;
 use weir_wire::{AdminError, ErrorClass, ErrorCode, Subject, refusal};
 
 use super::{Create, MakeClones, Volume};
@@ -148,13 +149,13 @@ impl Client {
         tidied.map_err(AdminError::in_part)?;
         if let Some(size_bytes) = wanted.size_bytes.filter(|&wanted| wanted > it.size_bytes) {
             let grown = self.grow_for_clients(&it.named(), size_bytes).await;
-            // A caller that is refused does not repeat its request, and may forget the name.
+            // Another request has used the quota meanwhile. A caller that is refused may forget the name.
             if let Err(why) = &grown
                 && is_new
                 && why.class == ErrorClass::NoRoom
                 && self.take_back_clone(&it).await.is_ok()
             {
-                return Err(why.clone());
+                return Err(why.clone().context("the clone has been made, and deleted again").in_part());
             }
             it = grown.map_err(|why| why.context("the clone has the size of its source").in_part())?;
         }
@@ -199,18 +200,27 @@ impl Client {
 
     async fn make_clone(&self, wanted: &WantedClone, unix_seconds: u64) -> Result<()> {
         let WantedClone { name, source, size_bytes, shared, tenant } = wanted.clone();
-        let check_fits = |source_bytes| match size_bytes {
-            Some(size_bytes) if size_bytes < source_bytes => {
+        let check_fits = async |source_bytes, owner: Option<&str>| match (
+            size_bytes,
+            wanted.tenant.as_deref().or(owner),
+        ) {
+            (Some(size_bytes), _) if size_bytes < source_bytes => {
                 Err(refusal!(CannotShrink, "'{source}' has {}, and no clone is smaller", Size(source_bytes))
                     .volume(&source))
             }
+            // The growth is a step of its own, and would be refused only when the clone is there.
+            (Some(size_bytes), Some(tenant)) if size_bytes > source_bytes => {
+                self.check_quota(tenant, Allocation::of(1, size_bytes)).await
+            }
             _ => Ok(()),
         };
+        let mut checked_bytes = None;
         let snapshot = if source.contains('@') {
             source.clone()
         } else {
             let volume = self.volume(&(&source).into()).await?;
-            check_fits(volume.size_bytes)?;
+            check_fits(volume.size_bytes, volume.tenant.as_deref()).await?;
+            checked_bytes = Some(volume.size_bytes);
             let passing = format!("{source}@{}{}", wanted.passing_prefix(), self.new_request().0);
             let take = Take {
                 names: vec![passing.clone()],
@@ -223,7 +233,9 @@ impl Client {
             passing
         };
         let found = self.snapshot(&snapshot.into(), unix_seconds).await?;
-        check_fits(found.size_bytes)?;
+        if checked_bytes != Some(found.size_bytes) {
+            check_fits(found.size_bytes, found.tenant.as_deref()).await?;
+        }
         let clones =
             MakeClones { snapshot: Named::with_id(&found.name, found.id), names: vec![name], shared, tenant };
         let outcome = self.clone_snapshot(&self.new_request(), clones).await.map(drop);

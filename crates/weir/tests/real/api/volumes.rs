@@ -258,12 +258,13 @@ fn a_rollback_leaves_no_more_reserved_than_the_volume_holds() {
 #[test]
 fn a_clone_that_is_refused_its_size_is_not_left_behind() {
     for cells in [1, 2] {
-        let cluster = start(cells, "");
+        let cluster = start(cells, "keep_deleted = \"24h\"");
         let user = User::new(&cluster, "platform", "cloud");
         user.create("disk", r#", "tenant": "acme""#);
         user.expect(200, &format!(r#"PUT tenants/acme/quota {{"size_bytes": {}}}"#, 128 * MIB));
         user.expect(409, &format!(r#"PUT volumes/copy {{"source": "disk", "size_bytes": {}}}"#, 65 * MIB));
         assert_eq!(user.names("volumes?limit=10"), ["disk"]);
+        assert_eq!(cluster.json("volume list --deleted"), serde_json::json!([]));
     }
 }
 
