@@ -82,7 +82,7 @@ impl ExtentReader {
              one that is not to be believed",
             nodes.join(", ")
         ));
-        Err(Failure::OutOfReach)
+        Err(Failure::Disputed)
     }
 
     /// Returns once the read's node, or the disk that it waits for, counts as having failed.

@@ -67,6 +67,8 @@ pub enum Failure {
     Damaged,
     /// Some piece that may have them did not answer.
     OutOfReach,
+    /// The pieces that have answered disagree, and none is outvoted. This is no sign of a loss either.
+    Disputed,
 }
 
 #[derive(Clone, Copy)]

@@ -76,7 +76,7 @@ impl ExtentReader {
         {
             let twin = self.read_bitmap(Location::new(number, twin), &extent, original_slots).await;
             // What lies there may be no twin, and then says nothing.
-            bitmap = twin.map_err(|other| if other == Failure::OutOfReach { other } else { failure });
+            bitmap = twin.map_err(|other| if other >= Failure::OutOfReach { other } else { failure });
         }
         Ok(Some(self.bitmaps.insert(key, bitmap?)))
     }

@@ -181,7 +181,10 @@ impl PagedMap {
     ) -> Result<T, IoError> {
         let is_out_of_reach = async |Missing { location, .. }| {
             let options = self.extent_reader.options_for_map(location, self.page_heat());
-            matches!(self.extent_reader.fetch_remaining(location, 1, options).await, Err(Failure::OutOfReach))
+            matches!(
+                self.extent_reader.fetch_remaining(location, 1, options).await,
+                Err(Failure::OutOfReach | Failure::Disputed)
+            )
         };
         let found_out_of_reach = async {
             loop {

@@ -45,7 +45,7 @@ impl Harvest {
         if at < setback.at {
             (setback.at, setback.failure) = (at, failure);
         }
-        if failure == Failure::OutOfReach { Err(BrokenOff) } else { Ok(()) }
+        if failure >= Failure::OutOfReach { Err(BrokenOff) } else { Ok(()) }
     }
 
     pub fn runs_read(&self) -> usize {

@@ -77,6 +77,7 @@ fn a_read_of_unsigned_pieces_that_disagree_without_a_majority_waits_until_the_li
         let mut read = Box::pin(client.read(0, (BLOCKS * BLOCK) as u32));
         assert!(cluster.world.try_block_on(20 * SECOND, &mut read).is_none(), "the read has been answered");
         assert!(cluster.status().warnings.iter().any(|it| it.message.contains("disagree about data")));
+        assert!(!cluster.status().warnings.iter().any(|it| it.message.contains("out of reach")));
         cluster.process(Node(liar)).crash();
         assert!(cluster.wait("the read", read).unwrap() == Vec::from_iter((0..BLOCKS).flat_map(contents)));
     }
