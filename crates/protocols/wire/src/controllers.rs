@@ -25,6 +25,8 @@ use crate::rpc::{Call, Link, LinkError, Pending, Relays, Role};
 
 /// The timeout of one attempt. It is longer than a controller holds any call of a gateway or node.
 const ATTEMPT: Duration = Duration::from_millis(1500);
+/// An operator's change waits for up to three commits, and a slow store takes a second for each.
+const ATTEMPT_AT_CHANGE: Duration = Duration::from_secs(4);
 /// An answer that took longer has waited for something else, such as a slow store, and so will the next.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const ASK_OTHERS_EVERY: Duration = Duration::from_millis(200);
@@ -176,8 +178,16 @@ impl Controllers {
 
     /// Asks until a controller answers, however long that takes. The call may take effect more than once.
     pub async fn call<C: Call<Reply = Result<T, NotActive>>, T>(&self, call: &C) -> T {
+        self.call_in_attempts_of(call, ATTEMPT).await
+    }
+
+    async fn call_in_attempts_of<C: Call<Reply = Result<T, NotActive>>, T>(
+        &self,
+        call: &C,
+        limit: Duration,
+    ) -> T {
         loop {
-            match self.try_each(call, ATTEMPT).await {
+            match self.try_each(call, limit).await {
                 Ok(reply) => return reply,
                 Err(unreachable) if unreachable.is_mismatch => self.host.sleep(PAUSE_AFTER_MISMATCH).await,
                 Err(_) => self.host.sleep(PAUSE_BETWEEN_ROUNDS).await,
@@ -213,12 +223,12 @@ impl Controllers {
     /// earlier try says that something may have been changed.
     pub async fn order<C: Call<Reply = Outcome<T>>, T>(&self, call: &C) -> Result<T, AdminError> {
         let began = self.host.now();
-        match self.try_once(call, ATTEMPT).await {
+        match self.try_once(call, ATTEMPT_AT_CHANGE).await {
             Ok(outcome) if self.host.now() - began < ATTEMPT => outcome,
             // This may be a successor's.
             Ok(outcome) => outcome.map_err(AdminError::in_part),
             Err(why) if why.lacks_call => Err(AdminError::of_older_leader(&why.address)),
-            Err(_) => self.call(call).await.map_err(AdminError::in_part),
+            Err(_) => self.call_in_attempts_of(call, ATTEMPT_AT_CHANGE).await.map_err(AdminError::in_part),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::CellId;
@@ -156,8 +156,8 @@ impl Client {
         if let [only] = cells[..] {
             return Ok(only);
         }
-        let cell = self.ask(&FindCell { name: name.into() }).await?;
-        self.keep_to_own_cells().await?;
+        let (cell, ()) =
+            try_join(self.ask(&FindCell { name: name.into() }), self.keep_to_own_cells()).await?;
         let found = cell.and_then(|cell| cells.get(usize::from(cell.0)).copied());
         found.ok_or_else(|| no_such_volume(volume_name_of(name)))
     }

@@ -77,11 +77,21 @@ pub struct Detached {
 
 impl Client {
     pub async fn attach(&self, request: &RequestId, attach: Attach) -> Result<Attached> {
-        let Attach { volume, gateways, address, mode, accepts_late_writes, nvme_tls, made_for, revision } =
+        let (cell, volume) = self.describe_to_change(&attach.volume).await?;
+        self.attach_described(cell, volume, request, attach).await
+    }
+
+    pub(super) async fn attach_described(
+        &self,
+        cell: &Client,
+        mut volume: VolumeReport,
+        request: &RequestId,
+        attach: Attach,
+    ) -> Result<Attached> {
+        let Attach { gateways, address, mode, accepts_late_writes, nvme_tls, made_for, revision, .. } =
             attach;
         let gateway =
             gateways.first().ok_or_else(|| refusal!(InvalidRequest, "an attachment needs a gateway"))?;
-        let (cell, mut volume) = self.describe_to_change(&volume).await?;
         // An attachment's identifier comes from this and the revision at which it is made. So a repeat finds its own, and once
         // that has ended, gets another: the URI of an attachment that has ended must never write again.
         let seed = request
@@ -200,14 +210,14 @@ pub(super) async fn until_fenced(
     let (name, deadline) = (&volume.info.name, cell.host().now() + FENCED_WITHIN);
     let mut fence = cell.order(&call).await?;
     while fence == Fence::Pending {
-        if cell.host().now() >= deadline {
+        cell.host().sleep(BETWEEN_TRIES).await;
+        if cell.host().now() >= deadline || !cell.is_wanted() {
             return Err(refusal!(
                 ChangePending,
                 "the change is recorded, but the last writer of '{name}' may not have stopped yet: see `weir status`"
             )
             .volume(name));
         }
-        cell.host().sleep(BETWEEN_TRIES).await;
         fence = cell.order(&call).await.map_err(AdminError::in_part)?;
     }
     Ok(())

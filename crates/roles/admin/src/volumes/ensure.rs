@@ -4,6 +4,7 @@
 use std::slice;
 use std::time::Duration;
 
+use futures::future::join;
 use weir_core::compat::Gate;
 use weir_core::size::Size;
 use weir_wire::admin::{AnnounceVolume, CreateVolumes, check_names, check_size, check_tenant};
@@ -102,9 +103,10 @@ impl Client {
 
     /// Returns the volume whose name has just been given, or has just been found to be in use.
     async fn just_made(&self, name: &str, is_new: bool) -> Result<Volume> {
-        // This fails unless the name is that of a volume which the caller may see, or soon will.
-        let is_coming = self.cells().await?.len() > 1 && self.cell_of_volume(name).await.is_ok();
-        match self.volume_if_any(&name.into()).await.map_err(AdminError::in_part)? {
+        // No cell is found unless the name is that of a volume which the caller may see, or soon will.
+        let (cell, found) = join(self.cell_of_volume(name), self.volume_if_any(&name.into())).await;
+        let is_coming = cell.is_ok_and(|cell| !std::ptr::eq(cell, self));
+        match found.map_err(AdminError::in_part)? {
             Some(volume) => Ok(volume),
             None if is_new => {
                 Err(refusal!(Overtaken, "'{name}' has been made, and deleted again").volume(name))
@@ -120,12 +122,11 @@ impl Client {
         check_names(slice::from_ref(&wanted.name))?;
         check_tenant(wanted.tenant.as_deref())?;
         wanted.size_bytes.map_or(Ok(()), check_size)?;
-        let made = match self.volume_if_any(&(&wanted.name).into()).await? {
-            Some(_) => Ok(false),
-            None => is_new(self.make_clone(&wanted, unix_seconds).await),
-        };
+        let was_there = self.volume_if_any(&(&wanted.name).into()).await?.is_some();
+        let made = if was_there { Ok(false) } else { is_new(self.make_clone(&wanted, unix_seconds).await) };
         // Another try may have been given the name, and needs its snapshot until its cell has made the clone.
         if let Ok(is_new) = made
+            && !was_there
             && let Err(why) = self.just_made(&wanted.name, is_new).await
             && why.class.is_worth_retrying()
         {
@@ -280,7 +281,10 @@ impl Client {
     /// Grows a volume, and returns once every gateway that serves it has the new size.
     pub async fn grow_for_clients(&self, volume: &Named, size_bytes: u64) -> Result<Volume> {
         self.check_may::<AnnounceVolume>()?;
-        let volume = Named { revisions: volume.revisions, ..self.volume(volume).await?.named() };
+        let volume = match volume.id {
+            Some(_) => volume.clone(),
+            None => Named { revisions: volume.revisions, ..self.volume(volume).await?.named() },
+        };
         self.grow_volume(&volume, size_bytes).await?;
         self.volume(&volume).await.map_err(AdminError::in_part)
     }

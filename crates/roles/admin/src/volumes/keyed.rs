@@ -58,7 +58,10 @@ impl Client {
                 .volume(name));
             }
             let revision = attach.revision.or(Some(volume.attachments.revision));
-            match self.attach(&self.new_request(), Attach { revision, ..attach.clone() }).await {
+            match self
+                .attach_described(cell, volume, &self.new_request(), Attach { revision, ..attach.clone() })
+                .await
+            {
                 Ok(_) => is_new = true,
                 // Another try of this very request may have made the change.
                 Err(why) if why.code == ErrorCode::AttachmentsChanged => {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
 use weir_core::NvmeKey;
@@ -79,12 +80,15 @@ impl Client {
             new.standbys = Added::new(gate, standbys.into());
         }
         new.check()?;
-        for standby in standbys {
-            self.address_of(cell, standby).await?;
-        }
+        let portal_of = async |gateway: &String| {
+            self.portal_of(cell, &FindPortal { gate, gateway: gateway.clone() }, must_run).await
+        };
+        let addresses = join_all(standbys.iter().map(|standby| self.address_of(cell, standby)));
+        let (addresses, found) = join(addresses, join_all(new.gateways().map(portal_of))).await;
+        addresses.into_iter().try_for_each(|address| address.map(drop))?;
         let (mut portals, mut without) = (Vec::new(), None);
-        for gateway in new.gateways() {
-            match self.portal_of(cell, &FindPortal { gate, gateway: gateway.clone() }, must_run).await? {
+        for (gateway, portal) in new.gateways().zip(found) {
+            match portal? {
                 Portal::At { address, needs_tls } => {
                     portals.push(address);
                     wants_tls |= needs_tls;

@@ -42,14 +42,19 @@ async fn fence_after(leader: Rc<Leader>, volume: VolumeId, change: Result<(), Ad
         leader.wake.until(|| leader.look(|state| state.is_fenced(volume))).await;
         // It is too late to call off a change of tenant that has begun, so it must not seem to come after this.
         leader.wake.until(|| leader.look(|state| state.volumes().next_tenant_of(volume).is_none())).await;
-        leader.durable(()).await?;
-        leader.recorded_by_quorum().await;
-        leader.confirmed(()).await
     };
-    let is_fenced = leader.host.timeout(HOLD_FOR_FENCE, fenced).await.ok().transpose()?.is_some();
-    Ok(Ok(if is_fenced && !leader.decide(ControllerState::wait_for_grace_period) {
-        Fence::Complete
-    } else {
+    if leader.host.timeout(HOLD_FOR_FENCE, fenced).await.is_err() {
+        return Ok(Ok(Fence::Pending));
+    }
+    // The waits for the store have no limit, since each try would begin them anew.
+    leader.durable(()).await?;
+    if leader.host.timeout(HOLD_FOR_FENCE, leader.recorded_by_quorum()).await.is_err() {
+        return Ok(Ok(Fence::Pending));
+    }
+    leader.confirmed(()).await?;
+    Ok(Ok(if leader.decide(ControllerState::wait_for_grace_period) {
         Fence::Pending
+    } else {
+        Fence::Complete
     }))
 }

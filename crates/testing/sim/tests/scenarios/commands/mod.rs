@@ -8,3 +8,4 @@ mod new_policy;
 mod pending_names;
 mod policies;
 mod repeated_commands;
+mod slow_store;
