@@ -421,6 +421,8 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-gap-in-the-roll](bug-gap-in-the-roll.md): reads stopped if an outage began during a change of recorders
 - [bug-waits-in-an-outage](bug-waits-in-an-outage.md): what must wait for a controller, and why
 - [bug-gap-in-credit](bug-gap-in-credit.md): writes stopped if an outage began while a credit was being replaced
+- [bug-pending-names-denied](bug-pending-names-denied.md): a purge was confirmed, and the volume then appeared
+- [bug-slow-store-confirms-no-attach](bug-slow-store-confirms-no-attach.md): time limits had commits inside them
 - [bug-slow-store-leaves-credit-unused](bug-slow-store-leaves-credit-unused.md): a slow store held writes up where a dead one did not
 - [bug-look-stops-writes](bug-look-stops-writes.md): a look at a volume stopped its guest's writes in a later outage
 - [bug-gateway-without-credit](bug-gateway-without-credit.md): on unequal nodes, some gateways got no credit

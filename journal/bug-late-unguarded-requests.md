@@ -41,3 +41,5 @@ and the Cinder driver's `test_a_late_request_does_not_create_a_deleted_volume_ag
 An independent test of these fixes at d604642b cut the directory off from a cell, gave up on a forced deletion, and attached the volume. The guest wrote, and lost its disk when the link returned. Release 0.3.0 does the same.
 The directory records such a deletion without the cell, and the cell alone decides an attach. So an attach now asks the directory first, after the lookup that voids any deletion which is not recorded yet. It costs one round trip.
 To refuse a forced deletion while its cell is down was rejected, since the manual offers that, and the link could still die just after the cell's answer. The test is `no_attach_is_confirmed_while_a_forced_deletion_has_yet_to_reach_the_cell`.
+
+That left the repeat of an attach that exists, growths and changes of settings. All now pass through `describe_to_change`, and the test is `no_setting_and_no_repeated_attach_is_confirmed_while_a_deletion_is_on_its_way`. A detach is not refused, so that a host can still be fenced.

@@ -12,3 +12,6 @@
 So only half of the number now comes from the source's name, and a repeat whose source is gone compares that half. The cost is that two clones of one source under one name have the same number once in 2^32 times. The test is `a_clone_can_be_repeated_after_its_source_has_been_renamed`.
 
 **A clone that a quota refused its size stayed at the size of its source,** and Cinder forgets a temporary clone that fails. The request that has made it now deletes it, unless it has been changed or used. The test is `a_clone_that_is_refused_its_size_is_not_left_behind`.
+
+**That clone then lay among the deleted volumes, while the refusal said that nothing had changed,** as an independent test of the fixes to commands at d604642b showed. The whole size is now checked against the quota before anything is made, which costs up to two questions.
+If another request uses the quota in between, the clone is still deleted again, and the refusal says so. It is not purged, since a tenant's admin may not purge, and somebody may have written to it. The same test covers the check.
