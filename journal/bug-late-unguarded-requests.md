@@ -30,8 +30,11 @@ The protocol has no model. It rests on the argument above, and on a test that ho
 A client that closes its sending direction before the answer can be refused.
 
 **What no server can do.** If a request arrives and its hang-up does not, the server sees exactly what it sees of a caller that is waiting, and must serve that one. Only the age can tell them apart.
-So a request can still land if its hang-up is lost and its caller has waited for less than 18 s. It can also land if the network holds it up on a connection that has been used before, and then delivers it without the hang-up, since nothing shows that age.
-The guards cover both cases, but for a creation. A leader or an API server of an earlier release has no stamps.
+So a request can still land if its hang-up is lost and its caller has waited for less than 18 s.
+The guards cover that, but for a creation. The Cinder driver's `test_nor_does_one_that_a_false_reset_has_made_the_driver_give_up_at_once` shows it, and is expected to fail. A leader or an API server of an earlier release has no stamps.
+
+**A connection that had been used** showed no age at first, as a review pointed out. Each answer now has `Connection: close`, which costs a client with a pool a handshake for each request. Weir's drivers keep no connections.
+To count from the previous answer would give such a client 503 in a healthy cluster, or close idle connections under it. The test is `a_connection_takes_no_second_request_and_says_so`.
 
 **Tests.** `commands::interruptions::no_command_that_has_been_given_up_lands_after_later_ones` and the tests beside it, in the simulator. With real processes, the two of a caller that hangs up in `real::api::late_requests`,
 and the Cinder driver's `test_a_late_request_does_not_create_a_deleted_volume_again`.

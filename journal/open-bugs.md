@@ -23,5 +23,6 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_move_between_threads`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs)
 - [`a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs)
 - [`the_target_of_a_pending_migration_goes_on_once_its_source_has_left`](../crates/testing/sim/tests/scenarios/takeovers/ready_writers.rs)
+- [`test_nor_does_one_that_a_false_reset_has_made_the_driver_give_up_at_once`](../drivers/cinder/tests/test_races.py)
 
 **What the tests do not show.** The missed 10 ms has no test, since tests never assert speed.

@@ -685,3 +685,7 @@ They failed at 5194e33b, when timings had shifted. No assertion, limit or seed h
 | `withdrawn_disks_with_last_copies_are_taken_back…` | All data lies on the withdrawn disks, and it replaces that of a node with data. The old scene had left no last copy on n0, as a read of everything without that disk showed |
 | `two_failure_domains_behind_one_firewall…` | Only one copy is hidden. Seed 2 had hidden both, so that no node could rebuild them |
 | `a_thread_is_not_stopped_while_a_scrub_waits_for_it` | The load begins after the first grant. It had spent its 5 s waiting for that, and so started no thread. Real processes at c910624c have the same wait in version 9 |
+
+## Two callers that hang up
+
+The two tests in `real::api::late_requests` sent their change on the connection of an earlier `GET`. The server now closes that, so they open a new one before a process is frozen. Their faults and assertions are the same.

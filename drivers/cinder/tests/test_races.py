@@ -5,6 +5,7 @@ import signal
 import subprocess
 import threading
 import time
+import unittest
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
@@ -98,6 +99,13 @@ class RaceTest(DriverCase):
         self.assertEqual(weir("volume", "show", volume.name)["snapshots"], 0)
 
     def test_a_late_request_does_not_create_a_deleted_volume_again(self) -> None:
+        self.check_late_creation(given_up_after=ANSWER_SECONDS / 2)
+
+    @unittest.expectedFailure
+    def test_nor_does_one_that_a_false_reset_has_made_the_driver_give_up_at_once(self) -> None:
+        self.check_late_creation(given_up_after=0)
+
+    def check_late_creation(self, given_up_after: float) -> None:
         """The network holds the first try up, and the server never learns that the driver has hung up."""
         is_held, may_arrive, request = threading.Event(), threading.Event(), HTTPConnection.request
 
@@ -112,7 +120,7 @@ class RaceTest(DriverCase):
             with patch.object(HTTPConnection, "request", hold):
                 late.append(network.submit(send))
                 is_held.wait(ANSWER_SECONDS)
-            time.sleep(ANSWER_SECONDS / 2)
+            time.sleep(given_up_after)
             raise TimeoutError
 
         late: list[Future[Json]] = []

@@ -72,8 +72,8 @@ impl Server {
     }
 
     async fn serve_connection(self: Rc<Self>, stream: Rc<dyn Stream>) {
-        // The first request cannot have been sent before this, however long it is held up. Of the others, that is not known.
-        let accepted_at = Cell::new(Some(self.host.now()));
+        // The request cannot have been sent before this, however long it is held up. So a connection takes only one.
+        let accepted_at = self.host.now();
         let Some((stream, caller)) = self.identify(stream).await else { return };
         let _permit = match self.quota.take(caller.clone(), MAX_CONNECTIONS_PER_CALLER) {
             Ok(permit) => permit,
@@ -85,7 +85,7 @@ impl Server {
             let patience = Patience {
                 is_change: !request.method().is_safe(),
                 stream: stream.clone(),
-                sent_at: accepted_at.take().unwrap_or(self.host.now()),
+                sent_at: accepted_at,
             };
             let response = self.answer(&caller, patience, request).await;
             idle_since.set(Some(self.host.now()));
@@ -101,6 +101,7 @@ impl Server {
         let exchange = http
             .max_buf_size(MAX_HEAD_BYTES)
             .half_close(true)
+            .keep_alive(false)
             .serve_connection(Transport::new(stream.clone()), service);
         select(pin!(exchange), pin!(idle)).await;
     }

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use serde_json::Value;
 
 use super::{User, start};
-use crate::support::{Cluster, eventually, refuse};
+use crate::support::{Cluster, eventually, refuse, succeed};
 
 fn guards(volume: &Value) -> String {
     format!(
@@ -146,12 +146,10 @@ fn a_refusal_after_an_earlier_try_admits_that_something_may_have_changed() {
 #[test]
 fn a_request_without_guards_is_dropped_if_its_caller_has_hung_up_while_the_server_stood_still() {
     const CALLER: &str = r#"
-import http.client, ssl, sys
-context = ssl.create_default_context(cafile="ca-cert.pem")
-context.load_cert_chain("client-cert.pem", "client-key.pem")
-connection = http.client.HTTPSConnection(sys.argv[1], context=context)
 connection.request("GET", "/v1/volumes/disk")
-print(len(connection.getresponse().read()), flush=True)
+connection.getresponse().read()
+connection.connect()
+print(flush=True)
 sys.stdin.read()
 connection.request("DELETE", "/v1/volumes/disk")
 "#;
@@ -174,12 +172,10 @@ connection.request("DELETE", "/v1/volumes/disk")
 #[test]
 fn a_request_is_dropped_if_its_caller_hangs_up_while_the_server_waits_for_the_controller() {
     const CALLER: &str = r#"
-import http.client, ssl, sys, time
-context = ssl.create_default_context(cafile="ca-cert.pem")
-context.load_cert_chain("client-cert.pem", "client-key.pem")
-connection = http.client.HTTPSConnection(sys.argv[1], context=context)
 connection.request("GET", "/v1/volumes")
-print(len(connection.getresponse().read()), flush=True)
+connection.getresponse().read()
+connection.connect()
+print(flush=True)
 sys.stdin.read()
 connection.request("PUT", "/v1/volumes/disk", '{"size_bytes": 4096}', {"Content-Type": "application/json"})
 time.sleep(0.5)
@@ -196,13 +192,42 @@ time.sleep(0.5)
     });
 }
 
-/// Runs a script against `a1`. Once that has printed something, this freezes a process and ends the script's input.
-fn call_and_hang_up(cluster: &Cluster, user: &User, script: &str, frozen: &str) {
+/// Nothing would show for how long the network has held such a request up.
+#[test]
+fn a_connection_takes_no_second_request_and_says_so() {
+    const CALLER: &str = r#"
+connection.connect()
+rest = b" /v1/volumes/disk HTTP/1.1\r\nHost: weir\r\n"
+connection.sock.sendall(b"GET" + rest + b"\r\nDELETE" + rest + b"Connection: close\r\n\r\n")
+print(connection.sock.makefile().read())
+"#;
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("disk", "");
+    let answers = succeed(&mut python(&cluster, &user, CALLER));
+    user.get("volumes/disk");
+    assert!(answers.starts_with("HTTP/1.1 200") && answers.contains("connection: close"), "{answers}");
+}
+
+/// Returns the command that runs a script with a `connection` to `a1`.
+fn python(cluster: &Cluster, user: &User, script: &str) -> Command {
+    const START: &str = r#"
+import http.client, ssl, sys, time
+context = ssl.create_default_context(cafile="ca-cert.pem")
+context.load_cert_chain("client-cert.pem", "client-key.pem")
+connection = http.client.HTTPSConnection(sys.argv[1], context=context)
+"#;
     let mut python = Command::new("python3");
     python
-        .args(["-c", script, cluster.process("a1")["address"].as_str().unwrap()])
+        .args(["-c", &format!("{START}{script}"), cluster.process("a1")["address"].as_str().unwrap()])
         .current_dir(&user.credentials);
-    let mut caller = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    python
+}
+
+/// Runs a script against `a1`. Once that has printed something, this freezes a process and ends the script's input.
+fn call_and_hang_up(cluster: &Cluster, user: &User, script: &str, frozen: &str) {
+    let mut caller =
+        python(cluster, user, script).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     caller.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     cluster.freeze(frozen);
     assert!(caller.wait().unwrap().success());
