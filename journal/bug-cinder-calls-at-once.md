@@ -24,3 +24,7 @@ That costs a detach one write to Cinder's database. Records from before this fix
 
 **The watch took a running guest's disk,** as an independent test of the drivers at 25b7263e showed. One guest left a host while another's record was still reserved, and an operator reset the volume's state within 25 s.
 The watch had not counted the arriving guest, and took all for detached. It now counts every record that may need the host. The test is `test_a_guest_that_arrived_during_another_s_detach_keeps_its_disk_when_its_record_is_reset`.
+
+**A service that was killed during a detach left its note behind,** as a review at d604642b pointed out. If Nova then gave that guest its disk again from the saved connection, a neighbour's detach took it. The note is now written only after Weir has answered the first look, which may take long.
+After that, a detach that keeps the attachment waits only for Cinder's database. A kill in that moment leaves the same records as one just after the driver has returned, and so does a detach that has worked and whose record is about to go. The neighbour's detach must fence the host in that last case.
+The test is `test_a_guest_whose_service_dies_while_its_detach_waits_for_weir_keeps_its_disk`.

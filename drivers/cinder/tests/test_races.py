@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 import threading
 import time
 import unittest
@@ -248,6 +249,13 @@ class RaceTest(DriverCase):
         volume, export, (first, second) = self.shared_by_two_guests()
         self.given_up("/volumes/", lambda: self.driver.terminate_connection(volume, first))
         self.assertTrue(self.driver.terminate_connection(volume, second))
+        self.assertTrue(can(export, "write 0 4k"))
+
+    def test_a_guest_whose_service_dies_while_its_detach_waits_for_weir_keeps_its_disk(self) -> None:
+        volume, export, (first, second) = self.shared_by_two_guests()
+        with intercepted(lambda *_: sys.exit()), self.assertRaises(SystemExit):
+            self.driver.terminate_connection(volume, first)
+        self.assertTrue(start_driver().terminate_connection(volume, second))
         self.assertTrue(can(export, "write 0 4k"))
 
     def test_an_attach_that_was_given_up_is_called_off_at_the_next_report(self) -> None:

@@ -2,7 +2,7 @@
 
 import logging
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -80,19 +80,19 @@ def _present_records(volume: Any) -> list[Record]:
 
 
 @contextmanager
-def _leaving(volume: Any, connector: Json) -> Iterator[bool]:
-    """Notes that the connector's guest has left, unless the detach fails. Yields whether it has found the record."""
+def _leaving(volume: Any, connector: Json) -> Iterator[Callable[[], bool]]:
+    """Yields what notes that the connector's guest has left, and says if it has a record. A failure takes that back."""
     rows = _present_rows(volume) if isinstance(volume, objects.Volume) and TAG in connector else []
     own = [it for it in rows if (it.connector or {}).get(TAG) == connector[TAG]]
 
-    def note(has_left: bool) -> None:
+    def note(has_left: bool) -> bool:
         for row in own:
             row.connector = {**row.connector, HAS_LEFT: has_left}
             row.save()
+        return bool(own)
 
-    note(True)
     try:
-        yield bool(own)
+        yield partial(note, True)
     except Exception:
         note(False)
         raise
@@ -254,10 +254,11 @@ class WeirDriver(driver.VolumeDriver):
             return False
         self.validate_connector(connector)
         host = connector["host"]
-        with _leaving(volume, connector) as is_noted:
+        with _leaving(volume, connector) as note:
 
             def is_needed() -> bool:
-                return one_who_stays_may_need(host, records()) if is_noted else another_may_need(host, sent, records())
+                # A service that is killed cannot take the note back, so that comes only once Weir has answered.
+                return one_who_stays_may_need(host, records()) if note() else another_may_need(host, sent, records())
 
             if self._attachments.detach(volume.name, host, is_needed):
                 return False
