@@ -66,3 +66,5 @@ A false copy with signatures is never served, but it counted as a copy until som
 Having a gateway examine every such extent needs no new code. But examinations go one at a time, so that false alarms cost little. A cell of 500,000 extents in copies would need one every 2.4 s, of up to 3 GiB,
 and a real dispute would wait behind them. So a node compares the copies, as it checks a stripe's parity, and a gateway is asked only if they differ. Nodes of version 9 refuse that call, so it begins with `weir upgrade finish`.
 A scrub now sends all copies but one over the network. Its effect on speed was not measured.
+
+**A read whose pieces disagreed also said that nodes were out of reach,** since it shared their kind of failure. It has one of its own now, which waits in the same way. `a_read_of_unsigned_pieces_that_disagree_without_a_majority_waits_until_the_liar_is_stopped` checks both warnings.
