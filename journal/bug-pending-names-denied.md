@@ -8,6 +8,9 @@
 
 To ask the directory afterwards whether the name is still pending would not do, since the creation may end between the two questions.
 
+**A second cause** showed when the first script was run again. The cell decides a deletion with a purge, revisions or snapshots. If the directory had not yet seen the new volume there, it found none and made it again.
+Such a deletion now waits until the directory has seen the volume, which costs one question. A directory of an earlier release cannot be asked.
+
 **A name stayed busy for a second** after a tenant's admin had deleted its volume with revisions or snapshots. The cell decides that, and the directory then refused to free the name, since the caller no longer had such a volume. That refusal now makes the directory list the cell, and the command waits for it.
 
 **The tests** are in `commands::pending_names`.

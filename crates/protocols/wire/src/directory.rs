@@ -11,7 +11,7 @@ use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
 use crate::admin::{CreateVolumes, DeleteVolumes, GrowVolume, ListCells, Outcome};
 use crate::control::{Answer, ListNames, Ping, VolumeInfo};
 use crate::guarded::IfUnchanged;
-use crate::names::{CheckIsStaying, DeleteAndPurge, RenameVolume, UndeleteVolume};
+use crate::names::{AwaitArrival, CheckIsStaying, DeleteAndPurge, RenameVolume, UndeleteVolume};
 use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
 use crate::spares::GetReadiness;
@@ -23,6 +23,7 @@ crate::service! {
         500: FindCell by Gateway | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Option<CellId>>,
         621: ListCellStores by Gateway | Operator | Platform | TenantAdmin | Backup | Reader => Answer<BTreeMap<CellId, StoreId>>,
         1725: CheckIsStaying by Operator | Platform | TenantAdmin => Outcome<()>,
+        1730: AwaitArrival by Operator | Platform | TenantAdmin => Outcome<()>,
         1720: DeleteAndPurge by Operator | Platform => Outcome<()>,
         679: FindCellFor by Gateway => Answer<Option<CellId>>,
     }

@@ -115,3 +115,10 @@ pub struct CheckIsStaying {
     pub gate: Gate<10>,
     pub name: String,
 }
+
+/// Succeeds once the directory has seen these volumes in their cells. Until then it would make a deleted one again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitArrival {
+    pub gate: Gate<10>,
+    pub names: Vec<String>,
+}

@@ -179,6 +179,15 @@ impl Dispatcher {
                     leader.read(|index| seen.and_then(|()| index.check_is_staying(&call.name))).await
                 });
             }
+            DirectoryCall::AwaitArrival(call, to) => {
+                let scope = Scope::of(to.caller());
+                self.answer(&turn, to, async move |leader| {
+                    match leader.check_sees(&scope, &call.names).await {
+                        Ok(()) => leader.await_arrival(&call.names).await,
+                        Err(unseen) => Ok(Err(unseen)),
+                    }
+                });
+            }
             DirectoryCall::CreateVolumes(call, to) => {
                 self.carry_out(change, turn.clone(), to, async move |leader, scope| {
                     scope.check_creates_for(call.tenant.as_deref())?;

@@ -426,6 +426,17 @@ impl VolumeIndex {
         }
     }
 
+    pub fn check_have_arrived(&self, names: &[String]) -> Result<(), AdminError> {
+        names.iter().try_for_each(|name| match self.entries.get(name) {
+            None | Some(Entry { stage: Stage::There | Stage::Going, .. }) => Ok(()),
+            Some(Entry { cell, .. }) => {
+                Err(refusal!(Busy, "the directory has yet to find volume '{name}' in cell {cell}")
+                    .volume(name)
+                    .cell(cell))
+            }
+        })
+    }
+
     /// Returns the cells that have yet to create or delete one of these volumes.
     pub fn lagging_cells(&self, names: &[String]) -> BTreeSet<CellId> {
         let entries = names.iter().filter_map(|name| self.entries.get(name));

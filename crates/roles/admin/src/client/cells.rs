@@ -7,10 +7,10 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::CellId;
 use weir_core::compat::Gate;
-use weir_wire::admin::{GetStatus, ListCells};
+use weir_wire::admin::{GetStatus, ListCells, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::directory::{FindCell, GetRoom, ListCellStores};
-use weir_wire::names::CheckIsStaying;
+use weir_wire::names::{AwaitArrival, CheckIsStaying};
 use weir_wire::rpc::Call;
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::status::Status;
@@ -174,12 +174,26 @@ impl Client {
         }
     }
 
-    /// A forced deletion is recorded even while the volume's `cell` cannot be told. A cell that stands alone knows of all.
+    /// A forced deletion is recorded even while the volume's `cell` cannot be told.
     pub(crate) async fn check_is_staying(&self, cell: &Client, name: &str) -> Result<()> {
+        self.check_with_directory(cell, &CheckIsStaying { gate: Gate::early(), name: name.into() }).await
+    }
+
+    /// Call this before the volumes' `cell` is asked to delete them, and after it has shown them.
+    pub(crate) async fn await_arrival(&self, cell: &Client, names: &[String]) -> Result<()> {
+        self.check_with_directory(cell, &AwaitArrival { gate: Gate::early(), names: names.to_vec() }).await
+    }
+
+    /// A cell that stands alone knows of all that is pending. A directory of an earlier release cannot be asked.
+    async fn check_with_directory(
+        &self,
+        cell: &Client,
+        check: &impl Call<Reply = Outcome<()>>,
+    ) -> Result<()> {
         if std::ptr::eq(cell, self) {
             return Ok(());
         }
-        match self.ask(&CheckIsStaying { gate: Gate::early(), name: name.into() }).await {
+        match self.ask(check).await {
             Err(why) if why.code == ErrorCode::NeedsUpgrade => Ok(()),
             answer => answer?.map_err(|why| cell.for_cluster(why)),
         }

@@ -220,7 +220,10 @@ impl Deletion<'_> {
                 let removal = RemoveVolumes { with_snapshots, purge, revisions, ..plain };
                 let has_directory = !std::ptr::eq(cell, self.client);
                 let outcome = match has_directory {
-                    true => cell.order(&RemoveFromCell { gate: removal.gate, removal }).await,
+                    true => {
+                        let removal = RemoveFromCell { gate: removal.gate, removal };
+                        self.client.await_arrival(cell, &self.names).and_then(|()| cell.order(&removal)).await
+                    }
                     false => cell.order(&removal).await,
                 };
                 if outcome.is_ok() {

@@ -33,6 +33,12 @@ impl Leader {
         .await
     }
 
+    pub async fn await_arrival(&self, names: &[String]) -> Outcome<()> {
+        let check = |index: &VolumeIndex| index.check_have_arrived(names);
+        let _ = self.host.timeout(CELL_TIMEOUT, self.changed.until(|| self.look(check).is_ok())).await;
+        self.read(check).await
+    }
+
     pub async fn rename(&self, turn: &Turn, call: &RenameVolume) -> Outcome<()> {
         if let Err(refusal) = call.check().and(self.learn_all_names().await) {
             return Ok(Err(refusal));

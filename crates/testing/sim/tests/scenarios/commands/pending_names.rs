@@ -15,11 +15,14 @@ fn cut_directory_off(desk: &Desk) {
 
 /// Gives the command up, and cuts the directory off, just after it has recorded the `name`.
 fn leave_pending(desk: &Desk, name: &str, command: impl Future) {
+    give_up_once_stored(desk, desk.cluster.shape.cells, &format!("n/{name}"), command);
+}
+
+fn give_up_once_stored(desk: &Desk, store: usize, key: &str, command: impl Future) {
     let cluster = &desk.cluster;
     let mut command = Box::pin(command);
-    let key = format!("n/{name}");
     let has_key = |value: &[u8]| value.windows(key.len()).any(|it| it == key.as_bytes());
-    while !cluster.stores.iter().any(|store| store.image().values().any(|value| has_key(value))) {
+    while !cluster.stores[store].image().values().any(|value| has_key(value)) {
         assert!(cluster.world.try_block_on(SECOND / 100_000, &mut command).is_none());
     }
     cut_directory_off(desk);
@@ -88,4 +91,18 @@ fn no_setting_and_no_repeated_attach_is_confirmed_while_a_deletion_is_on_its_way
         cluster.wait("a growth", Command::Grow.give(client, &volume)),
     ];
     assert_eq!(answers.map(|it| it.map_err(|why| why.code)), [Err(ErrorCode::Busy); 5]);
+}
+
+#[test]
+fn a_volume_that_is_purged_before_the_directory_has_seen_it_is_not_made_again() {
+    let desk = Desk::new(2);
+    let (Desk { cluster, client }, _) = (&desk, desk.new_volume());
+    let create = client.ensure_volume(creation("newcomer".into(), Some(CellId(1))));
+    give_up_once_stored(&desk, 1, "newcomer", create);
+    let volume = Named::from("newcomer");
+    let early = cluster.wait("a purge", Command::Purge.give(client, &volume));
+    cluster.heal();
+    early.or_else(|_| desk.settle(Command::Purge, &volume)).unwrap();
+    cluster.world.run_for(10 * SECOND);
+    assert!(cluster.wait("a look", client.is_gone(&volume)).unwrap());
 }
