@@ -52,19 +52,19 @@ impl Client {
 
     /// Creates all of the clones, or none.
     pub async fn clone_snapshot(&self, request: &RequestId, clones: MakeClones) -> Result<Cloned> {
-        let MakeClones { snapshot, names, shared, tenant } = clones;
-        let call = |id| CloneSnapshot {
-            request: request.number_of_clone(&snapshot.name, (&snapshot.name, &names, shared, &tenant)),
-            snapshot: snapshot.name.clone(),
-            names: names.clone(),
-            shared,
-            tenant: tenant.clone(),
-            seen: seen([id]),
-        };
-        match self.describe_snapshot(&snapshot).await {
-            Ok((_, found)) => self.order(&call(found.info.id)).await?,
-            Err(missed) => self.unless_repeated(missed, &call(VolumeId::NOBODY)).await?,
+        match self.describe_snapshot(&clones.snapshot).await {
+            Ok((_, found)) => self.order(&clones.call(request, found.info.id)).await?,
+            Err(missed) => self.unless_repeated(missed, &clones.call(request, VolumeId::NOBODY)).await?,
         }
-        Ok(Cloned { created: names, origin: snapshot.name })
+        Ok(Cloned { created: clones.names, origin: clones.snapshot.name })
+    }
+}
+
+impl MakeClones {
+    /// `id` is what the snapshot has been found to have.
+    pub(super) fn call(&self, request: &RequestId, id: VolumeId) -> CloneSnapshot {
+        let Self { snapshot: Named { name: snapshot, .. }, names, shared, tenant } = self.clone();
+        let request = request.number_of_clone(&snapshot, (&snapshot, &names, shared, &tenant));
+        CloneSnapshot { request, snapshot, names, shared, tenant, seen: seen([id]) }
     }
 }

@@ -239,7 +239,7 @@ impl Client {
         }
         let clones =
             MakeClones { snapshot: Named::with_id(&found.name, found.id), names: vec![name], shared, tenant };
-        let outcome = self.clone_snapshot(&self.new_request(), clones).await.map(drop);
+        let outcome = self.order(&clones.call(&self.new_request(), found.id)).await;
         let is_unused = outcome.as_ref().is_err_and(|why| !why.class.may_have_changed());
         // A repeat may be under way elsewhere, so only this try's snapshot goes.
         if is_unused && !source.contains('@') && !self.is_wanted() {
