@@ -13,7 +13,7 @@ An attach also described its volume twice and asked about each gateway in turn, 
 A caller whose 18 s end while a fence is pending is again told that its change is recorded.
 
 **The test.** `commands::slow_store` gives 15 kinds of command in one cell and in two, with a quota and 18 s for each try. Nine of the 30 failed three times in a row. An attach now takes 7 to 10 s there.
-A clone that grows takes two tries, and so do a creation and a rename among several cells.
+A clone that grows takes two tries, and so do a creation and a rename among several cells. With real processes, two cells and 11 requests at once, a creation and a change of tenant took three tries, and the clone of a volume four.
 
 **What it cost.** If a cell's leader freezes just then, the directory turns to its successor with a growth or a change of tenant after 4 s, and not 1.5 s.
 
