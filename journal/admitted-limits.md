@@ -95,3 +95,4 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K67 | A migration's target without `reconnect-delay` gets an error at its first write | No fix exists. A migration that succeeds and one that fails [show a server the same three events](bug-migration.md#late-writes), so it is this error or K19 |
 | K120 | A shared volume's writer is disconnected when its owner freezes, or is stopped in good order | A frozen owner can pass nothing on, and [neither the log nor a checkpoint has room](bug-owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) for who wrote what. The orderly stop is open. A call could hand that memory to the next owner, and none was built |
 | K122 | An NBD guest waits until its own gateway is back | No fix exists in a server. NBD cannot redirect a client, and a gateway that is down could not send that anyway. The 20 s are [QEMU's pause between tries](recipes.md). NVMe/TCP has several paths |
+| K117 | A drain waited for an old piece of a stripe | [Fixed](bug-drains-that-never-end.md#old-pieces-are-moved), unless one of its pieces is damaged, another is damaged or away, and the absent disk has not been given up |

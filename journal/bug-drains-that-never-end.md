@@ -30,10 +30,26 @@ What is known of damage is only in the leader's memory, and a new leader finds i
 
 **Cost.** Draining a damaged piece copies up to the size of its extent.
 
-**Left.** If two pieces of one former stripe are damaged, each is needed for the other's slots, and their drains wait, now also after `--lose-data` on the absent disk. No job can write a slot that fails its checksum,
-and no record or call can say which slots of a piece to leave out. So moving those needs a new format. Overwriting the blocks or forgetting either node ends the wait.
+**Left.** If two pieces of one former stripe are damaged, each is needed for the other's slots, and their drains wait. No job can write a slot that fails its checksum,
+and no record or call can say which slots of a piece to leave out. So moving those needs a new format. Overwriting the blocks, giving up the absent disk or forgetting either node ends the wait.
 
 **Tests.** `a_drain_moves_the_old_pieces_of_a_stripe_whose_lost_slot_then_still_comes_back`, and the one after it.
+
+## What has been given up is saved
+
+**Found.** An independent review at d50c1057 saw that two damaged pieces now held up a drain even after `--lose-data`. An independent test of the fixes to room at 136461a5 drained the very node whose disk had been given up.
+That never ended either, since its erased pieces counted as its used bytes.
+
+**Fix.** The marks are back, and are in the extent's record: a piece that is given up is listed twice as absent, which 0.3.0 reads as once. It is still hoped for, and is let go only if a drain needs that,
+and its node has listed all its disks without finding it. Status names a draining node that waits for its own absent piece.
+
+**An option not taken.** A node that lacks no disk and does not list the piece looks given up with no mark at all. But its disk may have been removed without `--lose-data`, before the damage was found.
+
+**Cost.** A spindle that is taken back after such a drain no longer brings its blocks back.
+
+**Left.** The marks are saved by the tick after the command. A failover in between loses them, as does a salvage that is under way or that 0.3.0 plans. `weir node rejoin --lose-data` can be repeated, and sets them again.
+
+**Tests.** `no_drain_waits_for_a_given_up_disk_even_with_two_damaged_pieces_and_a_failover`, and the one after it.
 
 ## The last spindle of a recorder
 

@@ -113,10 +113,33 @@ pub struct Former {
     pub layout: Layout,
     pub slots: u32,
     pub squeezed_from: Option<u32>,
-    /// The last salvage had to do without these pieces.
+    /// The last salvage had to do without these pieces. One that an operator has given up is listed twice, which 0.3.0
+    /// reads as once.
     pub absent: Vec<PieceId>,
-    /// These are not kept, because they were false, or were copies in the way of a drain.
+    /// These are not kept, because they were false, or were in the way of a drain.
     pub dropped: Vec<PieceId>,
+}
+
+impl Former {
+    pub fn is_given_up(&self, piece: PieceId) -> bool {
+        self.times_absent(piece) > 1
+    }
+
+    pub fn give_up(&mut self, piece: PieceId) {
+        while !self.is_given_up(piece) {
+            self.absent.push(piece);
+        }
+    }
+
+    /// A piece stays given up for as long as it is absent.
+    pub fn set_absent(&mut self, unread: &[PieceId]) {
+        let kept = unread.iter().filter(|id| !self.dropped.contains(id));
+        self.absent = kept.flat_map(|&id| std::iter::repeat_n(id, self.times_absent(id).max(1))).collect();
+    }
+
+    fn times_absent(&self, piece: PieceId) -> usize {
+        self.absent.iter().filter(|&&id| id == piece).count()
+    }
 }
 
 /// Makes a [`Build`](crate::node::Build) go on past slots that are damaged wherever they could be read.

@@ -11,6 +11,7 @@ mod encoding;
 mod examinations;
 mod former_moves;
 mod fragility;
+mod given_up;
 mod hot_extents;
 mod jobs;
 mod making_way;

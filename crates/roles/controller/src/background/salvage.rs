@@ -33,6 +33,8 @@ pub struct Salvages {
     lacked_disks: BTreeMap<LackedDisk, Instant>,
     /// Those of them that have been lacked for `rebuild_after`.
     overdue: BTreeSet<LackedDisk>,
+    /// The nodes whose disks have been [given up](super::given_up), until the extents' records say so.
+    pub(super) newly_given_up: BTreeSet<NodeId>,
 }
 
 /// A disk's node, and the identity in its label.
@@ -45,8 +47,8 @@ fn disks_lacked_by(nodes: &Membership, id: NodeId) -> impl Iterator<Item = Lacke
 #[derive(Clone, Copy)]
 pub(super) struct FormerPiece {
     node: NodeId,
-    /// Whether its node had it when it was last asked.
-    is_held: bool,
+    /// Whether its node had it when it was last asked. A new leader does not know.
+    pub is_held: Option<bool>,
     pub last_copying: LastCopying,
 }
 
@@ -62,10 +64,13 @@ pub fn former_pieces(extent: &Extent) -> impl Iterator<Item = (Piece, u64)> {
     })
 }
 
+pub(super) fn absent_pieces(former: &Former) -> impl Iterator<Item = Piece> {
+    former.layout.pieces().iter().copied().filter(|piece| former.absent.contains(&piece.id))
+}
+
 /// Returns the nodes that may yet bring a piece of a former layout back.
 pub fn awaited_nodes(nodes: &Membership, former: &Former) -> impl Iterator<Item = NodeId> {
-    let absent = former.layout.pieces().iter().filter(|piece| former.absent.contains(&piece.id));
-    absent.map(|piece| piece.node).filter(|&node| !nodes[node].record.forgotten)
+    absent_pieces(former).map(|piece| piece.node).filter(|&node| !nodes[node].record.forgotten)
 }
 
 /// Returns the pieces of a former stripe that have been read. One that returns gives no lost slot without them.
@@ -130,7 +135,7 @@ impl Salvages {
         }
         let Some(new) = new else { return };
         for (Piece { id, node }, _) in former_pieces(new) {
-            let was_read = old.is_some() && formers_of(new).iter().all(|former| !former.absent.contains(&id));
+            let was_read = old.map(|_| formers_of(new).iter().all(|former| !former.absent.contains(&id)));
             let unknown = FormerPiece { node, is_held: was_read, last_copying: LastCopying::None };
             self.former_pieces.insert(id, known.get(&id).copied().unwrap_or(unknown));
         }
@@ -144,7 +149,7 @@ impl Salvages {
         let found = held.extract_if(.., |holding| self.keeps(holding.piece));
         let found = BTreeSet::from_iter(found.filter(|holding| holding.slots > 0).map(|it| it.piece));
         for (id, piece) in self.former_pieces.iter_mut().filter(|(_, piece)| piece.node == node) {
-            piece.is_held = found.contains(id);
+            piece.is_held = Some(found.contains(id));
         }
     }
 
@@ -158,13 +163,12 @@ impl Salvages {
 
     /// Whether a piece can be read that the extent's last salvage had to do without.
     pub fn has_returned_piece(&self, nodes: &Membership, extent: &Extent) -> bool {
-        formers_of(extent).iter().any(|Former { layout, absent, .. }| {
-            layout.pieces().iter().any(|&piece| absent.contains(&piece.id) && self.can_read(nodes, piece))
-        })
+        formers_of(extent).iter().flat_map(absent_pieces).any(|piece| self.can_read(nodes, piece))
     }
 
     pub(super) fn can_read(&self, nodes: &Membership, former: Piece) -> bool {
-        nodes[former.node].is_up() && self.former_pieces.get(&former.id).is_some_and(|piece| piece.is_held)
+        nodes[former.node].is_up()
+            && self.former_pieces.get(&former.id).is_some_and(|piece| piece.is_held == Some(true))
     }
 
     /// If a salvage of the extent is due, returns the pieces that it must do without.
@@ -230,7 +234,7 @@ impl Salvages {
         };
         let absent = source.pieces.iter().filter(|(_, address)| address.is_none()).map(|&(id, _)| id);
         let remnant = Remnant { squeezed_from: former.squeezed_from, absent: absent.collect() };
-        former.absent = remnant.absent.iter().copied().filter(|id| !former.dropped.contains(id)).collect();
+        former.set_absent(&remnant.absent);
         (source, remnant)
     }
 }

@@ -13,7 +13,7 @@ use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Holding, PieceList};
 use weir_wire::status::NodeState;
 
-use super::{Membership, NodeChange, PieceFault};
+use super::{Membership, Node, NodeChange, PieceFault};
 use crate::cell_info::CellInfo;
 use crate::context::{Context, NodeCommand, TICK};
 use crate::extents::{Extents, open_incarnation};
@@ -118,6 +118,13 @@ impl InventoryState {
     fn expect_orphan(&mut self, now: Instant) {
         self.due = self.due.min(now + FIRST_REPEAT);
         self.interval = Duration::ZERO;
+    }
+}
+
+impl Node {
+    /// Whether a piece that its last inventory lacks is on none of its disks.
+    pub fn has_listed_every_disk(&self) -> bool {
+        self.is_up() && self.inventory.has_seen_disks && !self.lacks_a_disk()
     }
 }
 

@@ -29,7 +29,13 @@ impl ControllerState {
         if !call.even_with_last_copies && (node.lacks_a_disk() || node.runs_without_its_disks(self.cx.now)) {
             self.check_has_no_lost_slot(&call.name)?;
         }
-        self.nodes.rejoin(self.cx.now, &self.extents, call, given)
+        let progress = self.nodes.rejoin(self.cx.now, &self.extents, call, given)?;
+        if call.even_with_last_copies
+            && let Rejoining::Joined(id, _) = progress
+        {
+            self.jobs.salvages.give_up_disks_of(id);
+        }
+        Ok(progress)
     }
 
     /// Returns the node to pass the command to.
@@ -44,6 +50,9 @@ impl ControllerState {
         let check =
             |nodes: &_, withdrawal| self.space.check_can_withdraw(now, &self.volumes, nodes, withdrawal);
         let id = self.nodes.admit_disk_command(&mut self.cx, &self.extents, call, check)?;
+        if gives_up_a_disk && call.even_with_last_copies.get().is_some() {
+            self.jobs.salvages.give_up_disks_of(id);
+        }
         self.follow_drain_orders(id);
         Ok(id)
     }

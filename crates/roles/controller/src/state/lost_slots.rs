@@ -35,7 +35,8 @@ impl ControllerState {
         }
         for id in self.jobs.salvages.harmed().clone() {
             let formers = formers_of(&self.extents[&id]);
-            let left = formers.iter().filter_map(|former| worth_keeping(&self.nodes, former));
+            let left = formers.iter().filter_map(|it| self.jobs.salvages.follow_giving_up(&self.nodes, it));
+            let left = left.filter_map(|former| worth_keeping(&self.nodes, &former));
             let left =
                 Vec::from_iter(left.map(|it| self.jobs.salvages.without_needless_damage(&self.nodes, it)));
             if left != formers {
@@ -46,6 +47,7 @@ impl ControllerState {
                 self.with_repairs(|_, env| env.move_a_former_piece_if_due(id));
             }
         }
+        self.jobs.salvages.note_giving_up_recorded(&self.nodes);
         if let Some(gate) = self.jobs.salvages.gate
             && self.surveys.is_round_due(self.cx.now)
         {

@@ -55,12 +55,13 @@ impl ControllerState {
         let extents = || needed.iter().filter_map(|&number| lineage.id_of(number));
         let in_the_way =
             self.pieces_kept_for_hope(extents()).filter(|&piece| is_being_drained(&self.nodes, piece));
-        let drained = list(in_the_way.map(|piece| self.nodes[piece.node].name()));
+        let hoped_for = self.nodes_with_hope(extents()).filter(|&node| self.nodes[node].record.draining);
+        let drained = list(in_the_way.map(|it| it.node).chain(hoped_for).map(|node| self.nodes[node].name()));
         let drains = if drained.is_empty() {
             String::new()
         } else {
             format!(
-                " The drain of {drained} waits until its old pieces have been moved, or those disks are back or forgotten."
+                " The drain of {drained} waits until its old pieces have been moved, or those disks are back, or given up with `weir node rejoin` or `weir node forget` and --lose-data."
             )
         };
         let nodes = self.nodes_with_hope(extents());

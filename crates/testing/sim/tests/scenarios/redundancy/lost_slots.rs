@@ -61,6 +61,13 @@ pub fn until_whole(cluster: &Cluster) {
     cluster.wait_until("a repair", || cluster.status().degraded_bytes == 0);
 }
 
+fn until_drained(cluster: &Cluster, node: usize) {
+    let name = Node(node).to_string();
+    cluster.wait_until("the drain", || {
+        cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0)
+    });
+}
+
 /// Returns the room that nodes which are up spend on other pieces than those of the extents.
 pub fn spare_bytes(cluster: &Cluster) -> u64 {
     let (extents, mut nodes) = (cluster.extents(), cluster.status().nodes);
@@ -447,10 +454,7 @@ fn a_drain_moves_the_old_pieces_of_a_stripe_whose_lost_slot_then_still_comes_bac
         until_whole(&cluster);
         assert!(cluster.drain(nodes[drained]));
         cluster.restart(Controller(0));
-        let name = Node(nodes[drained]).to_string();
-        cluster.wait_until("the drain", || {
-            cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0)
-        });
+        until_drained(&cluster, nodes[drained]);
         cluster.destroy(nodes[drained]);
         cluster.restart(Controller(0));
         assert_eq!(disk.lost(), [0]);
@@ -495,11 +499,47 @@ fn a_drain_does_not_wait_for_disks_that_a_rejoin_has_given_up() {
     until_whole(&cluster);
     assert!(cluster.drain(nodes[1]));
     cluster.ensure_running(Node(nodes[4]));
-    let name = Node(nodes[1]).to_string();
-    cluster.wait_until("the drain", || {
-        cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0)
-    });
+    until_drained(&cluster, nodes[1]);
     assert_eq!(disk.lost(), [0]);
+}
+
+/// Neither damaged piece can be moved, and the last node's own piece is counted although it is gone.
+#[test]
+fn no_drain_waits_for_a_given_up_disk_even_with_two_damaged_pieces_and_a_failover() {
+    for (drained, fails_over) in [(1, false), (1, true), (4, false), (4, true)] {
+        let cluster = cell(false);
+        let disk = settled(&cluster, Policy::with_usual_stripe(2).unwrap());
+        let nodes = cluster.first_extent_nodes();
+        disk.rot(nodes[0], 0);
+        disk.rot(nodes[1], 20);
+        cluster.destroy(nodes[4]);
+        until_whole(&cluster);
+        cluster.ensure_running(Node(nodes[4]));
+        cluster.world.run_for(30 * SECOND);
+        if fails_over {
+            cluster.restart(Controller(0));
+            cluster.world.run_for(10 * SECOND);
+        }
+        assert!(cluster.drain(nodes[drained]));
+        until_drained(&cluster, nodes[drained]);
+        assert_eq!(disk.lost(), [0, 20]);
+    }
+}
+
+#[test]
+fn no_drain_waits_for_an_old_piece_whose_disk_was_given_up_after_it_had_been_read() {
+    let cluster = cell(false);
+    let disk = settled(&cluster, Policy::with_usual_stripe(2).unwrap());
+    let nodes = cluster.first_extent_nodes();
+    disk.rot(nodes[0], 0);
+    cluster.process(Node(nodes[4])).crash();
+    until_whole(&cluster);
+    cluster.destroy(nodes[2]);
+    until_whole(&cluster);
+    cluster.ensure_running(Node(nodes[2]));
+    cluster.world.run_for(30 * SECOND);
+    assert!(cluster.drain(nodes[2]));
+    until_drained(&cluster, nodes[2]);
 }
 
 #[test]
