@@ -69,7 +69,11 @@ A policy that takes more for cold data is refused while that volume has unused r
 
 **An option not taken.** Converting those stripes would need no account, but every lost node that tips the balance would have the whole cell rewritten.
 
-**Cost.** Such a cell offers less, by up to the raw size of its stripes. The figure is a worst case: a stripe counts whole until it has been cleaned, so the offer can fall for a while as it is overwritten.
+**Cost.** Such a cell offers less, by up to the raw size of its stripes. That includes a cell that 0.3.0 has left so, as soon as it is upgraded.
+
+**Left.** A stripe counts whole until it has been cleaned, so an overwritten block counts as its new copies and as a promise too. An independent test of the fixes to room at 136461a5 overwrote a quarter of such a volume, and then got 31 MiB of the 53 that had been offered.
+The controller knows a volume's garbage, but not how much of it lies in stripes. Taking off a share would keep too little whenever the garbage is in copies, and overwrites would then be refused in place of new blocks. We have not tried that.
+The expected failure is `overwrites_of_useless_stripes_take_no_room_that_was_offered`.
 
 **Tests.** `overwrites_of_stripes_that_a_drain_has_made_useless_have_their_room_and_leave_what_is_reserved`, and the one after it.
 
@@ -86,6 +90,11 @@ A policy that takes more for cold data is refused while that volume has unused r
 **Left.** A loss can take the room. Going on would then take the room of overwrites or the headroom, so it waits.
 
 **Tests.** `a_flattening_that_was_accepted_ends_although_another_volume_fills_the_cell`. It passed with a first version that still gave no extent below the floor for new data, which `a_flattening_gets_its_room_and_little_more_while_new_blocks_are_refused` shows.
+
+## More copies took the room of a flattening
+
+An independent test of the fixes to room at 136461a5 gave a third copy to a clone that was being flattened. Once the cell had filled, neither the flattening nor the conversion ended.
+The check of a policy counted the growth of a reservation, but not that of a flattening. It now counts whichever is promised. The test is `a_clone_that_is_being_flattened_gets_a_third_copy_only_if_that_has_room_too`.
 
 ## Runs after these fixes
 

@@ -43,18 +43,24 @@ impl Volume {
         as_copies(self.copies(), slots_for(self.reserved_bytes())) - self.unused_reserved_bytes()
     }
 
-    /// Returns how many more raw bytes that will be with so many `copies`.
-    pub fn raw_bytes_to_widen_reservation(&self, copies: u8) -> u64 {
-        self.lacking_raw_bytes_with(copies, self.reserved_bytes())
-            .saturating_sub(self.unused_reserved_bytes())
+    /// Returns how many more raw bytes its reservation and its flattening will need with so many `copies`.
+    pub fn raw_bytes_to_widen_promises(&self, copies: u8) -> u64 {
+        let promised_bytes = |copies| {
+            self.lacking_raw_bytes_with(copies, self.reserved_bytes()).max(self.flattening_bytes_with(copies))
+        };
+        promised_bytes(copies).saturating_sub(promised_bytes(self.copies()))
     }
 
     /// Returns the raw bytes that its flattening has yet to take. They use up its reservation too.
     pub fn flattening_bytes(&self) -> u64 {
+        self.flattening_bytes_with(self.copies())
+    }
+
+    fn flattening_bytes_with(&self, copies: u8) -> u64 {
         let is_due = self.record.info.is_flattening && self.record.is_listed && !self.record.info.is_snapshot;
         let blocks =
             if is_due { self.record.holding.inherited_bytes.div_ceil(BLOCK_BYTES as u64) } else { 0 };
-        as_copies(self.copies(), blocks + blocks.div_ceil(FLATTENING_MARGIN_ONE_IN))
+        as_copies(copies, blocks + blocks.div_ceil(FLATTENING_MARGIN_ONE_IN))
     }
 
     /// Returns the most that its stripes can grow by if overwrites turn them into so many `copies`.

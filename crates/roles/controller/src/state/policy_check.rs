@@ -219,9 +219,9 @@ impl ControllerState {
         let copies = policy.copies();
         let id = self.volumes.find(name)?;
         let (volume, present) = (&self.volumes[id], self.volumes[id].record.info.policy);
-        let reserved_bytes = volume.raw_bytes_to_widen_reservation(copies);
+        let promised_bytes = volume.raw_bytes_to_widen_promises(copies);
         let converted_bytes = other_growth_bytes.values().sum::<i64>().max(0).cast_unsigned();
-        let mut needed = (converted_bytes + reserved_bytes) / u64::from(copies);
+        let mut needed = (converted_bytes + promised_bytes) / u64::from(copies);
         let free = self.writable_bytes(copies);
         let with_the_others = |mut sizes: NarrowedSizes| {
             sizes.combine(others.unwrap_or_default(), u64::strict_add);

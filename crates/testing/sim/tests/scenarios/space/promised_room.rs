@@ -190,6 +190,20 @@ fn overwrites_of_stripes_that_a_drain_has_made_useless_have_their_room_and_leave
 }
 
 #[test]
+#[should_panic(expected = "overwrites have taken offered room")]
+fn overwrites_of_useless_stripes_take_no_room_that_was_offered() {
+    let cluster = striping_cell(&BARELY_FIT_FOR_STRIPES);
+    let thin = write_stripes(&cluster);
+    assert!(cluster.drain(7));
+    cluster.wait_until_empty(7);
+    let offered_bytes = cluster.status().free_bytes["3"];
+    (0..STRIPED_BLOCKS).step_by(16).for_each(|first| thin.write(first..first + 4));
+    cluster.world.run_for(60 * SECOND);
+    let left_bytes = cluster.status().free_bytes["3"];
+    assert!(left_bytes >= offered_bytes / 10 * 9, "overwrites have taken offered room");
+}
+
+#[test]
 fn a_drain_that_makes_stripes_useless_leaves_room_to_overwrite_them_as_copies() {
     let cluster = striping_cell(&BARELY_FIT_FOR_STRIPES);
     write_stripes(&cluster);
@@ -215,6 +229,23 @@ fn a_flattening_that_was_accepted_ends_although_another_volume_fills_the_cell() 
     cluster.attach(&volume, 0).write(0..BLOCKS);
     cluster.read_back(&clone, 1);
     cluster.check_headroom();
+}
+
+#[test]
+fn a_clone_that_is_being_flattened_gets_a_third_copy_only_if_that_has_room_too() {
+    for (spare_blocks, refusal) in [(BLOCKS * 7 / 6, Some(ErrorCode::NoSpace)), (BLOCKS * 3 / 2, None)] {
+        let cluster = Cluster::new(1, Shape { max_extent_slots: 64, ..Shape::of_mebibytes(&[16; 6]) });
+        let template = cluster.create_volume("template", BLOCKS, copies(2), false);
+        cluster.attach(&template, 0).write(0..BLOCKS);
+        let clone = cluster.clone_snapshot(&cluster.snapshot(&template, "gold"), "clone");
+        fill_but_for(&cluster, spare_blocks);
+        cluster
+            .ask(&FlattenVolume { name: "clone".into(), cancel: false, seen: Default::default() })
+            .unwrap();
+        assert_eq!(give_third_copy(&cluster, "clone").err().map(|it| it.code), refusal);
+        cluster.wait_until("the clone to be flat", || !cluster.report_on(&clone).info.is_flattening);
+        cluster.read_back(&clone, 1);
+    }
 }
 
 #[test]
