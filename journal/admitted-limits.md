@@ -59,7 +59,7 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K54, K83 | Garbage became padding, and only simulated cells got a larger reserve | [Fixed](bug-no-room-for-a-checkpoint.md#rounds-that-took-more-than-they-freed), and that reserve is gone |
 | K55 | A copy of the metadata that moved to a spindle took offered room | It now [fits in the offer's margin](bug-no-room-for-a-checkpoint.md#the-copy-of-the-metadata) |
 | K63 | A loss stops writes if the stripes do not fit as copies | [The fourth promise requires that](narrowing.md#why-a-loss-can-still-stop-writes) |
-| K64 | A refusal could take over a minute | [A fixed limit would refuse writes that fit](bug-full-cell-hangs.md#why-a-refusal-can-take-over-a-minute) |
+| K64 | A refusal could take over a minute | [A fixed limit would refuse writes that fit](bug-full-cell-hangs.md#why-a-refusal-can-take-over-a-minute). No log is [passed over for good](bug-full-cell-hangs.md#one-log-was-passed-over-for-good) any more |
 | K75 | A cell that was 49% full was warned that a loss could stop writes | [Fixed](bug-false-warning-of-a-loss.md) |
 | K98 | Trims were refused with two nodes left for 2 copies | [It is the limit on recorders](bug-full-cell-hangs.md#trims-with-two-nodes-left-of-ten) |
 | K109 | A fast fill got ENOSPC | [Fixed](bug-fast-fill-is-refused.md) |

@@ -31,6 +31,14 @@ At first they excused it throughout the faults, whether or not anything had been
 The minute runs from the last progress, as the promise says. Progress is a level higher than any since the wait began, or a cleaner's extent within two minutes of that, or an extent for a writer of the same kind.
 So a wait is prolonged only while room is being made. A fixed limit would give ENOSPC to an overwrite that is about to fit, and its guest would stay paused until an operator resumed it.
 
+## One log was passed over for good
+
+An independent review at d50c1057 objected that room being made does not show that a given log gets any. Room went to whichever log asked first, and that put off everybody's refusal.
+`a_log_gets_its_turn_although_another_always_asks_first_when_room_comes_back` showed it on the controller's state: one log was neither served nor refused for 90 s. It has not been seen with real gateways, whose order of asking varies.
+
+A log now stands back while there is room for one that has waited 20 s longer. That costs it the time until the other asks again, which is 80 ms, or a second if that one has gone.
+A strict queue would let many logs that have waited together go on only one by one. A limit for each log would refuse overwrites that fit.
+
 ## Trims with two nodes left of ten
 
 [An audit](promise-check.md) had trims refused while eight of ten nodes took no writes, although the volume had 2 copies. The simulator shows the same, and status then says that too few nodes can save a change.

@@ -35,6 +35,7 @@ mod rewrites;
 mod settings;
 mod shared_trims;
 mod sharing;
+mod turns;
 mod withdrawals;
 
 use std::collections::BTreeMap;
@@ -102,6 +103,7 @@ pub struct SpaceAccounts {
     /// There is one level for each number of copies.
     levels: [Level; 2],
     waits: [Waits; 2],
+    waiters: BTreeMap<VolumeId, turns::Waiter>,
     reserve_grant: Option<VolumeId>,
     /// When any volume last drew on the last reserve.
     reserve_drawn_at: Instant,
@@ -152,6 +154,7 @@ impl SpaceAccounts {
             pending_free_bytes: 0,
             written_off_bytes: 0,
             waits: Default::default(),
+            waiters: BTreeMap::new(),
             levels: [Level::default(); 2],
             reserve_grant: None,
             reserve_drawn_at: Instant::default(),

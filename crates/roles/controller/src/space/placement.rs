@@ -66,7 +66,11 @@ impl SpaceAccounts {
         open: &Open,
     ) -> Option<(Extent, Grade)> {
         let grade = self.grade(volumes, policy, open);
-        let allowed = self.allowed_slots(volumes, policy, grade, open)?;
+        let Some(allowed) = self.allowed_slots(volumes, policy, grade, open) else {
+            self.await_turn(cx.now, open);
+            return None;
+        };
+        self.take_turn(cx.now, volumes, open).then_some(())?;
         let (placement, grade) = match self.find_placement(cx, nodes, volumes, policy, allowed, open) {
             Some(placement) => (placement, grade),
             None => (self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, open)?, Grade::Gc),
@@ -121,6 +125,11 @@ impl SpaceAccounts {
             WriteAdmission::Overwrites => Grade::Overwrites,
             WriteAdmission::Paused | WriteAdmission::Nothing => Grade::Trims,
         }
+    }
+
+    pub(super) fn level_allows(&self, volumes: &Volumes, open: &Open) -> bool {
+        let policy = volumes[open.volume].record.info.policy;
+        self.allowed_slots(volumes, policy, self.grade(volumes, policy, open), open).is_some()
     }
 
     fn allowed_slots(&self, volumes: &Volumes, policy: Policy, grade: Grade, open: &Open) -> Option<u32> {

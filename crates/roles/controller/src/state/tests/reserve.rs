@@ -36,6 +36,28 @@ fn overwritten() -> (Rig, [Owned; 2]) {
 }
 
 #[test]
+fn a_log_gets_its_turn_although_another_always_asks_first_when_room_comes_back() {
+    let mut rig = Rig::new(&[256; 4]);
+    let [quick, slow] = ["quick", "slow"].map(|name| another_volume(&mut rig, name, copies(2)));
+    rig.fill(quick);
+    rig.cell.set_garbage(quick.volume, Garbage(u64::MAX));
+    let mut written = take_all(&mut rig, quick, Purpose::Writes);
+    for tenth in 1..900 {
+        rig.run(0.1);
+        if tenth % 30 == 0 {
+            rig.delete(quick, vec![written.remove(0)]);
+        }
+        written.extend(take_all(&mut rig, quick, Purpose::Writes));
+        let call = rig.open_call(slow, Purpose::Writes);
+        match rig.cell.open(call).unwrap() {
+            Opened::Extent { .. } => return,
+            answer => assert!(matches!(answer, Opened::Wait { .. }), "{answer:?}"),
+        }
+    }
+    panic!("it has been neither served nor refused");
+}
+
+#[test]
 fn without_a_fault_gc_never_enters_the_headroom_however_long_it_waits() {
     let (mut rig, volumes) = overwritten();
     for _ in 0..3 {
