@@ -10,3 +10,14 @@ Their own demand is f/21, and the lost node's pieces count as f. That is negativ
 **Cost.** The warning is now an estimate near its threshold, where it was a bound. Admission still uses the bound, so after such a loss writes wait until enough of the repair has been planned.
 
 **Test.** `a_cell_of_stripes_is_warned_that_a_loss_could_stop_writes_only_if_it_would` compares the warning with a loss at 52%, 65% and 78%.
+
+## Two losses that came with no warning
+
+An independent test of the fixes to room at 136461a5 found two healthy cells whose writes stopped with one loss.
+
+- **Seven equal nodes of 4+2.** The estimate of a narrowing had every domain that is left get back a piece of each extent, although the lost node had most of those. Its pieces are now added to the growth.
+  Five sixths of them would be exact, and the rest is a margin for what is written until the node is lost. The forecast of a repair uses the same estimate.
+- **Seven large nodes and a small one.** The loss made the stripes useless, and the room that is then kept for their overwrites was not foreseen. Every figure of room without some nodes now counts it, as the check of a drain does.
+  So such a cell also offers less while that node is suspect. With that alone the cell was still not warned, since 10 MiB were left, which overwrites [then took](bug-promised-room-was-taken.md). So the spread rebuild counts that room twice.
+
+The test is `a_cell_of_stripes_takes_writes_after_a_loss_if_it_is_as_full_as_it_gets_without_a_warning`.

@@ -308,8 +308,9 @@ impl SpaceMap {
         self.sum_by_domain(|_, account| account.capacity_bytes).into_iter().flatten().collect()
     }
 
-    pub fn domain_capacities_without(&self, node: NodeId) -> Vec<u64> {
-        let sums = self.sum_by_domain(|id, account| if id == node { 0 } else { account.capacity_bytes });
+    pub fn domain_capacities_without(&self, nodes: &[NodeId]) -> Vec<u64> {
+        let sums =
+            self.sum_by_domain(|id, account| if nodes.contains(&id) { 0 } else { account.capacity_bytes });
         sums.into_iter().flatten().filter(|&bytes| bytes > 0).collect()
     }
 
@@ -380,6 +381,11 @@ impl SpaceMap {
             all.extend(sets.iter().map(|(domains, group)| (domains, group.piece_bytes)));
             Some(all)
         })
+    }
+
+    /// Returns the bytes that extents of at least `width` pieces take on a node.
+    pub fn held_from(&self, width: usize, node: NodeId) -> u64 {
+        self.by_width.range(width..).map(|(_, it)| it.on(node).piece_bytes).sum()
     }
 
     /// Returns the room that extents of fewer than `width` pieces take on a node.

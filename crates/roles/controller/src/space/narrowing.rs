@@ -77,7 +77,9 @@ impl SpaceAccounts {
             new_raw_bytes += totals.piece_bytes * scheme.data_pieces() as u64 * copies;
             old_piece_bytes += if self.keeps_pieces_for_restore() { 0 } else { totals.piece_bytes };
         }
-        let narrowing = Narrowing::new(domains, new_raw_bytes, old_piece_bytes);
+        let mut narrowing = Narrowing::new(domains, new_raw_bytes, old_piece_bytes);
+        // That counts on a piece in every domain, but those on the lost members free no room for the others.
+        narrowing.growth_bytes += without.iter().map(|&node| self.map.held_from(domains, node)).sum::<u64>();
         new_raw_bytes > 0 && self.bytes_lacking_to_narrow(volumes, narrowing, without) == Some(0)
     }
 

@@ -21,6 +21,8 @@ impl SpaceAccounts {
             let mut level = *self.level(copies);
             level.conversion_bytes = backlog.conversion_bytes / u64::from(copies);
             if !suspects.is_empty() {
+                let after = self.level_without(volumes, copies, suspects);
+                level.unstriping_bytes = level.unstriping_bytes.max(after.unstriping_bytes);
                 let left_bytes = self.map.free_bytes_without(suspects, Scheme::Copies(copies));
                 level.reachable_bytes = level.reachable_bytes.min(left_bytes);
             }
@@ -37,8 +39,10 @@ impl SpaceAccounts {
 
     /// Whether new data would have room once the domain of these members had been rebuilt. The free bytes without them
     /// assume the worst target for every piece, and so are gone when a small cell of stripes is half full.
-    pub fn has_room_after_rebuilding(&self, lost: &[NodeId], copies: u8) -> bool {
-        let (scheme, floor_bytes) = (Scheme::Copies(copies), self.level(copies).new_data_floor_bytes());
+    pub fn has_room_after_rebuilding(&self, volumes: &Volumes, lost: &[NodeId], copies: u8) -> bool {
+        let (scheme, level) = (Scheme::Copies(copies), self.level_without(volumes, copies, lost));
+        // An overwritten block of a useless stripe counts twice, until that stripe has been cleaned.
+        let floor_bytes = level.new_data_floor_bytes().saturating_add(level.unstriping_bytes);
         !self.map.is_short_of_entries(scheme)
             && self.map.after_spreading(lost).is_some_and(|after| after.free_bytes(scheme) > floor_bytes)
     }

@@ -1,7 +1,7 @@
 //! Adds up the room that volumes have been promised, from their records alone. It raises the [floors](super::level) of
 //! everything else that takes room or capacity.
 
-use weir_core::Policy;
+use weir_core::{NodeId, Policy};
 use weir_placement::{NoGain, stripe_gain};
 
 use super::SpaceAccounts;
@@ -31,6 +31,10 @@ impl SpaceAccounts {
         let mut level = *self.level(copies);
         level.unstriping_bytes = unstriping_bytes(volumes, capacities) / u64::from(copies);
         level
+    }
+
+    pub(super) fn level_without(&self, volumes: &Volumes, copies: u8, lost: &[NodeId]) -> Level {
+        self.level_on(volumes, copies, &self.map.domain_capacities_without(lost))
     }
 
     /// Returns the room for copies of blocks that a volume shares, or for putting its own in order. Unless it is being

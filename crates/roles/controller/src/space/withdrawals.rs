@@ -75,7 +75,7 @@ impl SpaceAccounts {
     /// The node's pieces cost at most their own size, and as much again in headroom.
     pub(super) fn drain_plainly_keeps_promises(&self, volumes: &Volumes, node: NodeId) -> bool {
         let most_lost_bytes = 2 * self.map.capacity_bytes_of(node);
-        let capacities = self.map.domain_capacities_without(node);
+        let capacities = self.map.domain_capacities_without(&[node]);
         let mut levels = volumes.copies_in_use().map(|copies| self.level_on(volumes, copies, &capacities));
         levels.all(|level| level.free_bytes >= level.promised_floor_bytes().saturating_add(most_lost_bytes))
     }

@@ -217,7 +217,7 @@ impl ControllerState {
             let map = self.space.map();
             let has_room = || self.writable_bytes_without(&map.largest_domain(), copies) > 0;
             let goes_on = (map.keeps_headroom_after_largest_loss() && has_room())
-                || self.space.has_room_after_rebuilding(&map.largest_domain(), copies)
+                || self.space.has_room_after_rebuilding(&self.volumes, &map.largest_domain(), copies)
                 || self.space.could_narrow_without(&self.volumes, &self.extents, &map.largest_domain());
             domains <= usize::from(copies) + 1 || !goes_on
         };

@@ -32,6 +32,28 @@ fn a_cell_of_stripes_is_warned_that_a_loss_could_stop_writes_only_if_it_would() 
     }
 }
 
+#[test]
+fn a_cell_of_stripes_takes_writes_after_a_loss_if_it_is_as_full_as_it_gets_without_a_warning() {
+    for (sizes, least) in
+        [(&[512; 7][..], Purpose::Writes), (&[512, 512, 512, 512, 512, 512, 512, 224], Purpose::Growth)]
+    {
+        let fill = |most_stripes| {
+            let mut rig = Rig::new(sizes);
+            let (_, owned) = rig.attach(striped(3));
+            let is_calm = |_: &usize| {
+                write_a_stripe(&mut rig, owned, SLOTS);
+                !rig.warns("could stop writes")
+            };
+            ((0..most_stripes).take_while(is_calm).count(), rig, owned)
+        };
+        let (stripes, mut rig, owned) = fill(fill(usize::MAX).0 * 99 / 100);
+        assert!(stripes > 400, "it is warned after {stripes} stripes");
+        rig.kill(0);
+        rig.run(120.0);
+        assert!(rig.open(owned, least).is_some(), "{stripes} stripes on {sizes:?}");
+    }
+}
+
 fn check_rebuild_is_planned_in_slices(nodes: u64) {
     const STRIPE_SLOTS: u32 = 40_960;
     let mut rig = Rig::without_keys(&vec![(20 << 20) / (nodes - 1); nodes as usize]);
