@@ -39,4 +39,15 @@ They include the work of those nodes and of the store.
 | 16 unequal | 98,598 | 4 | 6 | 850 | 227 | 27 |
 | 20 equal | 101,296 | 19 | 6 | 887 | 782 | 19 |
 
-The 782 ms are near the second after which a leader is deposed. We did not profile that tick. The controller's `wide_stripes.rs` keeps the equal cells as tests, which count the repairs that each step plans.
+The 782 ms are near the second after which a leader is deposed. The controller's `wide_stripes.rs` keeps the equal cells as tests, which count the repairs that each step plans.
+
+A profile showed that most of that tick counted rows that were not cached. Each deep search read up to 64, and each of those visits every set of nodes that has extents, of which 20 nodes have up to 125,970.
+A deep search now reads only as many rows as make 500,000 sets, which is about 7 here. Cells of up to 7,800 sets are as before. These are single runs of the 20 nodes with a fixed number of rows:
+
+| Rows | Extents that fit | Longest tick after the loss | Free once all is planned |
+|---|---|---|---|
+| 64 | 102,258 | 954 ms | 51,543 MiB |
+| 7 | 102,258 | 339 ms | 51,543 MiB |
+| 0 | 102,258 | 192 ms | 51,543 MiB |
+
+Fewer rows make the bound less exact, which may show on unequal nodes. Searches for narrower stripes may still read 2,048 rows. No test fails without this bound, since tests assert no speed.

@@ -30,6 +30,8 @@ const MAX_ROWS_PER_SEARCH: usize = 2048;
 /// rows besides those of single domains. `journal/bug-wide-stripe-hangs-the-controller.md` has the numbers.
 const DEEP_FROM: usize = 9;
 const MAX_ROWS_PER_DEEP_SEARCH: usize = 64;
+/// A row that is not cached is counted from every set of nodes that has extents. This bounds the sets of a deep search.
+const MAX_SETS_PER_DEEP_SEARCH: usize = 500_000;
 
 /// A hypothetical change to the space map.
 #[derive(Clone, Copy, Default)]
@@ -201,7 +203,9 @@ impl<'a> Slacks<'a> {
 
     fn search(&self, goal: Goal, depth: usize, at_most: i128) -> Search<'_> {
         let found_in = DomainSet::new();
-        let rows_left = if depth < DEEP_FROM { MAX_ROWS_PER_SEARCH } else { MAX_ROWS_PER_DEEP_SEARCH };
+        let deep_rows =
+            MAX_ROWS_PER_DEEP_SEARCH.min(MAX_SETS_PER_DEEP_SEARCH / self.space_map.groups.len().max(1));
+        let rows_left = if depth < DEEP_FROM { MAX_ROWS_PER_SEARCH } else { deep_rows };
         let mut search =
             Search { headroom: self, goal, depth, found: at_most, found_in, skipped: at_most, rows_left };
         if depth > 0 {
