@@ -15,6 +15,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 What is left of the bugs that were found at 4c34823a and later is in their own files. These tests are expected to fail for them:
 
 - [`a_detach_leaves_a_volume_in_use_for_a_plain_reader_at_the_same_silent_gateway`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
+- [`overwrites_of_useless_stripes_take_no_room_that_was_offered`](../crates/testing/sim/tests/scenarios/space/promised_room.rs)
 - [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
 - [`an_nvme_host_keeps_its_attachment_however_long_it_is_away`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
 - [`two_hosts_with_one_nqn_and_no_gateway_in_common_do_not_both_write`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
