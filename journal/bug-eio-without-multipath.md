@@ -39,3 +39,8 @@ With that mended, the same scene showed another cause on a loaded machine, in 4 
 
 For such a host the gateway now closes only the admin queue, and waits up to 0.7 s for it to close the others. A gateway that is killed cannot do that, so only native multipath is safe from it.
 The test is `a_gateway_that_stops_lets_a_host_without_multipath_close_its_io_queues_itself_for_a_while`.
+
+## Holds starved the other writers
+
+An independent test of that fix at d50c1057 had four such hosts connect again and again. A write to a block that nobody else touched waited for 41 s, since each later hold went ahead of it.
+Only one attachment now has the whole volume at a time, and it is free for 20 ms before the next. So hosts that wait for it are no longer served in order. The test is `a_volume_is_free_for_a_moment_between_two_holds`.

@@ -14,13 +14,19 @@ use weir_wire::writers::AttachmentId;
 
 /// Others wait this long for a client that does not come back.
 const HELD_FOR: Duration = Duration::from_secs(2);
+/// The writes that have waited for one hold of the whole volume get in before the next.
+const BETWEEN_VOLUMES: Duration = Duration::from_millis(20);
 /// Beyond this, a refused write gets no place, and takes its chance.
 const MAX_PLACES: usize = 1024;
 
 /// The oldest place comes first. An attachment gives way only to those whose oldest is older than its own, so no two wait
 /// for each other.
 #[derive(Default)]
-pub struct HeldPlaces(Vec<Place>);
+pub struct HeldPlaces {
+    places: Vec<Place>,
+    /// Nobody else gets the whole volume before this.
+    next_volume_at: Instant,
+}
 
 struct Place {
     attachment: AttachmentId,
@@ -59,40 +65,66 @@ impl HeldPlaces {
 
     /// Returns whether others are ahead, and so may still write.
     pub fn hold_volume(&mut self, attachment: AttachmentId, now: Instant) -> bool {
-        self.0.retain(|place| now < place.until);
+        self.places.retain(|place| now < place.until);
+        if now < self.next_volume_at && !self.places.iter().any(|place| place.is_volume_of(attachment)) {
+            return true;
+        }
+        self.next_volume_at = now + HELD_FOR + BETWEEN_VOLUMES;
         self.add(Place { attachment, refused: None, bytes: 0..u64::MAX, until: now + HELD_FOR });
-        let mut ahead = self.0.iter().take_while(|place| !place.is_volume_of(attachment));
+        let mut ahead = self.places.iter().take_while(|place| !place.is_volume_of(attachment));
         ahead.any(|place| place.attachment != attachment)
     }
 
-    pub fn leave_volume(&mut self, attachment: AttachmentId) {
-        self.0.retain(|place| !place.is_volume_of(attachment));
+    pub fn leave_volume(&mut self, attachment: AttachmentId, now: Instant) {
+        if self.places.extract_if(.., |place| place.is_volume_of(attachment)).count() > 0 {
+            self.next_volume_at = now + BETWEEN_VOLUMES;
+        }
     }
 
     fn add(&mut self, new: Place) {
-        match self.0.iter().position(|place| place.attachment == new.attachment && place.bytes == new.bytes) {
-            Some(index) => self.0[index] = new,
-            None if self.0.len() < MAX_PLACES => self.0.push(new),
+        match self
+            .places
+            .iter()
+            .position(|place| place.attachment == new.attachment && place.bytes == new.bytes)
+        {
+            Some(index) => self.places[index] = new,
+            None if self.places.len() < MAX_PLACES => self.places.push(new),
             None => {}
         }
     }
 
     /// Returns when the first place that is in the write's way lapses.
     pub fn in_the_way(&mut self, writer: Writer, bytes: &Range<u64>, now: Instant) -> Option<Instant> {
-        self.0.retain(|place| now < place.until);
-        let mut ahead = self.0.iter().take_while(|place| !place.is_for(writer));
+        self.places.retain(|place| now < place.until);
+        let mut ahead = self.places.iter().take_while(|place| !place.is_for(writer));
         ahead.find(|place| place.overlaps(bytes)).map(|place| place.until)
     }
 
     /// Whether the connection has had a write refused, and so is about to be closed.
     pub fn has_refused(&self, writer: Writer) -> bool {
-        self.0.iter().any(|place| place.refused == Some(writer.fencing_token))
+        self.places.iter().any(|place| place.refused == Some(writer.fencing_token))
     }
 
     /// Gives up the places for a write that has been accepted. Returns whether there were any.
     pub fn leave(&mut self, writer: Writer, bytes: &Range<u64>) -> bool {
-        let before = self.0.len();
-        self.0.retain(|place| !(place.is_for(writer) && place.refused.is_some() && place.overlaps(bytes)));
-        self.0.len() < before
+        let before = self.places.len();
+        self.places
+            .retain(|place| !(place.is_for(writer) && place.refused.is_some() && place.overlaps(bytes)));
+        self.places.len() < before
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_volume_is_free_for_a_moment_between_two_holds() {
+        let (mut held, [one, other], now) = (HeldPlaces::default(), [1, 2].map(AttachmentId), Instant(0));
+        assert!(!held.hold_volume(one, now) && held.hold_volume(other, now));
+        held.leave_volume(one, now);
+        assert!(held.hold_volume(other, now) && held.places.is_empty());
+        assert!(!held.hold_volume(other, now + BETWEEN_VOLUMES));
+        assert!(held.hold_volume(one, now + BETWEEN_VOLUMES + HELD_FOR) && held.places.is_empty());
     }
 }

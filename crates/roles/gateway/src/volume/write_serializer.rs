@@ -127,7 +127,7 @@ impl WriteSerializer {
     /// Returns whether others are still ahead.
     pub fn hold_volume(&self, call: HoldVolume, now: Instant) -> bool {
         if call.is_over {
-            self.places.borrow_mut().leave_volume(call.attachment);
+            self.places.borrow_mut().leave_volume(call.attachment, now);
             self.places_changed.raise();
             return false;
         }
