@@ -15,3 +15,12 @@ To have nodes refuse for the versions that gateways relay would miss the pieces 
 **Wrong guesses.** In our first scenes the nodes' heartbeats waited in the frozen leader's sockets. It then took no inventory, and the deletions seemed to be fenced.
 
 **Test.** `a_deposed_leader_that_wakes_up_deletes_none_of_its_successors_pieces`.
+
+## A store that has been replaced still says yes
+
+An independent test of that fix at d50c1057 showed the first loss on real processes at c910624c, and then got round the fix. The frozen leader had an embedded store, and its successor recovered the cell onto another. The old store confirmed the old term, and 8 to 32 MiB were lost.
+
+**Fix.** The confirmation has gone again. A leader that is about to give such a piece up now makes a change, and the deletion waits until that is saved, as every deletion does. A successor on the same store stops the commit, and one on another store has a quorum of the recorders.
+It costs one commit for such an inventory.
+
+**Test.** `a_leader_that_reaches_no_recorders_deletes_no_piece_that_could_be_a_successors` plants the piece. Four tries to stage the whole recovery in the simulator lost nothing even without the fix.

@@ -59,12 +59,6 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             let answer = ask(&leader, node, &Inventory { metadata_version, open_incarnations }, 0).await;
             leader.decide(|state| state.note_call(node, answer.is_some()));
             let list = answer.and_then(Result::ok);
-            // A successor's pieces would be taken for garbage, and their node may not have heard from the successor.
-            let next = leader.look(|state| state.next_piece_id());
-            let has_later_pieces = list.iter().flat_map(|list| &list.pieces).any(|held| held.piece >= next);
-            if has_later_pieces && leader.confirmed(()).await.is_err() {
-                return;
-            }
             let mut answer = list.map(|list| {
                 let comparison = leader.look(|state| state.nodes().begin_comparison(node, &list.pieces));
                 (list, comparison)

@@ -183,10 +183,6 @@ impl ControllerState {
         }
     }
 
-    pub fn next_piece_id(&self) -> PieceId {
-        self.space.next_piece_id()
-    }
-
     fn give_up_unrecorded_pieces(&mut self) -> Result<(), AdminError> {
         let next = self.space.next_piece_id();
         let seen =

@@ -72,7 +72,7 @@ impl Cluster {
         self.pieces_on(node).is_some_and(|pieces| pieces.is_empty())
     }
 
-    pub(super) fn pieces_on(&self, node: usize) -> Option<Vec<Holding>> {
+    pub fn pieces_on(&self, node: usize) -> Option<Vec<Holding>> {
         let host = self.world.host();
         let link = Link::new(&host, &self.address_of(node));
         self.wait("an inventory", async {

@@ -4,11 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::Rng;
-use weir_core::Policy;
+use weir_core::{PieceId, Policy, slot};
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
 use weir_wire::control::LEASE;
+use weir_wire::node::{Class, Put};
+use weir_wire::rpc::Link;
 
 use crate::{MILLISECOND, SECOND, replicated};
 
@@ -315,4 +317,25 @@ fn a_deposed_leader_that_wakes_up_deletes_none_of_its_successors_pieces() {
         cluster.read_back(&volume, 1);
     }
     assert!(scenes > 0);
+}
+
+/// To the leader, this looks just as if another had recovered the cell onto a new store, and had placed that piece.
+#[test]
+fn a_leader_that_reaches_no_recorders_deletes_no_piece_that_could_be_a_successors() {
+    let cluster = Cluster::new(0, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(7) });
+    replicated(&cluster, 2, 8);
+    // The node's next inventory falls due just after the cut.
+    cluster.world.run_for(9700 * MILLISECOND - cluster.world.elapsed());
+    (1..7).for_each(|node| crate::cut_off(&cluster, Node(node)));
+    let (piece, mut slots, (heat, is_urgent)) = (PieceId(1 << 43), Default::default(), Default::default());
+    slot::push(&mut slots, &[7; 4096], Default::default());
+    let put = Put { piece, capacity_slots: 1, at: 0, last: true, class: Class::Repair, heat, is_urgent };
+    let link = Link::new(&cluster.world.host(), &Node(0).address());
+    cluster.wait("a piece", link.call_with(&put, slots.freeze())).unwrap().0.unwrap();
+    let is_held = || cluster.pieces_on(0).unwrap().iter().any(|held| held.piece == piece);
+    cluster.world.run_for(30 * SECOND);
+    assert!(is_held(), "the piece has been deleted");
+    cluster.heal();
+    cluster.world.run_for(120 * SECOND);
+    assert!(!is_held());
 }
