@@ -632,7 +632,7 @@ The first host now returns after 15 s, in sixteen cases, and the second's write 
 
 ## Copies of two scripts
 
-The script of D7 needs a fragile stripe, which is no longer built. An independent test of the disks at baa4d157 wrote a copy with the same faults and verdict, which fails at 4c34823a and passes there. It has had no second reader.
+The script of D7 needs a fragile stripe, which is no longer built. An independent test of the disks at baa4d157 wrote a copy with the same faults and verdict, which fails at 4c34823a and passes there.
 That of O8 needs a first write that waits. Its copy has another gateway write first, and a second reader found it as strict.
 
 ## The Cinder driver's late creation
@@ -689,3 +689,21 @@ They failed at 5194e33b, when timings had shifted. No assertion, limit or seed h
 ## Two callers that hang up
 
 The two tests in `real::api::late_requests` sent their change on the connection of an earlier `GET`. The server now closes that, so they open a new one before a process is frozen. Their faults and assertions are the same.
+
+## A cursor's term has no order
+
+`a_session_outlives_a_frozen_controller…` wanted the successor's cursor to have a higher term. A cursor now has the term's nonce. The test wants another term and a later revision of the store.
+
+## A reading of the changes since c910624c
+
+An independent review read every change to a test up to d50c1057, and found seven weaker, two of them undeclared. All seven have been restored, or have the old case back as an expected failure.
+One had hidden a bug: a deletion did not wait for a lost node, and its test had been given a `rebuild_after` of 600 s.
+
+It also checked the copies of four outside scripts, and made three of them stricter.
+
+| Script | What the copy does otherwise |
+|---|---|
+| `one-lost-row-takes-a-snapshot` | It also takes a stripe with further repeats. It fails at 4c34823a |
+| `unread-log-drops-changes` | It starts the controller again, and then demands all 602 changes. It fails at 4c34823a |
+| `two-migrations.sh` | If the abort without a name is refused, that must have changed nothing, and it names the target |
+| `nvme-fuzz` | Each host has one NQN for all its paths, and a late answer is no longer taken for that of the next request |

@@ -86,7 +86,8 @@ fn a_session_outlives_a_frozen_controller_which_renews_no_lease_when_it_wakes() 
 
     frozen.pause();
     let after = world.block_on(controllers.call(&renew(session))).unwrap();
-    assert!(after.cursor.term > before.cursor.term);
+    assert_ne!(after.cursor.term, before.cursor.term);
+    assert!(after.metadata_version.revision > before.metadata_version.revision);
     let late = link.call(&renew(session));
     world.run_for(Duration::from_millis(100));
     frozen.resume();
