@@ -10,7 +10,7 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K5 | One lost row took every instance of a summary | [Fixed](bug-summaries-in-one-row.md) |
 | K6 | Under 4+1, a rotten slot of garbage and a dead node cost a live block | No fix exists. The row has two unknown slots and one equation. Garbage takes part in that equation, and to [guess it](lost-slots.md#results-on-real-processes) could give wrong bytes |
 | K7, K8 | A node took writes on disks that were hidden or deleted | [Fixed](bug-hidden-disks-take-writes.md) |
-| K9 | One liar can change the end of a log that was open when the cluster got credentials | [No fix exists for 2 copies](bug-unsigned-data.md#what-is-left). For 3 it is open, and has no test |
+| K9 | One liar can change the end of a log that was open when the cluster got credentials | [No fix exists for 2 copies](bug-unsigned-data.md#what-is-left). For 3 it is open, with an expected failure |
 | K10, K118 | A liar is believed if no other piece is at hand, and a degraded unsigned stripe that disagrees stays so | [No fix exists](bug-unsigned-data.md#what-is-left) |
 | K11 | An abort, or a 33rd migration, took a running guest's disk | [Mended as far as Weir can know](bug-abort-beside-a-lingering-source.md) |
 | K12 | A late request without guards did harm | [Mended, unless its hang-up is lost too](bug-late-unguarded-requests.md) |
@@ -101,7 +101,7 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 An independent review read each argument that no safe fix exists, at d50c1057, and ran none. It took a new stored format and a break with the manual of 0.3.0 as ruled out.
 
 - It accepted K14, K15, K17, K113 and K124 only given that a blackout with one dead node must end unaided, and K65 as a trade.
-- It found that K26 to K40 break no promise, but that some of them could be mended.
+- It found that the twelve rows on what keys can do break no promise, but that some of them could be mended.
 - It rejected parts of K12, K64 and K117, which have since been mended, and of [the exchanged disk](bug-returning-disks.md).
 - It rejected a part of K123, which is open. A gateway with a lease could let an attachment's own client connect again to read.
-- It accepted the others.
+- It accepted the others. But it noted that the fix of K11 does refuse a command of that manual, which is the reason for leaving K23 and K114.

@@ -69,3 +69,8 @@ A silent gateway now makes the write wait, and the log says why. So only a rival
 The tests are `a_host_is_forgotten_once_an_earlier_release_has_let_a_later_connection_write`, `a_host_that_left_long_ago_does_not_hold_up_its_successor_at_a_fault` and the one after it. They were written with the fix, so only that test's scripts were seen to fail.
 
 By reading, a standby of 0.3.0 could pass for the leader during a failover, and so admit any host. A gateway now believes that the call is lacking only just after a leader has answered. No test has that mix.
+
+## Open: a host that only reads counts as the writer
+
+An independent test of these fixes at 4770a21a had two hosts on one attachment. The writer was away for 50 s, and the controller or the gateway restarted. Its next write got a reservation conflict. Release 0.3.0 lets it write.
+The reader had been given a claim ahead, and only the leader remembers that it had not written then. After a gateway's restart nobody can know. To give no claim ahead to a new host was tried first, and left an only host waiting in an outage.

@@ -78,6 +78,19 @@ fn an_nvme_host_that_only_reads_keeps_no_other_from_writing() {
 }
 
 #[test]
+#[should_panic(expected = "the reader has the disk")]
+fn an_nvme_host_that_only_reads_keeps_no_other_from_writing_after_a_failover_either() {
+    let (cluster, _, uris) = attached(0, false);
+    let connect_writer = || unchecked(&cluster, 0, &uris[0].nqn(), another_host()).unwrap();
+    assert!(can_write(&cluster, &connect_writer()));
+    let _reader = connect(&cluster, 0, &uris);
+    cluster.world.run_for(50 * SECOND);
+    cluster.restart(Controller(0));
+    cluster.world.run_for(5 * SECOND);
+    assert!(can_write(&cluster, &connect_writer()), "the reader has the disk");
+}
+
+#[test]
 fn an_nvme_host_takes_over_from_one_that_has_crashed_and_still_seems_to_be_connected() {
     for gateway in [0, 1] {
         let (cluster, _, uris) = attached(0, false);
