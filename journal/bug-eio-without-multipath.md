@@ -43,4 +43,5 @@ The test is `a_gateway_that_stops_lets_a_host_without_multipath_close_its_io_que
 ## Holds starved the other writers
 
 An independent test of that fix at d50c1057 had four such hosts connect again and again. A write to a block that nobody else touched waited for 41 s, since each later hold went ahead of it.
-Only one attachment now has the whole volume at a time, and it is free for 20 ms before the next. So hosts that wait for it are no longer served in order. The test is `a_volume_is_free_for_a_moment_between_two_holds`.
+Only one attachment now has the whole volume at a time, and it is free for 20 ms before the next. The test is `a_volume_is_free_for_a_moment_between_two_holds`.
+At first whoever asked first then got it, and a further test at f207e82e had a host passed over until it was disconnected. They now wait in a line that holds up no write, as `those_who_wait_for_a_volume_get_it_in_order` shows.

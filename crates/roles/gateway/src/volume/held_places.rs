@@ -16,6 +16,8 @@ use weir_wire::writers::AttachmentId;
 const HELD_FOR: Duration = Duration::from_secs(2);
 /// The writes that have waited for one hold of the whole volume get in before the next.
 const BETWEEN_VOLUMES: Duration = Duration::from_millis(20);
+/// Whoever waits for the whole volume asks more often than this.
+const ASKED_EVERY: Duration = Duration::from_millis(500);
 /// Beyond this, a refused write gets no place, and takes its chance.
 const MAX_PLACES: usize = 1024;
 
@@ -26,6 +28,8 @@ pub struct HeldPlaces {
     places: Vec<Place>,
     /// Nobody else gets the whole volume before this.
     next_volume_at: Instant,
+    /// Those who wait for it, in order, and when each last asked. They hold up no write.
+    next_in_line: Vec<(AttachmentId, Instant)>,
 }
 
 struct Place {
@@ -66,7 +70,8 @@ impl HeldPlaces {
     /// Returns whether others are ahead, and so may still write.
     pub fn hold_volume(&mut self, attachment: AttachmentId, now: Instant) -> bool {
         self.places.retain(|place| now < place.until);
-        if now < self.next_volume_at && !self.places.iter().any(|place| place.is_volume_of(attachment)) {
+        if !self.places.iter().any(|place| place.is_volume_of(attachment)) && !self.take_turn(attachment, now)
+        {
             return true;
         }
         self.next_volume_at = now + HELD_FOR + BETWEEN_VOLUMES;
@@ -75,7 +80,22 @@ impl HeldPlaces {
         ahead.any(|place| place.attachment != attachment)
     }
 
+    fn take_turn(&mut self, attachment: AttachmentId, now: Instant) -> bool {
+        let line = &mut self.next_in_line;
+        line.retain(|&(_, asked_at)| now - asked_at < ASKED_EVERY);
+        match line.iter_mut().find(|(it, _)| *it == attachment) {
+            Some((_, asked_at)) => *asked_at = now,
+            None => line.push((attachment, now)),
+        }
+        let has_turn = now >= self.next_volume_at && line[0].0 == attachment;
+        if has_turn {
+            line.remove(0);
+        }
+        has_turn
+    }
+
     pub fn leave_volume(&mut self, attachment: AttachmentId, now: Instant) {
+        self.next_in_line.retain(|&(it, _)| it != attachment);
         if self.places.extract_if(.., |place| place.is_volume_of(attachment)).count() > 0 {
             self.next_volume_at = now + BETWEEN_VOLUMES;
         }
@@ -126,5 +146,17 @@ mod tests {
         assert!(held.hold_volume(other, now) && held.places.is_empty());
         assert!(!held.hold_volume(other, now + BETWEEN_VOLUMES));
         assert!(held.hold_volume(one, now + BETWEEN_VOLUMES + HELD_FOR) && held.places.is_empty());
+    }
+
+    #[test]
+    fn those_who_wait_for_a_volume_get_it_in_order() {
+        let (mut held, [first, second, third], now) =
+            (HeldPlaces::default(), [1, 2, 3].map(AttachmentId), Instant(0));
+        assert_eq!([first, second, third].map(|it| held.hold_volume(it, now)), [false, true, true]);
+        held.leave_volume(first, now);
+        assert_eq!(
+            [first, third, second].map(|it| held.hold_volume(it, now + BETWEEN_VOLUMES)),
+            [true, true, false]
+        );
     }
 }
