@@ -59,3 +59,9 @@ It no longer counts once no other device of the node stays in service. Deleting 
 `disk remove` is still refused for that very last disk, since the node has nowhere to save the change. The node is forgotten instead, or given another disk first.
 
 The test is `the_last_spindle_of_a_recorder_without_flash_is_drained`.
+
+## The word on one disk gave up another
+
+An independent test of that fix at f207e82e removed a spindle without `--lose-data`, and later gave that flag for the same node's flash. A drain of healthy nodes then dropped the old pieces, and the spindle brought no block back.
+The mark had been made for any disk of the node, and a marked layout was dropped as soon as a drain met it. Now only a spindle's removal marks, and a layout is dropped only if damage keeps its pieces from being moved.
+The controller does not know which spindle had a piece, so in that last case the word on one spindle still covers the node's others. The test is `a_drain_moves_sound_old_pieces_even_if_they_wait_only_for_a_given_up_spindle`.

@@ -42,3 +42,6 @@ The test is `a_disk_that_is_exchanged_without_an_error_is_not_written_to`. It co
 On a spindle each look is a seek, and with one a second `hundreds_of_trickling_pieces_leave_the_spindles_mostly_to_readers` had them 33.2% busy, where 33% are allowed. So a spindle is looked at only if it has also paused for 250 ms, as it must while a drive or a mapping is exchanged.
 
 No check can close the gap, since a block device has no write that depends on what another sector holds. Contents that change in an instant are still written to for a second, or for 5 s on a spindle that never pauses.
+
+An independent review holds that the 5 s can be shortened, and that is open. We tried a look every 2 s, by putting a busy spindle's off for only 1 s in `is_label_due`. The spindles were then 32.85% busy.
+It shifts every simulated timing. The scene of `long_stripes` had to be set again, and `clones_take_all_the_space_that_was_offered…` missed its lower bound, as it does for one other seed in ten anyway. That has to be traced first.

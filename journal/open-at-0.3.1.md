@@ -2,6 +2,11 @@
 
 [The known issues](../docs/reference/known-issues.md) list every kind that is open. What remains of a bug that was partly fixed is in that bug's file.
 
+## Found last
+
+- **A hurried addition is refused although it works.** A new scenario took three spindles back within 0.2 s. The controller turned the node away for a moment, probably for a heartbeat whose list of disks was not saved yet. The node was up again with every disk within 10 s. No fix has been tried.
+- **Tries of one clone use up its quota.** An independent test of the last fixes at f207e82e sent one request three times at once, and 24 of 240 answers were `quota_exceeded`. The directory counts each try of the growth. Release 0.3.0 does the same. It has no test, and no fix has been tried.
+
 ## Leads
 
 - `a_quiet_volume_does_not_wait_for_a_slow_store_when_a_flood_drives_it_off_its_nodes` saw one write of 107 ms, where 100 are allowed, on one intermediate build. It passed on later ones unchanged, so it depends on the schedule.

@@ -42,6 +42,14 @@ impl Salvages {
         drained.filter(|&piece| matches!(self.last_copying(piece), LastCopying::MetDamage(_))).collect()
     }
 
+    /// Whether a drain has met a damaged piece, and too few others are left to prove it needless.
+    pub(super) fn cannot_be_moved(&self, nodes: &Membership, former: &Former) -> bool {
+        let may_be_sound = |piece: &Piece| !matches!(self.last_copying(*piece), LastCopying::MetDamage(_));
+        !self.damaged_in_the_way(nodes, former).is_empty()
+            && partners_of_absent(former).filter(may_be_sound).count() + 1
+                < former.layout.scheme().data_pieces()
+    }
+
     pub fn without_needless_damage(&self, nodes: &Membership, mut former: Former) -> Former {
         let sound = partners_of_absent(&former).filter(|&piece| {
             self.last_copying(piece) == LastCopying::Succeeded && self.can_read(nodes, piece)

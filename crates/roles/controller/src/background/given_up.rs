@@ -5,7 +5,7 @@
 use weir_core::{NodeId, Piece};
 use weir_wire::lost_slots::Former;
 
-use super::salvage::{Salvages, absent_pieces, is_being_drained, partners_of_absent};
+use super::salvage::{Salvages, absent_pieces};
 use crate::membership::Membership;
 
 impl Salvages {
@@ -34,7 +34,7 @@ impl Salvages {
             nodes[piece.node].record.forgotten || kept.is_given_up(piece.id) && is_on_no_disk(piece)
         };
         let (gone, awaited): (Vec<_>, Vec<_>) = absent_pieces(&kept).partition(is_gone);
-        if awaited.is_empty() && partners_of_absent(&kept).any(|piece| is_being_drained(nodes, piece)) {
+        if awaited.is_empty() && self.cannot_be_moved(nodes, &kept) {
             return None;
         }
         for piece in gone.iter().filter(|piece| nodes[piece.node].record.draining) {

@@ -8,6 +8,7 @@ mod lost_pages;
 mod lost_rows;
 mod lost_slots;
 mod lost_summaries;
+mod old_pieces;
 mod repair;
 mod repair_pace;
 mod unsigned_data;
