@@ -33,8 +33,8 @@ A client that closes its sending direction before the answer can be refused.
 So a request can still land if its hang-up is lost and its caller has waited for less than 18 s.
 The guards cover that, but for a creation. The Cinder driver's `test_nor_does_one_that_a_false_reset_has_made_the_driver_give_up_at_once` shows it, and is expected to fail. A leader or an API server of an earlier release has no stamps.
 
-**A connection that had been used** showed no age at first, as a review pointed out. Each answer now has `Connection: close`, which costs a client with a pool a handshake for each request. Weir's drivers keep no connections.
-To count from the previous answer would give such a client 503 in a healthy cluster, or close idle connections under it. The test is `a_connection_takes_no_second_request_and_says_so`.
+**A connection that had been used** showed no age at first, as a review pointed out. We first closed each connection with its answer. That broke an outside script which keeps one open, as the manual of 0.3.0 allows.
+A request now counts as old as its connection's last answer. So a change on a connection that has been idle for 18 s gets 503 once. The test is `a_change_that_comes_long_after_its_connection_s_last_answer_must_be_repeated`.
 
 **Tests.** `commands::interruptions::no_command_that_has_been_given_up_lands_after_later_ones` and the tests beside it, in the simulator. With real processes, the two of a caller that hangs up in `real::api::late_requests`,
 and the Cinder driver's `test_a_late_request_does_not_create_a_deleted_volume_again`.

@@ -688,7 +688,7 @@ They failed at 5194e33b, when timings had shifted. No assertion, limit or seed h
 
 ## Two callers that hang up
 
-The two tests in `real::api::late_requests` sent their change on the connection of an earlier `GET`. The server now closes that, so they open a new one before a process is frozen. Their faults and assertions are the same.
+The two tests in `real::api::late_requests` sent their change on the connection of an earlier `GET`. They do so again, since the server keeps connections again. `a_connection_takes_no_second_request_and_says_so` has gone with that behaviour. Its successor wants a late second request refused, and no longer covers a pipelined one.
 
 ## A cursor's term has no order
 

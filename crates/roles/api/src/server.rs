@@ -72,8 +72,8 @@ impl Server {
     }
 
     async fn serve_connection(self: Rc<Self>, stream: Rc<dyn Stream>) {
-        // The request cannot have been sent before this, however long it is held up. So a connection takes only one.
-        let accepted_at = self.host.now();
+        // A request cannot have been sent before the connection or its last answer, however long it is held up.
+        let not_before = Cell::new(self.host.now());
         let Some((stream, caller)) = self.identify(stream).await else { return };
         let _permit = match self.quota.take(caller.clone(), MAX_CONNECTIONS_PER_CALLER) {
             Ok(permit) => permit,
@@ -85,10 +85,11 @@ impl Server {
             let patience = Patience {
                 is_change: !request.method().is_safe(),
                 stream: stream.clone(),
-                sent_at: accepted_at,
+                sent_at: not_before.get(),
             };
             let response = self.answer(&caller, patience, request).await;
             idle_since.set(Some(self.host.now()));
+            not_before.set(self.host.now());
             Ok::<_, Infallible>(response)
         });
         let idle = async {
@@ -101,7 +102,6 @@ impl Server {
         let exchange = http
             .max_buf_size(MAX_HEAD_BYTES)
             .half_close(true)
-            .keep_alive(false)
             .serve_connection(Transport::new(stream.clone()), service);
         select(pin!(exchange), pin!(idle)).await;
     }

@@ -148,7 +148,6 @@ fn a_request_without_guards_is_dropped_if_its_caller_has_hung_up_while_the_serve
     const CALLER: &str = r#"
 connection.request("GET", "/v1/volumes/disk")
 connection.getresponse().read()
-connection.connect()
 print(flush=True)
 sys.stdin.read()
 connection.request("DELETE", "/v1/volumes/disk")
@@ -174,7 +173,6 @@ fn a_request_is_dropped_if_its_caller_hangs_up_while_the_server_waits_for_the_co
     const CALLER: &str = r#"
 connection.request("GET", "/v1/volumes")
 connection.getresponse().read()
-connection.connect()
 print(flush=True)
 sys.stdin.read()
 connection.request("PUT", "/v1/volumes/disk", '{"size_bytes": 4096}', {"Content-Type": "application/json"})
@@ -192,21 +190,23 @@ time.sleep(0.5)
     });
 }
 
-/// Nothing would show for how long the network has held such a request up.
+/// Nothing shows for how long the network has held such a request up.
 #[test]
-fn a_connection_takes_no_second_request_and_says_so() {
+fn a_change_that_comes_long_after_its_connection_s_last_answer_must_be_repeated() {
     const CALLER: &str = r#"
 connection.connect()
-rest = b" /v1/volumes/disk HTTP/1.1\r\nHost: weir\r\n"
-connection.sock.sendall(b"GET" + rest + b"\r\nDELETE" + rest + b"Connection: close\r\n\r\n")
-print(connection.sock.makefile().read())
+connection.auto_open = False
+for method, pause in [("GET", 19), ("DELETE", 0), ("GET", 0), ("DELETE", 0)]:
+    connection.request(method, "/v1/volumes/disk")
+    answer = connection.getresponse()
+    answer.read()
+    print(answer.status, end=" ")
+    time.sleep(pause)
 "#;
     let cluster = start(1, "");
     let user = User::new(&cluster, "platform", "cloud");
     user.create("disk", "");
-    let answers = succeed(&mut python(&cluster, &user, CALLER));
-    user.get("volumes/disk");
-    assert!(answers.starts_with("HTTP/1.1 200") && answers.contains("connection: close"), "{answers}");
+    assert_eq!(succeed(&mut python(&cluster, &user, CALLER)).trim(), "200 503 200 204");
 }
 
 /// Returns the command that runs a script with a `connection` to `a1`.
