@@ -29,3 +29,19 @@ The same runs were made with ec4cb399, which also checks overflow in every crate
 
 The medians of processor time and latency are a little higher, and within the old build's range. Memory was higher in every run, at 4,573 to 4,694 MiB against 4,434 to 4,492.
 The job does not measure what NVMe's ledger of commands costs, nor cleaning in a full cell.
+
+## With the fixes of the admitted limits
+
+The scenario `quarter-peak` ran three times on 4c34823a and on f207e82e, in turn. The host withheld so much of the VM's 32 cores that all six runs failed, and they do not measure the cost.
+
+| Build | Op/s | Read p99, ms | Write p99, ms | Healing, s | Cores that the host withheld |
+|---|---|---|---|---|---|
+| 4c34823a | 71,741 | 6,750 | 6,816 | 35.1 | 9.2 |
+| f207e82e | 40,903 | 49,807 | 49,807 | 51.7 | 21.4 |
+| 4c34823a | 74,782 | 291 | 360 | 22.7 | 14.6 |
+| f207e82e | 68,002 | 38,797 | 38,797 | 33.1 | 17.4 |
+| 4c34823a | 71,098 | 45,089 | 45,089 | 36.3 | 19.3 |
+| f207e82e | 75,039 | 7.0 | 10.4 | 40.1 | Not reported |
+
+No run had an error or a wrong answer, but the load of the second did not finish. The last run failed only on healing, whose limit is 40 s.
+Healing took longer with the new build in every pair, even in the last, where the new build had the quieter host. That has to be measured again on a quiet machine.
