@@ -688,7 +688,7 @@ They failed at 5194e33b, when timings had shifted. No assertion, limit or seed h
 
 ## Two callers that hang up
 
-The two tests in `real::api::late_requests` sent their change on the connection of an earlier `GET`. They do so again, since the server keeps connections again. `a_connection_takes_no_second_request_and_says_so` has gone with that behaviour. Its successor wants a late second request refused, and no longer covers a pipelined one.
+The two tests in `real::api::late_requests` sent their change on the connection of an earlier `GET`. They do so again, since the server keeps connections again. `a_connection_takes_no_second_request_and_says_so` has gone with that behaviour. Its successor wants a late second request refused. A second reader found that weaker, and that the server had the gap too. `a_change_that_is_pipelined_behind_a_late_request_does_not_land` covers it, and the successor now lets its client connect again.
 
 ## A cursor's term has no order
 

@@ -8,7 +8,7 @@ use weir_host::Instant;
 use weir_host::net::Stream;
 
 /// A hang-up can be lost or held up too. Every caller is to wait for longer than this, as Weir's drivers do.
-const WANTED_FOR: Duration = Duration::from_secs(18);
+pub const WANTED_FOR: Duration = Duration::from_secs(18);
 
 #[derive(Clone)]
 pub struct Patience {

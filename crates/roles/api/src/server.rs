@@ -11,6 +11,7 @@ use axum::body::{Body, to_bytes};
 use axum::response::{IntoResponse, Response};
 use futures::future::select;
 use hyper::body::Incoming;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper::{Request, StatusCode};
@@ -22,7 +23,7 @@ use weir_wire::refusal;
 
 use crate::caller::Callers;
 use crate::failure::Failure;
-use crate::patience::Patience;
+use crate::patience::{Patience, WANTED_FOR};
 use crate::transport::Transport;
 
 const MAX_CONNECTIONS: usize = 8192;
@@ -72,7 +73,7 @@ impl Server {
     }
 
     async fn serve_connection(self: Rc<Self>, stream: Rc<dyn Stream>) {
-        // A request cannot have been sent before the connection or its last answer, however long it is held up.
+        // Unless it is pipelined, a request was sent after the connection and its last answer.
         let not_before = Cell::new(self.host.now());
         let Some((stream, caller)) = self.identify(stream).await else { return };
         let _permit = match self.quota.take(caller.clone(), MAX_CONNECTIONS_PER_CALLER) {
@@ -87,9 +88,12 @@ impl Server {
                 stream: stream.clone(),
                 sent_at: not_before.get(),
             };
-            let response = self.answer(&caller, patience, request).await;
+            let mut response = self.answer(&caller, patience, request).await;
             idle_since.set(Some(self.host.now()));
-            not_before.set(self.host.now());
+            if self.host.now() - not_before.replace(self.host.now()) >= WANTED_FOR {
+                // What was pipelined behind an old request may be as old.
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             Ok::<_, Infallible>(response)
         });
         let idle = async {

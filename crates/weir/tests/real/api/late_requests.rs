@@ -195,7 +195,6 @@ time.sleep(0.5)
 fn a_change_that_comes_long_after_its_connection_s_last_answer_must_be_repeated() {
     const CALLER: &str = r#"
 connection.connect()
-connection.auto_open = False
 for method, pause in [("GET", 19), ("DELETE", 0), ("GET", 0), ("DELETE", 0)]:
     connection.request(method, "/v1/volumes/disk")
     answer = connection.getresponse()
@@ -207,6 +206,23 @@ for method, pause in [("GET", 19), ("DELETE", 0), ("GET", 0), ("DELETE", 0)]:
     let user = User::new(&cluster, "platform", "cloud");
     user.create("disk", "");
     assert_eq!(succeed(&mut python(&cluster, &user, CALLER)).trim(), "200 503 200 204");
+}
+
+#[test]
+fn a_change_that_is_pipelined_behind_a_late_request_does_not_land() {
+    const CALLER: &str = r#"
+connection.connect()
+time.sleep(19)
+rest = b" /v1/volumes/disk HTTP/1.1\r\nHost: weir\r\n"
+connection.sock.sendall(b"GET" + rest + b"\r\nDELETE" + rest + b"Connection: close\r\n\r\n")
+print(connection.sock.makefile().read())
+"#;
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("disk", "");
+    let answers = succeed(&mut python(&cluster, &user, CALLER));
+    user.get("volumes/disk");
+    assert!(answers.starts_with("HTTP/1.1 200") && answers.contains("connection: close"), "{answers}");
 }
 
 /// Returns the command that runs a script with a `connection` to `a1`.
