@@ -17,7 +17,7 @@ use weir_wire::refit::{Refit, Repeats};
 use weir_wire::{Warning, warning};
 
 use super::fragility::{lacking_repeats, may_lose_both_bitmaps, may_lose_summary, root_for, sturdy};
-use super::{JobId, Repairs, Resources, Rewrites};
+use super::{JobId, Repairs, Resources, Rewrites, formers_of};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::extents::{Extents, is_open, slots};
@@ -67,6 +67,11 @@ struct Order {
 /// Whether the extent is sealed, and its nodes are believed although the cell signs what it writes now.
 pub fn lacks_signatures(cx: &Context, extent: &Extent) -> bool {
     cx.secrets.is_some() && extent.key.get().is_none() && !is_open(extent)
+}
+
+/// A salvage copies slots from former layouts as they are, so an extent gets no key for as long as it has such a layout.
+fn can_be_signed(cx: &Context, extent: &Extent) -> bool {
+    lacks_signatures(cx, extent) && formers_of(extent).is_empty()
 }
 
 fn lacks_twin(extent: &Extent) -> bool {
@@ -202,7 +207,7 @@ impl Refits {
             Err(_) => "after `weir upgrade finish`",
             Ok(_) if space.is_tight() => "once there is more free space",
             Ok(_) => {
-                "in the background, unless a repair, a restore or a disagreement of its pieces is unfinished"
+                "in the background, unless a repair, a restore, a disagreement of its pieces or a wait for its lost blocks is unfinished"
             }
         };
         let Lack { unsigned_bytes, fragile_extents } = self.total;
@@ -280,12 +285,16 @@ impl Rewrites {
         let stripe =
             env.space.stripe_for(env.cx, policy, new_slots).filter(|_| self.refits.held_back.contains(&id));
         let scheme = sturdy(stripe.unwrap_or(old_scheme), policy, &root, &new);
-        if scheme == old_scheme && new == *extent && !lacks_signatures(env.cx, extent) {
+        let gets_key = can_be_signed(env.cx, extent);
+        if scheme == old_scheme && new == *extent && !gets_key {
             return None;
         }
         let limits = env.space.conversion_limits(env.volumes, policy, true);
         let targets = env.space.place_rewrite(env.cx, env.extents, &limits, id, scheme, new_slots).ok()?;
-        let key = extent.key.get().copied().or_else(|| env.cx.new_extent_key(env.cell.cluster_version()));
+        let key = match gets_key {
+            true => env.cx.new_extent_key(env.cell.cluster_version()),
+            false => extent.key.get().copied(),
+        };
         let new_layout = env.space.new_layout(scheme, &targets);
         self.charge_optional_rewrite(env, repairs, id, &new_layout);
         let first_piece = new_layout.pieces()[0].id;

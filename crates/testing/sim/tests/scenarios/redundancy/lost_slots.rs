@@ -109,6 +109,25 @@ fn a_lost_slot_comes_back_with_a_lost_node_even_after_a_failover() {
 }
 
 #[test]
+fn a_lost_slot_comes_back_although_the_cell_has_got_credentials_meanwhile() {
+    for policy in [copies(2), Policy::with_usual_stripe(2).unwrap()] {
+        let cluster = cell(false);
+        let disk = settled(&cluster, policy);
+        let dead = damage(&cluster, &disk, policy);
+        until_whole(&cluster);
+        let lost = disk.lost();
+        assert_ne!(lost, NONE);
+        cluster.begin_checking_jobs();
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(disk.unreadable(), lost);
+        cluster.ensure_running(Node(dead[0]));
+        cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+        cluster.wait_until("all to be signed", || !cluster.status().warns(WarningCode::UnsignedData));
+        assert_eq!(disk.unreadable(), NONE);
+    }
+}
+
+#[test]
 fn a_store_that_waits_for_a_node_which_may_have_lost_slots_is_validated_without_giving_those_up() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
     let disk = settled(&cluster, copies(3));
