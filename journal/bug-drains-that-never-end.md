@@ -64,4 +64,31 @@ The test is `the_last_spindle_of_a_recorder_without_flash_is_drained`.
 
 An independent test of that fix at f207e82e removed a spindle without `--lose-data`, and later gave that flag for the same node's flash. A drain of healthy nodes then dropped the old pieces, and the spindle brought no block back.
 The mark had been made for any disk of the node, and a marked layout was dropped as soon as a drain met it. Now only a spindle's removal marks, and a layout is dropped only if damage keeps its pieces from being moved.
-The controller does not know which spindle had a piece, so in that last case the word on one spindle still covers the node's others. The test is `a_drain_moves_sound_old_pieces_even_if_they_wait_only_for_a_given_up_spindle`.
+The test is `a_drain_moves_sound_old_pieces_even_if_they_wait_only_for_a_given_up_spindle`. It has since been seen to fail with the earlier rule for dropping.
+
+**That still lost data.** One spindle was removed before a repair had met the damage, and so without the flag. The word on a second spindle then covered the first, and a drain dropped the old pieces.
+
+**Fix.** No command about one disk marks a piece any more. Only `node rejoin` and `node forget` do, whose `--lose-data` is about all that the node lacks. Status says that one disk is not enough.
+
+**An option not taken.** The only disk that a node has ever lost must have had the piece. But changes of the list are counted only from version 10 on, so the controller cannot know that it is the only one.
+
+**Cost.** After `disk remove` or `disk add` with `--lose-data`, a drain that cannot move the old pieces needs one more command. So does the drain of that node itself. An independent test of the data paths at 4f884d3a counts that wait as a hang. We keep it, since the other choice is a guess that loses blocks.
+
+**Tests.** `the_word_on_one_spindle_does_not_give_up_another_that_was_removed_without_it`, and the one after it.
+
+## A dead partner counted as sound
+
+A review of 5327d398 suspected this, and an independent test of the data paths at 4f884d3a showed it. A damaged piece is dropped once its partners have been copied, and all are dropped if too few are sound and the absent disk has been given up.
+A partner on a dead node could not be copied, and was not known to be damaged either, so the drain did neither.
+
+A partner on a lost or forgotten node no longer counts as sound. One on a failed disk of a running node is still waited for, and status now names that node.
+The tests are `no_drain_waits_for_the_dead_partner_of_a_piece_that_has_been_given_up` and the one after it.
+
+## No node outside the stripe
+
+The same test drained two of six nodes. The second one's old piece found no failure domain outside its stripe, and waited in silence, even once the absent disk had been given up.
+
+Such a piece may now share a domain with another, since old pieces are nobody's redundancy. If every node that stays has one, status asks for another node, and giving up the absent disks ends the wait.
+Two pieces on one node would need another format. To refuse the drain would keep the node's other data on it too, and a drain can run into this after it has begun.
+
+The tests are `an_old_piece_shares_a_failure_domain_if_a_drain_leaves_it_no_other` and the one after it.

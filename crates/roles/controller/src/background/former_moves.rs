@@ -11,6 +11,7 @@ use weir_host::Instant;
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::lost_slots::Former;
 use weir_wire::node::JobError;
+use weir_wire::status::NodeState;
 
 use super::jobs::NewJob;
 use super::salvage::{Salvages, formers_of, is_being_drained, partners_of_absent};
@@ -32,6 +33,13 @@ pub(super) enum LastCopying {
     Failed(Instant),
 }
 
+/// Whether a piece is on a draining node, and every node that stays is in the layout already. No layout can name one twice.
+pub fn has_nowhere_to_go(nodes: &Membership, former: &Former) -> bool {
+    let is_in_layout = |id| former.layout.nodes().any(|node| node == id);
+    partners_of_absent(former).any(|piece| nodes[piece.node].record.draining)
+        && nodes.iter().all(|(id, node)| node.is_leaving() || is_in_layout(id))
+}
+
 impl Salvages {
     fn last_copying(&self, piece: Piece) -> LastCopying {
         self.former_pieces[&piece.id].last_copying
@@ -42,9 +50,17 @@ impl Salvages {
         drained.filter(|&piece| matches!(self.last_copying(piece), LastCopying::MetDamage(_))).collect()
     }
 
-    /// Whether a drain has met a damaged piece, and too few others are left to prove it needless.
+    /// Whether a drain cannot end while the layout is kept.
     pub(super) fn cannot_be_moved(&self, nodes: &Membership, former: &Former) -> bool {
-        let may_be_sound = |piece: &Piece| !matches!(self.last_copying(*piece), LastCopying::MetDamage(_));
+        self.needs_damaged_piece(nodes, former) || has_nowhere_to_go(nodes, former)
+    }
+
+    /// Whether a drain has met a damaged piece, and too few others are left to prove it needless.
+    fn needs_damaged_piece(&self, nodes: &Membership, former: &Former) -> bool {
+        let may_be_sound = |piece: &Piece| {
+            nodes[piece.node].state != NodeState::Lost
+                && !matches!(self.last_copying(*piece), LastCopying::MetDamage(_))
+        };
         !self.damaged_in_the_way(nodes, former).is_empty()
             && partners_of_absent(former).filter(may_be_sound).count() + 1
                 < former.layout.scheme().data_pieces()
@@ -117,8 +133,10 @@ impl Resources<'_> {
         let mode = self.space.encoding_limits(self.volumes, self.versions.policy_of(self.volumes, id)).mode;
         let (map, siblings) =
             (self.space.map(), Vec::from_iter(former.layout.nodes().filter(|&it| it != piece.node)));
-        let targets = self.nodes.ids().filter(|&node| map.can_take(node, piece_bytes(&alone), &siblings));
-        let worker = targets.max_by_key(|&node| map.free_bytes_on(node))?;
+        let can_take = |node, apart_from: &[_]| map.can_take(node, piece_bytes(&alone), apart_from);
+        // These pieces are nobody's redundancy, so two may share a failure domain if no other is left.
+        let targets = self.nodes.ids().filter(|node| !siblings.contains(node) && can_take(*node, &[]));
+        let worker = targets.max_by_key(|&node| (can_take(node, &siblings), map.free_bytes_on(node)))?;
         map.admit(&[worker], piece_bytes(&alone), mode).ok()?;
         let new = NewJob {
             kind: Kind::MoveFormer,

@@ -1,6 +1,8 @@
-//! The pieces of [former layouts](super::salvage) whose disks an operator has given up with `--lose-data`.
+//! The pieces of [former layouts](super::salvage) whose disks an operator has given up with `weir node rejoin --lose-data`.
 //!
 //! Such a disk can be taken back, so its pieces are still hoped for. But no drain waits for them.
+//!
+//! The word on a single disk gives up no piece here, since that may lie on any other that its node has ever had.
 
 use weir_core::{NodeId, Piece};
 use weir_wire::lost_slots::Former;

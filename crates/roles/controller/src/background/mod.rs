@@ -47,6 +47,7 @@ pub use bound::Forecast;
 pub use checks::Evidence;
 pub use conversion::scheme_under;
 pub use examinations::Examinations;
+pub use former_moves::has_nowhere_to_go;
 pub use jobs::{FailureCause, Job, JobId, Jobs, Kind};
 pub use narrowing::NarrowedSizes;
 pub use pending::{RepairEffect, Repairs};

@@ -166,7 +166,7 @@ impl Salvages {
         formers_of(extent).iter().flat_map(absent_pieces).any(|piece| self.can_read(nodes, piece))
     }
 
-    pub(super) fn can_read(&self, nodes: &Membership, former: Piece) -> bool {
+    pub fn can_read(&self, nodes: &Membership, former: Piece) -> bool {
         nodes[former.node].is_up()
             && self.former_pieces.get(&former.id).is_some_and(|piece| piece.is_held == Some(true))
     }

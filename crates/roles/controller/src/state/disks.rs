@@ -4,7 +4,6 @@ use weir_core::NodeId;
 use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::admin::CommandDisk;
-use weir_wire::disk::{DiskAction, Tier};
 use weir_wire::rejoin::{CannotRejoin, RecordedDisks, RejoinNode, WhichDisks};
 
 use super::ControllerState;
@@ -42,20 +41,14 @@ impl ControllerState {
     /// Returns the node to pass the command to.
     pub fn admit_disk_command(&mut self, call: &CommandDisk) -> Result<NodeId, AdminError> {
         let id = self.nodes.named(&call.node).or_else(|unknown| self.check_store().and(Err(unknown)))?;
-        let node = &self.nodes[id];
-        let given_up = node.disk_given_up_by(&call.command).map(|disk| disk.tier);
-        if call.even_with_last_copies.get().is_none() && given_up.is_some() {
+        let gives_up_a_disk = self.nodes[id].disk_given_up_by(&call.command).is_some();
+        if call.even_with_last_copies.get().is_none() && gives_up_a_disk {
             self.check_has_no_lost_slot(&call.node)?;
         }
         let now = self.cx.now;
         let check =
             |nodes: &_, withdrawal| self.space.check_can_withdraw(now, &self.volumes, nodes, withdrawal);
         let id = self.nodes.admit_disk_command(&mut self.cx, &self.extents, call, check)?;
-        // The node may yet refuse an addition.
-        let is_removal = matches!(call.command.action, DiskAction::Remove);
-        if is_removal && given_up == Some(Tier::Slow) && call.even_with_last_copies.get().is_some() {
-            self.jobs.salvages.give_up_disks_of(id);
-        }
         self.follow_drain_orders(id);
         Ok(id)
     }

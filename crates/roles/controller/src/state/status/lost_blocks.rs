@@ -7,7 +7,7 @@ use weir_wire::lost_slots::Surveyed;
 use weir_wire::{Warning, warning};
 
 use super::warnings::list;
-use crate::background::is_being_drained;
+use crate::background::{formers_of, has_nowhere_to_go, is_being_drained};
 use crate::extents::slots;
 use crate::state::ControllerState;
 
@@ -61,8 +61,19 @@ impl ControllerState {
             String::new()
         } else {
             format!(
-                " The drain of {drained} waits until its old pieces have been moved, or those disks are back, or given up with `weir node rejoin` or `weir node forget` and --lose-data."
+                " The drain of {drained} waits until its old pieces have been moved, or those disks are back, or given up with `weir node rejoin` or `weir node forget` and --lose-data. To give up one disk with `weir disk` is not enough."
             )
+        };
+        let mut formers = extents().filter_map(|id| self.extents.get(&id)).flat_map(formers_of);
+        let away =
+            self.pieces_kept_for_hope(extents()).filter(|&it| !self.jobs.salvages.can_read(&self.nodes, it));
+        let away = list(away.map(|piece| self.nodes[piece.node].name()));
+        let obstacle = if formers.any(|former| has_nowhere_to_go(&self.nodes, former)) {
+            " To move them, the cell needs another node.".into()
+        } else if !drained.is_empty() && !away.is_empty() {
+            format!(" The old pieces on {away} cannot be read either.")
+        } else {
+            String::new()
         };
         let nodes = self.nodes_with_hope(extents());
         let nodes = list(nodes.map(|node| self.nodes[node].name()));
@@ -74,7 +85,7 @@ impl ControllerState {
             if info.is_flattening && !needed.is_empty() { " Its flattening waits for them." } else { "" };
         let warning = warning!(
             BlocksLost,
-            "The {} has lost {}: {}{more}. Those give errors{until}.{hope}{drains}{flattening}",
+            "The {} has lost {}: {}{more}. Those give errors{until}.{hope}{drains}{obstacle}{flattening}",
             info.title(),
             Size(*lost_bytes),
             Vec::from_iter(places).join(", ")
