@@ -34,6 +34,14 @@ Each disk gets one read of 8 KiB every 5 s. After a failure, reads wait for thre
 
 A disk that goes back without any error is found only by checksums, as lost writes are. Flash with the right label passes if its landmark lies on a bad sector.
 
+## A hurried addition was refused although it worked
+
+A scenario took three spindles back within 0.2 s. Each such addition opens the store again, with a new incarnation. If the next one was saving its list during that incarnation's first heartbeat, the list had no count of its changes, and looked like that of old disks.
+The controller turned the node away, which stopped the store beneath the command.
+
+A node now ignores that refusal of a heartbeat which it made while a command was saving the list. The next heartbeat has the count, and decides. The controller accepts nothing that it did not before, so this costs at most one more heartbeat.
+The test is `spindles_are_taken_back_however_quickly_one_follows_another`.
+
 ## A disk that is exchanged with no error
 
 It could be written to until the label's next turn, for up to 5 s. A write now waits for a look at the label if the last was over a second ago (`device/label_guard`).

@@ -4,7 +4,6 @@
 
 ## Found last
 
-- **A hurried addition is refused although it works.** A new scenario took three spindles back within 0.2 s. The controller turned the node away for a moment, probably for a heartbeat whose list of disks was not saved yet. The node was up again with every disk within 10 s. No fix has been tried.
 - **Tries of one clone use up its quota.** An independent test of the last fixes at f207e82e sent one request three times at once, and 24 of 240 answers were `quota_exceeded`. The directory counts each try of the growth. Release 0.3.0 does the same. It has no test, and no fix has been tried.
 
 ## Leads

@@ -19,7 +19,6 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
 - [`an_nvme_host_keeps_its_attachment_however_long_it_is_away`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
 - [`an_nvme_host_that_only_reads_keeps_no_other_from_writing_after_a_failover_either`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
-- [`spindles_are_taken_back_however_quickly_one_follows_another`](../crates/testing/sim/tests/scenarios/redundancy/old_pieces.rs)
 - [`two_hosts_with_one_nqn_and_no_gateway_in_common_do_not_both_write`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
 - [`a_host_whose_connections_were_reset_as_it_was_cut_off_keeps_its_attachment`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
 - [`a_waiting_write_does_not_cost_a_host_without_multipath_its_path`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)

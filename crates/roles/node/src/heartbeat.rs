@@ -112,6 +112,8 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
         }
         first_reply.take_if(|(incarnation, _)| *incarnation != store.incarnation);
         let reported = (store.inventory_version(), store.takes_appends());
+        // Such a list has no count of its changes, so in a store's first heartbeat it looks like that of old disks.
+        let is_list_in_flux = node.disks.is_saving_list(&store);
         let heartbeat = Heartbeat {
             profile: profile(config, &store),
             disk: store.disk,
@@ -158,6 +160,7 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
                     retries = 0;
                 }
             }
+            Ok(Err(Refusal::OtherDisks(_))) if is_list_in_flux => {}
             Ok(Err(refusal)) => {
                 if refusal == Refusal::StaleStore {
                     controllers.pass_over_last();

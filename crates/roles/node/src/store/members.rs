@@ -132,6 +132,10 @@ impl Store {
         }
     }
 
+    pub fn is_list_unsaved(&self) -> bool {
+        self.list_is_unsaved.get()
+    }
+
     /// Makes the list newer than the controller's, whose place an operator has let it take. The controller has one only
     /// once version 10 is on, though these disks may not know that yet.
     pub async fn supersede_list(&self, recorded_changes: u64) -> Result<(), DiskError> {

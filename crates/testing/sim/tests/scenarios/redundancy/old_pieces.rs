@@ -135,7 +135,6 @@ fn a_drain_moves_sound_old_pieces_even_if_they_wait_only_for_a_given_up_spindle(
 }
 
 #[test]
-#[should_panic(expected = "could not be saved")]
 fn spindles_are_taken_back_however_quickly_one_follows_another() {
     (0..40).for_each(|millis| take_back_spindles(false, Some(2), Duration::from_millis(millis)));
 }
