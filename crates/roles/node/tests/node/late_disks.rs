@@ -300,6 +300,36 @@ fn a_late_disk_is_found_under_another_name_while_a_blank_one_has_its_own() {
     assert_eq!(whole_pieces(&rig), [0, 1, 2]);
 }
 
+/// No list has a place for the path that the added disk has left.
+#[test]
+#[should_panic(expected = "the late disk is not found after 2 starts")]
+fn a_late_disk_is_found_at_a_path_that_an_added_one_has_left_even_after_a_restart() {
+    for starts in [1, 2] {
+        let (mut rig, added, free) = (Rig::small(1), "slow/added", "slow/free");
+        let late = rig.drives(SPINDLE).remove(0);
+        (0..3).for_each(|piece| rig.put(piece, 10).unwrap());
+        add(&rig, added, Tier::Slow, late.size_bytes());
+        rig.world.run_for(10 * SECOND);
+        rig.process.lose_power();
+        rig.config.disks.push(DeviceConfig {
+            path: free.into(),
+            tier: Tier::Slow,
+            file_bytes: None,
+            stand_in: None,
+        });
+        rig.drives.uncover(free, rig.drives.cover(added));
+        rig.drives.uncover(added, rig.drives.cover(SPINDLE));
+        late.unplug();
+        for _ in 0..starts {
+            rig.restart();
+            rig.world.run_for(10 * SECOND);
+        }
+        late.revive();
+        rig.world.run_for(20 * SECOND);
+        assert_eq!(whole_pieces(&rig), [0, 1, 2], "the late disk is not found after {starts} starts");
+    }
+}
+
 #[test]
 fn flash_that_is_added_beside_a_late_or_failed_journal_does_not_cost_its_slots() {
     for is_late in [true, false] {
