@@ -68,7 +68,7 @@ A silent gateway now makes the write wait, and the log says why. So only a rival
 
 The tests are `a_host_is_forgotten_once_an_earlier_release_has_let_a_later_connection_write`, `a_host_that_left_long_ago_does_not_hold_up_its_successor_at_a_fault` and the one after it. They were written with the fix, so only that test's scripts were seen to fail.
 
-By reading, a standby of 0.3.0 could pass for the leader during a failover, and so admit any host. A gateway now believes that the call is lacking only just after a leader has answered. No test has that mix.
+By reading, a standby of 0.3.0 could pass for the leader during a failover, and so admit any host. A gateway now believes that the call is lacking only just after a leader has answered. The test is `a_standby_of_an_earlier_release_admits_no_second_nvme_host_while_nobody_leads`.
 
 ## Open: a host that only reads counts as the writer
 

@@ -50,4 +50,4 @@ A deep search now reads only as many rows as make 500,000 sets, which is about 7
 | 7 | 102,258 | 339 ms | 51,543 MiB |
 | 0 | 102,258 | 192 ms | 51,543 MiB |
 
-Fewer rows make the bound less exact, which may show on unequal nodes. Searches for narrower stripes may still read 2,048 rows. No test fails without this bound, since tests assert no speed.
+Fewer rows make the bound less exact, which may show on unequal nodes. Searches for narrower stripes may still read 2,048 rows. The test is `a_search_for_wide_stripes_counts_half_a_million_sets_of_nodes_at_most`, which counts 1.55 million without the bound.

@@ -88,3 +88,40 @@ pub(crate) fn add_to_row(row: &mut [u64], extent: &[Domain], bytes: i64) {
         row[domain] = row[domain].checked_add_signed(bytes).expect("only what was counted is taken out");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_core::NodeId;
+
+    use crate::headroom::Headroom;
+    use crate::space_map::Unit;
+    use crate::{Availability, NodeSpec, SpaceMap};
+
+    /// Each row that a search leaves in the cache has been counted from every set.
+    #[test]
+    fn a_search_for_wide_stripes_counts_half_a_million_sets_of_nodes_at_most() {
+        let spec = |node: u32, capacity_bytes| NodeSpec {
+            capacity_bytes,
+            domain: node.to_string(),
+            spindles: 1,
+            availability: Availability::Accepting,
+        };
+        let mut filled = SpaceMap::new(1 << 20);
+        (0..20).for_each(|node| filled.set_node(NodeId(node), spec(node, 1 << 40)));
+        for set in (0..1u32 << 20).filter(|set| set.count_ones() == 12).step_by(3) {
+            filled.add((0..20).filter(|node| set >> node & 1 == 1).map(NodeId), 1 << 20);
+        }
+        // The nodes' room is unequal in many ways, since a bound settles most searches early.
+        let counted_with = |(roomy, gib): (u32, u64)| {
+            let mut map = filled.clone();
+            for node in 0..20 {
+                let free_bytes = if node < roomy { gib << 30 } else { 1 << 29 };
+                map.set_node(NodeId(node), spec(node, map.used_bytes(NodeId(node)) + free_bytes));
+            }
+            Headroom::now(&map).bytes().level(12);
+            map.by_width[&12].demand(Unit::Bytes).deep.borrow().len() * map.groups.len()
+        };
+        let most = [4, 8, 12].into_iter().flat_map(|it| [(it, 4), (it, 32)]).map(counted_with).max().unwrap();
+        assert!((1..=500_000).contains(&most), "{most} sets have been counted");
+    }
+}

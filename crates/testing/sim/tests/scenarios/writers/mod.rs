@@ -6,6 +6,7 @@ mod fences;
 mod growth;
 mod late_writes;
 pub mod nvme;
+mod older_standbys;
 mod one_writer;
 mod renamed_attachments;
 mod rival_hosts;

@@ -1,0 +1,63 @@
+//! A standby of an earlier release lacks calls that its leader has.
+
+use std::pin::pin;
+
+use weir_nvme::host::Options;
+use weir_sim::Machine::Controller;
+use weir_sim::{Cluster, Shape};
+use weir_wire::admin::AttachMode;
+use weir_wire::control::{AdmitHost, ControlCall, NotActive};
+use weir_wire::rpc::frame::FrameError;
+use weir_wire::rpc::{self, Call, Replier, Role, Service};
+
+use super::fences::{can_write, connect};
+use super::nvme::{attach, patient, unchecked};
+use crate::{SECOND, copies};
+
+/// A call that has been told that this controller does not lead.
+struct Refused;
+
+impl Service for Refused {
+    const SERVER: Role = Role::Controller;
+
+    fn serves(role: Role) -> bool {
+        ControlCall::serves(role)
+    }
+
+    fn decode(method: u16, _: &[u8], replier: &Replier) -> Result<Self, FrameError> {
+        match method {
+            AdmitHost::METHOD => Err(FrameError::UnknownMethod(method)),
+            _ => {
+                // This answer is encoded alike for every call.
+                replier.responder::<AdmitHost>().reply(Err(NotActive));
+                Ok(Self)
+            }
+        }
+    }
+}
+
+#[test]
+fn a_standby_of_an_earlier_release_admits_no_second_nvme_host_while_nobody_leads() {
+    let cluster = Cluster::new(0, Shape { gateways: 2, controllers: 2, ..Shape::roomy(4) });
+    let leader = cluster.active_controller();
+    let standby = if leader == Controller(0) { Controller(1) } else { Controller(0) };
+    cluster.process(standby).crash();
+    let older = cluster.world.start(&standby.to_string());
+    let listener = older.host().listen(&standby.address()).unwrap();
+    older.spawn(rpc::serve(older.host(), listener, |Refused, _| {}));
+
+    let volume = cluster.create_volume("disk", 16, copies(3), false);
+    let uris = attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive);
+    let first = connect(&cluster, 0, &uris);
+    assert!(can_write(&cluster, &first));
+    let other = Options { host_nqn: "nqn.2027-01.example:other", ..patient() };
+    let second = unchecked(&cluster, 1, &uris[0].nqn(), other).unwrap();
+    cluster.world.run_for(SECOND);
+
+    cluster.process(leader).crash();
+    let mut write = pin!(second.write(0, vec![2; 4096].into()));
+    assert!(cluster.world.try_block_on(SECOND, &mut write).is_none());
+    cluster.ensure_running(leader);
+    assert!(cluster.wait("a write", write).is_err() && !can_write(&cluster, &second), "both have written");
+    assert!(can_write(&cluster, &first));
+}
