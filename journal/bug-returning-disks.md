@@ -53,3 +53,21 @@ No check can close the gap, since a block device has no write that depends on wh
 
 An independent review holds that the 5 s can be shortened, and that is open. We tried a look every 2 s, by putting a busy spindle's off for only 1 s in `is_label_due`. The spindles were then 32.85% busy.
 It shifts every simulated timing. The scene of `long_stripes` had to be set again, and `clones_take_all_the_space_that_was_offered…` missed its lower bound, as it does for one other seed in ten anyway. That has to be traced first.
+
+### A look after the write
+
+A look before a write cannot close the gap, but one after it can keep the write from counting. We built that for spindles: the label was read after the sync of each destage round and each put, and after each write of a table.
+The journal then kept what had gone to another disk, and no such put was acknowledged. `no_piece_is_acknowledged_that_went_to_another_spindle` and `the_journal_keeps_what_was_destaged_to_another_spindle` passed.
+
+It is not in the release, since six other tests failed with it:
+
+| Test | What happened |
+|---|---|
+| `hundreds_of_trickling_pieces…` | The spindles were 38.4% busy instead of 32.4%, where 33% are allowed |
+| `logs_stay_where_they_are_when_every_disk_stalls` | Twelve logs opened 20 extents |
+| `two_failure_domains_behind_one_firewall…` | In seed 1 the last read got no answer. That has not been traced, and may be a bug of its own |
+| `a_mark_that_one_node_has_forged…`, `writes_trims_snapshots_and_crashes_at_any_step_of_sorting…` and `a_client_that_keeps_changing_gateways…` | Each no longer reached the state that it is meant to test |
+
+To share one look among several rounds would cost fewer seeks, but their slots would stay in the journal for seconds. On flash, the look would add a read to every acknowledgement. Neither was built, and nor was a check of the kernel's `diskseq`.
+
+So such a write still counts as a copy, and costs that one copy. The two tests above are expected to fail, and so are the two after them, for flash and for the other disk's contents.

@@ -14,6 +14,10 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 What is left of the bugs that were found at 4c34823a and later is in their own files. These tests are expected to fail for them:
 
+- [`no_piece_is_acknowledged_that_went_to_another_spindle`](../crates/roles/node/tests/node/returning_disks.rs)
+- [`the_journal_keeps_what_was_destaged_to_another_spindle`](../crates/roles/node/tests/node/returning_disks.rs)
+- [`no_append_is_acknowledged_that_went_to_other_flash`](../crates/roles/node/tests/node/returning_disks.rs)
+- [`a_disk_that_is_exchanged_in_an_instant_is_not_written_to`](../crates/roles/node/tests/node/returning_disks.rs)
 - [`a_late_disk_is_found_at_a_path_that_an_added_one_has_left_even_after_a_restart`](../crates/roles/node/tests/node/late_disks.rs)
 - [`a_detach_leaves_a_volume_in_use_for_a_plain_reader_at_the_same_silent_gateway`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
 - [`overwrites_of_useless_stripes_take_no_room_that_was_offered`](../crates/testing/sim/tests/scenarios/space/promised_room.rs)

@@ -176,3 +176,61 @@ fn a_label_outlives_one_dead_sector_in_each_of_its_pages() {
         rig.restart();
     }
 }
+
+/// Another disk takes the place of one that has just been written to, with no error, and only while `meanwhile` runs.
+/// Returns whether that other disk is untouched.
+fn exchange_during(rig: &mut Rig, path: &str, meanwhile: impl FnOnce(&Rig)) -> bool {
+    let (drive, other) = (rig.drives(path).remove(0), Rig::small(2).drives(path)[0].image());
+    (100..103).for_each(|piece| rig.put(piece, 1).unwrap());
+    let own = drive.image();
+    drive.revive_with(&other);
+    meanwhile(rig);
+    let is_untouched = drive.image() == other;
+    drive.revive_with(&own);
+    rig.world.run_for(20 * SECOND);
+    rig.process.lose_power();
+    rig.restart();
+    is_untouched
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged piece is lost")]
+fn no_piece_is_acknowledged_that_went_to_another_spindle() {
+    let (mut rig, mut acknowledged) = (Rig::small(1), Vec::new());
+    exchange_during(&mut rig, SPINDLE, |rig| {
+        acknowledged.extend((0..9).filter(|&it| rig.put(it, 10).is_ok()))
+    });
+    assert!(acknowledged.len() >= 6);
+    acknowledged.into_iter().for_each(|piece| rig.read(piece, 0..10).expect("an acknowledged piece is lost"));
+}
+
+#[test]
+#[should_panic(expected = "a destaged slot is lost")]
+fn the_journal_keeps_what_was_destaged_to_another_spindle() {
+    let mut rig = Rig::small(1);
+    (0..3).for_each(|piece| rig.append(piece, 10, 0..9).unwrap());
+    exchange_during(&mut rig, SPINDLE, |rig| {
+        (0..3).for_each(|piece| rig.append(piece, 10, 9..10).unwrap());
+        (3..30).for_each(|piece| _ = rig.append(piece, 10, 0..10));
+    });
+    (0..3).for_each(|piece| rig.read(piece, 0..10).expect("a destaged slot is lost"));
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged append is lost")]
+fn no_append_is_acknowledged_that_went_to_other_flash() {
+    let (mut rig, mut is_acknowledged) = (Rig::small(1), false);
+    exchange_during(&mut rig, FLASH, |rig| {
+        is_acknowledged = rig.append(0, 20, 0..10).is_ok();
+        rig.process.lose_power();
+    });
+    assert!(!is_acknowledged || rig.read(0, 0..10).is_ok(), "an acknowledged append is lost");
+}
+
+#[test]
+#[should_panic(expected = "the other disk has been written")]
+fn a_disk_that_is_exchanged_in_an_instant_is_not_written_to() {
+    let is_untouched =
+        exchange_during(&mut Rig::small(1), SPINDLE, |rig| (0..9).for_each(|it| _ = rig.put(it, 10)));
+    assert!(is_untouched, "the other disk has been written");
+}
