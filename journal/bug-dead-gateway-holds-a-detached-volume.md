@@ -7,7 +7,7 @@ An independent test of the Cinder driver found this at 4c34823a. A guest's first
 **Fix.** When a volume's last attachment at a gateway ends, the use there is given up as soon as that gateway is missing, unless it has named the volume again meanwhile.
 Recording the attachment with the use would be exact, but needs a new format, in the store and in renewals.
 
-**Cost.** A client that only reads the plain URI, and waits for the same dead gateway, is given up too.
+**Cost.** A client that only reads the plain URI, and waits for the same dead gateway, was given up too, [until that was mended](bug-detach-drops-a-readers-use.md).
 
 **Test.** `writers::fences::a_gateway_that_is_gone_holds_up_no_deletion_once_its_attachment_has_ended`, in the simulator.
 

@@ -19,7 +19,6 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`no_append_is_acknowledged_that_went_to_other_flash`](../crates/roles/node/tests/node/returning_disks.rs)
 - [`a_disk_that_is_exchanged_in_an_instant_is_not_written_to`](../crates/roles/node/tests/node/returning_disks.rs)
 - [`a_late_disk_is_found_at_a_path_that_an_added_one_has_left_even_after_a_restart`](../crates/roles/node/tests/node/late_disks.rs)
-- [`a_detach_leaves_a_volume_in_use_for_a_plain_reader_at_the_same_silent_gateway`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
 - [`overwrites_of_useless_stripes_take_no_room_that_was_offered`](../crates/testing/sim/tests/scenarios/space/promised_room.rs)
 - [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
 - [`an_nvme_host_keeps_its_attachment_however_long_it_is_away`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)

@@ -140,6 +140,14 @@ pub enum RivalHost {
     Awaited(String),
 }
 
+/// Says that a client is about to be served on the plain URI of a volume that is attached at the same gateway.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportPlainClient {
+    pub gate: Gate<10>,
+    pub session: SessionId,
+    pub volume: VolumeId,
+}
+
 /// Says that a connection of an attachment has ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportGuestGone {

@@ -3,7 +3,8 @@
 //! A gateway that has lost its lease is **missing**. It serves nobody, but its guests may be waiting for it, and to
 //! their owners their volumes are in use. It may also be dead for good, and no length of silence tells which. So a use
 //! is recorded before its client is served, outlives its session, and ends only on somebody's word: the gateway's own,
-//! that of one which joins under its name, or an operator's. To end the attachment that led guests there is such a word.
+//! that of one which joins under its name, or an operator's. To end the attachment that led guests there is such a word,
+//! unless the gateway may have clients of the plain URI too.
 //!
 //! A record says only that there is a use. So one that has been detached has none, and a new leader expects every attached
 //! guest back.
@@ -96,16 +97,24 @@ impl Sessions {
         }
     }
 
-    /// Returns the shared volumes, each with a gateway at which it is attached and may have clients of its plain URI too.
-    pub(super) fn shared_uses_that_may_be_plain(
+    pub fn may_have_plain_clients(&self, gateway: &str, volume: VolumeId) -> bool {
+        let mut there = self.uses.values().filter(|uses| uses.gateway == gateway);
+        there.any(|uses| {
+            matches!(uses.volumes.get(&volume), Some(Use::Recorded { may_have_plain_clients: true, .. }))
+        })
+    }
+
+    /// Returns volumes, each with a gateway at which it is attached and may have clients of its plain URI too.
+    pub(super) fn uses_that_may_be_plain(
         &self,
         volumes: &Volumes,
     ) -> impl Iterator<Item = (VolumeId, String)> {
         self.uses.iter().filter(|(id, _)| self.all.contains_key(id)).flat_map(move |(_, uses)| {
             let doubtful = uses.volumes.iter().filter(move |&(&id, one)| {
-                matches!(one, Use::Recorded { may_have_plain_clients: true, .. })
-                    && volumes.get(id).is_some_and(|it| it.record.info.shared)
-                    && is_attached_at(volumes, id, &uses.gateway)
+                let may_be_plain = matches!(one, Use::Recorded { may_have_plain_clients: true, .. });
+                volumes.get(id).map(|it| &it.record).is_some_and(|it| {
+                    it.info.shared && may_be_plain || it.writers.has_plain_clients_at(&uses.gateway)
+                }) && is_attached_at(volumes, id, &uses.gateway)
             });
             doubtful.map(|(&id, _)| (id, uses.gateway.clone()))
         })
@@ -201,18 +210,19 @@ impl Sessions {
         }
     }
 
-    /// The volume has no attachment at these gateways any more. Unless one `was_holder`, its plain URI may have writers, who may be
-    /// waiting for the same gateway.
+    /// The volume has no attachment at these gateways any more. Unless one `had_only_guests`, clients of the plain URI may be
+    /// waiting for it.
     pub fn note_detached(
         &mut self,
         cx: &mut Context,
         volume: VolumeId,
         gateways: &[&String],
-        was_holder: bool,
+        had_only_guests: impl Fn(&str) -> bool,
     ) {
         for (&id, uses) in self.uses.iter_mut().filter(|(_, uses)| gateways.contains(&&uses.gateway)) {
             if let Some(one) = uses.volumes.get_mut(&volume)
-                && (was_holder || matches!(one, Use::Recorded { may_have_plain_clients: false, .. }))
+                && (had_only_guests(&uses.gateway)
+                    || matches!(one, Use::Recorded { may_have_plain_clients: false, .. }))
             {
                 *one = Use::Detached(cx.now);
                 cx.delete(Key::Use(id, volume));

@@ -246,7 +246,7 @@ impl Writers {
             attachments.successors.drain(..=place.ok_or(ChangeRefusal::NoSuchMigration)?).next_back();
         attachments.revision += 1;
         let refuses_late_writes = attachments.holder.as_ref().is_some_and(Attachment::refuses_late_writes);
-        let last_claims = if refuses_late_writes { self.last_claims.clone() } else { Added::default() };
+        let last_claims = if refuses_late_writes { self.last_claims.clone() } else { self.only_notes() };
         Ok(Self { attachments, last_claims, ..Self::default() })
     }
 

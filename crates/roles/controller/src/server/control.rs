@@ -208,6 +208,12 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::AdmitHost(call, to) => dispatcher.answer(to, |leader| {
             once(leader, ControllerState::is_validated, |leader| admit_host(leader, call))
         }),
+        ControlCall::ReportPlainClient(call, to) => dispatcher.answer(to, |leader| {
+            once(leader, ControllerState::is_validated, move |leader| {
+                leader.decide(|state| state.note_plain_client(call));
+                leader.confirmed(())
+            })
+        }),
         ControlCall::ReportGuestGone(call, to) => dispatcher.answer(to, |leader| {
             once(leader, ControllerState::is_validated, move |leader| {
                 leader.decide(|state| state.note_guest_gone(&call));

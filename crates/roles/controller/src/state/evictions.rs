@@ -2,6 +2,7 @@
 
 use weir_core::VolumeId;
 use weir_core::compat::Added;
+use weir_wire::control::ReportPlainClient;
 use weir_wire::tenants::{Allocation, SetTenant};
 use weir_wire::writers::{Attachment, Attachments};
 use weir_wire::{AdminError, refusal};
@@ -76,10 +77,25 @@ impl ControllerState {
         let is_left =
             |gateway: &&String| record.writers.attachments.all().all(|it| it.rank_of(gateway).is_none());
         let left = Vec::from_iter(before.all().flat_map(Attachment::gateways).filter(is_left));
-        self.sessions.note_detached(&mut self.cx, id, &left, before.holder.is_some());
+        let had_only_guests =
+            |gateway: &str| before.holder.is_some() && !record.writers.has_plain_clients_at(gateway);
+        self.sessions.note_detached(&mut self.cx, id, &left, had_only_guests);
+        let is_new = |gateway: &str| before.all().all(|it| it.rank_of(gateway).is_none());
+        self.volumes.note_hosts(&mut self.cx, id, |writers| {
+            writers.with_plain_clients(|gateway, has| {
+                has || is_new(gateway) && self.sessions.may_have_plain_clients(gateway, id)
+            })
+        });
         if let Some(gate) = self.recorders_gate() {
             self.volumes.note_former_hosts(&mut self.cx, &mut self.sessions, gate, id, before);
         }
+    }
+
+    /// The volume may have been detached since the client's lookup, so its use is noted again.
+    pub fn note_plain_client(&mut self, ReportPlainClient { session, volume, .. }: ReportPlainClient) {
+        let Some((caller, _)) = self.sessions.get(&session).zip(self.volumes.get(volume)) else { return };
+        self.volumes.note_plain_clients(&mut self.cx, volume, &caller.record.name, true);
+        self.sessions.note_lookup(&mut self.cx, session, volume);
     }
 
     /// Has the clients of these volumes and snapshots disconnected, and returns whether they may be deleted in this step.

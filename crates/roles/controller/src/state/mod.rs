@@ -252,7 +252,7 @@ impl ControllerState {
         self.enforce_fences();
         self.volumes.pursue_vacatings(&mut self.cx, &mut self.sessions);
         self.volumes.pursue_former_hosts(&mut self.cx, &mut self.sessions);
-        self.volumes.survey_shared_uses(&mut self.cx, &mut self.sessions);
+        self.volumes.survey_uses(&mut self.cx, &mut self.sessions);
         self.sessions.give_up_detached_clients(&mut self.cx);
         self.volumes.offer_ownerless_volumes(&mut self.cx, &mut self.sessions, &self.space, &self.repairs);
         self.volumes.remind_owners_of_garbage(&mut self.cx, &mut self.sessions, &self.space);

@@ -16,7 +16,7 @@ const UNPOISONED: &str = "nothing that holds the lock panics";
 
 pub struct SharedCell {
     pub id: CellId,
-    pub(super) controllers: ControllerProxy,
+    pub controllers: ControllerProxy,
     pub wallet: Wallet,
     store: Mutex<Option<StoreId>>,
     seen: Mutex<Option<MetadataVersion>>,

@@ -8,11 +8,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::select;
+use weir_core::compat::Gate;
 use weir_core::{CellId, Identity, Role, SessionId};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
-use weir_wire::control::{LookedUp, Lookup, Standing, VolumeInfo};
+use weir_wire::control::{LookedUp, Lookup, ReportPlainClient, Standing, VolumeInfo};
 use weir_wire::snapshots::parse_snapshot_name;
-use weir_wire::writers::{Attachment, AttachmentId, ConnectionId, WriteRefusal, parse_export_name};
+use weir_wire::writers::{
+    Attachment, AttachmentId, Attachments, ConnectionId, WriteRefusal, parse_export_name,
+};
 
 use super::Front;
 use super::quota::{Principal, Quota};
@@ -47,14 +50,31 @@ pub struct Export {
 impl Export {
     /// Waits for a session if the gateway had none, and repeats the lookup under it. Meanwhile the client waits, as it would
     /// for a lease.
-    pub async fn find_session(&mut self) {
+    pub async fn find_session(&mut self, front: &Front) {
         let lookup = Lookup { tenant: self.connecting.tenant(), ..Lookup::of(&self.info.name) };
         while self.session.is_none() {
             self.guard.cell.until_in_session().await;
             match self.guard.cell.look_up(&lookup).await {
-                Some((session, found)) if found.info.id == self.info.id => self.session = session,
+                Some((session, found)) if found.info.id == self.info.id => {
+                    self.report_if_plain(front, session, &found.attachments).await;
+                    self.session = session;
+                }
                 _ => return,
             }
+        }
+    }
+
+    /// The end of an attachment would otherwise give this client up, if its gateway were silent then.
+    async fn report_if_plain(&self, front: &Front, session: Option<SessionId>, attachments: &Attachments) {
+        if let Some(session) = session
+            && self.connection.attachment.is_none()
+            && attachments.all().any(|it| it.rank_of(&front.locator.config.name).is_some())
+            && !self.info.shared
+        {
+            let cell = &self.guard.cell.shared;
+            let _turn = take_turn(Some(&self.quota.turns), Question::To(cell.id)).await;
+            let call = ReportPlainClient { gate: Gate::early(), session, volume: self.info.id };
+            Box::pin(cell.controllers.call_if_known(call)).await;
         }
     }
 
@@ -158,7 +178,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
             return Err(OpenError::Attachment(reason));
         }
     };
-    Ok(Export {
+    let export = Export {
         guard,
         session,
         connecting,
@@ -171,7 +191,9 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         opened_at: front.host.now(),
         standing: standing.get().copied(),
         opened: None,
-    })
+    };
+    export.report_if_plain(front, session, &attachments).await;
+    Ok(export)
 }
 
 /// Finds a volume by its name or its attachment. An attachment's URI goes on leading to its volume after a rename,

@@ -1,11 +1,14 @@
 //! What a volume's record notes of its attachments' hosts: which one writes, and whether one has fallen silent.
+//! It also notes which of their gateways have clients of the plain URI, whom a detach does not give up.
 //!
 //! Version 10 has no field for that. So a note has the form of a last claim, by an attachment that does not exist. Earlier
 //! releases never match such a claim. They keep it or drop it, so a note may be out of date.
 
+use std::collections::BTreeSet;
+
 use weir_core::FencingToken;
 use weir_core::compat::Added;
-use weir_wire::writers::{AttachmentId, HostDigest};
+use weir_wire::writers::{Attachment, AttachmentId, HostDigest};
 
 use super::{LastClaim, Writers};
 
@@ -16,6 +19,9 @@ enum Kind {
     Writes = 0x6a09_e667_f3bc_c908,
     FellSilent = 0xbb67_ae85_84ca_a73b,
 }
+
+/// Each note under this token has the digest of a gateway's name.
+const PLAIN_CLIENTS: Option<AttachmentId> = Some(AttachmentId(0x3c6e_f372_fe94_f82b));
 
 type Note = (HostDigest, FencingToken);
 
@@ -64,10 +70,33 @@ impl Writers {
         self.attachments.all().fold(self.clone(), |all, it| all.with_note(Kind::FellSilent, it.id, None))
     }
 
+    pub fn has_plain_clients_at(&self, gateway: &str) -> bool {
+        self.last_claims().any(|it| it.sharer == PLAIN_CLIENTS && it == note_of_plain_clients_at(gateway))
+    }
+
+    /// `has_any` is asked about each gateway of the attachments, and is told what has been noted so far.
+    pub fn with_plain_clients(&self, has_any: impl Fn(&str, bool) -> bool) -> Self {
+        let gateways = BTreeSet::from_iter(self.attachments.all().flat_map(Attachment::gateways));
+        let chosen = gateways.into_iter().filter(|it| has_any(it, self.has_plain_clients_at(it)));
+        let new = Vec::from_iter(chosen.map(|it| note_of_plain_clients_at(it)));
+        let (old, others): (Vec<_>, Vec<_>) = self.last_claims().partition(|it| it.sharer == PLAIN_CLIENTS);
+        match new == old {
+            true => self.clone(),
+            false => Self { last_claims: Added::always([others, new].concat()), ..self.clone() },
+        }
+    }
+
+    /// Returns the notes without the claim. The volume must not be shared.
+    pub(super) fn only_notes(&self) -> Added<9, Vec<LastClaim>> {
+        Added::always(self.last_claims().filter(|it| it.sharer.is_some()).collect())
+    }
+
     /// Drops the claims and the notes of attachments that have ended.
     pub(super) fn without_ended(mut self) -> Self {
         let keys_for = |id| [Some(id), Kind::Writes.key_for(id), Kind::FellSilent.key_for(id)];
-        let lasting = Vec::from_iter(self.attachments.all().flat_map(|it| keys_for(it.id)).chain([None]));
+        let lasting = Vec::from_iter(
+            self.attachments.all().flat_map(|it| keys_for(it.id)).chain([None, PLAIN_CLIENTS]),
+        );
         self.last_claims.get_mut().into_iter().for_each(|all| all.retain(|it| lasting.contains(&it.sharer)));
         self
     }
@@ -92,10 +121,15 @@ impl Writers {
     }
 }
 
+fn note_of_plain_clients_at(gateway: &str) -> LastClaim {
+    let writer = FencingToken(HostDigest::of(gateway).0);
+    LastClaim { sharer: PLAIN_CLIENTS, writer, next_fencing_token: FencingToken::default() }
+}
+
 #[cfg(test)]
 mod tests {
     use weir_wire::admin::{AttachMode, AttachmentChange};
-    use weir_wire::writers::{Attachment, ConnectionId};
+    use weir_wire::writers::ConnectionId;
 
     use super::*;
 

@@ -77,7 +77,7 @@ pub async fn admit(
     stream: &dyn Stream,
 ) -> Option<Admitted> {
     for opened in bases.iter_mut().chain([&mut export]) {
-        let mut found = Box::pin(opened.find_session());
+        let mut found = Box::pin(opened.find_session(front));
         while front.host.timeout(LOOK_FOR_HANG_UP_EVERY, &mut found).await.is_err() {
             if stream.peer_has_closed() {
                 return None;

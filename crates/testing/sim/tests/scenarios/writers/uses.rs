@@ -6,11 +6,11 @@ use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Volume};
 use weir_wire::ErrorCode;
-use weir_wire::admin::{AttachmentChange, ChangeAttachments, DeleteVolumes, EvictClients};
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, EvictClients};
 use weir_wire::guarded::DetachIfUnused;
 use weir_wire::writers::Whom;
 
-use super::nvme::{attached, patient, unchecked};
+use super::nvme::{attach, attached, patient, unchecked};
 use crate::{MILLISECOND, SECOND, plain_client};
 
 fn detach_if_unused(cluster: &Cluster, volume: &Volume) -> Result<(), ErrorCode> {
@@ -113,16 +113,33 @@ fn a_dead_gateway_keeps_a_detached_shared_volume_in_use_only_if_it_had_a_client_
 }
 
 #[test]
-#[should_panic(expected = "the reader is still connected")]
 fn a_detach_leaves_a_volume_in_use_for_a_plain_reader_at_the_same_silent_gateway() {
-    let (cluster, volume, _) = attached(0, false);
-    let _reader = plain_client(&cluster, 0, "disk");
-    cluster.world.run_for(20 * SECOND);
-    cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap();
-    cluster.process(Gateway(0)).pause();
-    cluster.world.run_for(20 * SECOND);
-    let deletion = DeleteVolumes { names: vec!["disk".into()], force: false, seen: Default::default() };
-    assert!(cluster.ask(&deletion).is_err(), "the reader is still connected");
+    for case in 0..16 {
+        let [came_first, has_left, is_silent_first, fails_over] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let (cluster, volume, _) = attached(case, false);
+        let detach = || cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap();
+        detach();
+        let early = came_first.then(|| plain_client(&cluster, 0, "disk"));
+        let uris = attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive);
+        let _guest = unchecked(&cluster, 0, &uris[0].nqn(), patient()).unwrap();
+        let reader = early.unwrap_or_else(|| plain_client(&cluster, 0, "disk"));
+        if has_left {
+            drop(reader);
+            cluster.world.run_for(10 * SECOND);
+        }
+        if !is_silent_first {
+            detach();
+        }
+        cluster.process(Gateway(0)).pause();
+        if fails_over {
+            cluster.restart(Controller(0));
+        }
+        cluster.world.run_for(20 * SECOND);
+        detach();
+        let deletion = DeleteVolumes { names: vec!["disk".into()], force: false, seen: Default::default() };
+        let refusal = cluster.ask(&deletion).err().map(|why| why.code);
+        assert_eq!(refusal, (!has_left).then_some(ErrorCode::VolumeInUse), "in case {case}");
+    }
 }
 
 // It looks just like a client that has been killed.
