@@ -32,6 +32,16 @@ To refuse unless the host has shut its controller down was rejected. Every clien
 
 **Cost.** A leftover attachment of a host that has crashed needs `weir volume evict --all` or a plain detach. Each attached connection ends with a call.
 
-**What is left.** The gateway must live to see the silence, which takes 15 s with NVMe and 90 s with NBD. A cut that resets the connection looks like a hang-up, and only the drivers' watch covers that.
+**What was left.** The gateway must live to see the silence, which takes 15 s with NVMe and 90 s with NBD. A cut that resets the connection looks like a hang-up, and only the drivers' watch covers that.
 
 **Test.** `writers::uses::a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment`, which also restarts the gateway and the controller. No test has the time-out of TCP.
+
+## A reset looked like a hang-up
+
+**Fix.** The rule that we had rejected now holds for NVMe, whose hosts are kernels. A host is noted when it connects, and the note ends only when it [has shut its last path down](bug-nvme-hosts-take-turns.md#absence-was-taken-for-a-crash). So no gateway has to see how a path ends.
+
+**Cost.** A leftover attachment also needs an operator if its host disconnected while it reached no gateway, or died together with its gateways. `weir bench` now shuts down when it is done.
+
+**What is left.** NBD keeps the old rule, since a killed QEMU closes its connection just so, and `if_unused` is there to end its attachment. `an_nbd_client_whose_connection_was_reset_as_it_was_cut_off_keeps_its_attachment` is expected to fail.
+
+**Tests.** `a_host_whose_connections_were_reset_as_it_was_cut_off_keeps_its_attachment` was an expected failure. `a_host_keeps_its_attachment_if_its_gateway_restarts_before_it_is_seen_to_be_cut_off` has the other case.

@@ -70,7 +70,33 @@ The tests are `a_host_is_forgotten_once_an_earlier_release_has_let_a_later_conne
 
 By reading, a standby of 0.3.0 could pass for the leader during a failover, and so admit any host. A gateway now believes that the call is lacking only just after a leader has answered. The test is `a_standby_of_an_earlier_release_admits_no_second_nvme_host_while_nobody_leads`.
 
-## Open: a host that only reads counts as the writer
+## A host that only read counted as the writer
 
 An independent test of these fixes at 4770a21a had two hosts on one attachment. The writer was away for 50 s, and the controller or the gateway restarted. Its next write got a reservation conflict. Release 0.3.0 lets it write.
 The reader had been given a claim ahead, and only the leader remembers that it had not written then. After a gateway's restart nobody can know. To give no claim ahead to a new host was tried first, and left an only host waiting in an outage.
+
+## Absence was taken for a crash
+
+That bug and the takeover after 20 s had one cause. A host that was cut off lost its disk, so that one which had rebooted with a new NQN could get it back.
+
+We had weighed that wrongly. Only the kernel's default NQN changes at a boot. The guide of 0.3.0 and both drivers connect with `nvme connect`, and libnvme takes the NQN from `/etc/nvme/hostnqn`, or else from the UUID in DMI or the device tree.
+
+**Fix.** The recorded host is followed only once it has **left**: it has shut its last path down, or `weir volume evict --all` has given it up. Linux sends a shutdown when a controller is deleted, and not when it recovers from an error or resets (`nvme_tcp_teardown_ctrl`).
+The gateway reports that with `ReportShutdown`, and the leader polls for the host's other paths. A new connection takes it back. The wait of 20 s remains, for a living host that has been evicted.
+That a claim was made ahead for a host that had not written is now a note in the record too, in place of the leader's memory.
+
+To let a new NQN follow from the same address was rejected, since hosts behind one NAT share theirs.
+
+**The model** now lets a host stay away for any time, and finds the old rule as the flaw `TakesAbsenceForACrash`.
+
+**Cost.** After a crash, another NQN's writes on the same attachment wait for an operator, and status says so. A shutdown waits for a poll and a commit, for 1 s at most. A host's first connection writes the volume's record.
+If the writer has disconnected, a reader has got the claim, and that reader's gateway then restarts, the reader counts as the writer, since it may have written.
+
+**Tests.** `an_nvme_host_keeps_its_attachment_however_long_it_is_away` and `an_nvme_host_that_only_reads_keeps_no_other_from_writing_after_a_failover_either` were expected failures.
+
+## Open: two hosts with one NQN
+
+A path shows an NQN, an identifier and an address. One host may have an address for each path, and before Linux 6.5 an identifier for each. So two hosts with one NQN at two gateways send just what one host may send. With one identifier too, that holds even at one gateway.
+Any rule that refused the second would refuse a healthy host at its failover. To ask over the first path whether the second is its own would settle it, but NVMe has no such question.
+
+The two tests in `writers::rival_hosts` that are expected to fail show it.

@@ -21,10 +21,9 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`a_late_disk_is_found_at_a_path_that_an_added_one_has_left_even_after_a_restart`](../crates/roles/node/tests/node/late_disks.rs)
 - [`overwrites_of_useless_stripes_take_no_room_that_was_offered`](../crates/testing/sim/tests/scenarios/space/promised_room.rs)
 - [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
-- [`an_nvme_host_keeps_its_attachment_however_long_it_is_away`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
-- [`an_nvme_host_that_only_reads_keeps_no_other_from_writing_after_a_failover_either`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
+- [`two_hosts_with_one_nqn_and_one_identifier_do_not_both_write`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
 - [`two_hosts_with_one_nqn_and_no_gateway_in_common_do_not_both_write`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
-- [`a_host_whose_connections_were_reset_as_it_was_cut_off_keeps_its_attachment`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
+- [`an_nbd_client_whose_connection_was_reset_as_it_was_cut_off_keeps_its_attachment`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
 - [`a_waiting_write_does_not_cost_a_host_without_multipath_its_path`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
 - [`reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_move_between_threads`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs)
 - [`a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs)

@@ -690,6 +690,16 @@ They failed at 5194e33b, when timings had shifted. No assertion, limit or seed h
 
 The two tests in `real::api::late_requests` sent their change on the connection of an earlier `GET`. They do so again, since the server keeps connections again. `a_connection_takes_no_second_request_and_says_so` has gone with that behaviour. Its successor wants a late second request refused. A second reader found that weaker, and that the server had the gap too. `a_change_that_is_pipelined_behind_a_late_request_does_not_land` covers it, and the successor now lets its client connect again.
 
+## A hang-up no longer shows that an NVMe host has left
+
+Eight scenarios took a closed connection or a silence for a host's departure, [which was the bug](bug-nvme-hosts-take-turns.md#absence-was-taken-for-a-crash). Their assertions and timing are unchanged.
+
+| Scenarios in `writers` | What they do now |
+|---|---|
+| `a_second_nvme_host_on_an_attachment…`, `a_host_that_is_cut_off_from…`, `a_host_that_hangs_up…` | The host shuts down, as `nvme disconnect` does |
+| `an_nvme_host_takes_over_from_one_that_has_crashed…`, `a_host_that_returns_after…`, `a_host_that_left_long_ago…`, `a_host_with_a_new_nqn…` | An operator gives the former host up. A new scenario wants the successor to wait until then |
+| `a_guest_is_expected_back_at_a_restarted_gateway…` | Its guest uses NBD, which still has the limit of 20 s. A new scenario wants an NVMe host awaited for good |
+
 ## A cursor's term has no order
 
 `a_session_outlives_a_frozen_controller…` wanted the successor's cursor to have a higher term. A cursor now has the term's nonce. The test wants another term and a later revision of the store.

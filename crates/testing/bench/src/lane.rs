@@ -71,6 +71,7 @@ impl Lane {
             history: RefCell::new(History::new(blocks)),
         };
         if !args.overwrite && !lane.is_blank().await.map_err(|error| lane.plan.failure(error))? {
+            lane.route.leave().await;
             return Err(BenchError::HoldsData(volume));
         }
         Ok(lane)

@@ -82,6 +82,14 @@ impl Route {
         self.reconnections.get()
     }
 
+    /// An NVMe host that only hangs up is awaited by its attachment's next one.
+    pub async fn leave(&self) {
+        let client = self.client.borrow().clone();
+        if let Client::Nvme(controller) = &*client {
+            let _ = self.connector.host.timeout(self.connector.timeout, controller.shut_down()).await;
+        }
+    }
+
     /// Sends a request until some server answers it, as QEMU does.
     pub async fn send<T>(
         &self,

@@ -81,6 +81,7 @@ impl Worker<'_> {
             self.sweep(&lanes, Kind::Read).await?;
         }
         self.tally.borrow_mut().reconnections = lanes.iter().map(|lane| lane.route.reconnections()).sum();
+        stream::iter(&lanes).for_each_concurrent(CONNECTING_AT_ONCE, |lane| lane.route.leave()).await;
         Ok(())
     }
 

@@ -3,7 +3,8 @@
 //! The claims are the production [`Writers`], and the verdict on a poll is the production [`HostSighting`].
 //!
 //! - Each host has one path at a time, through a gateway of its own, and may lose it at any moment.
-//! - A host that lives, and whose gateway answers, is back before the wait for it is over, if only just.
+//! - A host may be away for any time. An operator may give it up at any moment, which stands for its shutdown too.
+//! - If it then lives, and its gateway answers, it is back before the wait for it is over, if only just.
 //! - A write that follows another connection's opening needs a new claim.
 
 use std::hash::{Hash, Hasher};
@@ -26,6 +27,7 @@ const CONNECTIONS: u64 = 4;
 pub enum Flaw {
     TakesSilenceForAbsence,
     DoesNotWait,
+    TakesAbsenceForACrash,
     IgnoresALookupDuringThePoll,
     AClaimAheadNotesNoHost,
     ClaimsAheadForAnotherHost,
@@ -77,6 +79,7 @@ pub struct State {
     hosts: [Host; 2],
     tokens: u64,
     claimed_unwritten: Option<u64>,
+    is_given_up: bool,
     has_taken_a_disk: bool,
 }
 
@@ -91,6 +94,7 @@ pub enum Step {
     ClaimAhead,
     Write,
     FailOver,
+    GiveUp,
 }
 
 fn name_of(host: usize) -> String {
@@ -110,6 +114,7 @@ impl State {
     fn record_host(&mut self, host: usize) {
         let token = FencingToken(self.hosts[host].path.expect("it has asked over a path").token);
         self.record.0 = self.record.0.with_host(ATTACHMENT, HostDigest::of(&name_of(host)), token);
+        self.is_given_up = false;
     }
 }
 
@@ -133,8 +138,9 @@ impl Rivalry {
             Some((format!("g{host}"), client))
         };
         let last = state.record.0.last_writer_for(ATTACHMENT);
+        let given_up = state.record.0.with_hosts_given_up();
         let sighting = HostSighting {
-            writers: &state.record.0,
+            writers: if self.has(Flaw::TakesAbsenceForACrash) { &given_up } else { &state.record.0 },
             clients: &Vec::from_iter((0..2).filter_map(describe)),
             silent_gateway: (poll.has_silent_gateway && !self.has(Flaw::TakesSilenceForAbsence))
                 .then_some("g"),
@@ -143,13 +149,19 @@ impl Rivalry {
         };
         let (gate, volume, fencing_token) = (Gate::early(), VolumeId::default(), FencingToken(token));
         let call = AdmitHost { gate, volume, attachment: ATTACHMENT, name: name_of(host), fencing_token };
-        let has_waited = state.hosts[1 - host].has_crashed || poll.has_silent_gateway || poll.is_outdated;
+        let has_waited = !state.is_given_up
+            || state.hosts[1 - host].has_crashed
+            || poll.has_silent_gateway
+            || poll.is_outdated;
         sighting.rival_of(&call, has_waited || self.has(Flaw::DoesNotWait))
     }
 
     fn claim_ahead(&self, state: &mut State, host: usize) -> Option<()> {
         let other = Some(HostDigest::of(&name_of(1 - host)));
-        if state.hosts[1 - host].has_crashed && state.record.0.host_of(ATTACHMENT) == other {
+        if state.hosts[1 - host].has_crashed
+            && state.record.0.host_of(ATTACHMENT) == other
+            && !state.record.0.may_host_return(ATTACHMENT)
+        {
             state.record.0 = state.record.0.without_host(ATTACHMENT);
         }
         let (writers, path) = (&state.record.0, state.hosts[host].path.filter(|it| !it.is_refused)?);
@@ -185,6 +197,7 @@ impl Model for Rivalry {
             hosts: Default::default(),
             tokens: 0,
             claimed_unwritten: None,
+            is_given_up: false,
             has_taken_a_disk: false,
         }]
     }
@@ -196,7 +209,7 @@ impl Model for Rivalry {
             let own = [Connect, LosePath, Crash, Decide, Claim, ClaimAhead, Write].into_iter().chain(polls);
             steps.extend(own.map(|step| (host, step)));
         }
-        steps.push((0, FailOver));
+        steps.extend([(0, FailOver), (0, GiveUp)]);
     }
 
     fn next_state(&self, before: &State, (host, step): (usize, Step)) -> Option<State> {
@@ -240,8 +253,10 @@ impl Model for Rivalry {
                 own.has_written = true;
                 state.has_taken_a_disk |= other.has_written && !other.has_crashed;
             }
+            Step::GiveUp => {
+                (state.record.0, state.is_given_up) = (state.record.0.with_hosts_given_up(), true)
+            }
             Step::FailOver => {
-                state.claimed_unwritten = None;
                 state.hosts.iter_mut().flat_map(|it| &mut it.path).for_each(|path| path.poll = None);
             }
         }

@@ -16,6 +16,7 @@ fn every_planted_flaw_costs_a_host_its_disk() {
     for flaw in [
         TakesSilenceForAbsence,
         DoesNotWait,
+        TakesAbsenceForACrash,
         IgnoresALookupDuringThePoll,
         AClaimAheadNotesNoHost,
         ClaimsAheadForAnotherHost,

@@ -123,6 +123,8 @@ struct Shared {
     queues: RefCell<Vec<Rc<Queue>>>,
     size_bytes: Cell<u64>,
     is_closed: Cell<bool>,
+    /// The end of an I/O queue is then no error.
+    is_shutting_down: Cell<bool>,
 }
 
 impl Controller {
@@ -196,12 +198,12 @@ impl Controller {
         let (queue, number) = (Rc::new(queue), self.shared.queues.borrow().len() as u32);
         self.shared.queues.borrow_mut().push(queue.clone());
         let (writing, reading, mut inbox) = (queue.clone(), queue.clone(), Inbox::new(queue.stream.clone()));
-        self.run(host, async move {
+        self.run_for_queue(host, number, async move {
             writing.outbox.pump(&*writing.stream).await?;
             Err(HostError::closed())
         });
         queue.greet(&mut inbox, options.digests).await?;
-        self.run(host, async move {
+        self.run_for_queue(host, number, async move {
             loop {
                 reading.receive(&mut inbox).await?;
             }
@@ -218,11 +220,34 @@ impl Controller {
 
     /// Runs work whose end tears the controller down.
     fn run(&mut self, host: &Host, work: impl Future<Output = Result<Infallible, HostError>> + 'static) {
+        self.run_for_queue(host, 0, work)
+    }
+
+    fn run_for_queue(
+        &mut self,
+        host: &Host,
+        number: u32,
+        work: impl Future<Output = Result<Infallible, HostError>> + 'static,
+    ) {
         let shared = self.shared.clone();
         self.tasks.push(host.spawn_scoped(async move {
             let Err(error) = work.await;
-            shared.fail(&error);
+            if number == 0 || !shared.is_shutting_down.get() {
+                shared.fail(&error);
+            }
         }));
+    }
+
+    /// Says that it will not come back, as `nvme disconnect` does, and closes the queues.
+    pub async fn shut_down(&self) -> Result<(), HostError> {
+        const NORMAL_SHUTDOWN: u32 = 1 << 14;
+        let command = Command::new(opcode::FABRICS, fabrics::SET_PROPERTY.into())
+            .with_word(11, property::CONFIGURATION)
+            .with_word(12, property::ENABLED | ENTRY_SIZES | NORMAL_SHUTDOWN);
+        self.shared.is_shutting_down.set(true);
+        let answer = self.shared.ask(command, 0).await;
+        self.close();
+        answer.map(drop)
     }
 
     pub fn id(&self) -> u16 {

@@ -223,6 +223,13 @@ impl Admin {
         })
     }
 
+    /// A host that means to connect again does not ask for this.
+    pub fn asks_for_shutdown(command: &Command) -> bool {
+        (command.opcode(), command.0[4], command.word(11))
+            == (opcode::FABRICS, fabrics::SET_PROPERTY, property::CONFIGURATION)
+            && command.word(12) & SHUTDOWN_ASKED != 0
+    }
+
     /// Whether the answer to this command states the namespace's size.
     pub fn tells_size(command: &Command) -> bool {
         command.opcode() == opcode::IDENTIFY && command.word(10) as u8 == identify::NAMESPACE

@@ -53,6 +53,7 @@ crate::service! {
         1700: AdmitHost by Gateway => Answer<Option<RivalHost>>,
         1701: ReportGuestGone by Gateway => Answer<()>,
         1920: ReportPlainClient by Gateway => Answer<()>,
+        1921: ReportShutdown by Gateway => Answer<bool>,
         1840: RecallRefusals by Gateway => Answer<Vec<VolumeId>>,
         318: ReportClients by Gateway => Answer<()>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,

@@ -148,7 +148,18 @@ pub struct ReportPlainClient {
     pub volume: VolumeId,
 }
 
-/// Says that a connection of an attachment has ended.
+/// Says that an NVMe host has shut a path down. The reply is false if it is not known yet whether it has another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportShutdown {
+    pub gate: Gate<10>,
+    pub volume: VolumeId,
+    pub attachment: AttachmentId,
+    /// Its name as a client.
+    pub name: String,
+}
+
+/// Says that a connection of an attachment has ended. An NVMe host's is reported as silent when it begins, since its gateway
+/// may not live to see its end. [`ReportShutdown`] takes that back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportGuestGone {
     pub gate: Gate<10>,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use weir_core::{FencingToken, VolumeId};
 use weir_wire::control::{ClaimAhead, PollId};
-use weir_wire::writers::{ConnectionId, HostDigest, OpenClient, name_of_nvme_host};
+use weir_wire::writers::{AttachmentId, ConnectionId, HostDigest, OpenClient, name_of_nvme_host};
 
 use super::{Sessions, Volumes, Writers};
 use crate::context::Context;
@@ -64,32 +64,30 @@ impl Volumes {
             is_own_path || may_write(&after) || !may_write(&self[call.volume].record.writers)
         };
         let is_allowed = clients.iter().all(is_unharmed);
-        // A host that has connected again is still the one that has written.
-        let last = call.writer.attachment.and_then(|id| self[call.volume].record.writers.last_writer_for(id));
-        if is_allowed
-            && !call.has_written
-            && last.filter(|_| recorded.is_some()).is_none_or(|it| {
-                it == call.writer.fencing_token && self.was_claimed_unwritten(call.volume, it)
-            })
-        {
-            let unwritten = &mut self.volume_mut(call.volume).claimed_unwritten;
-            unwritten.retain(|&(id, epoch)| epoch == call.epoch && id.attachment != call.writer.attachment);
-            unwritten.push((call.writer, call.epoch));
-        }
         if let Some((attachment, host)) = call.writer.attachment.zip(host_of(call)).filter(|_| is_allowed) {
+            let token = call.writer.fencing_token;
+            // A host that has connected again is still the one that has written.
+            let last = recorded.and(self[call.volume].record.writers.last_writer_for(attachment));
+            let is_unwritten = !call.has_written
+                && last
+                    .is_none_or(|it| it == token && self.was_claimed_unwritten(call.volume, attachment, it));
             self.note_hosts(cx, call.volume, |writers| {
-                writers.with_host(attachment, host, call.writer.fencing_token)
+                let claim = is_unwritten.then_some((call.epoch, token));
+                writers.with_host(attachment, host, token).with_unwritten_claim(attachment, claim)
             });
         }
         is_allowed
     }
 
     /// Whether the connection had not written when it was made the writer in this epoch. Its gateway knows if it has since.
-    pub fn was_claimed_unwritten(&self, volume: VolumeId, writer: FencingToken) -> bool {
-        self.get(volume).is_some_and(|volume| {
-            let mut claims = volume.claimed_unwritten.iter();
-            claims.any(|&(id, epoch)| id.fencing_token == writer && epoch == volume.record.epoch)
-        })
+    pub fn was_claimed_unwritten(
+        &self,
+        volume: VolumeId,
+        attachment: AttachmentId,
+        writer: FencingToken,
+    ) -> bool {
+        let record = &self[volume].record;
+        record.writers.unwritten_claim(attachment) == Some((record.epoch, writer))
     }
 }
 

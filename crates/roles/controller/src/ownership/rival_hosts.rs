@@ -1,13 +1,14 @@
 //! Decides whether an NVMe host may write through an attachment that another may be using.
 //!
 //! The volume's record names the host that was last let in. Another follows it only if that one is connected and has not
-//! written, or if every gateway has been saying for a while that it is not there. `weir_model::rival_hosts` has these rules.
+//! written, or if it has left and every gateway has been saying for a while that it is not there. A host has left once it has
+//! shut its last path down, or an operator has given it up. No length of absence shows that. `weir_model::rival_hosts` has these rules.
 
 use std::time::Duration;
 
 use weir_core::VolumeId;
 use weir_host::Instant;
-use weir_wire::control::{AdmitHost, PollId, RivalHost};
+use weir_wire::control::{AdmitHost, PollId, ReportShutdown, RivalHost};
 use weir_wire::writers::{AttachmentId, HostDigest, OpenClient, id_and_address_in, is_nvme_host};
 
 use super::uses::RECONNECTED_WITHIN;
@@ -31,7 +32,7 @@ pub struct HostSighting<'a> {
 }
 
 impl HostSighting<'_> {
-    /// `has_waited` says whether the recorded host has been absent for so long that it is taken to have crashed.
+    /// `has_waited` says whether the recorded host has been absent for longer than it takes to connect again.
     pub fn rival_of(&self, call: &AdmitHost, has_waited: bool) -> Option<RivalHost> {
         let (own, last) = (HostDigest::of(&call.name), self.writers.last_writer_for(call.attachment));
         // The source of a migration may use the same gateways.
@@ -63,6 +64,9 @@ impl HostSighting<'_> {
             (None, Some(gateway)) => {
                 Some(RivalHost::Awaited(format!("a host that may be waiting for {gateway}")))
             }
+            (None, None) if self.writers.may_host_return(call.attachment) => Some(RivalHost::Awaited(
+                "a host that has not disconnected. If it has crashed, run `weir volume evict --all`".into(),
+            )),
             (None, None) if has_waited && !self.is_outdated => None,
             (None, None) => Some(RivalHost::Awaited("a host that may be between connections".into())),
         }
@@ -116,19 +120,40 @@ impl Volumes {
                 .find(|it| attachment.rank_of(it).is_some() && sessions.is_used_at(it, id))
                 .map(|it| &**it),
             is_outdated: is_outdated || list.clients.iter().any(|(_, it)| it.fencing_token.is_none()),
-            was_claimed_unwritten: last.is_some_and(|it| self.was_claimed_unwritten(id, it)),
+            was_claimed_unwritten: last.is_some_and(|it| self.was_claimed_unwritten(id, call.attachment, it)),
         };
         let is_absent = sighting.silent_gateway.is_none()
             && matches!(sighting.rival_of(call, false), Some(RivalHost::Awaited(_)));
         let rival = sighting.rival_of(call, self.has_stayed_away(cx.now, id, call.attachment, is_absent));
         if rival.is_none() {
-            let volume = self.volume_mut(id);
-            volume.absences.retain(|it| it.attachment != call.attachment);
-            volume.claimed_unwritten.retain(|(it, _)| it.attachment != Some(call.attachment));
+            self.volume_mut(id).absences.retain(|it| it.attachment != call.attachment);
             let host = HostDigest::of(&call.name);
             self.note_hosts(cx, id, |it| it.with_host(call.attachment, host, call.fencing_token));
         }
         rival
+    }
+
+    /// Ends the `poll` of the volume's users. Returns false if the host may be opening another path just now.
+    pub fn note_shutdown(
+        &mut self,
+        cx: &mut Context,
+        sessions: &Sessions,
+        call: &ReportShutdown,
+        poll: PollId,
+    ) -> bool {
+        let (host, is_outdated) = (HostDigest::of(&call.name), self.is_poll_outdated(poll));
+        let clients = self.end_client_poll(sessions, poll).clients;
+        let is_own = |it: &OpenClient| {
+            it.attachment.get() == Some(&Some(call.attachment)) && HostDigest::of(&it.name) == host
+        };
+        if clients.iter().any(|(_, it)| is_own(it)) {
+            return true;
+        }
+        let is_certain = !is_outdated && clients.iter().all(|(_, it)| it.fencing_token.is_some());
+        if is_certain {
+            self.note_hosts(cx, call.volume, |it| it.after_shutdown(call.attachment, host));
+        }
+        is_certain
     }
 
     /// Looks for the recorded host among all the volume's `clients`, so that a successor that rests does not have to wait for it later.
@@ -144,13 +169,15 @@ impl Volumes {
             clients.iter().all(|(_, it)| it.fencing_token.is_some() && HostDigest::of(&it.name) != host)
                 && sessions.missing_gateways_of(cx.now, id).next().is_none()
         });
-        if self.has_stayed_away(cx.now, id, attachment, is_absent) {
+        if self.has_stayed_away(cx.now, id, attachment, is_absent)
+            && !self[id].record.writers.may_host_return(attachment)
+        {
             self.volume_mut(id).absences.retain(|it| it.attachment != attachment);
             self.note_hosts(cx, id, |it| it.without_host(attachment));
         }
     }
 
-    /// Notes a look for the recorded host, and returns whether that is now taken to have crashed.
+    /// Notes a look for the recorded host, and returns whether that has had the time to connect again.
     fn has_stayed_away(
         &mut self,
         now: Instant,

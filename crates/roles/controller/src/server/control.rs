@@ -16,7 +16,7 @@ use weir_wire::rpc::{Call, Responder};
 use weir_wire::versions::{Meet, Met};
 
 use super::leader::Leader;
-use super::rival_hosts::{admit_host, await_gateways};
+use super::rival_hosts::{admit_host, await_gateways, note_shutdown};
 use super::{Dispatcher, authorization};
 use crate::ownership::Priority;
 use crate::state::{ControllerState, WriteTicket};
@@ -213,6 +213,9 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
                 leader.decide(|state| state.note_plain_client(call));
                 leader.confirmed(())
             })
+        }),
+        ControlCall::ReportShutdown(call, to) => dispatcher.answer(to, |leader| {
+            once(leader, ControllerState::is_validated, |leader| note_shutdown(leader, call))
         }),
         ControlCall::ReportGuestGone(call, to) => dispatcher.answer(to, |leader| {
             once(leader, ControllerState::is_validated, move |leader| {

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_wire::control::{AdmitHost, Answer, PollId, RivalHost};
+use weir_wire::control::{AdmitHost, Answer, PollId, ReportShutdown, RivalHost};
 
 use super::leader::Leader;
 
@@ -23,4 +23,10 @@ pub async fn admit_host(leader: Rc<Leader>, call: AdmitHost) -> Answer<Option<Ri
         (rival, true) => leader.durable(rival).await,
         (rival, false) => Ok(rival),
     }
+}
+
+pub async fn note_shutdown(leader: Rc<Leader>, call: ReportShutdown) -> Answer<bool> {
+    let poll = leader.decide(|state| state.begin_poll_of_users(call.volume));
+    await_gateways(&leader, poll).await;
+    leader.durable(leader.decide(|state| state.note_shutdown(&call, poll))).await
 }

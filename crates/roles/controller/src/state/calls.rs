@@ -11,7 +11,7 @@ use weir_wire::AdminError;
 use weir_wire::admin::{CapVolume, ChangeAttachments, EvictClients, ExtentReport, GrowVolume};
 use weir_wire::control::{
     AdmitHost, AskForHandOver, Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients,
-    ReportExpiries, ReportGuestGone, RivalHost,
+    ReportExpiries, ReportGuestGone, ReportShutdown, RivalHost,
 };
 use weir_wire::names::{DeletedVolume, UndeleteVolume};
 use weir_wire::snapshots::{CreateSnapshots, Creation, SnapshotReport};
@@ -162,11 +162,18 @@ impl ControllerState {
         self.volumes.begin_poll_of_users(&mut self.cx, &mut self.sessions, volume)
     }
 
-    /// Also returns whether the volume's record names another host now.
+    /// Also returns whether the volume's record says something else of its host now.
     pub fn admit_host(&mut self, call: &AdmitHost, poll: PollId) -> (Option<RivalHost>, bool) {
-        let recorded = |state: &Self| state.volumes.get(call.volume)?.record.writers.host_of(call.attachment);
+        let recorded = |state: &Self| {
+            let (writers, id) = (&state.volumes.get(call.volume)?.record.writers, call.attachment);
+            Some((writers.host_of(id), writers.may_host_return(id), writers.unwritten_claim(id)))
+        };
         let before = recorded(self);
         (self.volumes.admit_host(&mut self.cx, &self.sessions, call, poll), recorded(self) != before)
+    }
+
+    pub fn note_shutdown(&mut self, call: &ReportShutdown, poll: PollId) -> bool {
+        self.volumes.note_shutdown(&mut self.cx, &self.sessions, call, poll)
     }
 
     pub fn note_guest_gone(&mut self, call: &ReportGuestGone) {
@@ -206,13 +213,14 @@ impl ControllerState {
     /// A gateway that is not listed as silent has disconnected those clients, or can never serve them again.
     pub fn end_eviction(&mut self, id: PollId, call: &EvictClients) -> ClientList {
         self.volumes.end_lapsed_sessions(&mut self.cx, &mut self.sessions, id);
+        let mut list = self.end_client_poll(id);
         if call.whom == Whom::Connections(Vec::new()) {
             self.sessions.give_up_missing_clients(&mut self.cx, &call.volumes);
-            call.volumes
-                .iter()
-                .for_each(|&id| self.volumes.note_hosts(&mut self.cx, id, Writers::without_silent_guests));
+            // Otherwise nobody is disconnected, and a host that lives would not be noted again.
+            for &id in call.volumes.iter().filter(|_| list.silent_gateways.is_empty()) {
+                self.volumes.note_hosts(&mut self.cx, id, Writers::with_hosts_given_up);
+            }
         }
-        let mut list = self.end_client_poll(id);
         for &volume in &call.volumes {
             self.fence_former_owners(volume);
             if !self.volumes.is_fenced(volume) || self.wait_for_grace_period() {

@@ -114,8 +114,12 @@ impl Route {
     }
 
     /// A guest that is cut off is on no list of clients, so the controller has to remember it.
+    /// An NVMe host says on its admin queue whether it has left, and so is reported from there.
     pub(super) fn report_guest_gone(&self, id: ConnectionId, client: &dyn Client) {
-        let Some(attachment) = id.attachment.filter(|_| !self.has_moved.get() && !self.is_shut.get()) else {
+        let Some(attachment) = id
+            .attachment
+            .filter(|_| !self.has_moved.get() && !self.is_shut.get() && client.nvme_host().is_none())
+        else {
             return;
         };
         let call = ReportGuestGone {

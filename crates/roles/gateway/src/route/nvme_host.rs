@@ -10,12 +10,14 @@ use weir_core::FencingToken;
 use weir_core::compat::Gate;
 use weir_nvme::target::Connect;
 use weir_wire::control::{AdmitHost, RivalHost, WantsGateway};
-use weir_wire::writers::{ConnectionId, name_of_nvme_host};
+use weir_wire::writers::{ConnectionId, WriteRefusal, name_of_nvme_host};
 
 use super::{Client, Route};
 
 /// A rival that writes nothing may have crashed. This outlasts its usual keep-alive, and is less than Linux waits for a write.
 const IDLE_RIVAL_AWAITED_FOR: Duration = Duration::from_secs(20);
+/// A write that waits is sent back to its host within 20 s, and then begins to wait anew.
+const SHOWN_IN_STATUS_AFTER: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
 /// The host at the other end of one session.
@@ -48,7 +50,7 @@ impl NvmeHost {
             fencing_token: id.fencing_token,
             name: client.name(),
         };
-        let (mut patience, mut awaited) = (IDLE_RIVAL_AWAITED_FOR, None);
+        let (mut patience, mut awaited, began) = (IDLE_RIVAL_AWAITED_FOR, None, route.host.now());
         let rival = loop {
             let asked_at = route.host.now();
             let is_idle = match ask_leader(route, &call).await {
@@ -57,6 +59,13 @@ impl NvmeHost {
                 Some(RivalHost::Awaited(rival)) if !client.has_hung_up() => {
                     if awaited.replace(rival.clone()).as_ref() != Some(&rival) {
                         tracing::warn!(volume = route.info.name, host = ?self.nqn, rival, "a new host's writes wait for the attachment's last one");
+                    }
+                    if asked_at - began >= SHOWN_IN_STATUS_AFTER {
+                        route.shut_outs.borrow_mut().note(
+                            asked_at,
+                            client.name(),
+                            WriteRefusal::OF_SECOND_HOST,
+                        );
                     }
                     false
                 }

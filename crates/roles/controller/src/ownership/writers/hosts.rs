@@ -1,4 +1,4 @@
-//! What a volume's record notes of its attachments' hosts: which one writes, and whether one has fallen silent.
+//! What a volume's record notes of its attachments' hosts: which one writes, and whether one that is away may come back.
 //! It also notes which of their gateways have clients of the plain URI, whom a detach does not give up.
 //!
 //! Version 10 has no field for that. So a note has the form of a last claim, by an attachment that does not exist. Earlier
@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use weir_core::FencingToken;
 use weir_core::compat::Added;
+use weir_core::{Epoch, FencingToken};
 use weir_wire::writers::{Attachment, AttachmentId, HostDigest};
 
 use super::{LastClaim, Writers};
@@ -18,6 +18,10 @@ use super::{LastClaim, Writers};
 enum Kind {
     Writes = 0x6a09_e667_f3bc_c908,
     FellSilent = 0xbb67_ae85_84ca_a73b,
+    /// The host that writes has shut its last path down, or has been given up.
+    HasLeft = 0xa54f_f53a_5f1d_36f1,
+    /// This has an epoch in place of a host.
+    ClaimedUnwritten = 0x510e_527f_ade6_82d1,
 }
 
 /// Each note under this token has the digest of a gateway's name.
@@ -26,6 +30,8 @@ const PLAIN_CLIENTS: Option<AttachmentId> = Some(AttachmentId(0x3c6e_f372_fe94_f
 type Note = (HostDigest, FencingToken);
 
 impl Kind {
+    const ALL: [Self; 4] = [Self::Writes, Self::FellSilent, Self::HasLeft, Self::ClaimedUnwritten];
+
     fn key_for(self, attachment: AttachmentId) -> Option<AttachmentId> {
         Some(AttachmentId(attachment.0 ^ self as u64))
     }
@@ -42,14 +48,37 @@ impl Writers {
         let earlier =
             self.note(Kind::Writes, attachment).map(|it| it.1).max(self.last_writer_for(attachment));
         self.with_note(Kind::Writes, attachment, Some((host, connection.max(earlier.unwrap_or_default()))))
+            .with_note(Kind::HasLeft, attachment, None)
+            .with_unwritten_claim(attachment, None)
     }
 
     pub fn without_host(&self, attachment: AttachmentId) -> Self {
         self.with_note(Kind::Writes, attachment, None)
     }
 
-    pub fn has_silent_guest(&self, attachment: AttachmentId) -> bool {
-        self.note(Kind::FellSilent, attachment).is_some()
+    pub fn may_host_return(&self, attachment: AttachmentId) -> bool {
+        self.host_of(attachment).is_some_and(|host| !self.names(Kind::HasLeft, attachment, host))
+    }
+
+    pub fn may_have_waiting_guest(&self, attachment: AttachmentId) -> bool {
+        self.note(Kind::FellSilent, attachment).is_some() || self.may_host_return(attachment)
+    }
+
+    /// Returns the last claim that was made ahead for a host, if that had not written.
+    pub fn unwritten_claim(&self, attachment: AttachmentId) -> Option<(Epoch, FencingToken)> {
+        self.note(Kind::ClaimedUnwritten, attachment).map(|(epoch, token)| (Epoch(epoch.0), token))
+    }
+
+    pub fn with_unwritten_claim(
+        &self,
+        attachment: AttachmentId,
+        claim: Option<(Epoch, FencingToken)>,
+    ) -> Self {
+        self.with_note(
+            Kind::ClaimedUnwritten,
+            attachment,
+            claim.map(|(epoch, token)| (HostDigest(epoch.0), token)),
+        )
     }
 
     /// Returns the state once a `connection` has ended. Only a hang-up of the same host shows that a silence is over.
@@ -60,14 +89,30 @@ impl Writers {
         connection: FencingToken,
         fell_silent: bool,
     ) -> Self {
-        match self.note(Kind::FellSilent, attachment) {
-            Some((silent, _)) if silent != host || fell_silent => self.clone(),
-            _ => self.with_note(Kind::FellSilent, attachment, fell_silent.then_some((host, connection))),
-        }
+        let after = self.without_note_of(
+            if fell_silent { Kind::HasLeft } else { Kind::FellSilent },
+            attachment,
+            host,
+        );
+        let earlier = after.note(Kind::FellSilent, attachment);
+        after.with_note(Kind::FellSilent, attachment, earlier.or(fell_silent.then_some((host, connection))))
     }
 
-    pub fn without_silent_guests(&self) -> Self {
-        self.attachments.all().fold(self.clone(), |all, it| all.with_note(Kind::FellSilent, it.id, None))
+    /// Returns the state once a `host` has shut its last path down.
+    pub fn after_shutdown(&self, attachment: AttachmentId, host: HostDigest) -> Self {
+        let after = self.without_note_of(Kind::FellSilent, attachment, host);
+        if self.host_of(attachment) == Some(host) { after.after_host_has_left(attachment) } else { after }
+    }
+
+    pub fn with_hosts_given_up(&self) -> Self {
+        let attachments = self.attachments.all();
+        attachments.fold(self.clone(), |all, it| {
+            all.with_note(Kind::FellSilent, it.id, None).after_host_has_left(it.id)
+        })
+    }
+
+    fn after_host_has_left(&self, attachment: AttachmentId) -> Self {
+        self.with_note(Kind::HasLeft, attachment, self.note(Kind::Writes, attachment))
     }
 
     pub fn has_plain_clients_at(&self, gateway: &str) -> bool {
@@ -93,7 +138,7 @@ impl Writers {
 
     /// Drops the claims and the notes of attachments that have ended.
     pub(super) fn without_ended(mut self) -> Self {
-        let keys_for = |id| [Some(id), Kind::Writes.key_for(id), Kind::FellSilent.key_for(id)];
+        let keys_for = |id| Kind::ALL.map(|kind| kind.key_for(id)).into_iter().chain([Some(id)]);
         let lasting = Vec::from_iter(
             self.attachments.all().flat_map(|it| keys_for(it.id)).chain([None, PLAIN_CLIENTS]),
         );
@@ -104,6 +149,14 @@ impl Writers {
     fn note(&self, kind: Kind, attachment: AttachmentId) -> Option<Note> {
         let claim = self.last_claims().find(|claim| claim.sharer == kind.key_for(attachment))?;
         Some((HostDigest(claim.writer.0), claim.next_fencing_token))
+    }
+
+    fn names(&self, kind: Kind, attachment: AttachmentId, host: HostDigest) -> bool {
+        self.note(kind, attachment).is_some_and(|(named, _)| named == host)
+    }
+
+    fn without_note_of(&self, kind: Kind, attachment: AttachmentId, host: HostDigest) -> Self {
+        self.with_note(kind, attachment, self.note(kind, attachment).filter(|&(named, _)| named != host))
     }
 
     fn with_note(&self, kind: Kind, attachment: AttachmentId, note: Option<Note>) -> Self {

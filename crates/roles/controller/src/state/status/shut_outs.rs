@@ -43,14 +43,20 @@ fn warning(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<Warning> {
             reports.iter().map(who).collect::<Vec<_>>().join(", "),
         ).volume(volume));
     }
-    let why = match is_nvme_host(&latest.1.last_client) && *reason == WriteRefusal::OF_SECOND_HOST {
-        true => "since another host was writing through its attachment, and may still be there. Disconnect it, and give each host an attachment of its own".into(),
-        false => format!("and the client disconnected: {reason}"),
+    let (how, why) = match is_nvme_host(&latest.1.last_client) && *reason == WriteRefusal::OF_SECOND_HOST {
+        true => (
+            "held up or refused",
+            format!(
+                "since another host was writing through its attachment, and may still be there. Disconnect one, and give each host \
+                 an attachment of its own. If the other has crashed, run `weir volume evict {volume} --all`"
+            ),
+        ),
+        false => ("refused", format!("and the client disconnected: {reason}")),
     };
     (age < SINGLE_SHOWN_FOR).then(|| {
         warning!(
             WriteRefused,
-            "A write to volume {volume} by {} was refused {} s ago, {why}.",
+            "A write to volume {volume} by {} was {how} {} s ago, {why}.",
             who(latest),
             age.as_secs()
         )

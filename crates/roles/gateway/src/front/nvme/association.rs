@@ -107,7 +107,6 @@ impl Association {
             if std::mem::replace(&mut was_stuck, is_stuck) && is_stuck {
                 let why = if is_cut_off { "no node is in reach" } else { "the lease has run out" };
                 tracing::warn!(client = peer.name(), "sending an NVMe host to its other paths, since {why}");
-                peer.note_silence();
                 peer.disconnect();
             }
             self.session.host().sleep(LOOK_EVERY).await;

@@ -22,6 +22,7 @@ use weir_wire::control::VolumeInfo;
 use weir_wire::writers::{Attachment, AttachmentId};
 
 use super::association::{self, Event};
+use super::presence::Presence;
 use super::size::SizeQuestions;
 use super::{Nvme, Path, look_up, queue};
 use crate::front::exports::Export;
@@ -55,6 +56,7 @@ pub struct Controller {
     replies: Replies,
     /// This is taken out once the session is to end.
     admitted: RefCell<Option<Admitted>>,
+    presence: Cell<Option<Presence>>,
     /// There is a bit for each I/O queue that has joined.
     queues: Cell<u32>,
     takes_queues: Cell<bool>,
@@ -70,6 +72,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let accepts_late_writes = export.attachment.as_ref().is_some_and(Attachment::accepts_late_writes);
     let may_conflict = volume.shared && !export.is_read_only && !accepts_late_writes;
     let cell = export.guard.cell.shared.id;
+    let presence = Presence::report(&front.host, &export, attachment, &connect.host);
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
         return;
     };
@@ -90,6 +93,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         size_questions: SizeQuestions::default(),
         replies: Replies::new(dialect),
         admitted: Some(admitted).into(),
+        presence: Some(presence).into(),
         queues: Cell::new(0),
         takes_queues: false.into(),
     });
@@ -201,16 +205,16 @@ impl Controller {
         }
     }
 
-    fn note_silence(&self, front: &Front) {
+    fn end_session(&self, front: &Front) {
         if let Some(admitted) = &mut *self.admitted.borrow_mut() {
-            admitted.add_queue(front, Box::new(|session| session.peer.note_silence()));
+            admitted.add_queue(front, Box::new(|session| session.peer.disconnect()));
         }
     }
 
     async fn take_commands(&self, front: &Front, mut inbox: Inbox) {
         loop {
             let limit = self.admin.borrow().keep_alive().map(|limit| limit + KEEP_ALIVE_GRACE);
-            let command = self.take_command(&mut inbox);
+            let command = self.take_command(front, &mut inbox);
             let taken = match limit {
                 Some(limit) => self.host.timeout(limit, command).await,
                 None => Ok(command.await),
@@ -220,12 +224,8 @@ impl Controller {
                 Ok(Err(Broken::Violation(violation))) => {
                     return queue::terminate(&self.host, &self.replies, violation).await;
                 }
-                Ok(Err(Broken::Io(error))) if session::shows_silence(&error) => {
-                    return self.note_silence(front);
-                }
                 Ok(Err(Broken::Io(_))) => return,
                 Err(_) => {
-                    self.note_silence(front);
                     return tracing::warn!(host = ?self.host_name, "dropping an NVMe host that sends no keep-alives");
                 }
             }
@@ -234,13 +234,21 @@ impl Controller {
     }
 
     /// A host that does not read its answers is not read either.
-    async fn take_command(&self, inbox: &mut Inbox) -> Result<(), Broken> {
+    async fn take_command(&self, front: &Front, inbox: &mut Inbox) -> Result<(), Broken> {
         self.replies.outbox.flushed().await;
         let pdu = self.replies.dialect().digests.receive(inbox, MAX_ADMIN_DATA_BYTES).await?;
         match pdu.kind {
             Kind::Command => match Command(pdu.header) {
                 command if Admin::tells_size(&command) => self.size_questions.add_command(command)?,
-                command => self.admin.borrow_mut().execute(&command, &self.replies),
+                command => {
+                    if Admin::asks_for_shutdown(&command)
+                        && let Some(presence) = self.presence.take()
+                    {
+                        self.end_session(front);
+                        presence.end(&self.host).await;
+                    }
+                    self.admin.borrow_mut().execute(&command, &self.replies)
+                }
             },
             Kind::HostTermination => return Err(Broken::Io(std::io::ErrorKind::ConnectionAborted.into())),
             other => return Err(Violation::OutOfSequence(other).into()),
@@ -278,9 +286,7 @@ impl Controller {
             pin!(self.commanded.until(|| self.admin.borrow().has_stopped())),
         )
         .await;
-        if let Some(admitted) = &mut *self.admitted.borrow_mut() {
-            admitted.add_queue(front, Box::new(|session| session.peer.disconnect()));
-        }
+        self.end_session(front);
         self.host.sleep(OUTLASTS_SESSION_BY).await;
     }
 
@@ -290,7 +296,6 @@ impl Controller {
         let answered = self.commanded.until(|| self.admin.borrow().is_probe_answered());
         if self.host.timeout(PROBE_ANSWERED_WITHIN, answered).await.is_err() {
             tracing::warn!(volume = volume.name, "disconnecting an NVMe host that has not answered a probe");
-            self.note_silence(front);
             return None;
         }
         tracing::info!(volume = volume.name, "an NVMe host has shown that it may write through this gateway");

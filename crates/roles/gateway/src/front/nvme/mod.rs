@@ -10,6 +10,7 @@ mod commands;
 mod controller;
 mod former_hosts;
 mod ledger;
+mod presence;
 mod queue;
 mod refusal;
 mod size;

@@ -21,7 +21,7 @@ pub use batch::{Batch, with_own_data};
 use futures::future::LocalBoxFuture;
 pub use peer::Peer;
 pub use reservation::Reservation;
-pub use socket::{Halt, Intake, Socket, shows_silence};
+pub use socket::{Halt, Intake, Socket};
 pub use tenure::Tenures;
 use weir_core::FencingToken;
 use weir_host::Host;

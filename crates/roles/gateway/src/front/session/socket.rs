@@ -94,7 +94,7 @@ impl<Unread> Socket<Unread> {
 }
 
 /// Whether a connection has failed without a word from its other end.
-pub fn shows_silence(error: &io::Error) -> bool {
+fn shows_silence(error: &io::Error) -> bool {
     use io::ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
     matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown)
 }

@@ -11,8 +11,9 @@ use weir_nvme::target::PathState;
 use weir_nvme::{Command, Digests, Status};
 use weir_sim::Machine::{self, Gateway};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Uri, Volume};
-use weir_wire::admin::{AttachMode, CapVolume, GrowVolume};
+use weir_wire::admin::{AttachMode, CapVolume, EvictClients, GrowVolume};
 use weir_wire::usage::Caps;
+use weir_wire::writers::Whom;
 
 use crate::{MILLISECOND, SECOND};
 
@@ -48,6 +49,16 @@ pub fn unchecked(
 ) -> Result<Controller, HostError> {
     let (host, address) = (cluster.world.host(), Gateway(gateway).nvme_address());
     cluster.wait("a controller", Controller::connect(&host, &address, nqn, options))
+}
+
+pub fn shut_down(cluster: &Cluster, path: Controller) {
+    cluster.wait("a shutdown", path.shut_down()).unwrap();
+}
+
+/// That is the first step of `weir volume evict --all`.
+pub fn give_up_absent_hosts(cluster: &Cluster, volume: &Volume) {
+    let volumes = vec![cluster.report_on(volume).info.id];
+    cluster.ask(&EvictClients { volumes, whom: Whom::Connections(Vec::new()) });
 }
 
 /// Returns how often the write was sent back.

@@ -8,7 +8,7 @@ use weir_sim::Machine::{Controller, Gateway};
 use weir_wire::admin::AttachMode;
 
 use super::fences::{can_write, connect};
-use super::nvme::{attach, attached, patient, unchecked};
+use super::nvme::{attach, attached, give_up_absent_hosts, patient, shut_down, unchecked};
 use crate::SECOND;
 
 const BLOCK: u32 = 4096;
@@ -35,7 +35,7 @@ fn a_second_nvme_host_on_an_attachment_writes_only_if_it_comes_after_the_first_h
         cluster.world.run_for(3 * SECOND);
         assert!(cluster.status().warnings.iter().any(|it| it.to_string().contains(other.host_nqn)));
 
-        drop(first);
+        first.into_iter().for_each(|path| shut_down(&cluster, path));
         cluster.world.run_for(SECOND);
         assert!(!can_write(&cluster, &early), "what it has read is out of date");
         assert!(can_write(&cluster, &connect_other()));
@@ -78,28 +78,37 @@ fn an_nvme_host_that_only_reads_keeps_no_other_from_writing() {
 }
 
 #[test]
-#[should_panic(expected = "the reader has the disk")]
 fn an_nvme_host_that_only_reads_keeps_no_other_from_writing_after_a_failover_either() {
-    let (cluster, _, uris) = attached(0, false);
-    let connect_writer = || unchecked(&cluster, 0, &uris[0].nqn(), another_host()).unwrap();
-    assert!(can_write(&cluster, &connect_writer()));
-    let _reader = connect(&cluster, 0, &uris);
-    cluster.world.run_for(50 * SECOND);
-    cluster.restart(Controller(0));
-    cluster.world.run_for(5 * SECOND);
-    assert!(can_write(&cluster, &connect_writer()), "the reader has the disk");
+    for (has_shut_down, restarted) in [(false, Controller(0)), (false, Gateway(0)), (true, Controller(0))] {
+        let (cluster, _, uris) = attached(0, false);
+        let connect_writer = || unchecked(&cluster, 0, &uris[0].nqn(), another_host()).unwrap();
+        let writer = connect_writer();
+        assert!(can_write(&cluster, &writer));
+        if has_shut_down {
+            shut_down(&cluster, writer)
+        } else {
+            drop(writer)
+        }
+        let reader = connect(&cluster, 0, &uris);
+        cluster.world.run_for(50 * SECOND);
+        cluster.restart(restarted);
+        let _reader = if restarted == Gateway(0) { connect(&cluster, 0, &uris) } else { reader };
+        cluster.world.run_for(5 * SECOND);
+        assert!(can_write(&cluster, &connect_writer()), "the reader has the disk");
+    }
 }
 
 #[test]
 fn an_nvme_host_takes_over_from_one_that_has_crashed_and_still_seems_to_be_connected() {
     for gateway in [0, 1] {
-        let (cluster, _, uris) = attached(0, false);
+        let (cluster, volume, uris) = attached(0, false);
         let (crashing, address, nqn) = (cluster.world.start("h1"), Gateway(0).nvme_address(), uris[0].nqn());
         let first = cluster
             .wait("a path", Path::connect(&crashing.host(), &address, &nqn, Options::default()))
             .unwrap();
         assert!(can_write(&cluster, &first));
         cluster.world.isolate("h1");
+        give_up_absent_hosts(&cluster, &volume);
         let other = another_host();
         assert!(can_write(&cluster, &unchecked(&cluster, gateway, &nqn, other).unwrap()));
     }
@@ -150,8 +159,9 @@ fn an_nvme_host_keeps_its_attachment_however_long_its_gateway_is_silent() {
 
 #[test]
 fn a_host_that_returns_after_it_has_been_taken_for_crashed_does_not_write_beside_its_successor() {
-    let (cluster, _, uris) = attached(0, false);
+    let (cluster, volume, uris) = attached(0, false);
     assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+    give_up_absent_hosts(&cluster, &volume);
     cluster.world.run_for(SECOND);
     let second = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
     assert!(can_write(&cluster, &second));
@@ -206,9 +216,7 @@ fn a_second_host_that_only_rests_does_not_get_the_disk_by_being_back_first() {
     }
 }
 
-// It looks just like a host that has rebooted with a new NQN.
 #[test]
-#[should_panic(expected = "the first host has lost its disk")]
 fn an_nvme_host_keeps_its_attachment_however_long_it_is_away() {
     let (cluster, _, uris) = attached(0, false);
     assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
@@ -216,6 +224,47 @@ fn an_nvme_host_keeps_its_attachment_however_long_it_is_away() {
     let second = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
     can_write(&cluster, &second);
     assert!(can_write(&cluster, &connect(&cluster, 0, &uris)), "the first host has lost its disk");
+}
+
+#[test]
+fn a_host_that_follows_one_which_has_vanished_waits_for_an_operator_and_status_says_so() {
+    for shared in [false, true] {
+        let (cluster, volume, uris) = attached(0, shared);
+        let [first, standby] = [0, 1].map(|gateway| connect(&cluster, gateway, &uris));
+        assert!(can_write(&cluster, &first));
+        shut_down(&cluster, standby);
+        drop(first);
+        let second = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
+        for _ in 0..4 {
+            let outcome = cluster.wait("a write", second.write(0, vec![2; BLOCK as usize].into()));
+            assert_eq!(outcome, Err(HostError::Failed(Status::PATH_ERROR)));
+        }
+        assert!(cluster.status().warnings.iter().any(|it| it.to_string().contains("evict disk --all")));
+        give_up_absent_hosts(&cluster, &volume);
+        assert!(can_write(&cluster, &second));
+    }
+}
+
+#[test]
+fn a_host_that_has_come_back_after_a_shutdown_is_awaited_again() {
+    let (cluster, _, uris) = attached(0, false);
+    let first = connect(&cluster, 0, &uris);
+    assert!(can_write(&cluster, &first));
+    shut_down(&cluster, first);
+    drop(connect(&cluster, 0, &uris));
+    assert!(!can_write(&cluster, &unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap()));
+}
+
+// They look just like one host that has two addresses.
+#[test]
+#[should_panic(expected = "both have written")]
+fn two_hosts_with_one_nqn_and_one_identifier_do_not_both_write() {
+    let (cluster, _, uris) = attached(0, false);
+    let (hosts, address) = (["h0", "h1"].map(|name| cluster.world.start(name)), Gateway(0).nvme_address());
+    let paths = hosts.each_ref().map(|it| {
+        cluster.wait("a path", Path::connect(&it.host(), &address, &uris[0].nqn(), patient())).unwrap()
+    });
+    assert!(!paths.iter().all(|it| can_write(&cluster, it)), "both have written");
 }
 
 // They look just like one host that draws an identifier for each path.
@@ -232,8 +281,9 @@ fn two_hosts_with_one_nqn_and_no_gateway_in_common_do_not_both_write() {
 #[test]
 fn a_host_that_left_long_ago_does_not_hold_up_its_successor_at_a_fault() {
     for (shared, failed) in [(false, Gateway(1)), (true, Gateway(1)), (false, Controller(0))] {
-        let (cluster, _, uris) = attached(0, shared);
+        let (cluster, volume, uris) = attached(0, shared);
         assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+        give_up_absent_hosts(&cluster, &volume);
         cluster.world.run_for(2 * SECOND);
         let paths = [0, 1].map(|it| unchecked(&cluster, it, &uris[0].nqn(), another_host()).unwrap());
         cluster.world.run_for(60 * SECOND);
@@ -244,8 +294,9 @@ fn a_host_that_left_long_ago_does_not_hold_up_its_successor_at_a_fault() {
 
 #[test]
 fn a_host_with_a_new_nqn_gets_no_error_while_a_gateway_of_its_former_self_is_away() {
-    let (cluster, _, uris) = attached(0, false);
+    let (cluster, volume, uris) = attached(0, false);
     assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+    give_up_absent_hosts(&cluster, &volume);
     cluster.process(Gateway(0)).crash();
     let path = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
     for _ in 0..4 {

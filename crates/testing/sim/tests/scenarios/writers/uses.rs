@@ -10,7 +10,8 @@ use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, DeleteVo
 use weir_wire::guarded::DetachIfUnused;
 use weir_wire::writers::Whom;
 
-use super::nvme::{attach, attached, patient, unchecked};
+use super::fences::can_write;
+use super::nvme::{attach, attached, give_up_absent_hosts, patient, shut_down, unchecked};
 use crate::{MILLISECOND, SECOND, plain_client};
 
 fn detach_if_unused(cluster: &Cluster, volume: &Volume) -> Result<(), ErrorCode> {
@@ -23,7 +24,7 @@ fn detach_if_unused(cluster: &Cluster, volume: &Volume) -> Result<(), ErrorCode>
 fn a_guest_is_expected_back_at_a_restarted_gateway_despite_another_client_or_a_failover() {
     let outcomes = [false, true].map(|fails_over| {
         let (cluster, volume, uris) = attached(0, false);
-        let _path = unchecked(&cluster, 0, &uris[0].nqn(), patient()).unwrap();
+        let _path = cluster.connect(&volume, &uris[0]).unwrap();
         cluster.world.run_for(3 * SECOND);
         cluster.stop_gateway(0);
         cluster.ensure_running(Gateway(0));
@@ -79,7 +80,7 @@ fn a_host_that_is_cut_off_from_its_gateways_keeps_its_attachment() {
 
         let volumes = vec![cluster.report_on(&volume).info.id];
         match comes_back {
-            true => drop(unchecked(&cluster, 1, &uris[0].nqn(), patient()).unwrap()),
+            true => shut_down(&cluster, unchecked(&cluster, 1, &uris[0].nqn(), patient()).unwrap()),
             false => drop(cluster.ask(&EvictClients { volumes, whom: Whom::Connections(Vec::new()) })),
         }
         cluster.world.run_for(SECOND);
@@ -142,9 +143,46 @@ fn a_detach_leaves_a_volume_in_use_for_a_plain_reader_at_the_same_silent_gateway
     }
 }
 
-// It looks just like a client that has been killed.
 #[test]
-#[should_panic(expected = "the host may still be trying")]
+fn a_host_keeps_its_attachment_if_its_gateway_restarts_before_it_is_seen_to_be_cut_off() {
+    for is_killed in [false, true] {
+        let (cluster, volume, uris) = attached(0, false);
+        let _path = unchecked(&cluster, 1, &uris[0].nqn(), patient()).unwrap();
+        cluster.world.run_for(SECOND);
+        if is_killed {
+            cluster.process(Gateway(1)).crash()
+        } else {
+            cluster.stop_gateway(1)
+        }
+        cluster.ensure_running(Gateway(1));
+        cluster.restart(Controller(0));
+        cluster.world.run_for(120 * SECOND);
+        assert_eq!(detach_if_unused(&cluster, &volume), Err(ErrorCode::VolumeInUse));
+        give_up_absent_hosts(&cluster, &volume);
+        assert_eq!(detach_if_unused(&cluster, &volume), Ok(()));
+    }
+}
+
+#[test]
+fn an_attachment_is_unused_as_soon_as_its_host_has_shut_its_last_path_down() {
+    let (cluster, volume, uris) = attached(0, false);
+    let paths = [0, 1].map(|it| unchecked(&cluster, it, &uris[0].nqn(), patient()).unwrap());
+    assert!(can_write(&cluster, &paths[0]));
+    paths.into_iter().for_each(|path| shut_down(&cluster, path));
+    assert_eq!(detach_if_unused(&cluster, &volume), Ok(()));
+}
+
+// It looks just like a QEMU that has been killed.
+#[test]
+#[should_panic(expected = "the client may still be trying")]
+fn an_nbd_client_whose_connection_was_reset_as_it_was_cut_off_keeps_its_attachment() {
+    let (cluster, volume, uris) = attached(0, false);
+    drop(cluster.connect(&volume, &uris[0]).unwrap());
+    cluster.world.run_for(120 * SECOND);
+    assert!(detach_if_unused(&cluster, &volume).is_err(), "the client may still be trying");
+}
+
+#[test]
 fn a_host_whose_connections_were_reset_as_it_was_cut_off_keeps_its_attachment() {
     let (cluster, volume, uris) = attached(0, false);
     drop(unchecked(&cluster, 0, &uris[0].nqn(), patient()).unwrap());
@@ -175,7 +213,7 @@ fn a_host_that_hangs_up_has_gone_although_its_standby_path_had_fallen_silent() {
     let standby = cluster.connect_over_nvme(&volume, &uris[1], Default::default()).unwrap();
     standby.lags().iter().for_each(|lag| lag.hold());
     cluster.world.run_for(60 * SECOND);
-    drop(first);
+    shut_down(&cluster, first);
     cluster.world.run_for(SECOND);
     assert_eq!(detach_if_unused(&cluster, &volume), Ok(()));
 }
