@@ -28,3 +28,8 @@ The watch had not counted the arriving guest, and took all for detached. It now 
 **A service that was killed during a detach left its note behind,** as a review at d604642b pointed out. If Nova then gave that guest its disk again from the saved connection, a neighbour's detach took it. The note is now written only after Weir has answered the first look, which may take long.
 After that, a detach that keeps the attachment waits only for Cinder's database. A kill in that moment leaves the same records as one just after the driver has returned, and so does a detach that has worked and whose record is about to go. The neighbour's detach must fence the host in that last case.
 The test is `test_a_guest_whose_service_dies_while_its_detach_waits_for_weir_keeps_its_disk`.
+
+**A note is no longer believed by itself.** The three cases differ in what comes next, since Cinder drops the record of a detach that has worked. So a detach that finds only such notes waits for their records to go, and then fences the host.
+If one stays, it keeps the attachment. Two that wait for each other give up in the order of their records, 3 s apart, so the later one still fences.
+
+That costs such a detach 3 s for each turn, and 24 s at most. If Cinder takes longer to drop a record, the host is left to the watch. The test is `test_a_guest_whose_service_dies_as_its_detach_ends_keeps_its_disk_when_its_neighbour_leaves`.

@@ -18,6 +18,7 @@ import stand_ins
 from stand_ins import VolumeBackendAPIException, VolumeIsBusy
 from support import BACK_END, PROCESSES, DriverCase, Send, can, intercepted, qemu_io, reserve, start_driver, weir
 from weir_cinder.api import ANSWER_SECONDS, Json, WeirError
+from weir_cinder.driver import HAS_LEFT
 
 
 def copies_of_requests(call: Callable[[], object]) -> list[Send]:
@@ -242,7 +243,32 @@ class RaceTest(DriverCase):
         for _repeat in range(2):
             self.assertTrue(self.driver.terminate_connection(volume, first))
         self.assertTrue(can(export, "write 0 4k"))
+        # Cinder drops the first record only once the second detach is under way.
+        volume.volume_attachment[1].save = threading.Timer(0.1, volume.volume_attachment.pop, [0]).start
         self.assertFalse(start_driver().terminate_connection(volume, second))
+        self.assertFalse(can(export, "write 0 4k"))
+
+    def test_of_two_detaches_that_wait_for_each_other_one_fences_the_host(self) -> None:
+        volume, export, connectors = self.shared_by_two_guests()
+        self.connect_guest(export)
+        for connector in connectors:
+            connector[HAS_LEFT] = True
+
+        def detach(driver: Any, record: Any) -> None:
+            driver.terminate_connection(volume, record.connector)
+            volume.volume_attachment.remove(record)
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(detach, [self.driver, start_driver()], list(volume.volume_attachment)))
+        self.assertFalse(can(export, "write 0 4k"))
+
+    def test_a_guest_whose_service_dies_as_its_detach_ends_keeps_its_disk_when_its_neighbour_leaves(self) -> None:
+        volume, export, (first, second) = self.shared_by_two_guests()
+        self.assertTrue(self.driver.terminate_connection(volume, first))
+        self.assertTrue(start_driver().terminate_connection(volume, second))
+        volume.volume_attachment.pop()
+        self.assertTrue(can(export, "write 0 4k"))
+        self.assertFalse(start_driver().terminate_connection(volume, first))
         self.assertFalse(can(export, "write 0 4k"))
 
     def test_a_guest_whose_detach_has_failed_keeps_its_disk_when_its_neighbour_leaves(self) -> None:

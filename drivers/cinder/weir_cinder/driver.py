@@ -1,6 +1,7 @@
 """The class that `volume_driver` names. It only translates between Cinder's objects and the other modules."""
 
 import logging
+import time
 import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -20,7 +21,7 @@ from .backend import Backend, NewVolume
 from .images import Images
 from .leftovers import Leftovers
 from .pools import cell_of, room_of_default_pool, rooms_of_cells
-from .records import Record, another_may_need, one_who_stays_may_need
+from .records import Record, another_may_need, outlasts_detach
 from .settings import Settings
 
 LOG = logging.getLogger(__name__)
@@ -80,16 +81,16 @@ def _present_records(volume: Any) -> list[Record]:
 
 
 @contextmanager
-def _leaving(volume: Any, connector: Json) -> Iterator[Callable[[], bool]]:
-    """Yields what notes that the connector's guest has left, and says if it has a record. A failure takes that back."""
+def _leaving(volume: Any, connector: Json) -> Iterator[Callable[[], str | None]]:
+    """Yields what notes that the connector's guest has left, and names its record if any. A failure takes that back."""
     rows = _present_rows(volume) if isinstance(volume, objects.Volume) and TAG in connector else []
     own = [it for it in rows if (it.connector or {}).get(TAG) == connector[TAG]]
 
-    def note(has_left: bool) -> bool:
+    def note(has_left: bool) -> str | None:
         for row in own:
             row.connector = {**row.connector, HAS_LEFT: has_left}
             row.save()
-        return bool(own)
+        return str(own[0].id) if own else None
 
     try:
         yield partial(note, True)
@@ -253,12 +254,13 @@ class WeirDriver(driver.VolumeDriver):
             self._attachments.detach_all(volume.name, sent, records)
             return False
         self.validate_connector(connector)
-        host = connector["host"]
+        host, began = connector["host"], time.monotonic()
         with _leaving(volume, connector) as note:
 
             def is_needed() -> bool:
                 # A service that is killed cannot take the note back, so that comes only once Weir has answered.
-                return one_who_stays_may_need(host, records()) if note() else another_may_need(host, sent, records())
+                own = note()
+                return outlasts_detach(host, own, records, began) if own else another_may_need(host, sent, records())
 
             if self._attachments.detach(volume.name, host, is_needed):
                 return False
