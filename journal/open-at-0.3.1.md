@@ -12,6 +12,5 @@
 - In seed 117 of `weir-sim sweep --outages`, at about 627d75ac, a read waited after the store had died 17 ms into a new term. Later builds pass that seed.
 - In version 9, the first grant after a controller's first restart waits for 5 s. Release 0.3.0 does the same.
 - By reading, client polls and `weir scrub --wait` still go by a term's number, which two terms can share.
-- Two paths of one attachment share a hold of a shared volume, and the second's write once waited for 5 s. Six of 30 slow hosts that connected together were dropped at their first write.
 - By reading, a new cell that has no nodes yet pages `WeirCellUnusable`.
 - By reading, a spindle's room for the metadata cannot grow once that spindle is full.

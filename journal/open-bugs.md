@@ -24,6 +24,11 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`two_hosts_with_one_nqn_and_one_identifier_do_not_both_write`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
 - [`two_hosts_with_one_nqn_and_no_gateway_in_common_do_not_both_write`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
 - [`an_nbd_client_whose_connection_was_reset_as_it_was_cut_off_keeps_its_attachment`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
+- [`a_host_that_has_rested_since_its_gateway_restarted_writes_without_controllers`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
+- [`a_host_that_has_rested_since_its_shared_volume_changed_owners_writes_without_controllers`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
+- [`thirty_slow_hosts_without_multipath_connect_again_together_to_a_shared_volume`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
+- [`hosts_of_a_shared_volume_overwrite_each_others_blocks_without_controllers`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
+- [`a_volume_is_held_until_both_paths_of_an_attachment_have_left_it`](../crates/roles/gateway/src/volume/held_places.rs)
 - [`a_waiting_write_does_not_cost_a_host_without_multipath_its_path`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
 - [`reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_move_between_threads`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs)
 - [`a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout`](../crates/testing/sim/tests/scenarios/takeovers/early_outages.rs)

@@ -149,6 +149,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the second path has lost its hold")]
+    fn a_volume_is_held_until_both_paths_of_an_attachment_have_left_it() {
+        let (mut held, attachment, now) = (HeldPlaces::default(), AttachmentId(1), Instant(0));
+        assert!(!held.hold_volume(attachment, now));
+        assert!(!held.hold_volume(attachment, now + ASKED_EVERY));
+        held.leave_volume(attachment, now + ASKED_EVERY);
+        assert!(!held.places.is_empty(), "the second path has lost its hold");
+    }
+
+    #[test]
     fn those_who_wait_for_a_volume_get_it_in_order() {
         let (mut held, [first, second, third], now) =
             (HeldPlaces::default(), [1, 2, 3].map(AttachmentId), Instant(0));

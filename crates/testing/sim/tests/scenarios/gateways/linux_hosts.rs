@@ -230,6 +230,77 @@ fn the_old_writes_of_hosts_that_connect_again_end_beside_a_busy_neighbour_before
     }
 }
 
+// Each holds the volume in its turn, and none waits for longer than 5 s.
+#[test]
+#[should_panic(expected = "a host has been dropped")]
+fn thirty_slow_hosts_without_multipath_connect_again_together_to_a_shared_volume() {
+    let (cluster, volume, _) = attached(0, true);
+    let host = cluster.world.host();
+    let options = Options { has_multipath: false, asks_for_events: false, ..Options::default() };
+    let uris = [0; 30].map(|it| attach(&cluster, &volume, &[it], AttachMode::Exclusive).remove(0));
+    let come_back = async |uri: Uri| {
+        let mut path = Controller::connect(&host, &Gateway(0).nvme_address(), &uri.nqn(), options).await?;
+        host.sleep(SECOND / 4).await;
+        path.write(0, filled(2, 4 * KIB)).await?;
+        path.ask_for_events(&host);
+        path.read(0, 4 * KIB).await
+    };
+    within(&cluster, 60 * SECOND, try_join_all(uris.map(&come_back))).expect("a host has been dropped");
+}
+
+// The conflict reopens its session, and only a controller gives a fencing token.
+#[test]
+#[should_panic(expected = "the overwrite waits")]
+fn hosts_of_a_shared_volume_overwrite_each_others_blocks_without_controllers() {
+    let (cluster, volume, _) = attached(0, true);
+    let hosts = [0, 0].map(|it| {
+        connect(&cluster, &attach(&cluster, &volume, &[it], AttachMode::Exclusive)[0], Options::default())
+    });
+    let can_write = |host: usize, block: u32| {
+        let write = insist(&cluster, || hosts[host].write((block * 4 * KIB).into(), filled(1, 4 * KIB)));
+        cluster.world.try_block_on(60 * SECOND, write).is_some()
+    };
+    (0..4).for_each(|nth| assert!(can_write(nth % 2, nth as u32 % 2)));
+    cluster.world.run_for(20 * SECOND);
+    cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).crash());
+    assert!(can_write(0, 0) && can_write(1, 1));
+    assert!(can_write(0, 1), "the overwrite waits");
+}
+
+fn check_writes_in_an_outage_after_a_restart(shared: bool, owner: usize) {
+    let (cluster, _, uris) = attached(0, shared);
+    cluster.wait("a read", crate::plain_client(&cluster, owner, "disk").read(0, 4 * KIB)).unwrap();
+    let mut path = connect(&cluster, &uris[0], Options::default());
+    let _standby = (!shared).then(|| connect(&cluster, &uris[1], Options::default()));
+    cluster.wait("a write", insist(&cluster, || path.write(0, filled(1, 4 * KIB))));
+    cluster.stop_gateway(owner);
+    cluster.world.run_for(20 * SECOND);
+    cluster.ensure_running(Gateway(owner));
+    cluster.world.run_for(SECOND);
+    if path.is_closed() {
+        path = connect(&cluster, &uris[0], Options::default());
+    }
+    cluster.wait("a read", path.read(0, 4 * KIB)).unwrap();
+    cluster.world.run_for(40 * SECOND);
+    cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).crash());
+    let write = insist(&cluster, || path.write(0, filled(2, 4 * KIB)));
+    cluster.world.try_block_on(60 * SECOND, write).expect("the write waits");
+}
+
+// Its standby has become the owner, and only an owner claims ahead.
+#[test]
+#[should_panic(expected = "the write waits")]
+fn a_host_that_has_rested_since_its_gateway_restarted_writes_without_controllers() {
+    check_writes_in_an_outage_after_a_restart(false, 0);
+}
+
+// The new owner refuses its old write sequence.
+#[test]
+#[should_panic(expected = "the write waits")]
+fn a_host_that_has_rested_since_its_shared_volume_changed_owners_writes_without_controllers() {
+    check_writes_in_an_outage_after_a_restart(true, 1);
+}
+
 #[test]
 fn a_gateway_that_stops_lets_a_host_without_multipath_close_its_io_queues_itself_for_a_while() {
     let (cluster, _, uris) = attached(0, false);

@@ -247,6 +247,22 @@ fn a_volume_whose_log_ends_on_silent_nodes_can_be_purged_at_once_and_deleted_onc
 }
 
 #[test]
+fn a_deletion_waits_for_a_dead_node_only_while_no_gateway_can_seal_the_log() {
+    let cluster = Cluster::new(
+        0,
+        Shape { keep_deleted: 3600 * SECOND, rebuild_after: 600 * SECOND, gateways: 2, ..Shape::roomy(8) },
+    );
+    let holder = leave_a_write_on_its_way(&cluster).1[0];
+    [holder, Gateway(0), Gateway(1)].into_iter().for_each(|it| cluster.process(it).crash());
+    let outcome = try_to_delete(&cluster);
+    assert!(matches!(outcome, None | Some(Err(ErrorCode::Busy))), "it has been confirmed: {outcome:?}");
+    cluster.ensure_running(Gateway(1));
+    cluster.world.run_for(20 * SECOND);
+    try_to_delete(&cluster);
+    assert!(cluster.volumes().is_empty());
+}
+
+#[test]
 fn a_deletion_that_waits_for_its_fence_holds_up_no_other_in_its_cell() {
     let cluster = Cluster::new(
         0,
