@@ -442,6 +442,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-credit-overstated](bug-credit-overstated.md): status stated a little more credit than could be written
 - [bug-failover-forgets-refusals](bug-failover-forgets-refusals.md): a change of controller ended the warning of refused writes
 - [bug-deposed-leader-deletes](bug-deposed-leader-deletes.md): a leader that woke up deposed deleted the pieces of its successor
+- [bug-capped-commands-never-end](bug-capped-commands-never-end.md): under a low cap, NVMe commands were sent back for ever
 - [bug-resting-writer-waits](bug-resting-writer-waits.md): a guest that has rested since a change of owner cannot write in an outage, which is open
 - [bug-shared-hosts-wait](bug-shared-hosts-wait.md): hosts of a shared volume wait in an outage, or are dropped when many connect at once, which is open
 - [bug-detach-drops-a-readers-use](bug-detach-drops-a-readers-use.md): a detach took away a plain reader's protection against deletion

@@ -4,6 +4,7 @@
 //! behind more commands. Those then wait in a backlog, which the size of the queue bounds. A queue that stays
 //! [behind](Arrears) for so long that its commands might time out is read to its end, and they are all sent back.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::ops::Range;
@@ -13,12 +14,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
+use futures::{StreamExt, stream};
 use weir_nvme::target::{Action, Io, Transfers};
 use weir_nvme::{Kind, MAX_TRANSFER_BYTES, Parsed, Status, Violation, id_of_capsule};
 use weir_wire::forward::Operation;
 
 use super::arrears::Arrears;
-use super::ledger::{Effect, Owed};
+use super::ledger::{Effect, Owed, needs_reopening};
 use super::queue::{self, IoQueue, Unread};
 use crate::blocks::cut_at_multiples;
 use crate::budget::{LEAST_REQUEST_BYTES, room_for};
@@ -32,6 +34,8 @@ const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_millis(100);
 /// Data that has been asked for may hold the very room that a large capsule in front of it lacks. No known host sends both.
 const ROOM_BESIDE_TRANSFERS_WITHIN: Duration = Duration::from_secs(15);
 const TRIMMED_AT_ONCE_BYTES: u64 = 1 << 30;
+/// A discard has no more ranges. One after another, each would wait through the whole line at a cap.
+const TRIMS_IN_LINE: usize = 256;
 
 enum Stop {
     Halted(Halt),
@@ -407,21 +411,29 @@ async fn write_kept(queue: Rc<IoQueue>, tag: u64, request: Request, room: Reserv
 }
 
 async fn deallocate(queue: &IoQueue, tag: u64, ranges: Vec<Range<u64>>) -> Result<Reply, IoError> {
-    let (ledger, is_long) = (&queue.association.ledger, ranges.len() > 1);
+    let ledger = &queue.association.ledger;
+    let is_long_and_capped = ranges.len() > 1 && queue.session.volume.route().limits.is_capped();
     let trims = async {
+        let failure = Cell::new(None);
         let parts = ranges.into_iter().flat_map(|it| cut_at_multiples(it, TRIMMED_AT_ONCE_BYTES));
-        for Range { start: offset, end } in parts.take_while(|_| ledger.is_owed(tag)) {
+        let parts = parts.take_while(|_| ledger.is_owed(tag) && failure.get().is_none());
+        let trim = async |Range { start: offset, end }| {
             let trim = Request {
                 operation: Operation::Trim,
                 offset,
                 bytes: (end - offset) as u32,
                 data: Bytes::new(),
             };
-            ledger.write(&trim).await?;
-        }
-        Ok(Reply::Done)
+            let error = ledger.write(&trim).await.err();
+            failure.update(|first| error.filter(needs_reopening).or(first).or(error));
+        };
+        // Each part that has begun ends before the command does, even if another has failed.
+        stream::iter(parts)
+            .for_each_concurrent(if is_long_and_capped { TRIMS_IN_LINE } else { 1 }, &trim)
+            .await;
+        failure.get().map_or(Ok(Reply::Done), Err)
     };
-    match is_long && queue.session.volume.route().limits.is_capped() {
+    match is_long_and_capped {
         true => queue.association.discards.go_through(trims).await,
         false => trims.await,
     }

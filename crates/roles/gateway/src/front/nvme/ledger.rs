@@ -16,6 +16,7 @@ use weir_host::{Instant, Signal};
 use weir_nvme::target::Replies;
 use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status};
 
+use super::window::Window;
 use crate::front::session::Session;
 use crate::route::Client;
 use crate::volume::{IoError, Reply, Request};
@@ -25,6 +26,8 @@ const MAX_HELD: usize = MAX_IO_QUEUES as usize * MAX_QUEUE_ENTRIES as usize;
 /// The session has this much in flight while it holds commands or must be reopened, so that it does not move to another thread.
 const HOLDING_BYTES: u64 = 1;
 const OVERDUE_AFTER: Duration = Duration::from_secs(25);
+/// A command that ends this soon widens its window. The line may then double twice before that is noticed.
+const PROMPT_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Owed {
     pub replies: Rc<Replies>,
@@ -52,6 +55,8 @@ pub struct Ledger {
     orphaned_writes: Cell<usize>,
     /// A repeat of one of these is held, or the repeats of a read that waits for long would take all the room.
     offsets_of_orphaned_reads: RefCell<Vec<u64>>,
+    reads: Window,
+    writes: Window,
     must_reopen: Cell<bool>,
     may_reopen: Signal,
     reopened: Signal,
@@ -68,6 +73,8 @@ impl Ledger {
             writes_under_way: Cell::default(),
             orphaned_writes: Cell::default(),
             offsets_of_orphaned_reads: RefCell::default(),
+            reads: Window::default(),
+            writes: Window::default(),
             must_reopen: Cell::default(),
             may_reopen: Signal::default(),
             reopened: Signal::default(),
@@ -89,11 +96,39 @@ impl Ledger {
     }
 
     pub fn holds_writes(&self) -> bool {
-        self.orphaned_writes.get() > 0 || self.must_reopen.get() && !self.keeps_writes()
+        self.orphaned_writes.get() > 0
+            || self.writes.turns_away()
+            || self.must_reopen.get() && !self.keeps_writes()
     }
 
     pub fn holds_read_at(&self, offset: u64) -> bool {
-        self.offsets_of_orphaned_reads.borrow().contains(&offset)
+        self.reads.turns_away() || self.offsets_of_orphaned_reads.borrow().contains(&offset)
+    }
+
+    fn window_of(&self, effect: Effect) -> &Window {
+        match effect {
+            Effect::Reads { .. } => &self.reads,
+            Effect::Writes { .. } => &self.writes,
+        }
+    }
+
+    fn is_capped(&self) -> bool {
+        self.session.volume.route().limits.is_capped()
+    }
+
+    fn leave_window(&self, command: &Owed, window: &Window) {
+        window.leave();
+        if !window.is_limited() {
+            return;
+        }
+        if !self.is_capped() {
+            window.lift();
+        } else if self.session.host().now() - command.since < PROMPT_WITHIN {
+            window.widen();
+        }
+        if window.has_room_again() {
+            self.send_back_held();
+        }
     }
 
     /// Returns the command's tag.
@@ -101,6 +136,7 @@ impl Ledger {
         if matches!(effect, Effect::Writes { .. }) && !self.keeps_writes() {
             self.writes_under_way.update(|count| count + 1);
         }
+        self.window_of(effect).enter();
         self.last_tag.update(|tag| tag + 1);
         self.begun.borrow_mut().insert(self.last_tag.get(), (Some(command), effect));
         self.last_tag.get()
@@ -113,6 +149,7 @@ impl Ledger {
     /// Returns the command's identifier, unless it has been sent back, or is held until the session has been reopened.
     pub fn end(&self, tag: u64, error: Option<IoError>) -> Option<u16> {
         let (mut owed, effect) = self.begun.borrow_mut().remove(&tag).expect("a command ends once");
+        owed.iter().for_each(|command| self.leave_window(command, self.window_of(effect)));
         match effect {
             Effect::Reads { .. } if owed.is_some() => {}
             Effect::Reads { offset } => {
@@ -121,7 +158,7 @@ impl Ledger {
             }
             Effect::Writes { room_bytes } => {
                 let is_orphan = owed.is_none();
-                if matches!(error, Some(IoError::Closed | IoError::Cancelled | IoError::ClaimAgain)) {
+                if error.as_ref().is_some_and(needs_reopening) {
                     self.set_must_reopen(true);
                     owed.take().into_iter().for_each(|command| self.hold(command));
                 }
@@ -196,8 +233,14 @@ impl Ledger {
     pub fn send_back_overdue(&self) {
         let now = self.session.host().now();
         let is_overdue = |command: &Owed| now - command.since >= OVERDUE_AFTER;
+        for (owed, effect) in self.begun.borrow().values().filter(|_| self.is_capped()) {
+            if owed.as_ref().is_some_and(is_overdue) {
+                self.window_of(*effect).narrow();
+            }
+        }
         for (owed, effect) in self.begun.borrow_mut().values_mut() {
             let Some(command) = owed.take_if(|command| is_overdue(command)) else { continue };
+            self.window_of(*effect).leave();
             match *effect {
                 Effect::Reads { offset } => self.offsets_of_orphaned_reads.borrow_mut().push(offset),
                 Effect::Writes { room_bytes } => {
@@ -244,6 +287,10 @@ impl Ledger {
         self.take_held();
         self.set_must_reopen(false);
     }
+}
+
+pub fn needs_reopening(error: &IoError) -> bool {
+    matches!(error, IoError::Closed | IoError::Cancelled | IoError::ClaimAgain)
 }
 
 fn send_back(command: Owed) {

@@ -14,6 +14,7 @@ mod presence;
 mod queue;
 mod refusal;
 mod size;
+mod window;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

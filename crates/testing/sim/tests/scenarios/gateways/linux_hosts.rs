@@ -170,6 +170,59 @@ fn no_command_times_out_behind_a_backlog_that_a_cap_takes_minutes_to_serve() {
 }
 
 #[test]
+fn reads_end_although_the_line_at_a_cap_is_longer_than_a_command_may_wait() {
+    for (hosts, ops_per_second) in [(1, 4), (8, 36), (8, 16)] {
+        let (cluster, volume, _) = attached(0, true);
+        grow(&cluster, 128);
+        let connect_at = |it| {
+            connect(
+                &cluster,
+                &attach(&cluster, &volume, &[it % 2], AttachMode::Exclusive)[0],
+                Options::default(),
+            )
+        };
+        let paths = Vec::from_iter((0..hosts).map(connect_at));
+        cap(&cluster, ops_per_second);
+        let job = async |nth: usize| {
+            for _ in 0..4 {
+                insist(&cluster, || paths[nth % hosts].read((nth / hosts * 4096) as u64, 4 * KIB)).await;
+            }
+        };
+        let one_round = SECOND * 128 * hosts as u32 / ops_per_second as u32;
+        within(&cluster, 6 * one_round, join_all((0..128 * hosts).map(&job)));
+    }
+}
+
+#[test]
+fn long_zeroings_end_under_a_cap_that_has_time_for_only_one_at_once() {
+    let (cluster, _, uris) = attached(0, false);
+    grow(&cluster, 2048);
+    let path = connect(&cluster, &uris[0], Options::default());
+    let caps = Caps::new(None, u64::from(280 * KIB).try_into().ok());
+    cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+    let job = async |offset| {
+        for _ in 0..3 {
+            insist(&cluster, || path.zero(offset, 4096 * KIB, true)).await;
+        }
+    };
+    within(&cluster, 150 * SECOND, join(job(0), job(4 << 20)));
+}
+
+#[test]
+fn a_discard_of_many_ranges_ends_while_reads_keep_a_cap_busy() {
+    let (cluster, _, uris) = attached(0, false);
+    cap(&cluster, 500);
+    let path = connect(&cluster, &uris[0], Options::default());
+    let reads = join_all((0..64).map(async |_| {
+        loop {
+            insist(&cluster, || path.read(0, 4 * KIB)).await;
+        }
+    }));
+    let discard = insist(&cluster, || path.trim(&[(0, 4 * KIB); 256]));
+    within(&cluster, 60 * SECOND, select(reads, discard.boxed_local()));
+}
+
+#[test]
 fn discards_of_many_ranges_end_one_after_another_under_a_cap() {
     let (cluster, _, uris) = attached(0, false);
     cap(&cluster, 100);

@@ -1,0 +1,17 @@
+# Under a low cap, NVMe commands were sent back for ever
+
+An independent test of the clients found this. Eight hosts read with 128 requests each under a cap of 36 op/s, and after 25 s no read was answered any more. Two long zeroings of one host did the same. Release 0.3.0 ends both.
+
+**Cause.** A command that has waited for 25 s is sent back, but stays in the cap's line and pays. Its repeat joined the end of a line that was as long as before, so the whole cap went to commands whose results were thrown away.
+
+**Fix.** Once a command is overdue under a cap, its controller begins only half as many of that kind at once, and holds the others, which costs the cap nothing. Each command that ends within 5 s allows one more (`front/nvme/window.rs`).
+
+To give the repeat the result of its first try was rejected. A new command looks like a repeat, and could then get bytes from before another's write.
+
+**Cost.** Held commands are sent again whenever half of the window is free. The line must still have time for one read and one write of each host in 25 s.
+
+## A discard of many ranges
+
+The same test had a discard of 256 ranges beside 64 reads, under 500 op/s. Each range waited through the whole line, the command was sent back after 25 s, and its repeat began at the first range. Under a cap, the ranges now wait together.
+
+**Tests.** These in `gateways::linux_hosts` failed without the fixes: `reads_end_although_the_line_at_a_cap_is_longer_than_a_command_may_wait`, `long_zeroings_end_under_a_cap_that_has_time_for_only_one_at_once` and `a_discard_of_many_ranges_ends_while_reads_keep_a_cap_busy`.
