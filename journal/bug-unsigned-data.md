@@ -48,6 +48,11 @@ If the pieces disagree and none is outvoted, the read waits. An error was reject
 until the extent has been rewritten. And 2 copies that differ, or a 4+1 stripe with wrong parity, now hold up reads that may have been right.
 The tests are `a_false_piece_of_data_that_was_written_unsigned_is_read_around_before_that_has_been_rewritten` and the two after it.
 
+### That lost the intact pieces of a broken stripe
+
+An independent test of the stored data at 4f884d3a took two pieces of an unsigned 4+1 stripe. The blocks on the other three gave EIO too, in 3 of 3 runs, where 0.3.0 served them. The comparison demanded k answers even if the wanted piece had answered.
+That piece is now believed whenever no more than k are at hand, since nothing can then contradict it. That costs nothing, and the test is `an_unsigned_stripe_that_has_lost_too_many_pieces_serves_the_blocks_on_the_others`.
+
 ## What is left
 
 **A liar with no piece to compare with is believed.** The other pieces are away, so the policy's failures are used up. Its twin is the run in which the same bytes are true, and there a read, a repair and a takeover are promised to go on.

@@ -26,6 +26,7 @@ mod rebalance;
 mod rechecks;
 mod refits;
 mod repair;
+mod rereading;
 mod rescue;
 mod rewrites;
 mod salvage;

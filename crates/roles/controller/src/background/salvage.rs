@@ -1,8 +1,8 @@
 //! Decides when an extent is [salvaged](weir_wire::lost_slots), and keeps the pieces of its former layouts.
 //!
 //! A salvage is a repair that replaces every piece. One is due when an ordinary repair has met a slot that it cannot read,
-//! and again when a piece has returned that the last salvage had to do without. It never goes without a node or a disk
-//! that is merely away.
+//! and again when a piece has returned that the last salvage had to do without, or the others are to be
+//! [read again](super::rereading). It never goes without a node or a disk that is merely away.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,7 @@ use weir_wire::node::{Holding, JobError, Source};
 use weir_wire::status::NodeState;
 
 use super::former_moves::LastCopying;
+use super::rereading::Rereading;
 use crate::context::Context;
 use crate::extents::{is_open, slots};
 use crate::membership::{Membership, PieceFault};
@@ -35,6 +36,7 @@ pub struct Salvages {
     overdue: BTreeSet<LackedDisk>,
     /// The nodes whose disks have been [given up](super::given_up), until the extents' records say so.
     pub(super) newly_given_up: BTreeSet<NodeId>,
+    pub rereading: Rereading,
 }
 
 /// A disk's node, and the identity in its label.
@@ -88,8 +90,11 @@ pub fn is_being_drained(nodes: &Membership, piece: Piece) -> bool {
 }
 
 /// Returns what is still to be kept of a former layout. A drain does not wait for a copy that has been read.
-pub fn worth_keeping(nodes: &Membership, former: &Former) -> Option<Former> {
-    awaited_nodes(nodes, former).next()?;
+/// While the loss `is_recent`, a layout that lacks no piece is kept too, since its bad sectors may recover.
+pub fn worth_keeping(nodes: &Membership, former: &Former, is_recent: bool) -> Option<Former> {
+    if !(is_recent && former.absent.is_empty()) {
+        awaited_nodes(nodes, former).next()?;
+    }
     let mut kept = former.clone();
     let is_needless = |piece: &Piece| partners_of_absent(former).all(|partner| partner != *piece);
     let drained = read_pieces(former).filter(|&piece| is_being_drained(nodes, piece));
@@ -133,7 +138,16 @@ impl Salvages {
         for (piece, _) in old.into_iter().flat_map(former_pieces) {
             known.extend(self.former_pieces.remove_entry(&piece.id));
         }
-        let Some(new) = new else { return };
+        let Some(new) = new.filter(|new| !formers_of(new).is_empty()) else {
+            return self.rereading.forget(id);
+        };
+        if old.is_some_and(|old| formers_of(old).len() < formers_of(new).len()) {
+            self.rereading.forget(id);
+        } else if old
+            .is_some_and(|old| old.layout.pieces().iter().all(|it| !new.layout.pieces().contains(it)))
+        {
+            self.rereading.note_rewritten(id);
+        }
         for (Piece { id, node }, _) in former_pieces(new) {
             let was_read = old.map(|_| formers_of(new).iter().all(|former| !former.absent.contains(&id)));
             let unknown = FormerPiece { node, is_held: was_read, last_copying: LastCopying::None };
@@ -151,6 +165,11 @@ impl Salvages {
         for (id, piece) in self.former_pieces.iter_mut().filter(|(_, piece)| piece.node == node) {
             piece.is_held = Some(found.contains(id));
         }
+    }
+
+    /// Whether an attempt has found other slots lost than the record says, so that the next will succeed.
+    pub fn has_news_of(&self, id: ExtentId) -> bool {
+        self.wanted.get(&id).is_some_and(Option::is_some)
     }
 
     pub fn note_failure(&mut self, id: ExtentId, error: Option<&JobError>) {
@@ -182,7 +201,8 @@ impl Salvages {
         };
         let needed = extent.layout.scheme().data_pieces();
         let is_beyond_repair = self.wanted.contains_key(&id) && nodes.good_pieces(extent) < needed;
-        if is_open(extent) || !(is_beyond_repair || self.has_returned_piece(nodes, extent)) {
+        let is_reread = self.rereading.is_due(id) && nodes.good_pieces(extent) == pieces.len();
+        if is_open(extent) || !(is_beyond_repair || is_reread || self.has_returned_piece(nodes, extent)) {
             return None;
         }
         let (absent, present): (Vec<&Piece>, Vec<_>) = pieces.iter().partition(is_absent);
@@ -210,7 +230,6 @@ impl Salvages {
             let (layout, squeezed_from) = (extent.layout.clone(), extent.squeezed_from);
             formers.push(Former { layout, slots: slots(extent), squeezed_from, absent, dropped });
         }
-        formers.retain(|former| !former.absent.is_empty());
         let losses = match lost.runs() {
             [] => Added::default(),
             _ => Added::new(gate, Box::new(Losses { slots: lost.clone(), formers, are_garbage: false })),
@@ -219,7 +238,7 @@ impl Salvages {
         Some((Salvage { gate, lost, present, formers: sources }, losses))
     }
 
-    /// Says where to read a former layout, and notes in it which pieces cannot be read now.
+    /// Says where to read a former layout. If a piece of it has returned, notes in it which cannot be read now.
     fn offer(&self, nodes: &Membership, former: &mut Former, present: &Source) -> (Source, Remnant) {
         let address_of = |piece: Piece| {
             self.can_read(nodes, piece).then(|| nodes[piece.node].record.profile.address.clone())
@@ -234,7 +253,9 @@ impl Salvages {
         };
         let absent = source.pieces.iter().filter(|(_, address)| address.is_none()).map(|&(id, _)| id);
         let remnant = Remnant { squeezed_from: former.squeezed_from, absent: absent.collect() };
-        former.set_absent(&remnant.absent);
+        if absent_pieces(former).any(|piece| self.can_read(nodes, piece)) {
+            former.set_absent(&remnant.absent);
+        }
         (source, remnant)
     }
 }

@@ -30,13 +30,26 @@ impl ControllerState {
     pub(super) fn watch_losses(&mut self) {
         self.jobs.salvages.gate = Gate::open(self.cell.cluster_version()).ok();
         self.jobs.salvages.watch_disks(&self.cx, &self.nodes);
+        for id in self.jobs.salvages.harmed().clone() {
+            if !formers_of(&self.extents[&id]).is_empty() {
+                let has_job = self.jobs.is_busy(id) || self.jobs.salvages.has_news_of(id);
+                self.jobs.salvages.rereading.watch(self.cx.now, id, has_job);
+            }
+        }
         if !self.nodes.may_change_disks(self.cx.now, &self.cell) {
             return;
         }
         for id in self.jobs.salvages.harmed().clone() {
             let formers = formers_of(&self.extents[&id]);
             let left = formers.iter().filter_map(|it| self.jobs.salvages.follow_giving_up(&self.nodes, it));
-            let left = left.filter_map(|former| worth_keeping(&self.nodes, &former));
+            let left = Vec::from_iter(left);
+            let is_recent =
+                self.jobs.salvages.rereading.watched_for(self.cx.now, id) < self.cx.config.rebuild_after;
+            let kept = Vec::from_iter(
+                left.iter().filter_map(|former| worth_keeping(&self.nodes, former, is_recent)),
+            );
+            let lets_go = kept != left && self.jobs.salvages.rereading.ask_to_let_go(self.cx.now, id);
+            let left = if lets_go { kept } else { left }.into_iter();
             let left =
                 Vec::from_iter(left.map(|it| self.jobs.salvages.without_needless_damage(&self.nodes, it)));
             if left != formers {

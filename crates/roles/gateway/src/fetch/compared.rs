@@ -34,13 +34,18 @@ impl ExtentReader {
             let slots = derive(scheme, answers, own.index).ok_or(Failure::Damaged)?;
             Ok(if options.only_tags { slot::tags_of(&slots).into_flattened().into() } else { slots })
         };
+        // The piece that has the slots is enough by itself.
+        let are_just_enough = |answers: &Answers| match answers.iter().any(|&(index, _)| index == own.index) {
+            true => answers.len() <= scheme.data_pieces(),
+            false => answers.len() == scheme.data_pieces(),
+        };
         let (mut answers, mut failures) = (Answers::new(), Vec::new());
         reads.push(own.clone());
         let ask = async |read: &PieceRead| (read.index, self.final_wait(read, read.run()).await);
         let mut unanswered = FuturesUnordered::from_iter(reads.iter().map(ask));
         let mut awaited = Vec::from_iter(&reads);
         while !awaited.is_empty() {
-            let suffices = answers.len() == scheme.data_pieces();
+            let suffices = are_just_enough(&answers);
             let are_the_rest_away = async {
                 if suffices {
                     _ = join_all(awaited.iter().map(|it| self.until_away(it))).await
@@ -67,7 +72,7 @@ impl ExtentReader {
         if count > 1 && failures.contains(&Failure::Damaged) {
             return Box::pin(self.fetch_in_two(first, count / 2, count, options)).await;
         }
-        if answers.len() == scheme.data_pieces() {
+        if are_just_enough(&answers) {
             return made_from(&answers);
         }
         if answers.len() < scheme.data_pieces() {

@@ -304,6 +304,11 @@ impl Drive {
         sectors.into_iter().for_each(|offset| self.overwrite(offset, &[0; contents::SECTOR_BYTES]));
     }
 
+    /// The bad sectors give their bytes again, as weak ones may.
+    pub fn recover_bad_sectors(&self) {
+        self.contents().borrow_mut().take_bad_sectors();
+    }
+
     pub fn flip_random_bit(&self) {
         self.rot_at_random(Rot::FlippedBit);
     }

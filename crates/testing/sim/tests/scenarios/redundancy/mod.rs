@@ -12,3 +12,4 @@ mod old_pieces;
 mod repair;
 mod repair_pace;
 mod unsigned_data;
+mod weak_sectors;

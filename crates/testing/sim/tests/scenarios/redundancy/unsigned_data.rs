@@ -96,6 +96,18 @@ fn unsigned_data_is_read_while_as_many_nodes_are_away_as_its_policy_survives() {
 }
 
 #[test]
+fn an_unsigned_stripe_that_has_lost_too_many_pieces_serves_the_blocks_on_the_others() {
+    for dead_for in [MILLISECOND, 60 * SECOND] {
+        let cluster = with_new_gateways(written_unsigned(10, Policy::with_usual_stripe(2).unwrap()));
+        let client = plain_client(&cluster, 0, "disk");
+        cluster.wait("the map", client.read((BLOCKS - 1) * BLOCK, BLOCK as u32)).unwrap();
+        cluster.first_extent_nodes()[3..].iter().for_each(|&node| cluster.process(Node(node)).lose_power());
+        cluster.world.run_for(dead_for);
+        assert!(cluster.wait("the read", client.read(0, BLOCK as u32)).unwrap() == contents(0));
+    }
+}
+
+#[test]
 fn a_piece_that_was_falsified_before_the_rewrite_is_outvoted() {
     for (nodes, policy, pieces) in [(4, copies(3), 3), (7, striped(), 6)] {
         for place in 0..pieces {

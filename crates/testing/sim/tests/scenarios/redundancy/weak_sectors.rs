@@ -1,0 +1,84 @@
+//! A sector that gives read errors only for a while costs no block, even if its slot has been marked as lost meanwhile.
+
+use weir_core::Policy;
+use weir_sim::Machine::{Controller, Node};
+use weir_sim::{Cluster, Ledger, Shape};
+use weir_wire::admin::DrainNode;
+use weir_world::{Drive, Rot};
+
+use super::lost_slots::{NONE, settled, spare_bytes, until_whole, with_each_policy};
+use crate::{SECOND, give_up};
+
+fn recover(cluster: &Cluster, node: usize) {
+    cluster.drives_of(node, "").iter().for_each(Drive::recover_bad_sectors);
+}
+
+/// Block 0 has been lost for so long that the next try is minutes away, and has just become readable. Returns the
+/// node that has it, and the dead ones.
+fn recovered(cluster: &Cluster, policy: Policy) -> (Ledger<'_>, usize, Vec<usize>) {
+    let disk = settled(cluster, policy);
+    let nodes = cluster.first_extent_nodes();
+    disk.rot_as(Rot::BadSector, nodes[0], 0);
+    let dead = nodes[1..policy.copies().into()].to_vec();
+    dead.iter().for_each(|&node| cluster.process(Node(node)).crash());
+    until_whole(cluster);
+    cluster.world.run_for(330 * SECOND);
+    assert_ne!(disk.lost(), NONE);
+    recover(cluster, nodes[0]);
+    (disk, nodes[0], dead)
+}
+
+fn comes_back_after(step: impl Fn(&Cluster, usize, &[usize])) {
+    with_each_policy(|cluster, policy| {
+        let (disk, worn, dead) = recovered(cluster, policy);
+        step(cluster, worn, &dead);
+        cluster.world.run_for(20 * SECOND);
+        assert_eq!(disk.lost(), NONE);
+        assert_eq!(spare_bytes(cluster), 0);
+    });
+}
+
+#[test]
+fn its_block_comes_back_unasked_even_after_a_failover() {
+    comes_back_after(|cluster, _, _| {
+        cluster.restart(Controller(0));
+        cluster.world.run_for(70 * SECOND);
+    });
+}
+
+#[test]
+fn a_scrub_brings_its_block_back() {
+    comes_back_after(|cluster, _, _| cluster.scrub());
+}
+
+#[test]
+fn it_is_read_once_more_before_a_drain_drops_it() {
+    comes_back_after(|cluster, worn, _| {
+        cluster.ask(&DrainNode { name: Node(worn).to_string() }).unwrap();
+        // A piece of a stripe is moved instead.
+        cluster.world.run_for(20 * SECOND);
+        cluster.scrub();
+    });
+}
+
+#[test]
+fn it_is_read_once_more_when_the_dead_nodes_are_given_up() {
+    comes_back_after(|cluster, _, dead| {
+        dead.iter().for_each(|&node| give_up(cluster, node));
+    });
+}
+
+#[test]
+fn the_old_copies_are_kept_although_all_of_them_have_been_read() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
+    let disk = settled(&cluster, crate::copies(2));
+    let nodes = cluster.first_extent_nodes();
+    nodes.iter().for_each(|&node| disk.rot_as(Rot::BadSector, node, 0));
+    cluster.scrub();
+    until_whole(&cluster);
+    cluster.world.run_for(100 * SECOND);
+    assert_eq!(disk.lost(), [0]);
+    recover(&cluster, nodes[1]);
+    cluster.world.run_for(300 * SECOND);
+    assert_eq!(disk.lost(), NONE);
+}
