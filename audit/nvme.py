@@ -19,6 +19,7 @@ SECTOR = 512
 HOST_GREETING, COMMAND, COMPLETION, HOST_DATA, CONTROLLER_DATA, READY_FOR_DATA = 0, 4, 5, 6, 7, 9
 SET_FEATURE, REQUEST_EVENT, KEEP_ALIVE, FABRICS = 0x09, 0x0C, 0x18, 0x7F
 SET_PROPERTY, CONNECT = 0, 1
+IDENTIFY, ACTIVE_NAMESPACES = 0x06, 2
 CONFIGURATION, ENABLED = 0x14, 1 | 6 << 16 | 4 << 20
 QUEUE_COUNT, EVENTS, PATH_CHANGES = 0x07, 0x0B, 1 << 11
 OPCODES = {"flush": 0, "write": 1, "read": 2, "zero": 8, "fill": 8, "trim": 9}
@@ -63,10 +64,15 @@ class Queue:
         self.outstanding[number] = bytearray(data or b"\xee" * expected_bytes), then
         self.put(COMMAND, command.ljust(64, b"\0"), data * is_in_capsule)
 
-    async def ask(self, opcode: int, words: list[int], namespace: int = 0, data: bytes = b"") -> int:
+    async def exchange(
+        self, opcode: int, words: list[int], namespace: int = 0, data: bytes = b"", expected_bytes: int = 0
+    ) -> Reply:
         replies: asyncio.Queue[Reply] = asyncio.Queue()
-        self.send(opcode, namespace, words, replies.put_nowait, data)
-        if (reply := await replies.get()).status:
+        self.send(opcode, namespace, words, replies.put_nowait, data, expected_bytes)
+        return await replies.get()
+
+    async def ask(self, opcode: int, words: list[int], namespace: int = 0, data: bytes = b"") -> int:
+        if (reply := await self.exchange(opcode, words, namespace, data)).status:
             raise ConnectionRefusedError(f"command {opcode:#x} got status {reply.status:#x}")
         return reply.result
 
@@ -112,6 +118,12 @@ class Path(Connection):
                 await queue.ask(FABRICS, [0, CONFIGURATION, ENABLED], SET_PROPERTY)
                 await queue.ask(SET_FEATURE, [QUEUE_COUNT, 0])
                 await queue.ask(SET_FEATURE, [EVENTS, PATH_CHANGES])
+        # The host of an ended attachment may be let in to see that its disk has gone. It must not reach that disk.
+        if not any((await self.queues[0].exchange(IDENTIFY, [ACTIVE_NAMESPACES], expected_bytes=4096)).data):
+            read = await queue.exchange(OPCODES["read"], [0, 0, 0], 1, expected_bytes=SECTOR)
+            write = await queue.exchange(OPCODES["write"], [0, 0, 0], 1, bytes(SECTOR))
+            if read.status and write.status:
+                raise ConnectionRefusedError("the subsystem has no namespace")
 
     def run(self, work: Coroutine[None, None, None]) -> None:
         """Runs work whose end closes the path."""

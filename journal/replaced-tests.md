@@ -721,3 +721,8 @@ It also checked the copies of four outside scripts, and made three of them stric
 | `unread-log-drops-changes` | It starts the controller again, and then demands all 602 changes. It fails at 4c34823a |
 | `two-migrations.sh` | If the abort without a name is refused, that must have changed nothing, and it names the target |
 | `nvme-fuzz` | Each host has one NQN for all its paths, and a late answer is no longer taken for that of the next request |
+
+## The audit's NVMe host
+
+It took any finished connect for an opened disk, so `paths-3` called P11 and P13 broken when an ended attachment's host was [let into an empty subsystem](bug-ended-attachment-keeps-disk.md).
+It now lists the namespaces, as Linux does. An empty list counts as a refusal only if a read and a write then both fail.
