@@ -15,3 +15,8 @@ To give the repeat the result of its first try was rejected. A new command looks
 The same test had a discard of 256 ranges beside 64 reads, under 500 op/s. Each range waited through the whole line, the command was sent back after 25 s, and its repeat began at the first range. Under a cap, the ranges now wait together.
 
 **Tests.** These in `gateways::linux_hosts` failed without the fixes: `reads_end_although_the_line_at_a_cap_is_longer_than_a_command_may_wait`, `long_zeroings_end_under_a_cap_that_has_time_for_only_one_at_once` and `a_discard_of_many_ranges_ends_while_reads_keep_a_cap_busy`.
+
+## A contended write
+
+On a shared volume, a refused write's place was held for 2 s. Its repeat lay for 6 s behind its host's capped reads, so a busy neighbour always got in first. Under a cap, a place that has lapsed now lasts twice as long the next time, up to 16 s.
+Others' writes of those bytes wait for that long, also if the host dies. `a_contended_write_gets_its_turn_although_its_repeat_lies_behind_capped_reads` failed without that.

@@ -14,6 +14,9 @@ use weir_wire::writers::AttachmentId;
 
 /// Others wait this long for a client that does not come back.
 const HELD_FOR: Duration = Duration::from_secs(2);
+/// Under a cap, a repeat may lie in its socket for 12 s.
+const HELD_UNDER_CAP_FOR: Duration = Duration::from_secs(16);
+const LAPSE_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// The writes that have waited for one hold of the whole volume get in before the next.
 const BETWEEN_VOLUMES: Duration = Duration::from_millis(20);
 /// Whoever waits for the whole volume asks more often than this.
@@ -30,8 +33,11 @@ pub struct HeldPlaces {
     next_volume_at: Instant,
     /// Those who wait for it, in order, and when each last asked. They hold up no write.
     next_in_line: Vec<(AttachmentId, Instant)>,
+    /// The places under a cap that have not been used, and how long each was to last.
+    unused: Vec<(Place, Duration)>,
 }
 
+#[derive(Clone)]
 struct Place {
     attachment: AttachmentId,
     /// There is none if the whole volume is held.
@@ -65,6 +71,22 @@ impl HeldPlaces {
             until: now + HELD_FOR,
         };
         self.add(new);
+    }
+
+    /// Call this after [`Self::hold`] under a cap. A write whose last place has lapsed gets one that lasts twice as long.
+    pub fn allow_for_cap(&mut self, writer: Writer, bytes: &Range<u64>, now: Instant) {
+        let is_own = |place: &Place| place.is_for(writer) && place.bytes == *bytes;
+        let Some(place) = self.places.iter_mut().find(|place| is_own(place)) else { return };
+        self.unused.retain(|(old, _)| now < old.until + LAPSE_REMEMBERED_FOR);
+        let time = match self.unused.extract_if(.., |(old, _)| is_own(old)).next() {
+            Some((old, time)) if old.until <= now => HELD_UNDER_CAP_FOR.min(2 * time),
+            Some((_, time)) => time,
+            None => HELD_FOR,
+        };
+        place.until = now + time;
+        if self.unused.len() < MAX_PLACES {
+            self.unused.push((place.clone(), time));
+        }
     }
 
     /// Returns whether others are ahead, and so may still write.
@@ -127,6 +149,7 @@ impl HeldPlaces {
 
     /// Gives up the places for a write that has been accepted. Returns whether there were any.
     pub fn leave(&mut self, writer: Writer, bytes: &Range<u64>) -> bool {
+        self.unused.retain(|(place, _)| !(place.is_for(writer) && place.overlaps(bytes)));
         let before = self.places.len();
         self.places
             .retain(|place| !(place.is_for(writer) && place.refused.is_some() && place.overlaps(bytes)));

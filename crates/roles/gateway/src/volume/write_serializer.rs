@@ -124,6 +124,10 @@ impl WriteSerializer {
         Ok(self.locks.enqueue(bytes, true))
     }
 
+    pub fn allow_for_cap(&self, refused: &Range<u64>, writer: Writer, now: Instant) {
+        self.places.borrow_mut().allow_for_cap(writer, refused, now)
+    }
+
     /// Returns whether others are still ahead.
     pub fn hold_volume(&self, call: HoldVolume, now: Instant) -> bool {
         if call.is_over {

@@ -223,6 +223,30 @@ fn a_discard_of_many_ranges_ends_while_reads_keep_a_cap_busy() {
 }
 
 #[test]
+fn a_contended_write_gets_its_turn_although_its_repeat_lies_behind_capped_reads() {
+    let (cluster, volume, _) = attached(0, true);
+    grow(&cluster, 512);
+    let options = Options { queues: 1, ..Options::default() };
+    let [busy, reader] = [0, 0]
+        .map(|it| connect(&cluster, &attach(&cluster, &volume, &[it], AttachMode::Exclusive)[0], options));
+    let write = async |path: &Controller| insist(&cluster, || path.write(0, filled(1, 4 * KIB))).await;
+    cluster.wait("a write", write(&busy));
+    let caps = Caps::new(None, u64::from(4096 * KIB).try_into().ok());
+    cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+    let keep_busy = async |nth| {
+        loop {
+            match nth {
+                0 => _ = write(&busy).await,
+                _ => _ = insist(&cluster, || reader.read(1 << 20, 1024 * KIB)).await,
+            }
+        }
+    };
+    let mut load = join_all((0..25).map(&keep_busy));
+    cluster.world.try_block_on(5 * SECOND, &mut load);
+    within(&cluster, 60 * SECOND, select(load, write(&reader).boxed_local()));
+}
+
+#[test]
 fn discards_of_many_ranges_end_one_after_another_under_a_cap() {
     let (cluster, _, uris) = attached(0, false);
     cap(&cluster, 100);
