@@ -700,6 +700,8 @@ Eight scenarios took a closed connection or a silence for a host's departure, [w
 | `an_nvme_host_takes_over_from_one_that_has_crashed…`, `a_host_that_returns_after…`, `a_host_that_left_long_ago…`, `a_host_with_a_new_nqn…` | An operator gives the former host up. A new scenario wants the successor to wait until then |
 | `a_guest_is_expected_back_at_a_restarted_gateway…` | Its guest uses NBD, which still has the limit of 20 s. A new scenario wants an NVMe host awaited for good |
 
+The outside scripts `evicted-host-writes-on` and `cinder-detach-ends-neighbours-disk` draw a new NQN for each connection of one host, and never shut down. So their writes wait, and they do not finish. Both pass if the host keeps its NQN.
+
 ## A record that Cinder never drops
 
 `test_a_host_is_fenced_before_the_second_of_two_detaches_at_once_returns` never dropped the first guest's record, which is the scene of [a killed service](bug-cinder-calls-at-once.md). It now drops it during the second detach, with the same assertions. A new test has both wait for each other.
