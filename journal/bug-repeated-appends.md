@@ -15,7 +15,7 @@ link carries, and a further move wastes little. Time at the node does not count,
 | 3 copies, writes of 1 MiB | 19 before, and 4.1 now | 97 s before, and 27 s now |
 | 2 copies, writes of 4 MiB | Nothing was answered before, and 2.8 now | The whole run before, and 19 s now |
 
-**What is left.** Those longest waits are all for a volume's first answers. What is in flight when the link turns out to be slow is still abandoned once, and the link needs 16 s to carry it here.
+**What that left.** Those longest waits are all for a volume's first answers. What is in flight when the link turns out to be slow is still abandoned once, and the link needed 16 s to carry it here.
 After that, nine tenths of the link are useful, and no volume with writes of 4 MiB went over 7 s without an answer. Status does not warn of a slow link. `a_gateway_with_a_slow_link_does_not_waste_its_first_appends` is expected to fail.
 
 **The tests** are `a_gateway_with_a_slow_link_does_not_fill_it_with_repeated_appends`, whose load took about 400 s before and takes 30 s now, and
@@ -42,3 +42,20 @@ None was kept. They ran in that test's scene, where the link needs 16 s, the lim
 which grows only by prompt answers. With 3.5 times the load, that attempt and the unchanged gateway took equally long. The cleaner's calls must shrink on a slow link first.
 
 The last attempt did shrink them, but on every link, which would cost spindles many more seeks. It came close, and still missed the test. So a safe fix probably exists. It needs a measure of when a link is slow, and runs of the main job.
+
+## Abandoned appends are withdrawn
+
+**The fix.** Most of what a volume abandons on a slow link has never left the gateway. A link now gives its socket's queue little over 1 MiB at a time, and keeps the other calls whole and in order (`wire/rpc/unsent`).
+An append that is abandoned is taken out of those. To its node that looks like a connection that broke before it, and the extent is sealed without it as before. The socket's own queue cannot be edited, since TLS or another thread may have begun on any of it.
+
+| The test's scene, 12 seeds | With whole segments | Without |
+|---|---|---|
+| Nothing is withdrawn | 24.4 to 27.5 s | 28 to 38 s, with a median of 29 |
+| Abandoned appends are withdrawn | 19.7 to 20.6 s, and once 24.5 | 22 to 54 s, with a median of 25 |
+| The same, and a node is waited for 3 s while several have queues in the gateway. Not kept | 27 to 38 s | 43 to 60 s |
+
+**The test** is `a_slow_link_does_not_carry_the_appends_that_were_abandoned_in_its_queue`. It uses whole segments, which are now a condition of the simulated world. The fix has not been measured on real processes.
+
+**The cost.** One write to a socket is offered about 2 MiB at most, unless a single call is larger. No format has changed.
+
+**What is left.** The first appends are still abandoned, and up to 2 MiB on each link are carried in vain. The cleaner's large calls still seem to make logs move, as in the slowest seeds above. The expected failure stays, unchanged: its seeds take 23.5 and 21.8 s.

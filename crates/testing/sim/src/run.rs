@@ -326,6 +326,7 @@ pub(crate) fn random_conditions(rng: &mut SmallRng) -> Conditions {
         falling_behind_rate: 0.0,
         // The lease's margin is a fifteenth of it, and two clocks can drift apart.
         max_drift_ppm: rng.one_of([200, 20_000]),
+        sends_whole_segments: false,
         retransmissions_back_off: rng.random(),
         cores: rng.one_of([4, 8]),
         poll_cost: micros(rng.one_of([0, 500])),

@@ -11,6 +11,9 @@ pub struct Conditions {
     pub disk_latency: Latency,
     /// How much one direction of a connection holds before its writer must wait.
     pub socket_buffer_bytes: usize,
+    /// Whether a writer waits for a third of that to be free, as Linux wakes one only then. Otherwise it takes any few bytes,
+    /// so the segments of a socket that stays full get ever smaller, and a narrow link carries little but their overhead.
+    pub sends_whole_segments: bool,
     /// Whether what a partition has held up is sent again only when TCP would: after pauses that double, so
     /// perhaps as long after the partition's end as it lasted.
     pub retransmissions_back_off: bool,
@@ -38,6 +41,7 @@ impl Default for Conditions {
             network_latency: Latency::between(Duration::from_micros(20), Duration::from_micros(200)),
             disk_latency: Latency::between(Duration::from_micros(5), Duration::from_micros(100)),
             socket_buffer_bytes: 256 << 10,
+            sends_whole_segments: false,
             retransmissions_back_off: false,
             short_io_rate: 0.05,
             large_read_time: Duration::ZERO,

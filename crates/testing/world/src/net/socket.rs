@@ -15,6 +15,7 @@ use weir_host::Instant;
 use weir_host::net::{Detached, Stream, sole_owner};
 
 use super::{DATA_TIMEOUTS, Net, RETRANSMISSION, SMALL_SEGMENT_BYTES};
+use crate::Conditions;
 use crate::kernel::{Group, RunState};
 
 #[derive(Clone, Copy)]
@@ -296,8 +297,9 @@ impl Stream for Socket {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
         let kernel = &connection.net.kernel;
-        let room_bytes = kernel.conditions.borrow().socket_buffer_bytes.saturating_sub(peer.buffered_bytes);
-        if room_bytes == 0 {
+        let Conditions { socket_buffer_bytes, sends_whole_segments, .. } = *kernel.conditions.borrow();
+        let room_bytes = socket_buffer_bytes.saturating_sub(peer.buffered_bytes);
+        if room_bytes == 0 || (sends_whole_segments && room_bytes < socket_buffer_bytes / 3) {
             end.writer = Some(cx.waker().clone());
             return Poll::Pending;
         }

@@ -82,17 +82,23 @@ fn nodes_whose_networks_are_full_carry_as_much_with_a_long_queue_as_with_a_short
 /// The volumes used to give up on all that they had in flight and send it again, behind what they had given up on.
 #[test]
 fn a_gateway_with_a_slow_link_does_not_fill_it_with_repeated_appends() {
-    write_over_a_slow_link(120 * SECOND);
+    write_over_a_slow_link(2, false, 120 * SECOND);
 }
 
-// P14: what is in flight when the link turns out to be slow is still abandoned once, and carried in vain.
+// P14: what is in flight when the link turns out to be slow is still abandoned once, and a part of it is carried in vain.
 #[test]
 #[should_panic(expected = "a write has no answer")]
 fn a_gateway_with_a_slow_link_does_not_waste_its_first_appends() {
-    write_over_a_slow_link(20 * SECOND);
+    write_over_a_slow_link(2, false, 20 * SECOND);
 }
 
-fn write_over_a_slow_link(limit: Duration) {
+/// To carry them and then their repeats, the link would need 16 s.
+#[test]
+fn a_slow_link_does_not_carry_the_appends_that_were_abandoned_in_its_queue() {
+    write_over_a_slow_link(1, true, 15 * SECOND);
+}
+
+fn write_over_a_slow_link(rounds: u32, sends_whole_segments: bool, limit: Duration) {
     for seed in 1..=2 {
         let shape = Shape {
             throttle: false,
@@ -109,15 +115,16 @@ fn write_over_a_slow_link(limit: Duration) {
         }));
         // The queue is then in the gateway, and probes get past it.
         cluster.world.adjust(|conditions| conditions.socket_buffer_bytes = 32 << 10);
+        cluster.world.adjust(|conditions| conditions.sends_whole_segments = sends_whole_segments);
         cluster.world.narrow(&Machine::Gateway(0).to_string(), 24 << 20);
         let data = Bytes::from(vec![7; 4 << 20]);
         let writer = async |client: &Client, nth: u64| {
-            for _ in 0..2 {
+            for _ in 0..rounds {
                 client.write(nth * 4 * MIB, data.clone()).await.unwrap();
             }
         };
         let writers = clients.iter().flat_map(|client| (0..4).map(move |nth| writer(client, nth)));
-        // The link takes 16 s to carry three copies of them.
+        // The link takes 8 s to carry three copies of each round.
         let done = cluster.world.try_block_on(limit, join_all(writers));
         assert!(done.is_some(), "seed {seed}: a write has no answer");
     }
