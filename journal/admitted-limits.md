@@ -22,7 +22,7 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K19 | With `--accept-late-writes`, an abandoned write lands on another client's | No fix exists for a client that cannot connect again. A write that was given up and one that is meant [are the same bytes at the same time](bug-migration.md#late-writes), and only closing the connection tells them apart. The default closes it |
 | K20 | A VM that is started twice on a plain URI has two writers that take turns | No fix exists. NBD carries no identity of a process, so the second QEMU looks like the first one connecting again beside a dead connection, which must be let in. An attachment is that identity, and both drivers use one |
 | K21 | Two NVMe hosts on one attachment took turns unnoticed | [Fixed](bug-nvme-hosts-take-turns.md), unless nothing tells the hosts apart |
-| K22 | A late write may land with an NVMe host other than a recent Linux | Open, and not tried. It takes a host that repeats a write elsewhere and still answers a probe on the first controller. A gateway cannot tell which host it has, so the only fix is [to close every standby at its first write](nvme.md), which costs each failover 10 s |
+| K22 | A late write may land with an NVMe host other than a recent Linux | Open, and shown only in the simulator. It takes a host that repeats a write elsewhere and still answers a probe on the first controller. A gateway cannot tell which host it has, so the only fix is [to close every standby at its first write](nvme.md), which costs each failover 10 s |
 | K23, K114 | An erased store and blank nodes become a new cell | Fixed while [any controller](bug-look-alikes.md#what-controllers-remember) or [the directory](bug-erased-store-denies-hosts.md#among-several-cells) remembers. The rest [needs a command that creates a cell](bug-look-alikes.md#wrong-answers) |
 | K24, K47 to K49 | A gateway kept to a lost change, and nodes kept needless pieces | [Fixed](bug-seal-lost-with-the-store.md), also [for a resting owner](bug-growth-after-lost-changes.md) |
 | K25 | A read gets an error while a node is lost and the only other copy has rotted | No fix exists, since no running node has the bytes. To wait without a bound would stop the guest for one block. The old pieces are kept, and [the block returns with the node](lost-slots.md#options) |
@@ -30,6 +30,7 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K32 | A former host read on | Mended for [a migration](bug-former-host-reads-on.md) and [a deletion](bug-deleted-volume-served-on.md). The manual promises it only after `weir upgrade finish` |
 | K33 | A revoked key kept etcd, and etcd's own was not checked | [Mended](bug-revoked-operator-keeps-etcd.md) |
 | K37 | The log of changes dropped lines | [Mended up to 4 MiB](bug-unread-log-drops-changes.md). Beyond that it says how many, since to refuse changes would prevent a fence |
+| K42 | A link that turns slow stalls a volume | [Fixed in part](bug-repeated-appends.md#abandoned-appends-are-withdrawn) |
 | K43 | Two failure domains behind one firewall stayed up | [Fixed](bug-uncallable-node.md) |
 | K44 | A wrong MTU made a cell of three fail over again and again | [Fixed](bug-wrong-mtu.md) |
 | K45 | A power cut just after a disk's removal made a volume wait | [Fixed in part](bug-guessed-log-end.md#a-power-cut-just-after-a-missing-spindle-was-given-up). The rest needs a new format |

@@ -73,6 +73,7 @@ A policy that takes more for cold data is refused while that volume has unused r
 
 **Left.** A stripe counts whole until it has been cleaned, so an overwritten block counts as its new copies and as a promise too. An independent test of the fixes to room at 136461a5 overwrote a quarter of such a volume, and then got 31 MiB of the 53 that had been offered.
 The controller knows a volume's garbage, but not how much of it lies in stripes. Taking off a share would keep too little whenever the garbage is in copies, and overwrites would then be refused in place of new blocks. We have not tried that.
+A bound that looks safe has not been built either: the volume's live blocks as copies, less its raw bytes that are not garbage. The live blocks are at most those of its last checkpoint and the slots of all extents since.
 The expected failure is `overwrites_of_useless_stripes_take_no_room_that_was_offered`.
 
 **Tests.** `overwrites_of_stripes_that_a_drain_has_made_useless_have_their_room_and_leave_what_is_reserved`, and the one after it.

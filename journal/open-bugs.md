@@ -19,6 +19,12 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`no_append_is_acknowledged_that_went_to_other_flash`](../crates/roles/node/tests/node/returning_disks.rs)
 - [`a_disk_that_is_exchanged_in_an_instant_is_not_written_to`](../crates/roles/node/tests/node/returning_disks.rs)
 - [`a_late_disk_is_found_at_a_path_that_an_added_one_has_left_even_after_a_restart`](../crates/roles/node/tests/node/late_disks.rs)
+- [`writes_do_not_land_if_their_host_has_repeated_them_elsewhere_and_kept_the_path`](../crates/testing/sim/tests/scenarios/writers/nvme.rs)
+- [`a_writer_keeps_its_connection_when_the_owner_is_stopped_in_good_order`](../crates/testing/sim/tests/scenarios/writers/sharing.rs)
+- [`a_guest_s_first_write_goes_on_beside_another_connection`](../crates/testing/sim/tests/scenarios/takeovers/outage_waits.rs)
+- [`status_names_a_volume_whose_first_write_would_wait`](../crates/testing/sim/tests/scenarios/takeovers/outage_waits.rs)
+- [`an_attachment_s_client_connects_again_to_read`](../crates/testing/sim/tests/scenarios/takeovers/outage_waits.rs)
+- [`many_volumes_are_offered_nine_tenths_of_what_they_can_take`](../crates/testing/sim/tests/scenarios/space/many_volumes.rs)
 - [`overwrites_of_useless_stripes_take_no_room_that_was_offered`](../crates/testing/sim/tests/scenarios/space/promised_room.rs)
 - [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
 - [`two_hosts_with_one_nqn_and_one_identifier_do_not_both_write`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)

@@ -46,3 +46,17 @@ fn many_clones_get_all_that_was_offered_and_are_then_overwritten() {
         Vec::from_iter((0..200).map(|nth| cluster.clone_snapshot(&snapshot, &format!("v{nth}"))))
     });
 }
+
+// E7: the controller cannot see what each volume holds besides its blocks, so it offers as if all held the most.
+#[test]
+#[should_panic(expected = "far too little was offered")]
+fn many_volumes_are_offered_nine_tenths_of_what_they_can_take() {
+    let shape = Shape { max_extent_slots: 256, throttle: false, ..Shape::of_mebibytes(&[64; 5]) };
+    let cluster = Cluster::new(0, shape);
+    let create = |nth| cluster.create_volume(&format!("v{nth}"), 4096, copies(3), false);
+    let guests = Vec::from_iter((0..200).map(|nth| cluster.attach(&create(nth), 0)));
+    cluster.world.run_for(SECOND);
+    let blocks = (cluster.status().free_bytes["3"] / 9 * 10 / BLOCK_BYTES as u64).div_ceil(200) as u32;
+    let is_refused = guests.iter().any(|guest| guest.try_write(0..blocks) != Outcome::Done);
+    assert!(is_refused, "far too little was offered");
+}

@@ -10,6 +10,7 @@ mod late_claims;
 mod lost_log_tail;
 mod new_policies;
 mod outage_reads;
+mod outage_waits;
 mod outage_writes;
 mod ownership;
 mod raised_domains;

@@ -509,3 +509,27 @@ fn every_path_learns_of_a_growth_after_changes_that_were_lost_with_the_store() {
         assert_eq!(paths[1].controller().size_bytes(), size_bytes, "seed {seed}");
     }
 }
+
+// K22: unlike a recent Linux, this host gives writes up without ending their controller, which still answers a probe.
+#[test]
+#[should_panic(expected = "a late write has landed")]
+fn writes_do_not_land_if_their_host_has_repeated_them_elsewhere_and_kept_the_path() {
+    let (cluster, volume, uris) = attached(0, false);
+    let [first, second] = both(&cluster, &volume, &uris);
+    write_insistently(&first, 9);
+    first.lags()[1].hold();
+    let given_up = [0, 1].map(|block| {
+        let write = first.begin_write(block..block + 1);
+        cluster.world.run_for(MILLISECOND);
+        write
+    });
+    (0..2).for_each(|block| _ = write_insistently(&second, block));
+    for write in given_up {
+        first.lags()[1].let_one_go();
+        assert_ne!(
+            cluster.world.try_block_on(5 * SECOND, write),
+            Some(Outcome::Done),
+            "a late write has landed"
+        );
+    }
+}

@@ -594,3 +594,14 @@ fn a_client_whose_own_writes_overlap_keeps_its_connection_when_the_link_breaks_u
         neighbour.verify(0..8);
     }
 }
+
+// K120: an owner does not tell the next who wrote what.
+#[test]
+#[should_panic(expected = "the writer was disconnected")]
+fn a_writer_keeps_its_connection_when_the_owner_is_stopped_in_good_order() {
+    let (cluster, volume) = shared_volume(1);
+    let guest = usual_sharer(&cluster, &volume, 1);
+    guest.write(8..16);
+    cluster.stop_gateway(0);
+    assert_eq!(guest.try_write(8..16), Outcome::Done, "the writer was disconnected");
+}
