@@ -18,6 +18,8 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`the_journal_keeps_what_was_destaged_to_another_spindle`](../crates/roles/node/tests/node/returning_disks.rs)
 - [`no_append_is_acknowledged_that_went_to_other_flash`](../crates/roles/node/tests/node/returning_disks.rs)
 - [`a_disk_that_is_exchanged_in_an_instant_is_not_written_to`](../crates/roles/node/tests/node/returning_disks.rs)
+- [`a_drain_ends_even_if_every_node_that_stays_has_an_old_piece`](../crates/testing/sim/tests/scenarios/redundancy/old_pieces.rs)
+- [`the_word_on_the_very_spindle_that_had_the_absent_piece_ends_a_drain_s_wait`](../crates/testing/sim/tests/scenarios/redundancy/old_pieces.rs)
 - [`a_late_disk_is_found_at_a_path_that_an_added_one_has_left_even_after_a_restart`](../crates/roles/node/tests/node/late_disks.rs)
 - [`writes_do_not_land_if_their_host_has_repeated_them_elsewhere_and_kept_the_path`](../crates/testing/sim/tests/scenarios/writers/nvme.rs)
 - [`a_writer_keeps_its_connection_when_the_owner_is_stopped_in_good_order`](../crates/testing/sim/tests/scenarios/writers/sharing.rs)

@@ -327,3 +327,25 @@ fn a_drain_that_leaves_an_old_piece_no_node_waits_only_until_its_stripe_is_given
     until_drained(&cluster, nodes[1]);
     assert_eq!(disk.lost(), [0]);
 }
+
+#[test]
+#[should_panic(expected = "for the drain")]
+fn a_drain_ends_even_if_every_node_that_stays_has_an_old_piece() {
+    let cluster = Cluster::new(1, Shape { encode_after: 3 * SECOND, ..Shape::roomy(6) });
+    let (_disk, nodes) = drain_two_machines_of_six(&cluster);
+    until_drained(&cluster, nodes[1]);
+}
+
+/// The controller does not know that this was the spindle with the piece.
+#[test]
+#[should_panic(expected = "for the drain")]
+fn the_word_on_the_very_spindle_that_had_the_absent_piece_ends_a_drain_s_wait() {
+    let cluster = Cluster::new(1, Shape { spindles: 1, ..shape(false) });
+    let (_disk, nodes, path) = with_two_damaged_pieces(&cluster);
+    cluster.add_disk(nodes[4], "slow-9", 64 << 20).unwrap();
+    cluster.drives_of(nodes[4], &path)[0].fail();
+    cluster.world.run_for(60 * SECOND);
+    cluster.give_up_disk(nodes[4], &path).unwrap();
+    assert!(cluster.drain(nodes[1]));
+    until_drained(&cluster, nodes[1]);
+}
