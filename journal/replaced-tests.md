@@ -728,3 +728,9 @@ It also checked the copies of four outside scripts, and made three of them stric
 
 It took any finished connect for an opened disk, so `paths-3` called P11 and P13 broken when an ended attachment's host was [let into an empty subsystem](bug-ended-attachment-keeps-disk.md).
 It now lists the namespaces, as Linux does. An empty list counts as a refusal only if a read and a write then both fail.
+
+## Dismissing a quorum
+
+`a_store_that_waits_for_a_node_which_may_have_lost_slots_is_validated_without_giving_those_up` dismissed all three recorders while they were silent, which [can give older bytes](bug-forget-and-validation-wait-for-each-other.md).
+Its faults are now those of `no_quorum_of_silent_recorders_is_dismissed_and_lost_slots_outlast_the_wait`, which demands the refusal and still demands every block. That is **weaker** on availability, on purpose.
+`a_store_that_waits_for_nodes_with_last_copies_is_validated_without_giving_those_up` has its former checks, for two recorders of five.

@@ -148,6 +148,12 @@ impl<M: Clone + Ord> Roster<M> {
         self.panels().all(|panel| panel.members.len() - panel.count(&denies_it) < panel.warned())
     }
 
+    /// Whether the rest could still recall every lease if this member were given up too. Otherwise those that have been given
+    /// up are a quorum, for all that they know.
+    pub fn recalls_lease_without(&self, member: &M) -> bool {
+        self.panels().all(|panel| panel.count(|other| other != member) >= panel.warned())
+    }
+
     /// Returns whether that has changed anything.
     pub fn give_up(&mut self, member: &M) -> bool {
         let was_counted = self.members().contains(member);

@@ -7,6 +7,7 @@ use weir_core::compat::Gate;
 use weir_core::{NodeId, Panel};
 use weir_wire::control::{Heartbeat, NodeProfile};
 use weir_wire::recorder::{Ballot, Delegated, Label, Standing};
+use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use crate::membership::{MAX_TEXT_BYTES, SaveTicket};
@@ -234,7 +235,7 @@ impl ControllerState {
     }
 
     /// Whether the store waits for a recorder that does not even call. One whose objection has been dismissed still counts.
-    pub(super) fn awaits_silent_recorder(&self, id: NodeId) -> bool {
+    fn awaits_silent_recorder(&self, id: NodeId) -> bool {
         let name = &self.nodes[id].record.profile.name;
         !self.is_validated()
             && self.nodes.has_recorders()
@@ -244,12 +245,29 @@ impl ControllerState {
             && self.unheard_recorders().contains(name)
     }
 
+    /// A silent recorder may be running, and extending leases by the roll that it has.
+    pub(super) fn may_dismiss_silent_recorder(&self, id: NodeId) -> bool {
+        let name = &self.nodes[id].record.profile.name;
+        self.awaits_silent_recorder(id)
+            && self.recording().roster().is_none_or(|roster| roster.recalls_lease_without(name))
+    }
+
     /// Takes an operator's word that the store lacks nothing which the node's copy had, and returns whether it was needed.
     /// New disks alone are no such word, since they say nothing of the store.
-    pub(super) fn dismiss_lost_copy(&mut self, name: &str) -> bool {
+    pub(super) fn dismiss_lost_copy(&mut self, name: &str) -> Result<bool, AdminError> {
         let is_awaited = |&id: &NodeId| self.awaits_lost_copy_on(id) || self.awaits_silent_recorder(id);
         let id = self.nodes.named(name).ok().filter(is_awaited).filter(|_| self.check_store().is_ok());
-        id.inspect(|&id| self.give_up_copy_on(id)).is_some()
+        let Some(id) = id else { return Ok(false) };
+        if !self.awaits_lost_copy_on(id) && !self.may_dismiss_silent_recorder(id) {
+            return Err(refusal!(
+                NodeDown,
+                "{name} and the recorders that have been given up are a quorum, which could still let a gateway serve older \
+                 bytes: bring {name} back, or stop it for good and run `weir node forget {name}`"
+            )
+            .node(name));
+        }
+        self.give_up_copy_on(id);
+        Ok(true)
     }
 
     pub(super) fn give_up_copy_on(&mut self, id: NodeId) {

@@ -31,11 +31,11 @@ impl ControllerState {
 
     /// Returns whether the process has been dismissed, now or before. Others may know what it said that it knew, so the
     /// store must be validated afresh without it.
-    pub fn dismiss_objection(&mut self, name: &str) -> bool {
+    pub fn dismiss_objection(&mut self, name: &str) -> Result<bool, AdminError> {
         if self.cell.dismiss(&mut self.cx, name) {
             self.restart_grace_period();
         }
-        self.dismiss_lost_copy(name) || self.cell.is_dismissed(name)
+        Ok(self.dismiss_lost_copy(name)? || self.cell.is_dismissed(name))
     }
 
     /// Whether a command that was carried out now could probably be confirmed.

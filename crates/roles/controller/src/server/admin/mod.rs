@@ -159,7 +159,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         }
         // No node can save this before it has been made. If it is lost, the cell only stops again.
         AdminCall::DismissObjection(call, to) => dispatcher.answer_ahead(to, |leader| {
-            leader.confirmed(Ok(leader.decide(|state| state.dismiss_objection(&call.name))))
+            leader.confirmed(leader.decide(|state| state.dismiss_objection(&call.name)))
         }),
         AdminCall::CreateSnapshots(call, to) => {
             dispatcher.answer(to, |leader| create_snapshots(leader, call))

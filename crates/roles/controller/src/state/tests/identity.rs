@@ -70,8 +70,8 @@ fn a_node_whose_word_has_been_dismissed_cannot_stop_the_cell_again() {
     let mut rig = filled();
     rig.kill(0);
     object(&mut rig, 0);
-    assert!(rig.cell.check_store().is_err() && !rig.cell.dismiss_objection("n1"));
-    assert!(rig.cell.dismiss_objection("n0"));
+    assert!(rig.cell.check_store().is_err() && !rig.cell.dismiss_objection("n1").unwrap());
+    assert!(rig.cell.dismiss_objection("n0").unwrap());
     assert!(!rig.cell.is_validated(), "the other nodes must be heard again");
     rig.run(1.0);
     rig.fail_over();
@@ -88,7 +88,7 @@ fn dismissing_one_objector_leaves_the_word_of_another_that_has_died_since() {
         object(&mut rig, node);
     }
     rig.fail_over();
-    assert!(rig.cell.dismiss_objection("n0"));
+    assert!(rig.cell.dismiss_objection("n0").unwrap());
     assert!(rig.warns("older than one that n1 has seen"));
 }
 

@@ -1,15 +1,16 @@
 //! Damage beyond the policy costs only the blocks that are really gone.
 
 use weir_core::Policy;
+use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
-use weir_wire::WarningCode;
 use weir_wire::admin::{DismissObjection, ForgetNode, GrowVolume};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::node::InjectLatency;
 use weir_wire::rpc::Link;
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::status::NodeState;
+use weir_wire::{ErrorCode, WarningCode};
 use weir_world::Drive;
 
 use crate::{SECOND, copies, give_up};
@@ -128,7 +129,7 @@ fn a_lost_slot_comes_back_although_the_cell_has_got_credentials_meanwhile() {
 }
 
 #[test]
-fn a_store_that_waits_for_a_node_which_may_have_lost_slots_is_validated_without_giving_those_up() {
+fn no_quorum_of_silent_recorders_is_dismissed_and_lost_slots_outlast_the_wait() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
     let disk = settled(&cluster, copies(3));
     let dead = damage(&cluster, &disk, copies(3));
@@ -139,17 +140,47 @@ fn a_store_that_waits_for_a_node_which_may_have_lost_slots_is_validated_without_
     cluster.black_out();
     cluster.heal_but_for(&[&away[..], &dead[1..]].concat());
     cluster.world.run_for(30 * SECOND);
-    for name in away.iter().map(|&node| Node(node).to_string()) {
-        assert!(cluster.status().warns(WarningCode::StoreUnvalidated));
-        let forget = ForgetNode { name: name.clone(), even_with_last_copies: Default::default() };
-        let refusal = cluster.ask(&forget).unwrap_err().to_string();
-        assert!(refusal.contains(&format!("`weir metadata dismiss {name}`")), "{refusal}");
-        assert_eq!(cluster.ask(&DismissObjection { gate: weir_core::compat::Gate::ALWAYS, name }), Ok(true));
+    dismiss_as_advised(&cluster, away[0]);
+    // Two of the three recorders could be running, and extending a lease that the third cannot recall.
+    for name in away[1..].iter().map(|&node| Node(node).to_string()) {
+        let advice = refusal_to_forget(&cluster, &name);
+        assert!(!advice.contains("dismiss"), "{advice}");
+        let answer = cluster.ask(&DismissObjection { gate: Gate::ALWAYS, name });
+        assert_eq!(answer.map_err(|refusal| refusal.code), Err(ErrorCode::NodeDown));
     }
+    cluster.world.run_for(30 * SECOND);
+    assert!(cluster.status().warns(WarningCode::StoreUnvalidated));
+    cluster.heal();
+    cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+}
+
+#[test]
+fn a_store_that_waits_for_nodes_with_last_copies_is_validated_without_giving_those_up() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
+    let disk = settled(&cluster, copies(2));
+    let away = cluster.first_extent_nodes();
+    disk.rot(away[0], 0);
+    cluster.black_out();
+    cluster.heal_but_for(&away);
+    cluster.world.run_for(30 * SECOND);
+    away.iter().for_each(|&node| dismiss_as_advised(&cluster, node));
     cluster
         .wait_until("the store to be validated", || !cluster.status().warns(WarningCode::StoreUnvalidated));
     cluster.heal();
     cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+}
+
+fn refusal_to_forget(cluster: &Cluster, name: &str) -> String {
+    let forget = ForgetNode { name: name.into(), even_with_last_copies: Default::default() };
+    cluster.ask(&forget).unwrap_err().to_string()
+}
+
+fn dismiss_as_advised(cluster: &Cluster, node: usize) {
+    assert!(cluster.status().warns(WarningCode::StoreUnvalidated));
+    let name = Node(node).to_string();
+    let advice = refusal_to_forget(cluster, &name);
+    assert!(advice.contains(&format!("`weir metadata dismiss {name}`")), "{advice}");
+    assert_eq!(cluster.ask(&DismissObjection { gate: Gate::ALWAYS, name }), Ok(true));
 }
 
 #[test]
