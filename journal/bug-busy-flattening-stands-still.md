@@ -14,3 +14,13 @@
 
 **Tests.** `a_clone_is_flattened_although_its_cleaner_never_runs_out_of_victims` and `a_clone_is_flattened_during_an_overload_that_does_not_end`.
 An earlier test passed without the fix, since its guest paused between batches.
+
+## Status blamed free space for any failed round
+
+**How it showed.** An independent test of the data path restarted a node during a flattening in a nearly empty cell. Status said that the clone could not be flattened until there was more free space.
+
+**The cause.** The warning was given whenever a round failed, and during the pause after that. A round also fails for want of a node or a readable victim.
+
+**The fix.** It is given only if the cell is under pressure, or the controller has refused the round an extent. A refusal names no reason, so one for lack of nodes still gives the warning. There is no cost.
+
+**The test** is `a_flattening_that_failed_nodes_hold_up_does_not_ask_for_free_space`.

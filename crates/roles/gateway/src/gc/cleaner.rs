@@ -49,6 +49,8 @@ pub struct Cleaner {
     is_behind: Cell<bool>,
     /// The live slots of a victim for which the last round found no room. The next tries smaller ones.
     pub(super) too_many_slots: Cell<Option<u32>>,
+    /// Whether the last round was refused an extent. One also fails for want of a node or a readable victim.
+    pub(super) was_refused: Cell<bool>,
     /// Whether a round has met a slot that a lost page may refer to. From then on, victims are read before they are copied.
     pub(super) has_met_lost_page: Cell<bool>,
 }
@@ -97,6 +99,7 @@ impl Cleaner {
             failed_reads,
             is_behind,
             too_many_slots,
+            was_refused: Cell::new(false),
             has_met_lost_page: Cell::new(false),
         }
     }
@@ -122,6 +125,7 @@ impl Cleaner {
         is_behind: bool,
     ) -> Result<bool, IoError> {
         self.is_behind.set(is_behind);
+        self.was_refused.set(false);
         self.too_many_slots.take();
         let has_begun = all_at_once(groups.iter().map(|group| self.clean_group(group, most_slots))).await?;
         self.too_many_slots.update(|slots| slots.filter(|_| !has_begun));

@@ -45,7 +45,7 @@ impl Collector {
                 && !self.is_under_pressure()
                 && ownership.host.now() >= self.next_flattening_at.get());
         if !has_room {
-            self.report_lack_of_room();
+            self.report_any_lack_of_room();
         }
         // An overload may last as long as the guests like, and a volume takes no snapshot until it is flat.
         let is_its_turn = is_flattening
@@ -60,7 +60,7 @@ impl Collector {
         };
         let victims = first_round(shared, OUTPUTS_PER_ROUND * most_slots);
         if !self.cleaner.clean(&[victims], most_slots, false).await? {
-            self.report_lack_of_room();
+            self.report_any_lack_of_room();
             self.next_flattening_at.set(ownership.host.now() + AFTER_A_REFUSAL);
             return Ok(Step::Failed);
         }
@@ -68,8 +68,9 @@ impl Collector {
         Ok(Step::Done)
     }
 
-    fn report_lack_of_room(&self) {
-        if self.ownership.limits.is_flattening() {
+    fn report_any_lack_of_room(&self) {
+        let lacks_room = self.is_under_pressure() || self.cleaner.was_refused.get();
+        if lacks_room && self.ownership.limits.is_flattening() {
             self.ownership.report_wait(warning!(
                 FlatteningAwaitsSpace,
                 "cannot be flattened until there is more free space"

@@ -298,6 +298,7 @@ impl Round<'_> {
         let slots = self.slots_to_come.min(self.most_slots);
         let placed = cleaner.extents.open(purpose, slots, first_slots, Vec::new(), Vec::new()).await;
         let placed = placed.inspect_err(|_| {
+            cleaner.was_refused.set(true);
             cleaner.too_many_slots.set(Some(first_slots).filter(|_| !self.is_copying_out))
         })?;
         let output = self.output.insert(Output::new(&placed.extent, &cell.nodes));

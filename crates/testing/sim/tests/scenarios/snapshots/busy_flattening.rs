@@ -3,9 +3,10 @@
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use weir_sim::{Cluster, Machine, Shape, Volume};
+use weir_wire::WarningCode;
 use weir_wire::snapshots::FlattenVolume;
 
-use crate::replicated;
+use crate::{MILLISECOND, SECOND, replicated};
 
 const SHARED: u32 = 128;
 const OWN: u32 = 4400;
@@ -71,4 +72,25 @@ fn a_clone_is_flattened_during_an_overload_that_does_not_end() {
     order_flattening(&cluster, &clone);
     cluster.world.block_on(reads.take(30_000).count());
     assert_eq!(cluster.report_on(&clone).inherited_bytes, 0);
+}
+
+#[test]
+fn a_flattening_that_failed_nodes_hold_up_does_not_ask_for_free_space() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(8) });
+    let template = replicated(&cluster, 2, 8);
+    cluster.attach(&template, 0).write(0..8);
+    let homes = cluster.first_extent_nodes();
+    let clone = cluster.clone_snapshot(&cluster.snapshot(&template, "gold"), "clone");
+    let guest = cluster.attach(&clone, 0);
+    guest.write(0..1);
+    homes.iter().for_each(|&node| cluster.process(Machine::Node(node)).crash());
+    order_flattening(&cluster, &clone);
+    for _ in 0..150 {
+        cluster.world.run_for(200 * MILLISECOND);
+        assert!(!cluster.status().warns(WarningCode::FlatteningAwaitsSpace));
+    }
+    assert!(cluster.report_on(&clone).info.is_flattening);
+    cluster.heal();
+    cluster.wait_until("the clone to be flat", || !cluster.report_on(&clone).info.is_flattening);
+    guest.verify(0..8);
 }
