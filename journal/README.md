@@ -361,6 +361,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-last-requests-miss-their-tenant](bug-last-requests-miss-their-tenant.md): a tenant's last requests were not counted, or counted for the next
 - [trusted-keys](trusted-keys.md): which known holes in the keys break a promise, and what became of the leads
 - [bug-late-unguarded-requests](bug-late-unguarded-requests.md): a late request without guards undid later ones
+- [bug-pipelined-late-request](bug-pipelined-late-request.md): a change behind a late request landed
 - [bug-snapshot-of-an-unfinished-clone](bug-snapshot-of-an-unfinished-clone.md): an unfinished clone left its snapshot for ever
 - [bug-two-commands-at-once](bug-two-commands-at-once.md): two commands at once ended as neither order would
 - [bug-late-purge](bug-late-purge.md): a purge that had been called off destroyed a kept volume

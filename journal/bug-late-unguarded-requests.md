@@ -13,7 +13,7 @@ The leader acts only if no command about the same names has begun since, and oth
 - A command that finds nothing to do must void stamps too, and so must one that a cell decides while the late one goes to the directory. So the lookups of a changing command count, at both.
 - A change that waits, for a poll of clients or for another cell, checks again as it acts. A changing command that looks for a snapshot waits while that is being taken.
 - A stamp lasts for 5 s, and only in its term. So nothing is stored, and freed names need no record.
-- A hang-up can be lost. So the API server also sends no change after 18 s. For a connection's first request it counts from the connection's start, which covers a request that the network has held up.
+- A hang-up can be lost. So the API server also sends no change after 18 s. It counts from the connection's start, which covers a request that the network has held up.
 
 | Option | Verdict |
 |---|---|
@@ -34,7 +34,7 @@ So a request can still land if its hang-up is lost and its caller has waited for
 The guards cover that, but for a creation. The Cinder driver's `test_nor_does_one_that_a_false_reset_has_made_the_driver_give_up_at_once` shows it, and is expected to fail. A leader or an API server of an earlier release has no stamps.
 
 **A connection that had been used** showed no age at first, as a review pointed out. We first closed each connection with its answer. That broke an outside script which keeps one open, as the manual of 0.3.0 allows.
-A request now counts as old as its connection's last answer. So a change on a connection that has been idle for 18 s gets 503 once. The test is `a_change_that_comes_long_after_its_connection_s_last_answer_must_be_repeated`.
+Counting from the last answer [missed pipelined requests](bug-pipelined-late-request.md). So a change on a connection that has been idle until it is 18 s old gets 503 once. The test is `a_change_that_comes_long_after_its_connection_s_last_answer_must_be_repeated`.
 
 **Tests.** `commands::interruptions::no_command_that_has_been_given_up_lands_after_later_ones` and the tests beside it, in the simulator. With real processes, the two of a caller that hangs up in `real::api::late_requests`,
 and the Cinder driver's `test_a_late_request_does_not_create_a_deleted_volume_again`.

@@ -706,6 +706,11 @@ The outside scripts `evicted-host-writes-on` and `cinder-detach-ends-neighbours-
 
 `test_a_host_is_fenced_before_the_second_of_two_detaches_at_once_returns` never dropped the first guest's record, which is the scene of [a killed service](bug-cinder-calls-at-once.md). It now drops it during the second detach, with the same assertions. A new test has both wait for each other.
 
+A third reader, who wrote neither, reviewed 23e16f35 and 4f884d3a. Both do what they say, and the second left [a pipeline that trickles in](bug-pipelined-late-request.md) open.
+Without `auto_open = False`, the successor is as strict about the late change: its 503 can come only on the first connection, and the volume must outlast it.
+It no longer showed that a connection survives an answer to a second request. That was given up on purpose for old connections, but no test had it for young ones.
+`a_busy_connection_is_kept_for_a_while_and_ended_before_it_is_too_old_for_a_change` now does, with that setting.
+
 ## A cursor's term has no order
 
 `a_session_outlives_a_frozen_controller…` wanted the successor's cursor to have a higher term. A cursor now has the term's nonce. The test wants another term and a later revision of the store.

@@ -34,6 +34,8 @@ const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 const BODY_WITHIN: Duration = Duration::from_secs(10);
 /// A connection is closed once it has had no whole request under way for this long.
 const IDLE_FOR: Duration = Duration::from_secs(60);
+/// The answer on an older connection ends it, so that a busy caller's next change has time left.
+const KEPT_FOR: Duration = Duration::from_secs(WANTED_FOR.as_secs() / 2);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 struct Server {
@@ -73,8 +75,8 @@ impl Server {
     }
 
     async fn serve_connection(self: Rc<Self>, stream: Rc<dyn Stream>) {
-        // Unless it is pipelined, a request was sent after the connection and its last answer.
-        let not_before = Cell::new(self.host.now());
+        // Any request may have been pipelined behind the first and held up, so all count as old as their connection.
+        let accepted_at = self.host.now();
         let Some((stream, caller)) = self.identify(stream).await else { return };
         let _permit = match self.quota.take(caller.clone(), MAX_CONNECTIONS_PER_CALLER) {
             Ok(permit) => permit,
@@ -86,12 +88,11 @@ impl Server {
             let patience = Patience {
                 is_change: !request.method().is_safe(),
                 stream: stream.clone(),
-                sent_at: not_before.get(),
+                sent_at: accepted_at,
             };
             let mut response = self.answer(&caller, patience, request).await;
             idle_since.set(Some(self.host.now()));
-            if self.host.now() - not_before.replace(self.host.now()) >= WANTED_FOR {
-                // What was pipelined behind an old request may be as old.
+            if self.host.now() - accepted_at >= KEPT_FOR {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             Ok::<_, Infallible>(response)

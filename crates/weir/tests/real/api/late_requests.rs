@@ -225,6 +225,46 @@ print(connection.sock.makefile().read())
     assert!(answers.starts_with("HTTP/1.1 200") && answers.contains("connection: close"), "{answers}");
 }
 
+/// The network lets the requests through one by one, so each follows the answer to the last.
+#[test]
+fn a_change_at_the_end_of_a_pipeline_that_trickles_in_does_not_land() {
+    const CALLER: &str = r#"
+connection.connect()
+rest = b" /v1/volumes/disk HTTP/1.1\r\nHost: weir\r\n"
+try:
+    for _ in range(4):
+        connection.sock.sendall(b"GET" + rest + b"\r\n")
+        time.sleep(5)
+    connection.sock.sendall(b"DELETE" + rest + b"Connection: close\r\n\r\n")
+    connection.sock.makefile().read()
+except OSError:
+    pass
+"#;
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("disk", "");
+    succeed(&mut python(&cluster, &user, CALLER));
+    user.get("volumes/disk");
+}
+
+#[test]
+fn a_busy_connection_is_kept_for_a_while_and_ended_before_it_is_too_old_for_a_change() {
+    const CALLER: &str = r#"
+began = time.monotonic()
+connection.connect()
+connection.auto_open = False
+connected = time.monotonic()
+while connection.sock:
+    sent = time.monotonic()
+    connection.request("GET", "/v1/volumes")
+    connection.getresponse().read()
+    assert not connection.sock or sent - connected < 10
+assert time.monotonic() - began > 8
+"#;
+    let cluster = start(1, "");
+    succeed(&mut python(&cluster, &User::new(&cluster, "platform", "cloud"), CALLER));
+}
+
 /// Returns the command that runs a script with a `connection` to `a1`.
 fn python(cluster: &Cluster, user: &User, script: &str) -> Command {
     const START: &str = r#"
