@@ -366,6 +366,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-two-commands-at-once](bug-two-commands-at-once.md): two commands at once ended as neither order would
 - [bug-late-purge](bug-late-purge.md): a purge that had been called off destroyed a kept volume
 - [bug-guards-checked-too-early](bug-guards-checked-too-early.md): the directory checked a guard long before the cell acted
+- [bug-tries-use-up-a-quota](bug-tries-use-up-a-quota.md): tries of one change used up its quota
 - [bug-refused-and-carried-out](bug-refused-and-carried-out.md): a change of tenant was refused, and carried out
 - [bug-repeated-snapshot-name](bug-repeated-snapshot-name.md): a reader's repeated name still stalled the controller
 - [bug-old-directory-called-a-standby](bug-old-directory-called-a-standby.md): an active directory of an older release was called a standby

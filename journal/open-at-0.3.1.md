@@ -4,7 +4,6 @@
 
 ## Found last
 
-- **Tries of one clone use up its quota.** An independent test of the last fixes at f207e82e sent one request three times at once, and 24 of 240 answers were `quota_exceeded`. The directory counts each try of the growth. Release 0.3.0 does the same. It has no test, and no fix has been tried.
 
 ## Leads
 

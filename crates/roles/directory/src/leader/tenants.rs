@@ -11,7 +11,7 @@ use weir_wire::directory::Checked;
 use weir_wire::guarded::{IfUnchanged, VolumeChange};
 use weir_wire::tenants::{Allocation, Quotas, SetQuota, SetTenant, TenantQuota};
 use weir_wire::turns::Turn;
-use weir_wire::{AdminError, refusal};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::{CELL_TIMEOUT, Leader};
 use crate::reconciler::Reconciler;
@@ -139,14 +139,24 @@ impl Leader {
         &self,
         turn: &Turn,
         name: &str,
-        wanted: impl FnOnce(VolumeInfo) -> (Option<String>, Allocation),
+        wanted: impl Fn(VolumeInfo) -> (Option<String>, Allocation),
         pass_on: impl AsyncFnOnce(&Reconciler, Checked) -> Result<(), AdminError>,
     ) -> Outcome<()> {
         let admitted = async {
-            let (reconciler, VolumeReport { info, .. }) = self.describe(name).await?;
-            let checked = Checked::from(&info);
-            let (tenant, more) = wanted(info);
-            Ok((reconciler, checked, self.admit(tenant.as_deref(), more).await?))
+            let (mut reconciler, mut report) = self.describe(name).await?;
+            loop {
+                let checked = Checked::from(&report.info);
+                let (tenant, more) = wanted(report.info);
+                let refusal = match self.admit(tenant.as_deref(), more).await {
+                    Err(why) if why.code == ErrorCode::QuotaExceeded => why,
+                    admission => return Ok((reconciler, checked, admission?)),
+                };
+                // Another try of this change may have come first, and been counted too.
+                (reconciler, report) = self.describe(name).await?;
+                if wanted(report.info.clone()) == (tenant, more) {
+                    return Err(refusal);
+                }
+            }
         };
         match admitted.await {
             Ok((reconciler, checked, _admission)) => {

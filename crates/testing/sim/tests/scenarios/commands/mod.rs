@@ -7,5 +7,6 @@ mod long_lists;
 mod new_policy;
 mod pending_names;
 mod policies;
+mod quotas;
 mod repeated_commands;
 mod slow_store;
