@@ -739,3 +739,7 @@ It now lists the namespaces, as Linux does. An empty list counts as a refusal on
 `a_store_that_waits_for_a_node_which_may_have_lost_slots_is_validated_without_giving_those_up` dismissed all three recorders while they were silent, which [can give older bytes](bug-forget-and-validation-wait-for-each-other.md).
 Its faults are now those of `no_quorum_of_silent_recorders_is_dismissed_and_lost_slots_outlast_the_wait`, which demands the refusal and still demands every block. That is **weaker** on availability, on purpose.
 `a_store_that_waits_for_nodes_with_last_copies_is_validated_without_giving_those_up` has its former checks, for two recorders of five.
+
+## Disks under a leader of 0.2.0
+
+`a_disk_is_given_up_unasked_only_while_all_other_nodes_are_whole` wanted a missing disk given up while status showed the others whole. `only_a_drained_disk_is_given_up_unasked` wants that refused too, which is stricter.

@@ -73,6 +73,7 @@ crate::service! {
         425: MaintainNode by Operator => Outcome<()>,
         426: ResumeNode by Operator => Outcome<()>,
         427: CommandDisk by Operator => Outcome<()>,
+        1940: CommandDiskIfHarmless by Operator => Outcome<()>,
         741: RejoinNode by Operator => Outcome<Vec<AdminError>>,
         430: StartScrub by Operator => Answer<u64>,
         440: CreateSnapshots by Operator | Platform | TenantAdmin | Backup => Outcome<Creation>,
@@ -476,6 +477,14 @@ pub struct CommandDisk {
     pub command: DiskCommand,
     /// Without this, a disk is not given up while some data cannot be read without it.
     pub even_with_last_copies: Added<10, ()>,
+}
+
+/// This is [`CommandDisk`] for a caller that relies on the check for last copies. A leader of release 0.2.0 would skip that check,
+/// and does not know this call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommandDiskIfHarmless {
+    pub gate: Gate<10>,
+    pub call: CommandDisk,
 }
 
 /// Starts to move all data off a node. The call is refused at once if the other nodes could not hold everything with

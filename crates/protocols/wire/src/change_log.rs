@@ -163,7 +163,10 @@ impl AdminCall {
                 Change::of([&call.name], flag("even with last copies", is_forced))
             }
             Self::RejoinNode(call, _) => Change::of([&call.name], flag("overwrite", call.overwrite)),
-            Self::CommandDisk(call, _) => Change::of([&call.node], format!("{:?}", call.command)),
+            Self::CommandDisk(call, _)
+            | Self::CommandDiskIfHarmless(crate::admin::CommandDiskIfHarmless { call, .. }, _) => {
+                Change::of([&call.node], format!("{:?}", call.command))
+            }
             Self::DismissObjection(call, _) => Change::of([&call.name], ""),
             Self::RecoverMetadata(call, _) => Change::of(&call.without, ""),
             Self::StartScrub(..) => Change::default(),

@@ -1,13 +1,13 @@
 //! Adds, drains and removes the single disks of a running node.
 
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::CommandDisk;
+use weir_wire::admin::{CommandDisk, CommandDiskIfHarmless};
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 use weir_wire::status::{NodeReport, NodeState, Status};
-use weir_wire::{Subject, WarningCode, refusal};
+use weir_wire::{ErrorCode, Subject, WarningCode, refusal};
 
 use crate::extents::Extent;
-use crate::nodes::find_node;
+use crate::nodes::{find_node, is_led_by_this_release};
 use crate::{Client, Progress, Result};
 
 /// Status is asked this often for what a node should report with its next heartbeat.
@@ -90,16 +90,40 @@ impl<'a> NodeDisk<'a> {
 
     async fn order_with(&self, action: DiskAction, lose_data: bool) -> Result<()> {
         let command = DiskCommand { path: self.path.clone(), action };
-        let mut even_with_last_copies = Added::default();
-        if matches!(action, DiskAction::Add { .. } | DiskAction::Remove) {
-            // A controller of release 0.2.0 does not look for last copies, and could not read the flag.
-            match (self.cell.is_led_by_this_release().await?, lose_data) {
-                (true, true) => even_with_last_copies = Added::new(Gate::early(), ()),
-                (false, false) => check_is_harmless(&self.cell.status().await?, self.node, &command)?,
-                _ => {}
+        let call = CommandDisk { node: self.node.into(), command, even_with_last_copies: Added::default() };
+        if !matches!(action, DiskAction::Add { .. } | DiskAction::Remove) {
+            return self.cell.order(&call).await;
+        } else if !lose_data {
+            return self.order_if_harmless(call).await;
+        }
+        // A controller of release 0.2.0 could not read the flag.
+        let even_with_last_copies = match self.cell.is_led_by_this_release().await? {
+            true => Added::new(Gate::early(), ()),
+            false => Added::default(),
+        };
+        self.cell.order(&CommandDisk { even_with_last_copies, ..call }).await
+    }
+
+    /// Until the upgrade is finished, a controller of release 0.2.0 may take over at any moment, and would not look for last copies.
+    async fn order_if_harmless(&self, call: CommandDisk) -> Result<()> {
+        let status = self.cell.status().await?;
+        let is_finished = Gate::<10>::open(status.upgrade.cluster_version).is_ok();
+        if is_finished || is_harmless(find_node(&status, self.node)?, &call.command) {
+            return self.cell.order(&call).await;
+        }
+        if is_led_by_this_release(&status) {
+            match self.cell.order(&CommandDiskIfHarmless { gate: Gate::early(), call }).await {
+                Err(why) if why.code == ErrorCode::NeedsUpgrade && !why.class.may_have_changed() => {}
+                outcome => return outcome,
             }
         }
-        self.cell.order(&CommandDisk { node: self.node.into(), command, even_with_last_copies }).await
+        let Self { node, path, .. } = self;
+        Err(refusal!(
+            LastCopy,
+            "{path} of {node} may have the last copy of data, and the active controller is too old to be asked: \
+             upgrade the controllers, drain the disk if it works, or add --lose-data"
+        )
+        .disk(node, path))
     }
 
     /// The last report may be of the disk that had this path before, so a few heartbeats are waited for.
@@ -149,16 +173,13 @@ impl<'a> NodeDisk<'a> {
     }
 }
 
-/// Status does not say where an extent's pieces are. So a disk is given up or erased only while all other nodes are whole.
-fn check_is_harmless(status: &Status, node: &str, DiskCommand { path, action }: &DiskCommand) -> Result<()> {
-    let disks = &find_node(status, node)?.disks;
-    let may_destroy = matches!(action, DiskAction::Add { overwrite: true, .. })
-        || disks.is_empty()
-        || disks.iter().any(|disk| disk.path == *path && disk.is_lacked());
-    match may_destroy {
-        true => check_others_are_whole(status, node, path).map_err(|why| why.disk(node, path)),
-        false => Ok(()),
-    }
+/// Status lags, so it cannot show that other nodes have copies, or that a disk still works. But one that has been drained stays empty.
+fn is_harmless(node: &NodeReport, DiskCommand { path, action }: &DiskCommand) -> bool {
+    let mut given_up = node.disks.iter().filter(|disk| disk.path == *path && disk.is_member());
+    node.state == NodeState::Up
+        && !node.disks.is_empty()
+        && !matches!(action, DiskAction::Add { overwrite: true, .. })
+        && given_up.all(|disk| disk.state == DiskState::Draining && disk.used_bytes == 0)
 }
 
 pub(crate) fn check_others_are_whole(status: &Status, node: &str, disks: &str) -> Result<()> {

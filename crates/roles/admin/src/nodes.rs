@@ -77,10 +77,8 @@ impl Client {
         Ok(())
     }
 
-    /// Whether the active controller understands version 10, even if that has not been switched on.
     pub(crate) async fn is_led_by_this_release(&self) -> Result<bool> {
-        let processes = self.status().await?.upgrade.processes;
-        Ok(processes.iter().any(|it| it.role == ProcessRole::Controller && it.software.version >= 10))
+        Ok(is_led_by_this_release(&self.status().await?))
     }
 
     async fn saved_status(&self) -> Result<SavedStatus> {
@@ -116,6 +114,11 @@ impl Client {
             }
         }
     }
+}
+
+/// Whether the active controller understands version 10, even if that has not been switched on.
+pub(crate) fn is_led_by_this_release(status: &Status) -> bool {
+    status.upgrade.processes.iter().any(|it| it.role == ProcessRole::Controller && it.software.version >= 10)
 }
 
 pub fn find_node<'a>(status: &'a Status, name: &str) -> Result<&'a NodeReport> {

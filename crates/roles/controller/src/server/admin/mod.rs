@@ -140,6 +140,9 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::ThrottleNode(call, to) => dispatcher.answer_ahead(to, |leader| throttle(leader, call)),
         AdminCall::RejoinNode(call, to) => dispatcher.force(to, |leader| rejoin_node(leader, call)),
         AdminCall::CommandDisk(call, to) => dispatcher.answer_ahead(to, |leader| command_disk(leader, call)),
+        AdminCall::CommandDiskIfHarmless(it, to) => {
+            dispatcher.answer_ahead(to, |leader| command_disk(leader, it.call))
+        }
         AdminCall::DrainNode(call, to) => dispatcher.answer(to, |leader| drain(leader, call)),
         AdminCall::MaintainNode(call, to) => {
             dispatcher.answer(to, |leader| withdraw(leader, |state| state.maintain_node(call)))
