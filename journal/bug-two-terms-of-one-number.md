@@ -11,5 +11,12 @@ The counts of changes happened to be equal, so the second leader never sent its 
 
 **Test.** `a_cursor_from_a_lost_term_of_the_same_number_confirms_nothing_and_hides_no_node` in the controller's [`ownership.rs`](../crates/roles/controller/src/state/tests/ownership.rs). With seven bits of the nonce added at c7db06f0, the seed still has both terms, and passes.
 
-**What is left.** These two were found by reading, and not reproduced. A poll of clients is named by a fencing token, which has the term's number. So an answer that is held up across such a recovery could count for a poll with the same token.
-And `weir scrub --wait` notices a new leader by its number.
+## Polls and scrubs
+
+These two were found by reading, and shown by unit tests only.
+
+A poll of clients is named by a fencing token, which has the term's number. So an answer that was held up across such a recovery counted for a new poll, and a volume in use passed for unused.
+A term's tokens now begin at an offset of 30 bits from its nonce. They stay in the term's range, since it ends after 2^31 of them. The test is `an_answer_to_a_poll_of_a_lost_term_of_the_same_number_counts_for_no_other`.
+
+`weir scrub --wait` noticed a new leader by its number, and otherwise waited for ever. It now also asks again if the leader has begun no pass. It could never end too early, since any pass of a later leader began after the command.
+It would still wait if somebody else began a pass with a lower number before its first look at that leader. The test is in `admin/tests/scrub.rs`.

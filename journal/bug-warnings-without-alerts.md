@@ -17,3 +17,5 @@ An independent test of the operator's tools at c910624c found the first four of 
 **What is left.** No process knows an operator's own certificate. During maintenance, a failed disk's repair that stalls without an obstacle pages only once its bound has passed.
 
 **Tests.** `every_warning_reaches_an_alert_in_half_an_hour` and its neighbours in `observe`, and `alerts.test.yml`.
+
+**A new cell pages too.** A reading noted that a cell without nodes sets off `WeirCellUnusable`. That stays. The directory cannot use such a cell, and cannot tell it from one whose store has been erased while its nodes are away.

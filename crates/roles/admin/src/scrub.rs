@@ -44,7 +44,8 @@ async fn whole_pass(client: &Client, hear: impl Fn(ScrubReport)) -> Result<()> {
         let pass = client.ask(&StartScrub).await?;
         loop {
             let status = client.next_status().await?;
-            if status.term != term {
+            // Two terms can share a number. But a controller that has begun no pass has no count of what it has left out.
+            if status.term != term || status.scrub.left_out.get().is_none() {
                 break;
             }
             hear(status.scrub);

@@ -64,7 +64,9 @@ impl Volumes {
 
     /// No token lies in the next term's range. The term is over long before the last one could be given twice.
     pub(super) fn next_fencing_token(&self, cx: &Context) -> FencingToken {
-        FencingToken((cx.term.0 << 32) + (self.fencing_tokens + 1).min(u32::MAX.into()))
+        // A term that the store has lost may have had this number, and answers to its polls may be on their way.
+        let skipped = cx.term_identity.0 % (1 << 30);
+        FencingToken((cx.term.0 << 32) + (skipped + self.fencing_tokens + 1).min(u32::MAX.into()))
     }
 
     pub fn has_used_up_fencing_tokens(&self, cx: &Context) -> bool {
