@@ -6,7 +6,8 @@ The log's reader paused, and the controller was killed. Of 602 confirmed command
 **Cause.** So that a stalled log holds up no guest, up to 4 MiB of lines wait in memory while their changes go ahead.
 
 **Fix.** A change's line that is still waiting is also appended to a file in the state directory, before the change is made. The file is emptied when the log has caught up, and the next run logs what it finds there.
-A log that is read costs nothing more. The file is not synced, so a power cut during such a stall still loses lines.
+A log that is read costs nothing more. At first the file was not synced, so a power cut during a stall lost what the kernel had yet to write. A thread of its own now syncs it after each line.
+The change does not wait for that, since the same thread renews leases. So a power cut can lose the lines of its last moment, as it can in a log that is read. The test is `every_line_is_synced_and_its_writer_does_not_wait_for_that`.
 
 Refusing changes during a stall was rejected, since a stuck journal would then prevent a fence. Numbering the lines cannot show that the last ones are missing. Keeping them in the store would close the gap, and needs a new format.
 

@@ -1,16 +1,18 @@
 //! The lines of changes that a stalled log has yet to take. They wait in a file, so that they outlast the process.
 //!
-//! The file is not synced, since its writer serves gateways too. So it does not outlast a power cut.
+//! Their writer serves gateways too, so another thread syncs the file. A power cut loses only the lines of the last moment, as in any log.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
+use std::sync::mpsc::{SyncSender, sync_channel};
 
 const MAX_BYTES: usize = super::MAX_WAITING_BYTES;
 
 pub struct Kept {
     file: File,
     bytes: usize,
+    ask_for_sync: SyncSender<()>,
 }
 
 /// What an earlier run has left.
@@ -21,10 +23,21 @@ pub struct Left {
 
 impl Kept {
     pub fn open(path: &Path) -> io::Result<(Self, Left)> {
+        let folder = File::open(path.with_file_name("."))?;
+        Self::synced_by(path, move |file| file.sync_data().and_then(|()| folder.sync_all()))
+    }
+
+    fn synced_by(
+        path: &Path,
+        sync: impl Fn(&File) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<(Self, Left)> {
         let (mut file, mut lines) =
             (File::options().read(true).append(true).create(true).open(path)?, Vec::new());
         let bytes = file.read_to_end(&mut lines)?;
-        Ok((Self { file, bytes }, Left { lines, may_lack_some: bytes >= MAX_BYTES }))
+        let ((ask_for_sync, asked), same_file) = (sync_channel(1), file.try_clone()?);
+        let keep_synced = move || asked.iter().for_each(|()| drop(sync(&same_file)));
+        std::thread::Builder::new().name("log-sync".into()).spawn(keep_synced)?;
+        Ok((Self { file, bytes, ask_for_sync }, Left { lines, may_lack_some: bytes >= MAX_BYTES }))
     }
 
     /// A full disk must not take the role down, so a failure is ignored.
@@ -32,6 +45,7 @@ impl Kept {
         if self.bytes < MAX_BYTES && String::from_utf8_lossy(line).contains("weir::changes") {
             self.bytes += line.len();
             let _ = self.file.write_all(line);
+            let _unless_asked_already = self.ask_for_sync.try_send(());
         }
     }
 
@@ -39,5 +53,24 @@ impl Kept {
         if self.bytes > 0 && self.file.set_len(0).is_ok() {
             self.bytes = 0;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn every_line_is_synced_and_its_writer_does_not_wait_for_that() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("kept");
+        // A sync covers what was written before it began, and lasts until the test has taken that length.
+        let (finish, finished) = sync_channel(0);
+        let sync = move |file: &File| finish.send(file.metadata()?.len()).map_err(io::Error::other);
+        let ((mut kept, _), line) = (Kept::synced_by(&path, sync).unwrap(), b"weir::changes: a purge\n");
+        (0..10).for_each(|_| kept.add_if_of_a_change(line));
+        while finished.recv_timeout(Duration::from_secs(60)).expect("a sync") < 10 * line.len() as u64 {}
     }
 }
