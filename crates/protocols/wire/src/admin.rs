@@ -13,8 +13,8 @@ use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_pla
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
 use crate::guarded::{
-    AttachWithSeed, DetachIfUnused, DetachOthers, IfUnchanged, RemoveFromCell, RemoveVolumes,
-    RollBackIfUnchanged,
+    AttachWithSeed, DetachIfUnused, DetachOthers, GrowIfUnchanged, IfUnchanged, RemoveFromCell,
+    RemoveVolumes, RollBackIfUnchanged, SnapshotIfUnchanged,
 };
 use crate::loss::AcceptLoss;
 use crate::names::{
@@ -90,6 +90,8 @@ crate::service! {
         1430: RemoveFromCell by Operator | Platform | TenantAdmin => Outcome<()>,
         1301: IfUnchanged by Operator | Platform => Outcome<()>,
         1302: RollBackIfUnchanged by Operator | Platform | TenantAdmin => Outcome<()>,
+        1941: GrowIfUnchanged by Operator | Platform | TenantAdmin => Outcome<()>,
+        1943: SnapshotIfUnchanged by Operator | Platform | TenantAdmin | Backup => Outcome<Creation>,
         1303: DetachIfUnused by Operator | Platform | TenantAdmin => Outcome<Fence>,
         1501: AttachWithSeed by Operator | Platform | TenantAdmin => Outcome<Fence>,
         1304: DetachOthers by Operator | Platform | TenantAdmin => Outcome<Fence>,

@@ -8,13 +8,13 @@ use weir_core::VolumeId;
 use crate::AdminError;
 use crate::admin::{
     AdminCall, AttachmentChange, CapVolume, ChangeAttachments, ChangePolicy, CreateVolumes, DeleteVolumes,
-    ReserveSpace,
+    GrowVolume, ReserveSpace,
 };
 use crate::directory::DirectoryCall;
 use crate::guarded::{RemoveFromCell, VolumeChange};
 use crate::names::{RenameVolume, UndeleteVolume};
 use crate::rpc::{Call, Replier, Responder};
-use crate::snapshots::{CloneSnapshot, RollBack, volume_name_of};
+use crate::snapshots::{CloneSnapshot, CreateSnapshots, RollBack, volume_name_of};
 use crate::tenants::{AdjustQuota, SetQuota, SetTenant};
 
 /// A call with more names than this takes several lines.
@@ -120,6 +120,9 @@ impl AdminCall {
             Self::RenameVolume(call, _) => renaming(call),
             Self::UndeleteVolume(call, _) => undeletion(call),
             Self::GrowVolume(call, _) => growth(&call.name, call.size_bytes),
+            Self::GrowIfUnchanged(it, _) => {
+                growth(&it.call.name, it.call.size_bytes).logged_as(GrowVolume::NAME)
+            }
             Self::SetTenant(call, _) => new_tenant(call),
             Self::SetQuota(call, _) => new_quota(call),
             Self::SwitchOn(call, _) => new_version(call.version),
@@ -128,6 +131,10 @@ impl AdminCall {
             Self::ChangePolicy(call, _) => new_policy(call),
             Self::ChangeAttachments(call, _) => Change::of([name_of(call.volume)], attaching(&call.change)),
             Self::CreateSnapshots(call, _) => Change::of(&call.names, flag("together", call.together)),
+            Self::SnapshotIfUnchanged(it, _) => {
+                Change::of(&it.call.names, flag("together", it.call.together))
+                    .logged_as(CreateSnapshots::NAME)
+            }
             Self::DeleteSnapshots(call, _) => Change::of(named(&call.snapshots), flag("force", call.force)),
             Self::RollBack(call, _) => rollback(call).logged_as(RollBack::NAME),
             Self::RollBackIfUnchanged(call, _) => rollback(&call.rollback).logged_as(RollBack::NAME),
@@ -193,6 +200,9 @@ impl DirectoryCall {
             Self::RenameVolume(call, _) => renaming(call),
             Self::UndeleteVolume(call, _) => undeletion(call),
             Self::GrowVolume(call, _) => growth(&call.name, call.size_bytes),
+            Self::GrowIfUnchanged(it, _) => {
+                growth(&it.call.name, it.call.size_bytes).logged_as(GrowVolume::NAME)
+            }
             Self::SetTenant(call, _) => new_tenant(call),
             Self::SetQuota(call, _) => new_quota(call),
             Self::SwitchOn(call, _) => new_version(call.version),

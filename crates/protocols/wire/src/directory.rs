@@ -10,7 +10,7 @@ use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
 
 use crate::admin::{CreateVolumes, DeleteVolumes, GrowVolume, ListCells, Outcome};
 use crate::control::{Answer, ListNames, Ping, VolumeInfo};
-use crate::guarded::IfUnchanged;
+use crate::guarded::{GrowIfUnchanged, IfUnchanged, Revisions};
 use crate::names::{AwaitArrival, CheckIsStaying, DeleteAndPurge, RenameVolume, UndeleteVolume};
 use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
@@ -30,7 +30,7 @@ crate::service! {
     and as a controller does {
         Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, RenameVolume, UndeleteVolume,
         GrowVolume, SetTenant, SetQuota, ListQuotas, GetSoftware, SwitchOn, FindBearers, GetReadiness,
-        IfUnchanged, AdjustQuota,
+        IfUnchanged, GrowIfUnchanged, AdjustQuota,
     }
 }
 
@@ -49,6 +49,7 @@ crate::service! {
         678: ChangeTenant by Controller => Outcome<Marking>,
         1431: ChangeAdmitted by Controller => Outcome<Marking>,
         731: GrowAdmitted by Controller => Outcome<Marking>,
+        1942: GrowAdmittedIfUnchanged by Controller => Outcome<Marking>,
     }
 }
 
@@ -312,6 +313,14 @@ pub struct GrowAdmitted {
     pub permit: Option<Permit>,
     pub call: GrowVolume,
     pub checked: Checked,
+}
+
+/// Passes on a growth together with its revisions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GrowAdmittedIfUnchanged {
+    pub gate: Gate<10>,
+    pub revisions: Revisions,
+    pub growth: GrowAdmitted,
 }
 
 /// What the directory's check of a quota has taken a volume to be. The cell refuses the call if that no longer covers it.

@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 
-use crate::admin::{CapVolume, ChangeAttachments, ChangePolicy, DeleteVolumes, ReserveSpace};
+use crate::admin::{CapVolume, ChangeAttachments, ChangePolicy, DeleteVolumes, GrowVolume, ReserveSpace};
 use crate::control::VolumeInfo;
 use crate::names::RenameVolume;
-use crate::snapshots::RollBack;
+use crate::snapshots::{CreateSnapshots, RollBack};
 use crate::tenants::SetTenant;
 use crate::writers::{AttachmentId, Attachments};
 use crate::{AdminError, refusal};
@@ -54,12 +54,28 @@ pub enum VolumeChange {
     Name(RenameVolume),
 }
 
-/// Works like [`IfUnchanged`], for the change that a tenant's admin may make too.
+/// Works like [`IfUnchanged`], for a change that a tenant's admin may make too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RollBackIfUnchanged {
     pub gate: Gate<10>,
     pub revisions: Revisions,
     pub rollback: RollBack,
+}
+
+/// Works like [`RollBackIfUnchanged`]. A repeat, which finds that size, passes any revision of the settings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GrowIfUnchanged {
+    pub gate: Gate<10>,
+    pub revisions: Revisions,
+    pub call: GrowVolume,
+}
+
+/// The volume must have the revisions when the snapshot is begun, and still that of its attachments when it is taken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotIfUnchanged {
+    pub gate: Gate<10>,
+    pub revisions: Revisions,
+    pub call: CreateSnapshots,
 }
 
 /// Deletes volumes of one cell together with their snapshots or their data. It does all of that, or nothing.

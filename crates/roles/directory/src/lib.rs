@@ -213,7 +213,13 @@ impl Dispatcher {
             DirectoryCall::GrowVolume(mut call, to) => {
                 self.carry_out(change, turn.clone(), to, async move |leader, scope| {
                     leader.restrict_growth(&scope, &mut call).await?;
-                    Ok(leader.grow(&turn, &call).await)
+                    Ok(leader.grow(&turn, &call, None).await)
+                })
+            }
+            DirectoryCall::GrowIfUnchanged(mut it, to) => {
+                self.carry_out(change, turn.clone(), to, async move |leader, scope| {
+                    leader.restrict_growth(&scope, &mut it.call).await?;
+                    Ok(leader.grow(&turn, &it.call, Some(it.revisions)).await)
                 })
             }
             DirectoryCall::SetTenant(call, to) => {

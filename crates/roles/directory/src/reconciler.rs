@@ -15,10 +15,10 @@ use weir_wire::admin::{GrowVolume, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::directory::{
     ChangeAdmitted, ChangeAndPurge, ChangeTenant, ChangeVolumes, CheckDeletion, Checked, CosignDirectory,
-    Declined, DirectoryVersion, GetRoom, GetVolumeList, GrowAdmitted, IdentifyCell, MarkForDeletion, Marking,
-    Permit, Room, VolumeList, WATCH_EVERY, WatchCell,
+    Declined, DirectoryVersion, GetRoom, GetVolumeList, GrowAdmitted, GrowAdmittedIfUnchanged, IdentifyCell,
+    MarkForDeletion, Marking, Permit, Room, VolumeList, WATCH_EVERY, WatchCell,
 };
-use weir_wire::guarded::IfUnchanged;
+use weir_wire::guarded::{IfUnchanged, Revisions};
 use weir_wire::recorder::{Remembered, Remind};
 use weir_wire::rpc::{Addressee, Call, Link};
 use weir_wire::tenants::{Allocation, ListAllocations, SetTenant};
@@ -189,19 +189,35 @@ impl Reconciler {
         &self,
         leader: &Leader,
         call: &GrowVolume,
+        revisions: Option<Revisions>,
         checked: Checked,
         timeout: Duration,
     ) -> Result<(), AdminError> {
         let mut growth = GrowAdmitted { gate: Gate::ALWAYS, permit: None, call: call.clone(), checked };
+        let guarded = |growth: &GrowAdmitted| {
+            revisions.map(|revisions| GrowAdmittedIfUnchanged {
+                gate: Gate::early(),
+                revisions,
+                growth: growth.clone(),
+            })
+        };
         if growth.checked.tenant.is_none() {
-            let grow = async { self.controllers.order(&growth).await.map(drop) };
+            let grow = async {
+                match guarded(&growth) {
+                    Some(guarded) => self.controllers.order(&guarded).await.map(drop),
+                    None => self.controllers.order(&growth).await.map(drop),
+                }
+            };
             return self.finish_within(leader, timeout, grow).await;
         }
         let grow = async || {
             let _permit_in_use = self.permit_in_use.lock().await;
             growth.permit = Some(self.list(leader).await.ok()?.permit);
             leader.read(|_| ()).await.ok()?;
-            self.order_briefly(leader, &growth).await
+            match guarded(&growth) {
+                Some(guarded) => self.order_briefly(leader, &guarded).await,
+                None => self.order_briefly(leader, &growth).await,
+            }
         };
         self.finish_within(leader, timeout, until_done(leader, grow)).await
     }

@@ -5,7 +5,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::VolumeId;
+use weir_core::compat::Gate;
 use weir_host::Backoff;
+use weir_wire::admin::Outcome;
+use weir_wire::guarded::{Revisions, SnapshotIfUnchanged};
+use weir_wire::rpc::Call;
 use weir_wire::snapshots::{CreateSnapshots, Creation, parse_snapshot_name, volume_name_of};
 use weir_wire::{AdminError, refusal};
 
@@ -20,7 +24,7 @@ const BETWEEN_ASKS: Backoff = Backoff { first: Duration::from_millis(5), longest
 pub struct Take {
     /// Each is `VOLUME@NAME`.
     pub names: Vec<String>,
-    /// Those of the volumes whose identifiers the caller knows.
+    /// Those of the volumes whose identifiers the caller knows. Only a single one may have revisions.
     pub volumes: Vec<Named>,
     /// Whether all are taken at one instant. The volumes must then be in one cell.
     pub together: bool,
@@ -74,11 +78,21 @@ impl Take {
         sighting.check_are(&self.volumes)?;
         let (&Self { together, unix_seconds, .. }, seen) = (self, sighting.seen.clone());
         let call = CreateSnapshots { request, names: names.to_vec(), together, unix_seconds, seen };
-        let (mut creation, mut asks) = (cell.order(&call).await?, 0);
-        while creation == Creation::Pending {
-            cell.host().sleep(BETWEEN_ASKS.after(asks)).await;
-            (creation, asks) = (cell.change(&call).await.map_err(AdminError::in_part)??, asks + 1);
+        match self.volumes.iter().map(|it| it.revisions).find(|&it| it != Revisions::default()) {
+            Some(revisions) => {
+                until_taken(cell, &SnapshotIfUnchanged { gate: Gate::early(), revisions, call }).await?
+            }
+            None => until_taken(cell, &call).await?,
         }
         Ok(sighting.ids()?.iter().map(|id| id.now).collect())
     }
+}
+
+async fn until_taken(cell: &Client, call: &impl Call<Reply = Outcome<Creation>>) -> Result<()> {
+    let (mut creation, mut asks) = (cell.order(call).await?, 0);
+    while creation == Creation::Pending {
+        cell.host().sleep(BETWEEN_ASKS.after(asks)).await;
+        (creation, asks) = (cell.change(call).await.map_err(AdminError::in_part)??, asks + 1);
+    }
+    Ok(())
 }

@@ -264,10 +264,6 @@ impl Client {
         own_name: &str,
         unix_seconds: u64,
     ) -> Result<Ensured<Snapshot>> {
-        if volume.revisions != Default::default() {
-            let report = self.describe(volume).await?.1;
-            volume.revisions.check(&report.info, &report.attachments)?;
-        }
         let name = format!("{}@{own_name}", volume.name);
         let take =
             Take { names: vec![name.clone()], volumes: vec![volume.clone()], together: false, unix_seconds };

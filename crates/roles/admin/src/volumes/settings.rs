@@ -7,7 +7,7 @@ use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::admin::{GrowVolume, ReserveSpace};
 use weir_wire::control::VolumeInfo;
-use weir_wire::guarded::{IfUnchanged, Revisions, VolumeChange};
+use weir_wire::guarded::{GrowIfUnchanged, IfUnchanged, Revisions, VolumeChange};
 use weir_wire::loss::AcceptLoss;
 use weir_wire::names::RenameVolume;
 use weir_wire::tenants::SetTenant;
@@ -112,11 +112,13 @@ impl Client {
     /// Takes the new size and not how much more, so that a repeat adds nothing. Returns once every gateway that serves the
     /// volume has that size.
     pub async fn grow_volume(&self, volume: &Named, size_bytes: u64) -> Result<Grown> {
-        let report = self.describe_to_change(volume).await?.1;
-        volume.revisions.check(&report.info, &report.attachments)?;
-        let info = report.info;
+        let (info, revisions) = (self.describe_to_change(volume).await?.1.info, volume.revisions);
+        let call = GrowVolume { name: info.name.clone(), size_bytes, seen: seen([info.id]) };
         // Only the directory knows the quotas, and the volume may be getting a tenant.
-        self.order(&GrowVolume { name: info.name.clone(), size_bytes, seen: seen([info.id]) }).await?;
+        match revisions == Revisions::default() {
+            true => self.order(&call).await?,
+            false => self.order(&GrowIfUnchanged { gate: Gate::early(), revisions, call }).await?,
+        }
         self.announce_growth(&info).await.map_err(|why| why.in_part())?;
         Ok(Grown { name: info.name, size_bytes })
     }

@@ -9,7 +9,7 @@ use weir_wire::control::{NotActive, VolumeInfo};
 use weir_wire::guarded::RemoveVolumes;
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::scope::Scope;
-use weir_wire::snapshots::{RollBack, volume_name_of};
+use weir_wire::snapshots::{CreateSnapshots, RollBack, volume_name_of};
 use weir_wire::writers::AttachmentId;
 use weir_wire::{AdminError, refusal};
 
@@ -32,6 +32,10 @@ pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
         AdminCall::GrowVolume(call, to) => {
             check(commands, to, |it| it.check_names([&call.name])).map(|to| AdminCall::GrowVolume(call, to))
         }
+        AdminCall::GrowIfUnchanged(growth, to) => {
+            check(commands, to, |it| it.check_names([&growth.call.name]))
+                .map(|to| AdminCall::GrowIfUnchanged(growth, to))
+        }
         AdminCall::CloneSnapshot(call, to) => check(commands, to, |it| {
             it.scope.check_creates_for(call.tenant.as_deref().or(it.scope.tenant()))?;
             it.check_names([&call.snapshot])
@@ -42,11 +46,11 @@ pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
         AdminCall::FindSnapshots(call, to) => {
             check(commands, to, |it| it.check_names(&call.names)).map(|to| AdminCall::FindSnapshots(call, to))
         }
-        AdminCall::CreateSnapshots(call, to) => check(commands, to, |it| {
-            call.names.iter().try_for_each(|name| it.scope.check_snapshot_name(name))?;
-            it.check_names(call.names.iter().map(|name| volume_name_of(name)))
-        })
-        .map(|to| AdminCall::CreateSnapshots(call, to)),
+        AdminCall::CreateSnapshots(call, to) => {
+            check(commands, to, |it| it.check_taking(&call)).map(|to| AdminCall::CreateSnapshots(call, to))
+        }
+        AdminCall::SnapshotIfUnchanged(take, to) => check(commands, to, |it| it.check_taking(&take.call))
+            .map(|to| AdminCall::SnapshotIfUnchanged(take, to)),
         AdminCall::DeleteSnapshots(mut call, to) => check(commands, to, |it| {
             call.snapshots.retain(|&id| it.visible(id).is_some());
             let mut snapshots = call.snapshots.iter().filter_map(|&id| it.visible(id));
@@ -144,6 +148,11 @@ impl Sight<'_> {
             // After the first try, the volume has another identifier.
             self.state.volumes().get(target.volume).map_or(Ok(()), |_| self.check_id(target.volume))
         })
+    }
+
+    fn check_taking(&self, call: &CreateSnapshots) -> Result<(), AdminError> {
+        call.names.iter().try_for_each(|name| self.scope.check_snapshot_name(name))?;
+        self.check_names(call.names.iter().map(|name| volume_name_of(name)))
     }
 
     /// A name that nothing has is left for the call itself to refuse, in the same words.

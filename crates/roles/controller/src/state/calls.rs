@@ -13,6 +13,7 @@ use weir_wire::control::{
     AdmitHost, AskForHandOver, Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients,
     ReportExpiries, ReportGuestGone, ReportShutdown, RivalHost,
 };
+use weir_wire::guarded::Revisions;
 use weir_wire::names::{DeletedVolume, UndeleteVolume};
 use weir_wire::snapshots::{CreateSnapshots, Creation, SnapshotReport};
 use weir_wire::tenants::SetQuota;
@@ -311,14 +312,23 @@ impl ControllerState {
         self.trash.report_on(&self.volumes, id, self.cell.cluster_version())
     }
 
+    #[cfg(test)]
     pub fn create_snapshots(&mut self, call: &CreateSnapshots) -> Result<Creation, AdminError> {
+        self.create_snapshots_if(call, Revisions::default())
+    }
+
+    pub fn create_snapshots_if(
+        &mut self,
+        call: &CreateSnapshots,
+        revisions: Revisions,
+    ) -> Result<Creation, AdminError> {
         self.versions.create_snapshots(
             &mut self.cx,
             &mut self.cell,
             &mut self.sessions,
             &mut self.volumes,
             &self.space,
-            call,
+            (call, revisions),
         )
     }
 

@@ -2,7 +2,7 @@
 
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
-use weir_wire::admin::{AttachmentChange, ChangeAttachments};
+use weir_wire::admin::{AttachmentChange, ChangeAttachments, GrowVolume};
 use weir_wire::control::PollId;
 use weir_wire::guarded::{DetachOthers, RemoveVolumes, Revisions};
 use weir_wire::snapshots::RollBack;
@@ -21,6 +21,13 @@ impl ControllerState {
     pub fn check_unchanged(&self, id: VolumeId, revisions: Revisions) -> Result<(), AdminError> {
         let record = self.listed_record(id)?;
         revisions.check(&record.info, &record.writers.attachments)
+    }
+
+    /// A repeat finds its own work done, which has raised the revision of the settings.
+    pub fn check_guards_of_growth(&self, call: &GrowVolume, revisions: Revisions) -> Result<(), AdminError> {
+        let id = self.volumes.find(&call.name)?;
+        let is_done = self.volumes[id].record.info.size_bytes == call.size_bytes;
+        self.check_unchanged(id, Revisions { settings: revisions.settings.filter(|_| !is_done), ..revisions })
     }
 
     /// A command that finds its setting there already may have overtaken a change. The new revision calls that off.

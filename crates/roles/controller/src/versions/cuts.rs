@@ -9,6 +9,7 @@ use rand::Rng;
 use weir_core::{Epoch, ExtentId, ExtentNumber, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Notification, Refusal, VolumeInfo};
+use weir_wire::guarded::Revisions;
 use weir_wire::snapshots::{CreateSnapshots, Creation, volume_name_of};
 use weir_wire::versions::{CutId, CutOrder, Meet, Met};
 use weir_wire::{AdminError, refusal};
@@ -50,7 +51,7 @@ impl Versions {
         sessions: &mut Sessions,
         volumes: &mut Volumes,
         space: &SpaceAccounts,
-        call: &CreateSnapshots,
+        (call, revisions): (&CreateSnapshots, Revisions),
     ) -> Result<Creation, AdminError> {
         if self.is_taking_snapshots(call.request) {
             self.requests.note_repeat(call.request, cx.now);
@@ -71,6 +72,7 @@ impl Versions {
             .map(|name| self.head_to_cut(volumes, space, name))
             .collect::<Result<Vec<_>, _>>()?;
         let distinct = BTreeSet::from_iter(heads.iter().copied());
+        distinct.iter().try_for_each(|&head| check_revisions(volumes, head, revisions))?;
         space.check_can_spare_garbage_of(volumes, &distinct)?;
         space.check_can_renew_reservations(volumes, &distinct)?;
         if call.together && distinct.len() > MAX_TOGETHER {
@@ -87,7 +89,7 @@ impl Versions {
             ));
         }
         let ids = heads.into_iter().zip(cell.take_volume_ids(cx, call.names.len())?).collect();
-        let request = Request::new(call, ids, CutId(cx.rng.random()), cx.now);
+        let request = Request::new(call, revisions, ids, CutId(cx.rng.random()), cx.now);
         self.requests.add(request);
         self.send_cut_orders(cx, sessions, volumes);
         Ok(Creation::Pending)
@@ -227,6 +229,8 @@ impl Versions {
         let TakenCut { cut, head, epoch, at, head_garbage, mut snapshot_garbage } = taken;
         let Some(request) = self.requests.of_cut(cut) else { return Vec::new() };
         let Some(snapshots) = request.take(head, epoch, cx.now) else { return Vec::new() };
+        // A snapshot that is dropped raises the revision of the settings, so a check of that here would fail each next try too.
+        let guarded = check_revisions(volumes, head, Revisions { settings: None, ..request.revisions });
         let (number, unix_seconds, mut passed) = (request.number(), request.unix_seconds(), Vec::new());
         for (id, name) in snapshots {
             let record = VolumeRecord {
@@ -240,6 +244,9 @@ impl Versions {
         }
         volumes.set_garbage(head, head_garbage);
         self.save_version(cx, volumes, head);
+        if let Err(reason) = guarded {
+            self.refuse_cut(cx, cut, reason);
+        }
         self.list_complete_requests(cx, sessions, volumes);
         passed
     }
@@ -287,6 +294,11 @@ impl Versions {
             self.send_cut_orders(cx, sessions, volumes);
         }
     }
+}
+
+fn check_revisions(volumes: &Volumes, head: VolumeId, revisions: Revisions) -> Result<(), AdminError> {
+    let record = &volumes[head].record;
+    revisions.check(&record.info, &record.writers.attachments)
 }
 
 fn snapshot_record(

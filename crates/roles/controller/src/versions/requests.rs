@@ -7,6 +7,7 @@ use std::time::Duration;
 use weir_core::{Epoch, VolumeId};
 use weir_host::Instant;
 use weir_wire::AdminError;
+use weir_wire::guarded::Revisions;
 use weir_wire::snapshots::CreateSnapshots;
 use weir_wire::versions::{CutId, CutStage, Meet, Met};
 
@@ -31,6 +32,8 @@ struct Member {
 
 pub struct Request {
     number: u64,
+    /// Its volumes had these when it began.
+    pub revisions: Revisions,
     together: bool,
     unix_seconds: u64,
     cut: CutId,
@@ -52,13 +55,20 @@ pub struct Order {
 
 impl Request {
     /// Takes the head and the new identifier for each of the call's names.
-    pub fn new(call: &CreateSnapshots, ids: Vec<(VolumeId, VolumeId)>, cut: CutId, now: Instant) -> Self {
+    pub fn new(
+        call: &CreateSnapshots,
+        revisions: Revisions,
+        ids: Vec<(VolumeId, VolumeId)>,
+        cut: CutId,
+        now: Instant,
+    ) -> Self {
         let mut members = BTreeMap::<VolumeId, Member>::new();
         for ((head, snapshot), name) in ids.into_iter().zip(&call.names) {
             members.entry(head).or_default().snapshots.push((snapshot, name.clone()));
         }
         Self {
             number: call.request,
+            revisions,
             together: call.together && members.len() > 1,
             unix_seconds: call.unix_seconds,
             cut,

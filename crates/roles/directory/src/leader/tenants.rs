@@ -8,7 +8,7 @@ use weir_core::compat::ClusterVersion;
 use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome, VolumeReport};
 use weir_wire::control::{Answer, NotActive, VolumeInfo};
 use weir_wire::directory::Checked;
-use weir_wire::guarded::{IfUnchanged, VolumeChange};
+use weir_wire::guarded::{IfUnchanged, Revisions, VolumeChange};
 use weir_wire::tenants::{Allocation, Quotas, SetQuota, SetTenant, TenantQuota};
 use weir_wire::turns::Turn;
 use weir_wire::{AdminError, ErrorCode, refusal};
@@ -88,11 +88,13 @@ impl Leader {
         quota.admit(tenant, held, more).map(|()| Admission { _guard: Some(guard) })
     }
 
-    pub async fn grow(&self, turn: &Turn, call: &GrowVolume) -> Outcome<()> {
+    pub async fn grow(&self, turn: &Turn, call: &GrowVolume, revisions: Option<Revisions>) -> Outcome<()> {
         let wanted =
             |info: VolumeInfo| (info.tenant, Allocation::of_growth(info.size_bytes, call.size_bytes));
         self.confirmed(()).await?;
-        let pass_on = async |cell: &Reconciler, checked| cell.grow(self, call, checked, CHANGE_TIMEOUT).await;
+        let pass_on = async |cell: &Reconciler, checked| {
+            cell.grow(self, call, revisions, checked, CHANGE_TIMEOUT).await
+        };
         self.pass_on_if_admitted(turn, &call.name, wanted, pass_on).await
     }
 

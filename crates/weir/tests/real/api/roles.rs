@@ -10,9 +10,9 @@ use weir_host::Host;
 use weir_wire::admin::{
     AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, DrainNode, GrowVolume, ListVolumes,
 };
-use weir_wire::guarded::AttachWithSeed;
+use weir_wire::guarded::{AttachWithSeed, GrowIfUnchanged, SnapshotIfUnchanged};
 use weir_wire::rpc::{Call, Link, LinkError};
-use weir_wire::snapshots::{CloneSnapshot, DeleteSnapshots, RollBack, RollbackTarget};
+use weir_wire::snapshots::{CloneSnapshot, CreateSnapshots, DeleteSnapshots, RollBack, RollbackTarget};
 use weir_wire::writers::Attachment;
 
 use super::{User, export_of, start};
@@ -191,6 +191,9 @@ fn controllers_and_the_directory_refuse_what_a_role_may_not_do_whoever_has_check
             CloneSnapshot { request: 1, snapshot, names, shared: false, tenant, seen: Default::default() };
         assert!(call(&red, None, decider, &delete).unwrap().unwrap().is_err());
         assert!(call(&red, None, decider, &grow).unwrap().unwrap().is_err());
+        let (gate, revisions) = (Gate::early(), Default::default());
+        let grow = GrowIfUnchanged { gate, revisions, call: grow };
+        assert!(call(&red, None, decider, &grow).unwrap().unwrap().is_err());
         assert!(call(&red, None, decider, &clone).unwrap().unwrap().is_err());
 
         let listed = cluster.json("snapshot list blue");
@@ -201,6 +204,10 @@ fn controllers_and_the_directory_refuse_what_a_role_may_not_do_whoever_has_check
         let cell = format!("c{}", volume.cell);
         let roll_back = RollBack { request: 1, targets: vec![RollbackTarget { volume, snapshot }] };
         let detach = ChangeAttachments { volume, revision: 0, change: AttachmentChange::Detach };
+        let (names, seen) = (vec!["blue@stolen".into()], Default::default());
+        let take = CreateSnapshots { request: 1, names, together: false, unix_seconds: 0, seen };
+        let take = SnapshotIfUnchanged { gate, revisions, call: take };
+        assert!(call(&red, None, &cell, &take).unwrap().unwrap().is_err());
         assert!(call(&red, None, &cell, &roll_back).unwrap().unwrap().is_err());
         assert!(call(&red, None, &cell, &detach).unwrap().unwrap().is_err());
         call(&red, None, &cell, &DeleteSnapshots { snapshots: vec![snapshot], force: true })

@@ -134,6 +134,10 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::GrowVolume(call, to) => answer(dispatcher, to, |state| {
             state.check_admitted_growth(&call, None).and_then(|()| state.grow_volume(call))
         }),
+        AdminCall::GrowIfUnchanged(it, to) => answer(dispatcher, to, |state| {
+            state.check_guards_of_growth(&it.call, it.revisions)?;
+            state.check_admitted_growth(&it.call, None).and_then(|()| state.grow_volume(it.call))
+        }),
         AdminCall::ChangePolicy(call, to) => dispatcher.answer(to, |leader| change_policy(leader, call)),
         AdminCall::ReserveSpace(call, to) => answer(dispatcher, to, |state| state.reserve_space(call)),
         AdminCall::CapVolume(call, to) => answer(dispatcher, to, |state| state.cap_volume(call)),
@@ -165,7 +169,10 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             leader.confirmed(leader.decide(|state| state.dismiss_objection(&call.name)))
         }),
         AdminCall::CreateSnapshots(call, to) => {
-            dispatcher.answer(to, |leader| create_snapshots(leader, call))
+            dispatcher.answer(to, |leader| create_snapshots(leader, call, Revisions::default()))
+        }
+        AdminCall::SnapshotIfUnchanged(it, to) => {
+            dispatcher.answer(to, |leader| create_snapshots(leader, it.call, it.revisions))
         }
         AdminCall::ListSnapshots(call, to) => list_snapshots(dispatcher, call, to),
         AdminCall::FindSnapshots(call, to) => find(dispatcher, to, |state| state.find_snapshots(&call.names)),
@@ -265,6 +272,10 @@ pub fn serve_directory(dispatcher: &Commands, call: CellCall) {
         }),
         CellCall::ChangeAdmitted(call, to) => dispatcher.answer(to, |leader| change_admitted(leader, call)),
         CellCall::GrowAdmitted(call, to) => answer(dispatcher, to, |state| state.grow_admitted(call)),
+        CellCall::GrowAdmittedIfUnchanged(it, to) => answer(dispatcher, to, |state| {
+            state.check_guards_of_growth(&it.growth.call, it.revisions)?;
+            state.grow_admitted(it.growth)
+        }),
         CellCall::MarkForDeletion(call, to) => {
             dispatcher.answer(to, |leader| mark_for_deletion(leader, call))
         }

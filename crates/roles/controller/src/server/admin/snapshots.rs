@@ -21,13 +21,17 @@ const HOLD_FOR_SNAPSHOTS: Duration = Duration::from_secs(1);
 const HOLD_FOR_REVIEWS: Duration = Duration::from_millis(500);
 const OR_FORCE: &str = ", or give --force";
 
-pub async fn create_snapshots(leader: Rc<Leader>, call: CreateSnapshots) -> Outcome<Creation> {
-    let mut outcome = leader.decide(|state| state.create_snapshots(&call));
+pub async fn create_snapshots(
+    leader: Rc<Leader>,
+    call: CreateSnapshots,
+    revisions: Revisions,
+) -> Outcome<Creation> {
+    let mut outcome = leader.decide(|state| state.create_snapshots_if(&call, revisions));
     if outcome == Ok(Creation::Pending) {
         let ended =
             leader.wake.until(|| !leader.look(|state| state.versions().is_taking_snapshots(call.request)));
         let _ = leader.host.timeout(HOLD_FOR_SNAPSHOTS, ended).await;
-        outcome = leader.decide(|state| state.create_snapshots(&call));
+        outcome = leader.decide(|state| state.create_snapshots_if(&call, revisions));
     }
     leader.confirmed(outcome).await
 }

@@ -2,6 +2,7 @@
 
 mod deleted_volumes;
 mod desk;
+mod guards;
 mod interruptions;
 mod long_lists;
 mod new_policy;
