@@ -13,6 +13,7 @@
 //! That is [`Takeover`]. [`Cut`] has what follows when a copy stays out of reach, for a log of several extents.
 //! [`versions`] has snapshots and clones, and the rules by which their extents are deleted.
 //! [`recorders`] has the copy of the metadata that nodes keep.
+//! [`running_ahead`] has what a leader may show before that copy has it.
 //! [`leases`] has the leases that those nodes hold.
 //! [`credit`] has the extents that a gateway opens without a controller, and [`credit_revision`] how their room is changed.
 //! [`writers`] has which of a volume's connections may write.
@@ -31,6 +32,7 @@ pub mod leases;
 mod promise;
 pub mod recorders;
 pub mod rival_hosts;
+pub mod running_ahead;
 mod takeover;
 pub mod versions;
 pub mod writers;

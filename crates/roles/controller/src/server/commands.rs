@@ -23,6 +23,7 @@ use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::Dispatcher;
 use super::leader::Leader;
+use crate::Output;
 use crate::state::ControllerState;
 
 /// Every caller has given up by then, or has asked again.
@@ -164,7 +165,7 @@ impl<'a> Commands<'a> {
         F: Future<Output = Outcome<T>> + 'static,
     {
         let asked = self.to_log(&to);
-        self.answer_ahead(to, |leader| {
+        self.answer_as(Output::EndOfWait, to, |leader| {
             if let Err(stale) = leader.decide(|state| state.check_store()) {
                 return leader.confirmed(Err(stale)).boxed_local();
             }
@@ -189,10 +190,28 @@ impl<'a> Commands<'a> {
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,
     {
-        self.answer_ahead(to, |leader| take(leader.clone()).and_then(|answer| once_saved(leader, answer)));
+        self.answer_as(Output::Confirmation, to, take);
     }
 
-    /// Answers without waiting for the recorders. `docs/design/recorders.md` lists the calls that may, each with its reason.
+    /// Waits for the recorders, unless the `output` may run ahead.
+    pub fn answer_as<C, T: 'static, F>(
+        &self,
+        output: Output,
+        to: Responder<C>,
+        take: impl FnOnce(Rc<Leader>) -> F,
+    ) where
+        C: Call<Reply = Answer<T>>,
+        F: Future<Output = Answer<T>> + 'static,
+    {
+        match output.may_run_ahead() {
+            true => self.answer_ahead(to, take),
+            false => self.answer_ahead(to, |leader| {
+                take(leader.clone()).and_then(|answer| once_saved(leader, answer))
+            }),
+        }
+    }
+
+    /// Leaves it to `take` to wait for the recorders.
     pub fn answer_ahead<C, T, F>(&self, to: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
     where
         C: Call<Reply = Answer<T>>,

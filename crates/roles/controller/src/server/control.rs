@@ -18,6 +18,7 @@ use weir_wire::versions::{Meet, Met};
 use super::leader::Leader;
 use super::rival_hosts::{admit_host, await_gateways, note_shutdown};
 use super::{Dispatcher, authorization};
+use crate::Output;
 use crate::ownership::Priority;
 use crate::state::{ControllerState, WriteTicket};
 
@@ -507,7 +508,8 @@ fn seal_promptly(leader: Rc<Leader>, seal: Seal) -> impl Future<Output = Answer<
 fn open(leader: Rc<Leader>, open: Open) -> impl Future<Output = Answer<Result<Opened, Refusal>>> {
     let volume = open.volume;
     let reply = fallible(&leader, |state| state.open(open));
-    let ticket = leader.look(|state| state.ticket_for_writes(volume));
+    let ticket =
+        leader.look(|state| state.ticket_for_writes(volume)).filter(|_| !Output::NewExtent.may_run_ahead());
     async move {
         let mut reply = reply.await?;
         if let Ok(Opened::Extent { metadata_version, .. }) = &mut reply {

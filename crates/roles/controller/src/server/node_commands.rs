@@ -13,6 +13,7 @@ use weir_wire::rpc::Call;
 
 use super::isolation::check_isolation;
 use super::leader::Leader;
+use crate::Output;
 use crate::background::{Evidence, JobId};
 use crate::context::NodeCommand;
 use crate::space::SealDeleteBatch;
@@ -26,8 +27,8 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
     let may_leave = match command {
         // A member of the quorum is told only of what is durable already, and a lease may be waiting for it.
         NodeCommand::RecordMetadataVersion => Ok(()),
-        NodeCommand::SealAndDelete(_) => leader.saved(()).await,
-        _ => leader.durable(()).await,
+        NodeCommand::SealAndDelete(_) => leader.until_free_to_send(Output::DeletionOfPieces, ()).await,
+        _ => leader.until_free_to_send(Output::Repair, ()).await,
     };
     if may_leave.is_err() {
         return;

@@ -9,6 +9,7 @@ use weir_wire::control::{Claimed, Lookup, Notification, Purpose};
 use weir_wire::snapshots::volume_name_of;
 
 use super::ControllerState;
+use crate::Output;
 use crate::membership::SaveTicket;
 
 /// Stands for a change that a volume's writes wait for, with the copies that they have.
@@ -109,13 +110,16 @@ impl ControllerState {
     /// does not know which are new, but its lookups carry [its version](Self::version_of_unsaved_term) until all are saved.
     pub(super) fn hide_new_ids(&mut self) {
         let ids = self.cell.take_new_ids();
-        if !ids.is_empty() {
+        if !ids.is_empty() && !Output::NewIdentifier.may_run_ahead() {
             self.hide_until_saved(ids);
         }
     }
 
     /// The volume's record says so too, since a later term would otherwise show the new size.
     pub(super) fn hide_growth_until_saved(&mut self, volume: VolumeId) {
+        if Output::Growth.may_run_ahead() {
+            return;
+        }
         if let Some(gate) = self.recorders_gate() {
             self.volumes.note_unsaved_growth(&mut self.cx, gate, volume);
         }

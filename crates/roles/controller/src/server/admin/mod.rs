@@ -30,7 +30,7 @@ pub(super) use self::lists::HeldItems;
 use self::lists::{list_deleted, list_page, list_snapshots, list_volumes};
 pub(super) use self::nodes::pass_on;
 use self::nodes::throttle;
-use self::queries::{find, list, list_in_scope, look_up, query, query_ahead};
+use self::queries::{find, list, list_in_scope, look_up, query, query_as};
 use self::settings::{change_admitted, change_if_unchanged};
 use self::snapshots::{create_snapshots, delete_snapshots, roll_back};
 use super::commands::Commands;
@@ -39,6 +39,7 @@ use super::disks::{command_disk, rejoin_node};
 use super::evictions::{change_tenant, change_volumes, set_tenant, undelete_volume};
 use super::leader::Leader;
 use super::policies::change_policy;
+use crate::Output;
 use crate::state::ControllerState;
 
 const HOLD_FOR_FIRST_COPIES: Duration = Duration::from_secs(5);
@@ -81,10 +82,10 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         }
         AdminCall::SwitchOn(call, to) => dispatcher.answer(to, |leader| switch_on(leader, call)),
         AdminCall::ListExtents(call, to) => {
-            query_ahead(dispatcher, to, |state| state.list_extents(call.after))
+            query_as(Output::Status, dispatcher, to, |state| state.list_extents(call.after))
         }
         AdminCall::GetClusterVersion(_, to) => {
-            query_ahead(dispatcher, to, |state| state.cell().cluster_version())
+            query_as(Output::Route, dispatcher, to, |state| state.cell().cluster_version())
         }
         AdminCall::ListCells(_, to) => to.reply(Ok(Vec::new())),
         AdminCall::CreateVolumes(call, to) => answer(dispatcher, to, |state| {
@@ -141,11 +142,15 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::ChangePolicy(call, to) => dispatcher.answer(to, |leader| change_policy(leader, call)),
         AdminCall::ReserveSpace(call, to) => answer(dispatcher, to, |state| state.reserve_space(call)),
         AdminCall::CapVolume(call, to) => answer(dispatcher, to, |state| state.cap_volume(call)),
-        AdminCall::ThrottleNode(call, to) => dispatcher.answer_ahead(to, |leader| throttle(leader, call)),
+        AdminCall::ThrottleNode(call, to) => {
+            dispatcher.answer_as(Output::Errand, to, |leader| throttle(leader, call))
+        }
         AdminCall::RejoinNode(call, to) => dispatcher.force(to, |leader| rejoin_node(leader, call)),
-        AdminCall::CommandDisk(call, to) => dispatcher.answer_ahead(to, |leader| command_disk(leader, call)),
+        AdminCall::CommandDisk(call, to) => {
+            dispatcher.answer_as(Output::Errand, to, |leader| command_disk(leader, call))
+        }
         AdminCall::CommandDiskIfHarmless(it, to) => {
-            dispatcher.answer_ahead(to, |leader| command_disk(leader, it.call))
+            dispatcher.answer_as(Output::Errand, to, |leader| command_disk(leader, it.call))
         }
         AdminCall::DrainNode(call, to) => dispatcher.answer(to, |leader| drain(leader, call)),
         AdminCall::MaintainNode(call, to) => {
@@ -165,7 +170,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             dispatcher.answer_on_any_store(to, |leader| leader.decide(|state| state.recover_metadata(call)))
         }
         // No node can save this before it has been made. If it is lost, the cell only stops again.
-        AdminCall::DismissObjection(call, to) => dispatcher.answer_ahead(to, |leader| {
+        AdminCall::DismissObjection(call, to) => dispatcher.answer_as(Output::EndOfWait, to, |leader| {
             leader.confirmed(leader.decide(|state| state.dismiss_objection(&call.name)))
         }),
         AdminCall::CreateSnapshots(call, to) => {
@@ -245,18 +250,25 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             let scope = Scope::of(to.caller());
             list(dispatcher, to, |state| scope.tenants(state.volumes().allocations()))
         }
-        AdminCall::StartScrub(_, to) => query_ahead(dispatcher, to, ControllerState::start_scrub),
+        AdminCall::StartScrub(_, to) => {
+            query_as(Output::Errand, dispatcher, to, ControllerState::start_scrub)
+        }
     }
 }
 
 pub fn serve_directory(dispatcher: &Commands, call: CellCall) {
     match call {
-        CellCall::GetRoom(call, to) => query_ahead(dispatcher, to, |state| state.room_for_volumes(call)),
+        CellCall::GetRoom(call, to) => {
+            query_as(Output::Route, dispatcher, to, |state| state.room_for_volumes(call))
+        }
         CellCall::GetVolumeList(call, to) => answer(dispatcher, to, |state| state.get_volume_list(call)),
         CellCall::CosignDirectory(call, to) => answer(dispatcher, to, |state| state.cosign_directory(call)),
-        CellCall::WatchCell(call, to) => dispatcher
-            .answer_ahead(to, |leader| std::future::ready(leader.decide(|state| state.answer_watch(call)))),
-        CellCall::IdentifyCell(call, to) => query_ahead(dispatcher, to, |state| state.identify_as(call.cell)),
+        CellCall::WatchCell(call, to) => dispatcher.answer_as(Output::Route, to, |leader| {
+            std::future::ready(leader.decide(|state| state.answer_watch(call)))
+        }),
+        CellCall::IdentifyCell(call, to) => {
+            query_as(Output::Route, dispatcher, to, |state| state.identify_as(call.cell))
+        }
         CellCall::CheckClone(call, to) => list(dispatcher, to, |state| {
             state.check_clones(&call.snapshot, call.count.get().map_or(1, |&count| count as usize))
         }),

@@ -10,6 +10,7 @@ use weir_wire::control::{Answer, NotActive};
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::scope::Scope;
 
+use crate::Output;
 use crate::server::commands::{Commands, unless_denied_blindly};
 use crate::server::leader::Leader;
 use crate::state::ControllerState;
@@ -81,11 +82,12 @@ pub fn query<C, T: 'static>(
     dispatcher.answer_query(to, |leader| leader.confirmed(leader.decide(step)));
 }
 
-/// Does the same without waiting for the recorders.
-pub fn query_ahead<C: Call<Reply = Answer<T>>, T: 'static>(
+/// Does the same, but waits for the recorders only if the `output` must.
+pub fn query_as<C: Call<Reply = Answer<T>>, T: 'static>(
+    output: Output,
     dispatcher: &Commands,
     to: Responder<C>,
     step: impl FnOnce(&mut ControllerState) -> T,
 ) {
-    dispatcher.answer_ahead(to, |leader| leader.confirmed(leader.decide(step)));
+    dispatcher.answer_as(output, to, |leader| leader.confirmed(leader.decide(step)));
 }
