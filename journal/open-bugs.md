@@ -14,6 +14,8 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 What is left of the bugs that were found at 4c34823a and later is in their own files. These tests are expected to fail for them:
 
+- [`a_volume_whose_growth_is_not_saved_takes_a_new_reader`](../crates/testing/sim/tests/scenarios/metadata/unsaved_answers.rs)
+- [`the_status_of_an_upgrade_shows_which_release_has_started_etcd`](../crates/weir/tests/real/security/revocation.rs)
 - [`no_piece_is_acknowledged_that_went_to_another_spindle`](../crates/roles/node/tests/node/returning_disks.rs)
 - [`the_journal_keeps_what_was_destaged_to_another_spindle`](../crates/roles/node/tests/node/returning_disks.rs)
 - [`no_append_is_acknowledged_that_went_to_other_flash`](../crates/roles/node/tests/node/returning_disks.rs)

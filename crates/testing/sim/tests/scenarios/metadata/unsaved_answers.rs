@@ -409,3 +409,16 @@ fn what_a_repair_has_built_is_deleted_if_the_store_goes_back_only_to_what_was_sa
     let warnings = cluster.status().warnings;
     assert!(warnings.iter().all(|it| it.code != WarningCode::UnrecordedPieces), "pieces are kept");
 }
+
+/// K62
+#[test]
+#[should_panic(expected = "the volume takes no client")]
+fn a_volume_whose_growth_is_not_saved_takes_a_new_reader() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(7) });
+    let volume = replicated(&cluster, 2, 256);
+    cluster.world.run_for(30 * SECOND);
+    (0..3).for_each(|node| cut_off(&cluster, Node(node)));
+    let grow = GrowVolume { name: "disk".into(), size_bytes: 2 << 20, seen: Default::default() };
+    assert_eq!(cluster.try_ask(&grow), None);
+    assert!(cluster.try_attach(&volume, 0, 60 * SECOND).is_some(), "the volume takes no client");
+}
