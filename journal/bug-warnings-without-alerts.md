@@ -19,3 +19,7 @@ An independent test of the operator's tools at c910624c found the first four of 
 **Tests.** `every_warning_reaches_an_alert_in_half_an_hour` and its neighbours in `observe`, and `alerts.test.yml`.
 
 **A new cell pages too.** A reading noted that a cell without nodes sets off `WeirCellUnusable`. That stays. The directory cannot use such a cell, and cannot tell it from one whose store has been erased while its nodes are away.
+
+**Four waits did not page.** An independent test of the operator's tools at 4f884d3a killed three of seven recorders. A guest hung for 280 s, and the only warning, `changes_unsaved`, was in no rule that pages.
+`WeirGuestsWait` now has that code, and `attaching_awaits_witnesses`, `gateway_waits` and `writes_paused`. Before an upgrade is finished, all that gateways report has the third, so a harmless report can page then.
+The test is `guests_that_cannot_write_or_attach_are_a_page_within_minutes`.

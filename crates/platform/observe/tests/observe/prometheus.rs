@@ -161,6 +161,14 @@ fn a_volume_that_cannot_be_read_is_a_page_within_minutes() {
 }
 
 #[test]
+fn guests_that_cannot_write_or_attach_are_a_page_within_minutes() {
+    use WarningCode::{AttachingAwaitsWitnesses, ChangesUnsaved, GatewayWaits, WritesPaused};
+    for code in [ChangesUnsaved, AttachingAwaitsWitnesses, GatewayWaits, WritesPaused] {
+        expect_alert_of_warning(code.name(), &scrape_warning(code), "page", 3);
+    }
+}
+
+#[test]
 fn a_cell_that_only_the_directory_cannot_reach_is_a_page_within_minutes() {
     expect_alert_of_warning("the directory", &scrape_lonely_directory(), "page", 3);
 }
