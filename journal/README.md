@@ -441,6 +441,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-forget-and-validation-wait-for-each-other](bug-forget-and-validation-wait-for-each-other.md): a store waited for a node that could not be forgotten
 - [tests-that-guard](tests-that-guard.md): rules that no test guarded, and tests that held only for their own seed
 - [bug-two-terms-of-one-number](bug-two-terms-of-one-number.md): after two recoveries, a gateway kept a lost view of the nodes
+- [bug-recovery-without-two-never-ends](bug-recovery-without-two-never-ends.md): a recovery kept asking for names that it had been given
 - [bug-warnings-without-alerts](bug-warnings-without-alerts.md): some warnings of status reached no alert
 - [bug-credit-overstated](bug-credit-overstated.md): status stated a little more credit than could be written
 - [bug-failover-forgets-refusals](bug-failover-forgets-refusals.md): a change of controller ended the warning of refused writes

@@ -151,6 +151,13 @@ impl ControllerState {
                     .any(|name| is_heard(name) && reports.is_led(self.cx.now, name))
     }
 
+    /// Whether the term takes no ballot until more recorders answer, even if the roster's rule is met.
+    pub(super) fn awaits_more_recorders(&self) -> bool {
+        !self.recording().has_ballot()
+            && self.cx.now - self.began >= FIRST_ANSWERS_WITHIN
+            && self.may_have_heard_only_forgotten_recorders()
+    }
+
     pub fn departing_recorders(&self) -> Vec<String> {
         let Some(best) = self.best_panel() else { return Vec::new() };
         let present = self.recording().panels().flat_map(Panel::members);

@@ -328,8 +328,11 @@ impl ControllerState {
             None => Heard::Enough,
         };
         let gives_up_objector = self.cell.objectors().any(|objector| self.left_out().contains(objector));
-        let heard =
-            if heard == Heard::Enough && gives_up_objector { self.last_resort_if(true) } else { heard };
+        let heard = match heard {
+            Heard::Enough if gives_up_objector => self.last_resort_if(true),
+            Heard::Enough if self.awaits_more_recorders() => self.heard_but_for(&self.unheard_recorders()),
+            heard => heard,
+        };
         self.follow_verdict(None, heard)
     }
 

@@ -127,6 +127,33 @@ fn a_controller_s_objection_is_given_up_as_the_recovery_advises_and_leaves_the_v
     assert_eq!(first_byte(&cluster), Some(OLD));
 }
 
+#[test]
+fn two_recorders_that_a_cell_of_two_copies_waits_for_can_be_given_up_and_leave_the_volume_in_doubt() {
+    for is_erased in [false, true] {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(6) });
+        replicated(&cluster, 2, 256);
+        cluster.world.run_for(30 * SECOND);
+        cluster.black_out();
+        if is_erased {
+            cluster.stores[0].replace(Default::default());
+        }
+        cluster.heal_but_for(&[0, 1]);
+        let recovers_without = |names: &[&str]| {
+            let without = names.iter().map(|&name| name.into()).collect();
+            let call = RecoverMetadata { gate: Gate::early(), without };
+            (0..60).any(|_| {
+                cluster.world.run_for(SECOND);
+                cluster.ask(&call) == Recovery::Whole
+            })
+        };
+        assert!(!recovers_without(&["n0"]), "a copy was given up that nobody has named");
+        assert!(recovers_without(&["n0", "n1"]), "the recovery does not end");
+        assert_eq!(first_byte(&cluster), None);
+        accept_loss(&cluster);
+        assert_eq!(first_byte(&cluster), Some(0));
+    }
+}
+
 /// Look-alikes
 #[test]
 #[should_panic(expected = "older bytes are served")]
