@@ -690,6 +690,11 @@ They failed at 5194e33b, when timings had shifted. No assertion, limit or seed h
 
 The two tests in `real::api::late_requests` sent their change on the connection of an earlier `GET`. They do so again, since the server keeps connections again. `a_connection_takes_no_second_request_and_says_so` has gone with that behaviour. Its successor wants a late second request refused. A second reader found that weaker, and that the server had the gap too. `a_change_that_is_pipelined_behind_a_late_request_does_not_land` covers it, and the successor now lets its client connect again.
 
+A third reader, who wrote neither, reviewed 23e16f35 and 4f884d3a. Both do what they say, and the second left [a pipeline that trickles in](bug-pipelined-late-request.md) open.
+Without `auto_open = False`, the successor is as strict about the late change: its 503 can come only on the first connection, and the volume must outlast it.
+It no longer showed that a connection survives an answer to a second request. That was given up on purpose for old connections, but no test had it for young ones.
+`a_busy_connection_is_kept_for_a_while_and_ended_before_it_is_too_old_for_a_change` now does, with that setting.
+
 ## A hang-up no longer shows that an NVMe host has left
 
 Eight scenarios took a closed connection or a silence for a host's departure, [which was the bug](bug-nvme-hosts-take-turns.md#absence-was-taken-for-a-crash). Their assertions and timing are unchanged.
@@ -705,11 +710,6 @@ The outside scripts `evicted-host-writes-on` and `cinder-detach-ends-neighbours-
 ## A record that Cinder never drops
 
 `test_a_host_is_fenced_before_the_second_of_two_detaches_at_once_returns` never dropped the first guest's record, which is the scene of [a killed service](bug-cinder-calls-at-once.md). It now drops it during the second detach, with the same assertions. A new test has both wait for each other.
-
-A third reader, who wrote neither, reviewed 23e16f35 and 4f884d3a. Both do what they say, and the second left [a pipeline that trickles in](bug-pipelined-late-request.md) open.
-Without `auto_open = False`, the successor is as strict about the late change: its 503 can come only on the first connection, and the volume must outlast it.
-It no longer showed that a connection survives an answer to a second request. That was given up on purpose for old connections, but no test had it for young ones.
-`a_busy_connection_is_kept_for_a_while_and_ended_before_it_is_too_old_for_a_change` now does, with that setting.
 
 ## A cursor's term has no order
 
