@@ -420,6 +420,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-reader-without-an-owner](bug-reader-without-an-owner.md): without controllers, a reader stopped if its volume had no owner, or the owner let go
 - [bug-credit-under-pressure](bug-credit-under-pressure.md): a gateway did not use the credit that status showed
 - [bug-snapshot-blocks-credit](bug-snapshot-blocks-credit.md): a snapshot that was under way stopped writes on credit
+- [bug-late-append-uses-up-credit](bug-late-append-uses-up-credit.md): one late append opened an extent every 10 ms
 - [bug-rejected-notes](bug-rejected-notes.md): notes of credit were confirmed although they had not been taken
 - [bug-new-policy-disconnects](bug-new-policy-disconnects.md): a new policy disconnected a volume's only client
 - [bug-gap-in-the-roll](bug-gap-in-the-roll.md): reads stopped if an outage began during a change of recorders

@@ -87,6 +87,11 @@ impl OpenExtent<Replicas> {
         !self.copies.avoided.contains(&node)
     }
 
+    /// Whether another extent is likely to have fewer of these nodes.
+    pub fn could_avoid_any(&self, nodes: &[NodeId]) -> bool {
+        self.copies.nodes().any(|node| nodes.contains(&node) && self.could_avoid(node))
+    }
+
     fn could_avoid_for_free(&self, node: NodeId) -> bool {
         self.could_avoid(node) && !self.copies.lagging.contains(&node)
     }

@@ -8,6 +8,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use futures::FutureExt;
+use weir_core::NodeId;
 use weir_host::Instant;
 
 use super::Writer;
@@ -71,9 +72,7 @@ impl Writer {
                 return true;
             }
             Verdict::PrepareToLeave(nodes) if self.openings.is_empty() => {
-                if let Some(request) = self.with_demand(queue, now, |demand| demand.replacement(nodes)) {
-                    self.open(request);
-                }
+                self.prepare_to_leave(queue, nodes, now)
             }
             Verdict::PrepareToLeave(_) | Verdict::Wait => {}
         }
@@ -84,6 +83,15 @@ impl Writer {
             None => self.look_again_by(again, now),
         }
         true
+    }
+
+    /// An unused extent that could not be placed without the nodes shows that the next would be no better.
+    fn prepare_to_leave(&mut self, queue: &Queue, nodes: Vec<NodeId>, now: Instant) {
+        let has_tried = self.state.extents().iter().any(|it| it.is_unused() && !it.could_avoid_any(&nodes));
+        if !has_tried && let Some(request) = self.with_demand(queue, now, |demand| demand.replacement(nodes))
+        {
+            self.open(request);
+        }
     }
 
     fn look_again_by(&mut self, latest: Instant, now: Instant) {

@@ -116,6 +116,22 @@ fn reads_go_on_without_controllers_however_long_writes_wait() {
     }
 }
 
+/// Seed 410002556 of `--outages` has such a read. Its gateway has yet to learn who owns the volume.
+#[test]
+fn a_read_that_waits_for_a_controller_is_sent_back_in_time_and_then_answered() {
+    let (cluster, _, uris) = attached(0, false);
+    cluster.world.run_for(10 * SECOND);
+    let path = connect(&cluster, &uris[0], Options::default());
+    let _standby = write_through_standby(&cluster, &uris);
+    cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).crash());
+    let mut read = insist(&cluster, || path.read(0, 4 * KIB)).boxed_local();
+    assert!(cluster.world.try_block_on(40 * SECOND, &mut read).is_none(), "the read did not wait");
+    cluster.heal();
+    let (data, retries) = within(&cluster, 60 * SECOND, read);
+    assert_eq!(data, filled(9, 4 * KIB));
+    assert!(retries > 0, "the read was not sent back");
+}
+
 // P64: each time that it was sent back would use up one of its five retries.
 #[test]
 #[should_panic(expected = "Linux would tear the path down")]

@@ -347,3 +347,27 @@ fn extents_on_credit_obey_a_failure_domain_that_was_raised_after_it_was_given() 
         }
     }
 }
+
+/// Seed 410001644 of `--outages` found this. With one node of four dead, no extent can go round another.
+#[test]
+fn a_late_append_does_not_use_up_the_credit_in_search_of_a_way_round_its_node() {
+    for seed in 0..3 {
+        let cluster = Cluster::new(seed, shape(4));
+        let volume = replicated(&cluster, 3, BLOCKS);
+        let guest = writer(&cluster, &volume);
+        kill_controllers(&cluster);
+        cluster.process(Node(3)).lose_power();
+        cluster.world.run_for(10 * SECOND);
+        guest.write(0..1);
+        cluster.process(Node(0)).pause();
+        let write = guest.begin_write(0..1);
+        cluster.world.run_for(200 * MILLISECOND);
+        cluster.process(Node(0)).resume();
+        assert_eq!(cluster.wait("a write", write), Outcome::Done);
+        bring_back_controllers(&cluster);
+        cluster.world.run_for(20 * SECOND);
+        let opened = cluster.status().counters.extents_opened_on_credit;
+        assert!((1..=5).contains(&opened), "seed {seed}: two writes have opened {opened} extents");
+        guest.verify(0..BLOCKS);
+    }
+}
