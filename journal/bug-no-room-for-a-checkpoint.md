@@ -230,3 +230,19 @@ In seed 121 the garbage fell from 92 slots to 47, while the level fell from 55 t
 **Attempts that failed,** with seeds 100 to 169 and 16 slots. Choosing victims without regard to age took the longest wait from 14.3 s to 13.8 s. Merging the short extents first, and not last, made the first seed hang.
 
 So it stays, for simulated cells alone. It has no expected failure, since any change of timing moves it to other seeds. For the same reason that test's three seeds will fail after about one such change in 25.
+
+## Overwrites at the brim have become slower
+
+An independent test at 4f884d3a left up to 3,683 requests unanswered in a full cell of 1 GiB, where 0.3.0 answered all. The cell had six unequal nodes and four volumes with two copies, and its largest node was in maintenance.
+The test offered 11,875 requests of 64 KiB in 20 s, and gave up 130 s later.
+
+**It is no hang.** With a longer wait all were answered, with no error or wrong answer, in two runs of two, and in two more of a debug build. In a run that gave up, each volume had got at least four extents' worth of room for writes in every 15 s.
+
+| On a busy host | 0.3.0 | 4f884d3a |
+|---|---|---|
+| Until all were answered | 69 and 91 s | 138 and 160 s. Four runs gave up at 150 s |
+| The longest stall | 5.3 and 6.1 s | 9.4 to 13.6 s |
+| Slots granted for cleaning, in the whole test | 2.0 million, in one run | 3.3 to 3.6 million, in three |
+| Outputs of cleaning in the last reserve, which serves one volume at a time | 16 | 2,019 to 2,491 |
+
+**The change that costs this has not been found.** The guess was that copies are now filled from a victim that does not fit whole. Without that, a debug build took 197 and 202 s instead of 203 and 216, and was granted 4.0 to 4.3 million slots instead of 3.1 to 3.3. So it stays.
