@@ -137,6 +137,9 @@ impl SpaceAccounts {
     ) {
         self.write_off_absent_nodes(cx.now, nodes);
         self.forget_waits_if_unsettled(backlog, nodes);
+        if backlog.is_mass_failure {
+            self.mass_failure_at = Some(cx.now);
+        }
         let in_use = volumes.copies_in_use().map(|copies| self.level(copies));
         let margin_bytes =
             in_use.map(|level| level.free_bytes.saturating_sub(level.new_data_floor_bytes())).min();
@@ -324,8 +327,8 @@ impl SpaceAccounts {
         };
         let is_recoverable = has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes);
         let may_wait = now - since < if is_recoverable { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
-        let must_wait =
-            may_wait || backlog.awaits_nodes || backlog.is_listing_wide_extents || backlog.is_halted;
+        let awaits_nodes = backlog.awaits_nodes || self.awaits_rest_of_mass_failure(now);
+        let must_wait = may_wait || awaits_nodes || backlog.is_listing_wide_extents || backlog.is_halted;
         level.write_admission = if must_wait { WriteAdmission::Paused } else { WriteAdmission::Nothing };
         level.shortage = Some((since, least_bytes));
         (level.could_grow, level.awaits_rewrites) = (false, false);

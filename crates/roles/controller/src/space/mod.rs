@@ -103,6 +103,8 @@ pub struct SpaceAccounts {
     /// There is one level for each number of copies.
     levels: [Level; 2],
     waits: [Waits; 2],
+    /// When repair last waited for the nodes of a mass failure.
+    mass_failure_at: Option<Instant>,
     waiters: BTreeMap<VolumeId, turns::Waiter>,
     reserve_grant: Option<VolumeId>,
     /// When any volume last drew on the last reserve.
@@ -154,6 +156,7 @@ impl SpaceAccounts {
             pending_free_bytes: 0,
             written_off_bytes: 0,
             waits: Default::default(),
+            mass_failure_at: None,
             waiters: BTreeMap::new(),
             levels: [Level::default(); 2],
             reserve_grant: None,

@@ -69,6 +69,11 @@ impl SpaceAccounts {
         }
     }
 
+    /// A mass failure ends as soon as the first nodes are back, and the others are then likely to follow.
+    pub(super) fn awaits_rest_of_mass_failure(&self, now: Instant) -> bool {
+        self.mass_failure_at.is_some_and(|at| now - at < TIMEOUT_WHILE_RECOVERING)
+    }
+
     /// Notes that an extent could not be placed. Returns whether the clients that wait for it are to be refused.
     pub fn gives_up(&mut self, now: Instant, extents: &Extents, policy: Policy, purpose: Purpose) -> bool {
         let index = match purpose {
@@ -78,8 +83,9 @@ impl SpaceAccounts {
             Purpose::Growth | Purpose::Cleaning { .. } | Purpose::CopyingOut => return false,
         };
         let level = self.level(policy.copies());
-        let is_hopeless = self.domains < policy.copies().into()
+        let has_no_place = self.domains < policy.copies().into()
             || (level.free_bytes <= level.checkpoint_bytes() && self.is_nothing_under_way(extents));
+        let is_hopeless = has_no_place && !self.awaits_rest_of_mass_failure(now);
         let timeout = if is_hopeless { TIMEOUT_WITHOUT_ROOM } else { TIMEOUT_WHILE_RECOVERING };
         let best_bytes = i128::from(level.free_bytes) - i128::from(self.deficit_bytes);
 

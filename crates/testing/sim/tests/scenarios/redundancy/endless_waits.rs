@@ -8,6 +8,7 @@ use futures::future::join;
 use weir_core::compat::Gate;
 use weir_sim::Machine::{self, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_wire::WarningCode;
 use weir_wire::admin::MaintainNode;
 use weir_wire::disk::DiskAction;
 use weir_wire::loss::AcceptLoss;
@@ -329,6 +330,39 @@ fn nothing_is_refused_while_the_nodes_of_a_mass_failure_are_expected_back() {
     cluster.world.run_for(90 * SECOND);
     cluster.heal();
     assert_eq!(answer(&cluster, "a write or a trim", requests), (Outcome::Done, Outcome::Done));
+}
+
+#[test]
+fn a_write_waits_for_the_last_nodes_of_a_mass_failure_but_not_for_ever() {
+    for (lag, outcome) in
+        [(2 * SECOND, Outcome::Done), (40 * SECOND, Outcome::Done), (90 * SECOND, Outcome::NoSpace)]
+    {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 20 * SECOND, ..Shape::roomy(5) });
+        let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
+        guest.write(0..8);
+        let homes = cluster.first_extent_nodes();
+        kill(&cluster, &[0, 1, 2].map(|nth| Node(homes[nth])));
+        cluster.world.run_for(90 * SECOND);
+        cluster.ensure_running(Node(homes[0]));
+        let until = cluster.world.host().now() + lag;
+        let mut last = Outcome::Done;
+        let mut write = Box::pin(guest.begin_write(0..8));
+        while cluster.world.host().now() < until {
+            cluster.world.run_for(200 * MILLISECOND);
+            if let Some(answered) = cluster.world.try_block_on(200 * MILLISECOND, &mut write) {
+                (last, write) = (answered, Box::pin(guest.begin_write(0..8)));
+            }
+        }
+        assert_eq!(
+            cluster.status().warns(WarningCode::AllWritesRefused),
+            outcome == Outcome::NoSpace,
+            "{lag:?}"
+        );
+        cluster.heal();
+        for answered in [last, answer(&cluster, "a write", write)] {
+            assert!(answered == Outcome::Done || answered == outcome, "{lag:?}");
+        }
+    }
 }
 
 #[test]
