@@ -64,3 +64,15 @@ A trim of a part of a shared block needs a whole new block. Room for all of thos
 
 **Why a loss is different.** Such a trim must be stored, since its blocks must read as zeros, and it frees nothing. After a loss, a full cell has only the headroom and the room for overwrites, and taking either stops all writes.
 Room that outlasts any loss would be a second headroom, which a cell with one spare failure domain cannot have at all. Refusing the trim loses nothing.
+
+## Inherited fragments
+
+**How it showed.** An independent test of the data path found it just before 0.3.1. A template was snapshotted just after writes of 512 bytes, and cloned 30 times. In a full cell each clone trimmed one block and took a checkpoint. All overwrites were then refused.
+
+**The cause.** A summary holds the fragments of partial blocks, up to 8 MiB of them. A clone's first checkpoint stores them again, twice, and frees nothing. The room that was kept allowed only for a short summary.
+
+**The fix.** The controller reads from each root how much of the summary a snapshot keeps, and keeps that room too. Clones, cuts and rollbacks count it as they count leaves. Nothing new is stored.
+
+**The test.** `a_full_cell_takes_overwrites_after_its_clones_have_stored_the_fragments_that_they_inherited`.
+
+**The cost.** Up to 16 MiB less is offered for each such volume. Each volume's root is decoded once a tick. A cell that was filled before this release has not kept that room.

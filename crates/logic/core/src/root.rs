@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Location;
 use crate::compat::{self, Added};
+use crate::{ExtentNumber, Location};
 
 /// The root of a checkpoint, which is all that the controller keeps of a volume's map.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +59,14 @@ impl Root {
         let runs = self.summary.chunk_by(|one, next| one.extent() == next.extent() && one.plus(1) == *next);
         let runs: Vec<_> = runs.map(|run| (run[0], run.len() as u32)).collect();
         compat::encode(&StoredRoot { replay_from: self.replay_from, runs, repeats: self.repeats })
+    }
+
+    /// Returns how many slots of one repeat lie below an extent, for an encoded root. It does not list them.
+    pub fn summary_slots_below(bytes: &[u8], bound: ExtentNumber) -> u64 {
+        let Ok(StoredRoot { runs, repeats, .. }) = compat::decode(bytes) else { return 0 };
+        let below = runs.iter().filter(|(first, _)| first.extent() < bound);
+        let slots: u64 = below.map(|&(_, count)| u64::from(count)).sum();
+        slots.min(MAX_SUMMARY_SLOTS as u64) / repeats.get().map_or(1, |&repeats| repeats.max(1).into())
     }
 
     /// Returns `None` if the bytes are malformed.

@@ -1,12 +1,13 @@
 //! The room for trims of blocks that snapshots hold.
 //!
-//! Such a trim frees nothing, and makes its volume store its own copy of a leaf of the map. So room for all those leaves
+//! Such a trim frees nothing, and makes its volume store its own copy of a leaf of the map, and of its summary. So room for all those
 //! is kept from new blocks, and a snapshot or a clone is made only if there is room for its own. No drain may take that
 //! room away, and it is enough for any rollback. A loss can take it. Admission then stops these trims before they take the
 //! room of overwrites.
 
 use weir_core::size::Size;
-use weir_core::{Policy, VolumeId};
+use weir_core::slot::SLOT_BYTES;
+use weir_core::{Policy, Root, VolumeId};
 use weir_placement::Refusal;
 use weir_placement::{OWN_MAP_BYTES, shared_trim_bytes};
 use weir_wire::{AdminError, ErrorCode, refusal};
@@ -15,11 +16,16 @@ use super::SpaceAccounts;
 use crate::extents::Extents;
 use crate::ownership::{Volume, Volumes};
 
+/// [`OWN_MAP_BYTES`] allows for a summary of this length. One with fragments of partial blocks can have megabytes.
+const USUAL_SUMMARY_SLOTS: u64 = 2;
+
 impl SpaceAccounts {
     pub fn keep_room_for_shared_trims(&mut self, volumes: &Volumes) {
         let (mut raw_bytes, mut begun_bytes) = (0u64, 0);
         for head @ Volume { record, kept, .. } in volumes.listed_or_kept_heads() {
-            raw_bytes = raw_bytes.saturating_add(raw_bytes_for(head.most_shared_bytes(), record.info.policy));
+            let own_bytes =
+                raw_bytes_for(head.most_shared_bytes(), head.most_shared_summary_slots(), record.info.policy);
+            raw_bytes = raw_bytes.saturating_add(own_bytes);
             begun_bytes += if kept.open_extents > 0 { begun_bytes_of(head) } else { 0 };
         }
         self.begun_trim_bytes = begun_bytes;
@@ -41,8 +47,9 @@ impl SpaceAccounts {
         head: VolumeId,
     ) -> Result<(), AdminError> {
         let (holding, policy) = (volumes[head].record.holding, volumes[head].record.info.policy);
-        let raw_bytes = raw_bytes_for(holding.inherited_bytes.saturating_add(holding.kept_bytes), policy)
-            - raw_bytes_for(holding.inherited_bytes, policy);
+        let shared_bytes = holding.inherited_bytes.saturating_add(holding.kept_bytes);
+        let raw_bytes = raw_bytes_for(shared_bytes, volumes[head].summary_slots(), policy)
+            - raw_bytes_for(holding.inherited_bytes, volumes[head].shared_summary_slots(), policy);
         let under_way_bytes = self.returning_bytes(volumes) + extents.open_raw_bytes();
         let lacks_room =
             |copies| !self.level(copies).is_short() && !self.can_keep(raw_bytes, under_way_bytes, copies);
@@ -68,7 +75,8 @@ impl SpaceAccounts {
     ) -> Result<(), AdminError> {
         let record = &volumes[snapshot].record;
         let shared_bytes = record.holding.inherited_bytes.saturating_add(record.holding.kept_bytes);
-        let raw_bytes = raw_bytes_for(shared_bytes, record.info.policy).saturating_mul(count as u64);
+        let raw_bytes = raw_bytes_for(shared_bytes, volumes[snapshot].summary_slots(), record.info.policy)
+            .saturating_mul(count as u64);
         let is_short = |copies| {
             self.level(copies).is_open() && !self.can_keep(raw_bytes, self.returning_bytes(volumes), copies)
         };
@@ -96,8 +104,10 @@ fn begun_bytes_of(Volume { record, .. }: &Volume) -> u64 {
     if record.holding.inherited_bytes > 0 { OWN_MAP_BYTES * copies } else { 0 }
 }
 
-fn raw_bytes_for(shared_bytes: u64, policy: Policy) -> u64 {
-    shared_trim_bytes(shared_bytes) * u64::from(policy.copies())
+fn raw_bytes_for(shared_bytes: u64, summary_slots: u64, policy: Policy) -> u64 {
+    let stored_slots = summary_slots.saturating_sub(USUAL_SUMMARY_SLOTS)
+        * u64::from(Root::repeats_for(summary_slots as usize));
+    (shared_trim_bytes(shared_bytes) + stored_slots * SLOT_BYTES as u64) * u64::from(policy.copies())
 }
 
 pub(super) fn with_code(why: Refusal) -> AdminError {

@@ -10,4 +10,5 @@ mod many_volumes;
 mod narrowing;
 mod promised_room;
 mod reservations;
+mod shared_fragments;
 mod unusable_room;
