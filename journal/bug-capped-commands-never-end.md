@@ -20,3 +20,14 @@ The same test had a discard of 256 ranges beside 64 reads, under 500 op/s. Each 
 
 On a shared volume, a refused write's place was held for 2 s. Its repeat lay for 6 s behind its host's capped reads, so a busy neighbour always got in first. Under a cap, a place that has lapsed now lasts twice as long the next time, up to 16 s.
 Others' writes of those bytes wait for that long, also if the host dies. `a_contended_write_gets_its_turn_although_its_repeat_lies_behind_capped_reads` failed without that.
+
+## Two holes in those fixes
+
+An independent test at e0e66f8a found both.
+
+| It showed | The fix | The test |
+|---|---|---|
+| Under a steady load, each free slot went to the host's next command, and the held ones starved | Once the window has been full, newcomers are held too until half of it is free | `later_reads_do_not_keep_passing_those_that_are_held_for_a_cap` |
+| Under 8 op/s, the ranges of one discard made the line too long for any read | A discard has at most 2 s of the cap in line | `reads_go_on_beside_a_discard_that_is_too_long_for_its_cap` |
+
+Held commands are sent back oldest first, but get in as the host sends them again. By reading, one queue of a host could thus keep passing another. One command that needs over 25 s of its cap still never ends.

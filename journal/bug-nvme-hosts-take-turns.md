@@ -94,6 +94,10 @@ If the writer has disconnected, a reader has got the claim, and that reader's ga
 
 **Tests.** `an_nvme_host_keeps_its_attachment_however_long_it_is_away` and `an_nvme_host_that_only_reads_keeps_no_other_from_writing_after_a_failover_either` were expected failures.
 
+**That fix took a connected host for gone,** as an independent test at e0e66f8a showed. It removed its standby path while its other gateway stalled, and the poll's silence counted as no path.
+A shutdown now counts only if every gateway that may have a path has answered, and has named its clients. So one beside a dead gateway, or within 15 s of another path's death, leaves the next host waiting for an operator.
+The test is `a_host_that_removes_one_path_while_its_other_gateway_stalls_has_not_left`.
+
 ## Open: two hosts with one NQN
 
 A path shows an NQN, an identifier and an address. One host may have an address for each path, and before Linux 6.5 an identifier for each. So two hosts with one NQN at two gateways send just what one host may send. With one identifier too, that holds even at one gateway.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_core::VolumeId;
 use weir_host::Instant;
 use weir_wire::control::{AdmitHost, PollId, ReportShutdown, RivalHost};
-use weir_wire::writers::{AttachmentId, HostDigest, OpenClient, id_and_address_in, is_nvme_host};
+use weir_wire::writers::{AttachmentId, ClientList, HostDigest, OpenClient, id_and_address_in, is_nvme_host};
 
 use super::uses::RECONNECTED_WITHIN;
 use super::{Sessions, Volumes, Writers};
@@ -110,15 +110,19 @@ impl Volumes {
         let (id, is_outdated) = (call.volume, self.is_poll_outdated(poll));
         let list = self.end_client_poll(sessions, poll);
         let writers = self.get(id)?.record.writers.clone();
-        let attachment = writers.attachments.all().find(|it| it.id == call.attachment)?;
-        let mut silent = list.silent_gateways.iter().chain(sessions.missing_gateways_of(cx.now, id));
+        if !writers.attachments.has(call.attachment) {
+            return None;
+        }
         let last = writers.last_writer_for(call.attachment);
         let sighting = HostSighting {
             writers: &writers,
             clients: &list.clients,
-            silent_gateway: silent
-                .find(|it| attachment.rank_of(it).is_some() && sessions.is_used_at(it, id))
-                .map(|it| &**it),
+            silent_gateway: self.silent_gateway_of(
+                cx.now,
+                sessions,
+                (id, call.attachment),
+                &list.silent_gateways,
+            ),
             is_outdated: is_outdated || list.clients.iter().any(|(_, it)| it.fencing_token.is_none()),
             was_claimed_unwritten: last.is_some_and(|it| self.was_claimed_unwritten(id, call.attachment, it)),
         };
@@ -133,7 +137,7 @@ impl Volumes {
         rival
     }
 
-    /// Ends the `poll` of the volume's users. Returns false if the host may be opening another path just now.
+    /// Ends the `poll` of the volume's users. Returns false if the host may have a path that the poll has not shown.
     pub fn note_shutdown(
         &mut self,
         cx: &mut Context,
@@ -142,18 +146,36 @@ impl Volumes {
         poll: PollId,
     ) -> bool {
         let (host, is_outdated) = (HostDigest::of(&call.name), self.is_poll_outdated(poll));
-        let clients = self.end_client_poll(sessions, poll).clients;
+        let ClientList { clients, silent_gateways, .. } = self.end_client_poll(sessions, poll);
+        // A gateway of 0.3.0 does not say which host a client is.
         let is_own = |it: &OpenClient| {
-            it.attachment.get() == Some(&Some(call.attachment)) && HostDigest::of(&it.name) == host
+            it.attachment.get() == Some(&Some(call.attachment))
+                && (HostDigest::of(&it.name) == host || !is_nvme_host(&it.name))
         };
         if clients.iter().any(|(_, it)| is_own(it)) {
             return true;
         }
-        let is_certain = !is_outdated && clients.iter().all(|(_, it)| it.fencing_token.is_some());
+        let silent =
+            self.silent_gateway_of(cx.now, sessions, (call.volume, call.attachment), &silent_gateways);
+        let is_certain =
+            !is_outdated && silent.is_none() && clients.iter().all(|(_, it)| it.fencing_token.is_some());
         if is_certain {
             self.note_hosts(cx, call.volume, |it| it.after_shutdown(call.attachment, host));
         }
         is_certain
+    }
+
+    /// Returns one of the attachment's gateways that may have a client, and is missing or among the `silent`.
+    fn silent_gateway_of<'a>(
+        &self,
+        now: Instant,
+        sessions: &'a Sessions,
+        (id, attachment): (VolumeId, AttachmentId),
+        silent: &'a [String],
+    ) -> Option<&'a str> {
+        let attachment = self.get(id)?.record.writers.attachments.all().find(|it| it.id == attachment)?;
+        let mut unheard = silent.iter().chain(sessions.missing_gateways_of(now, id));
+        unheard.find(|it| attachment.rank_of(it).is_some() && sessions.is_used_at(it, id)).map(|it| &**it)
     }
 
     /// Looks for the recorded host among all the volume's `clients`, so that a successor that rests does not have to wait for it later.

@@ -35,7 +35,9 @@ const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_millis(100);
 const ROOM_BESIDE_TRANSFERS_WITHIN: Duration = Duration::from_secs(15);
 const TRIMMED_AT_ONCE_BYTES: u64 = 1 << 30;
 /// A discard has no more ranges. One after another, each would wait through the whole line at a cap.
-const TRIMS_IN_LINE: usize = 256;
+const TRIMS_IN_LINE: u64 = 256;
+/// Other commands must still get through the line in time.
+const MOST_SECONDS_IN_LINE: u64 = 2;
 
 enum Stop {
     Halted(Halt),
@@ -413,6 +415,8 @@ async fn write_kept(queue: Rc<IoQueue>, tag: u64, request: Request, room: Reserv
 async fn deallocate(queue: &IoQueue, tag: u64, ranges: Vec<Range<u64>>) -> Result<Reply, IoError> {
     let ledger = &queue.association.ledger;
     let is_long_and_capped = ranges.len() > 1 && queue.session.volume.route().limits.is_capped();
+    let cap = queue.session.volume.route().limits.info().caps_in_force().ops_per_second;
+    let in_line = cap.map_or(u64::MAX, |it| it.get().saturating_mul(MOST_SECONDS_IN_LINE)).min(TRIMS_IN_LINE);
     let trims = async {
         let failure = Cell::new(None);
         let parts = ranges.into_iter().flat_map(|it| cut_at_multiples(it, TRIMMED_AT_ONCE_BYTES));
@@ -429,7 +433,7 @@ async fn deallocate(queue: &IoQueue, tag: u64, ranges: Vec<Range<u64>>) -> Resul
         };
         // Each part that has begun ends before the command does, even if another has failed.
         stream::iter(parts)
-            .for_each_concurrent(if is_long_and_capped { TRIMS_IN_LINE } else { 1 }, &trim)
+            .for_each_concurrent(if is_long_and_capped { in_line as usize } else { 1 }, &trim)
             .await;
         failure.get().map_or(Ok(Reply::Done), Err)
     };

@@ -15,7 +15,7 @@ use crate::front::exports::Export;
 
 /// Linux waits 5 s for a shutdown.
 const SHUTDOWN_HELD_FOR: Duration = Duration::from_secs(1);
-/// If clients keep connecting for all this time, the host stays noted.
+/// If a gateway is silent, or clients keep connecting, for all this time, the host stays noted.
 const MAX_REPORTS: usize = 20;
 const BETWEEN_REPORTS: Duration = Duration::from_millis(250);
 
@@ -33,8 +33,14 @@ impl Presence {
         let ((shutdown, is_shut_down), (done, reported)) = (oneshot::channel(), oneshot::channel());
         let (controllers, clock) = (export.guard.cell.shared.controllers.clone(), host.clone());
         host.spawn(async move {
-            controllers.call_if_known(arrival).await;
-            let Ok(()) = is_shut_down.await else { return };
+            let is_noted = controllers.call_if_known(arrival.clone()).await.is_some();
+            if is_shut_down.await.is_err() {
+                // The leader may have been upgraded since.
+                if !is_noted {
+                    controllers.call_if_known(arrival).await;
+                }
+                return;
+            }
             for _ in 0..MAX_REPORTS {
                 if controllers.call_if_known(departure.clone()).await != Some(false) {
                     break;

@@ -22,8 +22,10 @@ impl Window {
         self.owed.update(|count| count - 1);
     }
 
+    /// Once it has been full, newcomers do not get the room that is being gathered for those who wait.
     pub fn turns_away(&self) -> bool {
-        let is_full = self.limit.get().is_some_and(|limit| self.owed.get() >= limit);
+        let Some(limit) = self.limit.get() else { return false };
+        let is_full = self.owed.get() >= limit || self.has_turned_away.get() && self.owed.get() > limit / 2;
         self.has_turned_away.update(|has| has || is_full);
         is_full
     }

@@ -263,6 +263,35 @@ fn a_contended_write_gets_its_turn_although_its_repeat_lies_behind_capped_reads(
 }
 
 #[test]
+fn later_reads_do_not_keep_passing_those_that_are_held_for_a_cap() {
+    let (cluster, _, uris) = attached(0, false);
+    grow(&cluster, 128);
+    let path = connect(&cluster, &uris[0], Options::default());
+    cap(&cluster, 4);
+    let job = async |nth: u64| {
+        loop {
+            let read = insist(&cluster, || path.read(nth * 4096, 4 * KIB));
+            cluster.world.host().timeout(120 * SECOND, read).await.expect("a read starves");
+        }
+    };
+    cluster.world.try_block_on(300 * SECOND, join_all((0..128).map(&job)));
+}
+
+#[test]
+fn reads_go_on_beside_a_discard_that_is_too_long_for_its_cap() {
+    let (cluster, _, uris) = attached(0, false);
+    cap(&cluster, 8);
+    let path = connect(&cluster, &uris[0], Options::default());
+    let discard = insist(&cluster, || path.trim(&[(0, 4 * KIB); 256]));
+    let reads = async {
+        for _ in 0..10 {
+            assert_eq!(insist(&cluster, || path.read(0, 4 * KIB)).await.1, 0);
+        }
+    };
+    within(&cluster, 120 * SECOND, select(reads.boxed_local(), discard.boxed_local()));
+}
+
+#[test]
 fn discards_of_many_ranges_end_one_after_another_under_a_cap() {
     let (cluster, _, uris) = attached(0, false);
     cap(&cluster, 100);

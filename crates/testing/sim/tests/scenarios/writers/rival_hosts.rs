@@ -246,6 +246,23 @@ fn a_host_that_follows_one_which_has_vanished_waits_for_an_operator_and_status_s
 }
 
 #[test]
+fn a_host_that_removes_one_path_while_its_other_gateway_stalls_has_not_left() {
+    for stall in [2, 60] {
+        let (cluster, _, uris) = attached(0, false);
+        let [first, standby] = [0, 1].map(|gateway| connect(&cluster, gateway, &uris));
+        assert!(can_write(&cluster, &first));
+        cluster.process(Gateway(0)).pause();
+        shut_down(&cluster, standby);
+        cluster.world.run_for(stall * SECOND);
+        cluster.process(Gateway(0)).resume();
+        cluster.world.run_for(10 * SECOND);
+        drop(first);
+        let second = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
+        assert!(!can_write(&cluster, &second), "the first host has lost its disk");
+    }
+}
+
+#[test]
 fn a_host_that_has_come_back_after_a_shutdown_is_awaited_again() {
     let (cluster, _, uris) = attached(0, false);
     let first = connect(&cluster, 0, &uris);
