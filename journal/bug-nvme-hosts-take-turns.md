@@ -85,7 +85,8 @@ We had weighed that wrongly. Only the kernel's default NQN changes at a boot. Th
 The gateway reports that with `ReportShutdown`, and the leader polls for the host's other paths. A new connection takes it back. The wait of 20 s remains, for a living host that has been evicted.
 That a claim was made ahead for a host that had not written is now a note in the record too, in place of the leader's memory.
 
-To let a new NQN follow from the same address was rejected, since hosts behind one NAT share theirs.
+At first no new NQN could follow unaided. But a host that writes to `/dev/nvme-fabrics` itself then needed an operator after each reboot, which it did not in 0.3.0. So the record also notes the writer's address, or its gateway if it is local.
+A write from there follows after the 20 s, as before. That leaves the bug to hosts behind one NAT, and `an_nvme_host_that_is_away_keeps_its_attachment_from_another_with_its_address` is expected to fail. The model has no addresses.
 
 **The model** now lets a host stay away for any time, and finds the old rule as the flaw `TakesAbsenceForACrash`.
 

@@ -31,6 +31,7 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`many_volumes_are_offered_nine_tenths_of_what_they_can_take`](../crates/testing/sim/tests/scenarios/space/many_volumes.rs)
 - [`overwrites_of_useless_stripes_take_no_room_that_was_offered`](../crates/testing/sim/tests/scenarios/space/promised_room.rs)
 - [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs)
+- [`an_nvme_host_that_is_away_keeps_its_attachment_from_another_with_its_address`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
 - [`two_hosts_with_one_nqn_and_one_identifier_do_not_both_write`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
 - [`two_hosts_with_one_nqn_and_no_gateway_in_common_do_not_both_write`](../crates/testing/sim/tests/scenarios/writers/rival_hosts.rs)
 - [`an_nbd_client_whose_connection_was_reset_as_it_was_cut_off_keeps_its_attachment`](../crates/testing/sim/tests/scenarios/writers/uses.rs)

@@ -705,7 +705,9 @@ Eight scenarios took a closed connection or a silence for a host's departure, [w
 | `an_nvme_host_takes_over_from_one_that_has_crashed…`, `a_host_that_returns_after…`, `a_host_that_left_long_ago…`, `a_host_with_a_new_nqn…` | An operator gives the former host up. A new scenario wants the successor to wait until then |
 | `a_guest_is_expected_back_at_a_restarted_gateway…` | Its guest uses NBD, which still has the limit of 20 s. A new scenario wants an NVMe host awaited for good |
 
-The outside scripts `evicted-host-writes-on` and `cinder-detach-ends-neighbours-disk` draw a new NQN for each connection of one host, and never shut down. So their writes wait, and they do not finish. Both pass if the host keeps its NQN.
+`an_nvme_host_keeps_its_attachment_however_long_it_is_away` now has its second host on another machine. The case of one address is still an expected failure.
+
+The outside scripts `evicted-host-writes-on` and `cinder-detach-ends-neighbours-disk` draw a new NQN for each connection of one host, and never shut down. So each of their first writes waits for 20 s. Both pass if the host keeps its NQN.
 
 ## A record that Cinder never drops
 

@@ -9,6 +9,7 @@ use weir_core::{FencingToken, VolumeId};
 use weir_wire::control::{ClaimAhead, PollId};
 use weir_wire::writers::{AttachmentId, ConnectionId, HostDigest, OpenClient, name_of_nvme_host};
 
+use super::rival_hosts::origin_among;
 use super::{Sessions, Volumes, Writers};
 use crate::context::Context;
 
@@ -73,7 +74,10 @@ impl Volumes {
                     .is_none_or(|it| it == token && self.was_claimed_unwritten(call.volume, attachment, it));
             self.note_hosts(cx, call.volume, |writers| {
                 let claim = is_unwritten.then_some((call.epoch, token));
-                writers.with_host(attachment, host, token).with_unwritten_claim(attachment, claim)
+                writers
+                    .with_host(attachment, host, token)
+                    .with_unwritten_claim(attachment, claim)
+                    .with_origin(attachment, host, origin_among(&clients, token))
             });
         }
         is_allowed

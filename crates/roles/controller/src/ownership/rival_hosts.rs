@@ -2,11 +2,12 @@
 //!
 //! The volume's record names the host that was last let in. Another follows it only if that one is connected and has not
 //! written, or if it has left and every gateway has been saying for a while that it is not there. A host has left once it has
-//! shut its last path down, or an operator has given it up. No length of absence shows that. `weir_model::rival_hosts` has these rules.
+//! shut its last path down, or an operator has given it up. No length of absence shows that. But a host that reboots may draw
+//! a new NQN, so one from the same address follows without that word. `weir_model::rival_hosts` has these rules.
 
 use std::time::Duration;
 
-use weir_core::VolumeId;
+use weir_core::{FencingToken, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{AdmitHost, PollId, ReportShutdown, RivalHost};
 use weir_wire::writers::{AttachmentId, ClientList, HostDigest, OpenClient, id_and_address_in, is_nvme_host};
@@ -59,18 +60,33 @@ impl HostSighting<'_> {
             None => {}
         }
         let recorded = recorded?;
+        let mut own_paths = hosts.clone().filter(|(_, it)| HostDigest::of(&it.name) == own);
+        let has_rebooted =
+            own_paths.any(|it| self.writers.has_come_from(call.attachment, recorded, origin_of(it)));
         match (hosts.clone().find(|(_, it)| HostDigest::of(&it.name) == recorded), self.silent_gateway) {
             (Some(connected), _) => Some(RivalHost::Idle(describe(connected))),
             (None, Some(gateway)) => {
                 Some(RivalHost::Awaited(format!("a host that may be waiting for {gateway}")))
             }
-            (None, None) if self.writers.may_host_return(call.attachment) => Some(RivalHost::Awaited(
-                "a host that has not disconnected. If it has crashed, run `weir volume evict --all`".into(),
-            )),
+            (None, None) if self.writers.may_host_return(call.attachment) && !has_rebooted => {
+                Some(RivalHost::Awaited(
+                    "a host that has not disconnected. If it has crashed, run `weir volume evict --all`"
+                        .into(),
+                ))
+            }
             (None, None) if has_waited && !self.is_outdated => None,
             (None, None) => Some(RivalHost::Awaited("a host that may be between connections".into())),
         }
     }
+}
+
+/// Returns a client's address, or its gateway's name if it is on that machine.
+fn origin_of((gateway, client): &(String, OpenClient)) -> &str {
+    id_and_address_in(&client.name).1.unwrap_or(gateway)
+}
+
+pub(super) fn origin_among(clients: &[(String, OpenClient)], connection: FencingToken) -> Option<&str> {
+    clients.iter().find(|(_, it)| it.fencing_token == Some(connection)).map(origin_of)
 }
 
 /// Whether two clients with one NQN are two hosts. Their identifiers alone do not show that, since Linux before 6.5 draws one
@@ -131,8 +147,15 @@ impl Volumes {
         let rival = sighting.rival_of(call, self.has_stayed_away(cx.now, id, call.attachment, is_absent));
         if rival.is_none() {
             self.volume_mut(id).absences.retain(|it| it.attachment != call.attachment);
-            let host = HostDigest::of(&call.name);
-            self.note_hosts(cx, id, |it| it.with_host(call.attachment, host, call.fencing_token));
+            let (host, origin) =
+                (HostDigest::of(&call.name), origin_among(&list.clients, call.fencing_token));
+            self.note_hosts(cx, id, |it| {
+                it.with_host(call.attachment, host, call.fencing_token).with_origin(
+                    call.attachment,
+                    host,
+                    origin,
+                )
+            });
         }
         rival
     }

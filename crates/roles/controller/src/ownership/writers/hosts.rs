@@ -22,6 +22,8 @@ enum Kind {
     HasLeft = 0xa54f_f53a_5f1d_36f1,
     /// This has an epoch in place of a host.
     ClaimedUnwritten = 0x510e_527f_ade6_82d1,
+    /// This has the digest of where the host that writes has come from, in place of a token.
+    Origin = 0x9b05_688c_2b3e_6c1f,
 }
 
 /// Each note under this token has the digest of a gateway's name.
@@ -30,7 +32,8 @@ const PLAIN_CLIENTS: Option<AttachmentId> = Some(AttachmentId(0x3c6e_f372_fe94_f
 type Note = (HostDigest, FencingToken);
 
 impl Kind {
-    const ALL: [Self; 4] = [Self::Writes, Self::FellSilent, Self::HasLeft, Self::ClaimedUnwritten];
+    const ALL: [Self; 5] =
+        [Self::Writes, Self::FellSilent, Self::HasLeft, Self::ClaimedUnwritten, Self::Origin];
 
     fn key_for(self, attachment: AttachmentId) -> Option<AttachmentId> {
         Some(AttachmentId(attachment.0 ^ self as u64))
@@ -58,6 +61,14 @@ impl Writers {
 
     pub fn may_host_return(&self, attachment: AttachmentId) -> bool {
         self.host_of(attachment).is_some_and(|host| !self.names(Kind::HasLeft, attachment, host))
+    }
+
+    pub fn has_come_from(&self, attachment: AttachmentId, host: HostDigest, origin: &str) -> bool {
+        self.note(Kind::Origin, attachment) == Some(note_of_origin(host, origin))
+    }
+
+    pub fn with_origin(&self, attachment: AttachmentId, host: HostDigest, origin: Option<&str>) -> Self {
+        self.with_note(Kind::Origin, attachment, origin.map(|it| note_of_origin(host, it)))
     }
 
     pub fn may_have_waiting_guest(&self, attachment: AttachmentId) -> bool {
@@ -172,6 +183,10 @@ impl Writers {
         let all = new.into_iter().chain(self.last_claims().filter(|claim| claim.sharer != sharer));
         Self { last_claims: Added::always(all.collect()), ..self.clone() }.without_ended()
     }
+}
+
+fn note_of_origin(host: HostDigest, origin: &str) -> Note {
+    (host, FencingToken(HostDigest::of(origin).0))
 }
 
 fn note_of_plain_clients_at(gateway: &str) -> LastClaim {

@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use weir_nvme::Status;
 use weir_nvme::host::{Controller as Path, HostError, Options};
+use weir_sim::Cluster;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_wire::admin::AttachMode;
 
@@ -15,6 +16,11 @@ const BLOCK: u32 = 4096;
 
 fn another_host() -> Options {
     Options { host_nqn: "nqn.2027-01.example:other", ..patient() }
+}
+
+fn from_another_machine(cluster: &Cluster, nqn: &str) -> Path {
+    let (host, address) = (cluster.process(Gateway(2)).host(), Gateway(1).nvme_address());
+    cluster.wait("a path", Path::connect(&host, &address, nqn, another_host())).unwrap()
 }
 
 #[test]
@@ -221,7 +227,7 @@ fn an_nvme_host_keeps_its_attachment_however_long_it_is_away() {
     let (cluster, _, uris) = attached(0, false);
     assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
     cluster.world.run_for(SECOND);
-    let second = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
+    let second = from_another_machine(&cluster, &uris[0].nqn());
     can_write(&cluster, &second);
     assert!(can_write(&cluster, &connect(&cluster, 0, &uris)), "the first host has lost its disk");
 }
@@ -234,7 +240,7 @@ fn a_host_that_follows_one_which_has_vanished_waits_for_an_operator_and_status_s
         assert!(can_write(&cluster, &first));
         shut_down(&cluster, standby);
         drop(first);
-        let second = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
+        let second = from_another_machine(&cluster, &uris[0].nqn());
         for _ in 0..4 {
             let outcome = cluster.wait("a write", second.write(0, vec![2; BLOCK as usize].into()));
             assert_eq!(outcome, Err(HostError::Failed(Status::PATH_ERROR)));
@@ -257,7 +263,7 @@ fn a_host_that_removes_one_path_while_its_other_gateway_stalls_has_not_left() {
         cluster.process(Gateway(0)).resume();
         cluster.world.run_for(10 * SECOND);
         drop(first);
-        let second = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
+        let second = from_another_machine(&cluster, &uris[0].nqn());
         assert!(!can_write(&cluster, &second), "the first host has lost its disk");
     }
 }
@@ -269,7 +275,30 @@ fn a_host_that_has_come_back_after_a_shutdown_is_awaited_again() {
     assert!(can_write(&cluster, &first));
     shut_down(&cluster, first);
     drop(connect(&cluster, 0, &uris));
-    assert!(!can_write(&cluster, &unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap()));
+    assert!(!can_write(&cluster, &from_another_machine(&cluster, &uris[0].nqn())));
+}
+
+#[test]
+fn a_host_that_reboots_with_a_new_nqn_gets_its_disk_back_unaided() {
+    for has_written in [false, true] {
+        let (cluster, _, uris) = attached(0, false);
+        let before = connect(&cluster, 0, &uris);
+        assert!(!has_written || can_write(&cluster, &before));
+        cluster.world.run_for(10 * SECOND);
+        drop(before);
+        cluster.restart(Controller(0));
+        assert!(can_write(&cluster, &unchecked(&cluster, 0, &uris[0].nqn(), another_host()).unwrap()));
+    }
+}
+
+// It looks just like that host.
+#[test]
+#[should_panic(expected = "the first host has lost its disk")]
+fn an_nvme_host_that_is_away_keeps_its_attachment_from_another_with_its_address() {
+    let (cluster, _, uris) = attached(0, false);
+    assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
+    let second = unchecked(&cluster, 0, &uris[0].nqn(), another_host()).unwrap();
+    assert!(!can_write(&cluster, &second), "the first host has lost its disk");
 }
 
 // They look just like one host that has two addresses.
