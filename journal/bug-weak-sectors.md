@@ -9,16 +9,17 @@ Since a read error counts as damage, eight failed tries let a salvage mark the s
 
 ## The fix
 
-The controller's `rereading.rs` repeats the salvage after 1, 4 and 16 minutes and so on up to a day, with each scrub, and once more before a drain or a forgotten node drops old pieces.
-Those that lack no piece are kept for `rebuild_after`, which is also how long a silent disk is waited for. Nothing new is stored, and a new leader begins with the shortest pause.
+The controller's `rereading.rs` repeats the salvage after 1, 4 and 16 minutes and so on up to a day, and with each scrub.
+Only `Salvages::let_go` drops an old piece that has been read. It waits for `rebuild_after`, as for a silent disk, and for any such piece that is merely away, and then has them read once more. Nothing new is stored, and a new leader begins with the shortest pause.
 The tests are in `redundancy/weak_sectors.rs` among the scenarios.
 
 ## What failed, or was rejected
 
 - We first kept the old pieces for good, even with none absent. Two scenarios then failed: a clone's flattening never ended, and plain rot kept its room for ever.
+- Our first fix guarded only one of three places that dropped such pieces, and counted its wait from the first salvage. An independent test of e0e66f8a lost blocks in four ways: by a drain of a worn stripe, by one of a restarting node, by forgetting the dead node during a drain, and by a weak sector on the returning node.
 - More patience in the node would hold up the repair of all other slots, and only move the limit.
 
 ## What it cost, and what is left
 
-Each try rewrites the extent, which is six times on the first day. A block gives errors until the next try, or until `weir scrub`.
+A drain that drops an old piece takes `rebuild_after` longer. Each try rewrites the extent, which is six times on the first day. A block gives errors until the next try, or until `weir scrub`.
 A try that cannot begin within 30 s, for lack of room or of a sound layout, is left out, so that no drain waits for it. A sector that recovers after its piece has been dropped gives nothing back.

@@ -20,29 +20,34 @@ impl Salvages {
         self.newly_given_up.retain(|&node| !nodes[node].has_listed_every_disk());
     }
 
-    /// Marks what has just been given up, and lets go of what a drain would wait for in vain.
-    pub fn follow_giving_up(&self, nodes: &Membership, former: &Former) -> Option<Former> {
-        let is_on_no_disk = |piece: &Piece| {
-            nodes[piece.node].has_listed_every_disk()
-                && self.former_pieces.get(&piece.id).is_some_and(|it| it.is_held == Some(false))
-        };
+    /// Marks what has just been given up, and takes those pieces out of a drain's way.
+    pub fn follow_giving_up(&self, nodes: &Membership, former: &Former) -> Former {
         let mut kept = former.clone();
         for piece in former.layout.pieces().iter().filter(|it| self.newly_given_up.contains(&it.node)) {
-            if former.absent.contains(&piece.id) || is_on_no_disk(piece) {
+            if former.absent.contains(&piece.id) || self.is_on_no_disk(nodes, *piece) {
                 kept.give_up(piece.id);
             }
         }
-        let is_gone = |piece: &Piece| {
-            nodes[piece.node].record.forgotten || kept.is_given_up(piece.id) && is_on_no_disk(piece)
-        };
-        let (gone, awaited): (Vec<_>, Vec<_>) = absent_pieces(&kept).partition(is_gone);
-        if awaited.is_empty() && self.cannot_be_moved(nodes, &kept) {
-            return None;
-        }
+        let gone = Vec::from_iter(absent_pieces(&kept).filter(|&piece| self.is_gone(nodes, &kept, piece)));
         for piece in gone.iter().filter(|piece| nodes[piece.node].record.draining) {
             kept.absent.retain(|&id| id != piece.id);
             kept.dropped.push(piece.id);
         }
-        Some(kept)
+        kept
+    }
+
+    /// Whether a drain waits for the layout, although no absent piece will come.
+    pub(super) fn is_waited_for_in_vain(&self, nodes: &Membership, former: &Former) -> bool {
+        absent_pieces(former).all(|piece| self.is_gone(nodes, former, piece))
+            && self.cannot_be_moved(nodes, former)
+    }
+
+    fn is_gone(&self, nodes: &Membership, former: &Former, piece: Piece) -> bool {
+        nodes[piece.node].record.forgotten || former.is_given_up(piece.id) && self.is_on_no_disk(nodes, piece)
+    }
+
+    fn is_on_no_disk(&self, nodes: &Membership, piece: Piece) -> bool {
+        nodes[piece.node].has_listed_every_disk()
+            && self.former_pieces.get(&piece.id).is_some_and(|it| it.is_held == Some(false))
     }
 }

@@ -9,6 +9,8 @@ use std::time::Duration;
 use weir_core::ExtentId;
 use weir_host::Instant;
 
+use crate::context::Context;
+
 const FIRST_PAUSE: Duration = Duration::from_secs(60);
 /// Each salvage rewrites its extent, so the pauses grow quickly.
 const GROWTH: u32 = 4;
@@ -23,7 +25,6 @@ pub struct Rereading {
 }
 
 struct Turn {
-    watched_since: Instant,
     stage: Stage,
     pause: Duration,
     letting_go: LettingGo,
@@ -39,7 +40,8 @@ enum Stage {
 #[derive(Clone, Copy, PartialEq)]
 enum LettingGo {
     Unasked,
-    Asked,
+    WantedSince(Instant),
+    AfterThisTurn,
     Allowed,
 }
 
@@ -50,20 +52,16 @@ impl Turn {
 
     fn end(&mut self) {
         self.stage = Stage::Over;
-        self.letting_go =
-            if self.letting_go == LettingGo::Asked { LettingGo::Allowed } else { LettingGo::Unasked };
+        if self.letting_go == LettingGo::AfterThisTurn {
+            self.letting_go = LettingGo::Allowed;
+        }
     }
 }
 
 impl Rereading {
     /// Call this regularly for each extent that has former layouts.
     pub fn watch(&mut self, now: Instant, id: ExtentId, has_job: bool) {
-        let first = Turn {
-            watched_since: now,
-            stage: Stage::Over,
-            pause: FIRST_PAUSE,
-            letting_go: LettingGo::Unasked,
-        };
+        let first = Turn { stage: Stage::Over, pause: FIRST_PAUSE, letting_go: LettingGo::Unasked };
         let turn = self.turns.entry(id).or_insert(first);
         match turn.stage {
             Stage::Over => {
@@ -76,10 +74,6 @@ impl Rereading {
         }
     }
 
-    pub fn watched_for(&self, now: Instant, id: ExtentId) -> Duration {
-        self.turns.get(&id).map_or(Duration::ZERO, |turn| now - turn.watched_since)
-    }
-
     pub(super) fn is_due(&self, id: ExtentId) -> bool {
         self.turns.get(&id).is_some_and(|turn| matches!(turn.stage, Stage::DueSince(_)))
     }
@@ -90,15 +84,24 @@ impl Rereading {
         }
     }
 
-    /// Whether former pieces may be dropped now. If not, they are read once more, and the caller asks again.
-    pub fn ask_to_let_go(&mut self, now: Instant, id: ExtentId) -> bool {
+    /// Whether former pieces may be dropped now. A sector gets as long to recover as a disk, and is then read once more.
+    pub(super) fn ask_to_let_go(&mut self, cx: &Context, id: ExtentId) -> bool {
         let Some(turn) = self.turns.get_mut(&id) else { return false };
         let before = turn.letting_go;
-        if before == LettingGo::Unasked {
-            turn.begin(now);
-        }
-        turn.letting_go = if before == LettingGo::Allowed { LettingGo::Unasked } else { LettingGo::Asked };
+        turn.letting_go = match before {
+            LettingGo::Unasked => LettingGo::WantedSince(cx.now),
+            LettingGo::WantedSince(then) if cx.now - then >= cx.config.rebuild_after => {
+                turn.begin(cx.now);
+                LettingGo::AfterThisTurn
+            }
+            LettingGo::Allowed => LettingGo::Unasked,
+            waiting => waiting,
+        };
         before == LettingGo::Allowed
+    }
+
+    pub(super) fn hold_on(&mut self, id: ExtentId) {
+        self.turns.entry(id).and_modify(|turn| turn.letting_go = LettingGo::Unasked);
     }
 
     pub(super) fn note_rewritten(&mut self, id: ExtentId) {

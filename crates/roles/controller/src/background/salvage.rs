@@ -90,11 +90,8 @@ pub fn is_being_drained(nodes: &Membership, piece: Piece) -> bool {
 }
 
 /// Returns what is still to be kept of a former layout. A drain does not wait for a copy that has been read.
-/// While the loss `is_recent`, a layout that lacks no piece is kept too, since its bad sectors may recover.
-pub fn worth_keeping(nodes: &Membership, former: &Former, is_recent: bool) -> Option<Former> {
-    if !(is_recent && former.absent.is_empty()) {
-        awaited_nodes(nodes, former).next()?;
-    }
+fn worth_keeping(nodes: &Membership, former: &Former) -> Option<Former> {
+    awaited_nodes(nodes, former).next()?;
     let mut kept = former.clone();
     let is_needless = |piece: &Piece| partners_of_absent(former).all(|partner| partner != *piece);
     let drained = read_pieces(former).filter(|&piece| is_being_drained(nodes, piece));
@@ -109,6 +106,32 @@ impl Salvages {
 
     pub fn keeps(&self, piece: PieceId) -> bool {
         self.former_pieces.contains_key(&piece)
+    }
+
+    /// Returns what is left of an extent's former layouts. Nothing else drops a piece that has been read, while its slots are needed.
+    pub fn let_go(
+        &mut self,
+        cx: &Context,
+        nodes: &Membership,
+        id: ExtentId,
+        all: Vec<Former>,
+    ) -> Vec<Former> {
+        let kept = all.iter().filter(|it| !self.is_waited_for_in_vain(nodes, it));
+        let kept = kept.filter_map(|it| worth_keeping(nodes, it));
+        let kept = Vec::from_iter(kept.map(|it| self.without_needless_damage(nodes, it)));
+        if kept == all || all.iter().flat_map(read_pieces).any(|piece| self.is_merely_away(nodes, piece)) {
+            self.rereading.hold_on(id);
+            return all;
+        }
+        if self.rereading.ask_to_let_go(cx, id) { kept } else { all }
+    }
+
+    fn is_merely_away(&self, nodes: &Membership, former: Piece) -> bool {
+        let node = &nodes[former.node];
+        let is_gone = node.state == NodeState::Lost
+            || node.record.forgotten
+            || node.is_up() && disks_lacked_by(nodes, former.node).all(|disk| self.overdue.contains(&disk));
+        !self.can_read(nodes, former) && !is_gone
     }
 
     pub fn watch_disks(&mut self, cx: &Context, nodes: &Membership) {

@@ -8,7 +8,7 @@ use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use crate::background::{
-    Job, awaited_nodes, former_pieces, formers_of, harms_by_version, partners_of_absent, worth_keeping,
+    Job, awaited_nodes, former_pieces, formers_of, harms_by_version, partners_of_absent,
 };
 
 impl ControllerState {
@@ -40,18 +40,9 @@ impl ControllerState {
             return;
         }
         for id in self.jobs.salvages.harmed().clone() {
-            let formers = formers_of(&self.extents[&id]);
-            let left = formers.iter().filter_map(|it| self.jobs.salvages.follow_giving_up(&self.nodes, it));
-            let left = Vec::from_iter(left);
-            let is_recent =
-                self.jobs.salvages.rereading.watched_for(self.cx.now, id) < self.cx.config.rebuild_after;
-            let kept = Vec::from_iter(
-                left.iter().filter_map(|former| worth_keeping(&self.nodes, former, is_recent)),
-            );
-            let lets_go = kept != left && self.jobs.salvages.rereading.ask_to_let_go(self.cx.now, id);
-            let left = if lets_go { kept } else { left }.into_iter();
-            let left =
-                Vec::from_iter(left.map(|it| self.jobs.salvages.without_needless_damage(&self.nodes, it)));
+            let (formers, nodes) = (formers_of(&self.extents[&id]), &self.nodes);
+            let marked = formers.iter().map(|it| self.jobs.salvages.follow_giving_up(nodes, it)).collect();
+            let left = self.jobs.salvages.let_go(&self.cx, nodes, id, marked);
             if left != formers {
                 self.change_losses(id, |losses| losses.formers = left);
             }

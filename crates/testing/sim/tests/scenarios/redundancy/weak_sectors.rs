@@ -82,3 +82,54 @@ fn the_old_copies_are_kept_although_all_of_them_have_been_read() {
     cluster.world.run_for(300 * SECOND);
     assert_eq!(disk.lost(), NONE);
 }
+
+fn patient_cell() -> Cluster {
+    Cluster::new(1, Shape { rebuild_after: 30 * SECOND, ..super::lost_slots::shape(false) })
+}
+
+/// The first piece has a bad sector under block 0, and the next node is dead. Returns the extent's former nodes.
+fn long_lost(cluster: &Cluster, policy: Policy) -> (Ledger<'_>, Vec<usize>) {
+    let disk = settled(cluster, policy);
+    let nodes = cluster.first_extent_nodes();
+    disk.rot_as(Rot::BadSector, nodes[0], 0);
+    cluster.process(Node(nodes[1])).crash();
+    cluster.world.run_for(400 * SECOND);
+    assert_ne!(disk.lost(), NONE);
+    (disk, nodes)
+}
+
+#[test]
+fn a_drain_gives_it_as_long_to_recover_as_a_disk_gets() {
+    for policy in [crate::copies(2), Policy::with_usual_stripe(2).unwrap()] {
+        let cluster = patient_cell();
+        let (disk, nodes) = long_lost(&cluster, policy);
+        cluster.ask(&DrainNode { name: Node(nodes[0]).to_string() }).unwrap();
+        cluster.world.run_for(20 * SECOND);
+        recover(&cluster, nodes[0]);
+        cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+    }
+}
+
+#[test]
+fn a_drain_does_not_drop_it_while_its_node_is_merely_away() {
+    let cluster = patient_cell();
+    let (disk, nodes) = long_lost(&cluster, crate::copies(2));
+    cluster.ask(&DrainNode { name: Node(nodes[0]).to_string() }).unwrap();
+    cluster.world.run_for(20 * SECOND);
+    cluster.process(Node(nodes[0])).crash();
+    recover(&cluster, nodes[0]);
+    cluster.world.run_for(20 * SECOND);
+    cluster.ensure_running(Node(nodes[0]));
+    cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+}
+
+#[test]
+fn a_returning_node_s_sector_gets_that_time_too() {
+    let cluster = patient_cell();
+    let (disk, nodes) = long_lost(&cluster, crate::copies(2));
+    disk.rot_as(Rot::BadSector, nodes[1], 0);
+    cluster.ensure_running(Node(nodes[1]));
+    cluster.world.run_for(20 * SECOND);
+    recover(&cluster, nodes[1]);
+    cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+}
