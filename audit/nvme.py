@@ -19,7 +19,7 @@ SECTOR = 512
 HOST_GREETING, COMMAND, COMPLETION, HOST_DATA, CONTROLLER_DATA, READY_FOR_DATA = 0, 4, 5, 6, 7, 9
 SET_FEATURE, REQUEST_EVENT, KEEP_ALIVE, FABRICS = 0x09, 0x0C, 0x18, 0x7F
 SET_PROPERTY, CONNECT = 0, 1
-IDENTIFY, ACTIVE_NAMESPACES = 0x06, 2
+IDENTIFY, ACTIVE_NAMESPACES, INVALID_NAMESPACE = 0x06, 2, 0x0B
 CONFIGURATION, ENABLED = 0x14, 1 | 6 << 16 | 4 << 20
 QUEUE_COUNT, EVENTS, PATH_CHANGES = 0x07, 0x0B, 1 << 11
 OPCODES = {"flush": 0, "write": 1, "read": 2, "zero": 8, "fill": 8, "trim": 9}
@@ -122,7 +122,7 @@ class Path(Connection):
         if not any((await self.queues[0].exchange(IDENTIFY, [ACTIVE_NAMESPACES], expected_bytes=4096)).data):
             read = await queue.exchange(OPCODES["read"], [0, 0, 0], 1, expected_bytes=SECTOR)
             write = await queue.exchange(OPCODES["write"], [0, 0, 0], 1, bytes(SECTOR))
-            if read.status and write.status:
+            if read.status == write.status == INVALID_NAMESPACE:
                 raise ConnectionRefusedError("the subsystem has no namespace")
 
     def run(self, work: Coroutine[None, None, None]) -> None:

@@ -213,6 +213,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-old-tenant-keeps-reading](bug-old-tenant-keeps-reading.md) (S1): the old tenant read what the new one wrote
 - [bug-false-piece-believed](bug-false-piece-believed.md) (S2): a scrub or a move put what one node had forged in the place of true pieces
 - [bug-unsigned-data](bug-unsigned-data.md) (S2): older data had no signatures for good, and a scrub did not compare its copies
+- [bug-given-up-snapshot-lands](bug-given-up-snapshot-lands.md): a snapshot that had been given up was taken after a later change, which is partly open
 - [bug-weak-sectors](bug-weak-sectors.md): a sector that failed only for a while, during a rebuild, lost its block for good
 - [bug-signed-beside-unsigned-formers](bug-signed-beside-unsigned-formers.md): a lost block could not return once its extent had been signed
 - [bug-rogue-node](bug-rogue-node.md) (S2): one node's key could delete every piece, stop the cell until a restore, serve false bytes, cut off the last append, or fill other nodes

@@ -24,3 +24,8 @@ To allow it when the store has no session was rejected, since such a quorum woul
 **The test** is `no_quorum_of_silent_recorders_is_dismissed_and_lost_slots_outlast_the_wait`.
 
 **The cost.** If a whole quorum is gone for good, the last of it must be forgotten, as in 0.3.0. That takes `--lose-data` if it may have last copies.
+
+## A recovery left the same quorum out
+
+An independent test of 8cbe69bd named five paused recorders of seven in `weir metadata recover --without`, while the store was whole. They returned and extended an old lease, as after the dismissal.
+Both commands now ask one check, so the last of a quorum needs `weir node forget`. The test is `a_quorum_of_silent_recorders_is_not_left_out_of_a_whole_store_until_it_is_forgotten`.

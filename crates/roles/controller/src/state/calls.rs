@@ -317,6 +317,11 @@ impl ControllerState {
         self.create_snapshots_if(call, Revisions::default())
     }
 
+    pub fn has_ended_snapshots(&self, call: &CreateSnapshots) -> bool {
+        self.versions.has_refused_snapshots(call.request)
+            || self.volumes.were_made_by(call.request, &call.names) != Ok(false)
+    }
+
     pub fn create_snapshots_if(
         &mut self,
         call: &CreateSnapshots,

@@ -253,10 +253,21 @@ impl ControllerState {
     }
 
     /// A silent recorder may be running, and extending leases by the roll that it has.
+    pub(super) fn check_leases_can_be_recalled_without(&self, name: &str) -> Result<(), AdminError> {
+        match self.recording().roster().is_none_or(|roster| roster.recalls_lease_without(&name.into())) {
+            true => Ok(()),
+            false => Err(refusal!(
+                NodeDown,
+                "{name} and the recorders that have been given up are a quorum, which could still let a gateway serve older \
+                 bytes: bring {name} back, or stop it for good and run `weir node forget {name}`"
+            )
+            .node(name)),
+        }
+    }
+
     pub(super) fn may_dismiss_silent_recorder(&self, id: NodeId) -> bool {
         let name = &self.nodes[id].record.profile.name;
-        self.awaits_silent_recorder(id)
-            && self.recording().roster().is_none_or(|roster| roster.recalls_lease_without(name))
+        self.awaits_silent_recorder(id) && self.check_leases_can_be_recalled_without(name).is_ok()
     }
 
     /// Takes an operator's word that the store lacks nothing which the node's copy had, and returns whether it was needed.
@@ -265,13 +276,8 @@ impl ControllerState {
         let is_awaited = |&id: &NodeId| self.awaits_lost_copy_on(id) || self.awaits_silent_recorder(id);
         let id = self.nodes.named(name).ok().filter(is_awaited).filter(|_| self.check_store().is_ok());
         let Some(id) = id else { return Ok(false) };
-        if !self.awaits_lost_copy_on(id) && !self.may_dismiss_silent_recorder(id) {
-            return Err(refusal!(
-                NodeDown,
-                "{name} and the recorders that have been given up are a quorum, which could still let a gateway serve older \
-                 bytes: bring {name} back, or stop it for good and run `weir node forget {name}`"
-            )
-            .node(name));
+        if !self.awaits_lost_copy_on(id) {
+            self.check_leases_can_be_recalled_without(name)?;
         }
         self.give_up_copy_on(id);
         Ok(true)

@@ -99,6 +99,10 @@ impl Versions {
         self.requests.is_pending(request)
     }
 
+    pub fn has_refused_snapshots(&self, request: u64) -> bool {
+        self.requests.failure(request).is_some()
+    }
+
     fn head_to_cut(
         &self,
         volumes: &Volumes,

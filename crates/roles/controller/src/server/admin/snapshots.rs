@@ -31,7 +31,10 @@ pub async fn create_snapshots(
         let ended =
             leader.wake.until(|| !leader.look(|state| state.versions().is_taking_snapshots(call.request)));
         let _ = leader.host.timeout(HOLD_FOR_SNAPSHOTS, ended).await;
-        outcome = leader.decide(|state| state.create_snapshots_if(&call, revisions));
+        // One that a later command has cancelled is begun again only if its caller still asks.
+        if leader.look(|state| state.has_ended_snapshots(&call)) {
+            outcome = leader.decide(|state| state.create_snapshots_if(&call, revisions));
+        }
     }
     leader.confirmed(outcome).await
 }

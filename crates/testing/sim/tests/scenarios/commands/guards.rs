@@ -66,3 +66,29 @@ fn a_growth_and_a_snapshot_can_be_repeated_with_the_same_guards() {
         }
     }
 }
+
+fn give_a_snapshot_up_before(later: Command) {
+    let desk = Desk::new(1);
+    let volume = desk.new_volume();
+    let gateways =
+        || (0..desk.cluster.shape.gateways).map(|nth| desk.cluster.process(weir_sim::Machine::Gateway(nth)));
+    gateways().for_each(|it| it.pause());
+    let given_up = desk.client.host().timeout(SECOND / 5, Command::Snapshot.settle(&desk.client, &volume));
+    assert!(desk.cluster.wait("a moment", given_up).is_err());
+    desk.settle(later, &volume).unwrap();
+    let called_off = desk.result(&volume);
+    gateways().for_each(|it| it.resume());
+    desk.cluster.world.run_for(10 * SECOND);
+    assert_eq!(desk.result(&volume), called_off, "the snapshot has been taken");
+}
+
+#[test]
+fn a_snapshot_that_was_given_up_is_not_begun_again_after_a_change_has_cancelled_it() {
+    [Command::CapOperations, Command::Policy].into_iter().for_each(give_a_snapshot_up_before);
+}
+
+#[test]
+#[should_panic(expected = "the snapshot has been taken")]
+fn a_snapshot_that_was_given_up_is_not_taken_after_any_other_change() {
+    give_a_snapshot_up_before(Command::Reserve);
+}

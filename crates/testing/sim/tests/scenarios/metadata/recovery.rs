@@ -506,6 +506,22 @@ fn a_cell_of_three_waits_if_the_store_and_one_node_go_back_and_another_loses_its
 }
 
 #[test]
+fn a_quorum_of_silent_recorders_is_not_left_out_of_a_whole_store_until_it_is_forgotten() {
+    let cluster = Cluster::new(1, patient(7));
+    written(&cluster, 2);
+    let homes = Vec::from_iter(cluster.extents().into_iter().flat_map(|extent| extent.nodes));
+    let mut silent = Vec::from_iter(0..7);
+    silent.sort_by_key(|&node| homes.contains(&Node(node).to_string()));
+    silent.truncate(5);
+    silent.iter().for_each(|&node| cluster.process(Node(node)).pause());
+    cluster.world.run_for(30 * SECOND);
+    let answer = recover(&cluster, &silent);
+    assert!(matches!(&answer, Recovery::Impossible(why) if why.contains("weir node forget")), "{answer:?}");
+    silent.iter().for_each(|&node| crate::give_up(&cluster, node));
+    cluster.wait_until("the recovery", || recover(&cluster, &silent) == Recovery::Whole);
+}
+
+#[test]
 fn leaving_out_recorders_that_were_needed_puts_the_volumes_in_doubt_until_that_is_accepted() {
     for kind in 0..4 {
         let cluster = Cluster::new(1, patient(7));
