@@ -697,12 +697,12 @@ It no longer showed that a connection survives an answer to a second request. Th
 
 ## A hang-up no longer shows that an NVMe host has left
 
-Eight scenarios took a closed connection or a silence for a host's departure, [which was the bug](bug-nvme-hosts-take-turns.md#absence-was-taken-for-a-crash). Their assertions and timing are unchanged.
+Five scenarios took a closed connection or a silence for a host's departure, [which was the bug](bug-nvme-hosts-take-turns.md#absence-was-taken-for-a-crash). Their assertions and timing are unchanged.
 
 | Scenarios in `writers` | What they do now |
 |---|---|
-| `a_second_nvme_host_on_an_attachment…`, `a_host_that_is_cut_off_from…`, `a_host_that_hangs_up…` | The host shuts down, as `nvme disconnect` does |
-| `an_nvme_host_takes_over_from_one_that_has_crashed…`, `a_host_that_returns_after…`, `a_host_that_left_long_ago…`, `a_host_with_a_new_nqn…` | An operator gives the former host up. A new scenario wants the successor to wait until then |
+| `a_host_that_is_cut_off_from…`, `a_host_that_hangs_up…` | The host shuts down, as `nvme disconnect` does |
+| `an_nvme_host_takes_over_from_one_that_has_crashed…`, `a_host_that_left_long_ago…` | An operator gives the former host up. A new scenario wants the successor to wait until then |
 | `a_guest_is_expected_back_at_a_restarted_gateway…` | Its guest uses NBD, which still has the limit of 20 s. A new scenario wants an NVMe host awaited for good |
 
 `an_nvme_host_keeps_its_attachment_however_long_it_is_away` now has its second host on another machine. The case of one address is still an expected failure.

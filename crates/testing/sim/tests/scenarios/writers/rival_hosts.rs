@@ -41,7 +41,7 @@ fn a_second_nvme_host_on_an_attachment_writes_only_if_it_comes_after_the_first_h
         cluster.world.run_for(3 * SECOND);
         assert!(cluster.status().warnings.iter().any(|it| it.to_string().contains(other.host_nqn)));
 
-        first.into_iter().for_each(|path| shut_down(&cluster, path));
+        drop(first);
         cluster.world.run_for(SECOND);
         assert!(!can_write(&cluster, &early), "what it has read is out of date");
         assert!(can_write(&cluster, &connect_other()));
@@ -165,9 +165,8 @@ fn an_nvme_host_keeps_its_attachment_however_long_its_gateway_is_silent() {
 
 #[test]
 fn a_host_that_returns_after_it_has_been_taken_for_crashed_does_not_write_beside_its_successor() {
-    let (cluster, volume, uris) = attached(0, false);
+    let (cluster, _, uris) = attached(0, false);
     assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
-    give_up_absent_hosts(&cluster, &volume);
     cluster.world.run_for(SECOND);
     let second = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
     assert!(can_write(&cluster, &second));
@@ -340,9 +339,8 @@ fn a_host_that_left_long_ago_does_not_hold_up_its_successor_at_a_fault() {
 
 #[test]
 fn a_host_with_a_new_nqn_gets_no_error_while_a_gateway_of_its_former_self_is_away() {
-    let (cluster, volume, uris) = attached(0, false);
+    let (cluster, _, uris) = attached(0, false);
     assert!(can_write(&cluster, &connect(&cluster, 0, &uris)));
-    give_up_absent_hosts(&cluster, &volume);
     cluster.process(Gateway(0)).crash();
     let path = unchecked(&cluster, 1, &uris[0].nqn(), another_host()).unwrap();
     for _ in 0..4 {
