@@ -30,4 +30,5 @@ An independent test at e0e66f8a found both.
 | Under a steady load, each free slot went to the host's next command, and the held ones starved | Once the window has been full, newcomers are held too until half of it is free | `later_reads_do_not_keep_passing_those_that_are_held_for_a_cap` |
 | Under 8 op/s, the ranges of one discard made the line too long for any read | A discard has at most 2 s of the cap in line | `reads_go_on_beside_a_discard_that_is_too_long_for_its_cap` |
 
-Held commands are sent back oldest first, but get in as the host sends them again. By reading, one queue of a host could thus keep passing another. One command that needs over 25 s of its cap still never ends.
+**The first is only partly mended.** Held commands get in as the host sends them again, in any order. In that test, 79 of 1,024 reads were still open after 120 s, in place of 766. Release 0.3.0 has none.
+To send back only the oldest, as many as fit and one more, left 110. A fix would have to keep room for a particular command. `a_read_that_its_host_repeats_late_gets_its_turn_at_a_cap` is expected to fail. One command that needs over 25 s of its cap still never ends.

@@ -37,6 +37,7 @@ What is left of the bugs that were found at 4c34823a and later is in their own f
 - [`an_nbd_client_whose_connection_was_reset_as_it_was_cut_off_keeps_its_attachment`](../crates/testing/sim/tests/scenarios/writers/uses.rs)
 - [`a_host_that_has_rested_since_its_gateway_restarted_writes_without_controllers`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
 - [`a_host_that_has_rested_since_its_shared_volume_changed_owners_writes_without_controllers`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
+- [`a_read_that_its_host_repeats_late_gets_its_turn_at_a_cap`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
 - [`thirty_slow_hosts_without_multipath_connect_again_together_to_a_shared_volume`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
 - [`hosts_of_a_shared_volume_overwrite_each_others_blocks_without_controllers`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs)
 - [`a_volume_is_held_until_both_paths_of_an_attachment_have_left_it`](../crates/roles/gateway/src/volume/held_places.rs)

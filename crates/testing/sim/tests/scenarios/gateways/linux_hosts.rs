@@ -264,13 +264,29 @@ fn a_contended_write_gets_its_turn_although_its_repeat_lies_behind_capped_reads(
 
 #[test]
 fn later_reads_do_not_keep_passing_those_that_are_held_for_a_cap() {
+    check_no_read_starves(None);
+}
+
+// Held commands are all sent back at once, and the first to come again get the room.
+#[test]
+#[should_panic(expected = "a read starves")]
+fn a_read_that_its_host_repeats_late_gets_its_turn_at_a_cap() {
+    check_no_read_starves(Some(127));
+}
+
+fn check_no_read_starves(late_job: Option<u64>) {
     let (cluster, _, uris) = attached(0, false);
     grow(&cluster, 128);
     let path = connect(&cluster, &uris[0], Options::default());
     cap(&cluster, 4);
     let job = async |nth: u64| {
         loop {
-            let read = insist(&cluster, || path.read(nth * 4096, 4 * KIB));
+            let read = insist(&cluster, || async {
+                if late_job == Some(nth) {
+                    cluster.world.host().sleep(SECOND / 20).await;
+                }
+                path.read(nth * 4096, 4 * KIB).await
+            });
             cluster.world.host().timeout(120 * SECOND, read).await.expect("a read starves");
         }
     };
