@@ -21,4 +21,4 @@ but did so only if an extent was asked for at such a moment, and for the same pu
 
 **The test.** `a_write_waits_for_the_last_nodes_of_a_mass_failure_but_not_for_ever`.
 
-**The cost.** If the rest stay away or are forgotten, the refusal comes a minute later. Only the leader remembers that minute, so a failover ends it early.
+**The cost.** If the rest stay away or are forgotten, the refusal comes a minute later. Only the leader remembers that minute, so a failover ends it early. An independent test of 16e52f7f showed that on real processes, and `a_write_waits_for_the_last_nodes_of_a_mass_failure_after_a_failover_too` is expected to fail.

@@ -377,3 +377,19 @@ fn a_trim_is_answered_after_two_of_four_nodes_are_lost() {
     // Any answer will do, an error too.
     let _ = answer(&cluster, "a trim", plain_client(&cluster, 0, "disk").trim(0, 4096));
 }
+
+#[test]
+#[should_panic(expected = "writes are refused")]
+fn a_write_waits_for_the_last_nodes_of_a_mass_failure_after_a_failover_too() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 20 * SECOND, ..Shape::roomy(5) });
+    let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
+    guest.write(0..8);
+    let homes = cluster.first_extent_nodes();
+    kill(&cluster, &[0, 1, 2].map(|nth| Node(homes[nth])));
+    cluster.world.run_for(90 * SECOND);
+    cluster.ensure_running(Node(homes[0]));
+    cluster.world.run_for(5 * SECOND);
+    cluster.restart(weir_sim::Machine::Controller(0));
+    cluster.world.run_for(35 * SECOND);
+    assert!(!cluster.status().warns(WarningCode::AllWritesRefused), "writes are refused");
+}
