@@ -390,7 +390,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-late-disk-beside-a-dead-one](bug-late-disk-beside-a-dead-one.md): a late spindle was given up at once if its node had a dead one
 - [bug-summaries-in-one-row](bug-summaries-in-one-row.md): one lost row of a stripe took all three summaries, and so the volume
 - [bug-unreadable-receipt](bug-unreadable-receipt.md): a node vouched for a copy whose receipt it could not read
-- [open-at-0.3.1](open-at-0.3.1.md): open bugs that have no file of their own, and leads
+- [open-at-0.3.1](open-at-0.3.1.md): leads that nobody has confirmed
 - [bug-proxmox-path](bug-proxmox-path.md): a Proxmox disk's path led to another guest's disk
 - [bug-proxmox-late-requests](bug-proxmox-late-requests.md): the Proxmox plugin's late requests took a guest's disk or a new snapshot
 - [bug-proxmox-leftover-attachments](bug-proxmox-leftover-attachments.md): the Proxmox plugin ended a waiting guest's attachment, and stopped a rollback halfway

@@ -1,6 +1,6 @@
 # What became of the faults that 0.3.0 admitted
 
-An independent review of 4c34823a listed every loss, wait and refusal that the journal and the manual admitted, as K1 to K136. Each counts as a bug until it is fixed, or shown to have no safe fix. K125 to K136 are about speed, and are [known issues](../docs/reference/known-issues.md#speed-and-memory).
+An independent review of 4c34823a listed every loss, wait and refusal that the journal and the manual admitted, as K1 to K136. Each counts as a bug until it is fixed, or shown to have no safe fix. K125 to K136 are about speed, and are [known issues](../docs/reference/known-issues.md#speed-and-memory). [The open bugs](open-bugs.md) name the tests of what is left.
 
 | | What it was | What became of it |
 |---|---|---|
@@ -14,7 +14,7 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K10, K118 | A liar is believed if no other piece is at hand, and a degraded unsigned stripe that disagrees stays so | [No fix exists](bug-unsigned-data.md#what-is-left) |
 | K11 | An abort, or a 33rd migration, took a running guest's disk | [Mended as far as Weir can know](bug-abort-beside-a-lingering-source.md) |
 | K12 | A late request without guards did harm | [Mended, unless its hang-up is lost too](bug-late-unguarded-requests.md) |
-| K13 | More losses may hide where a leader runs ahead | It names no case. [One table](../docs/design/recorders.md#running-ahead) now lists what may run ahead, and [seeds](seeds-like-users.md) give commands and lose the store meanwhile |
+| K13 | More losses may hide where a leader runs ahead | It names no case. [One table](../docs/design/recorders.md#running-ahead) now lists what may run ahead, [a model](../crates/testing/model/src/running_ahead.rs) checks that list, and [seeds](seeds-like-users.md) give commands and lose the store meanwhile |
 | K14, K113 | Older bytes if the store goes back with two domains' disks | [Fixed](bug-look-alikes.md#what-controllers-remember) while a running controller has its state. The rest [looks like a plain blackout](bug-look-alikes.md#wrong-answers) |
 | K15, K17 | Older bytes if two disks go back with a dead gateway's notes, or with a log's end | Open. Each [looks like a blackout that has cost one node](bug-look-alikes.md#wrong-answers), so every such blackout would have to wait for an operator |
 | K16 | Older bytes beside a quorum that is forgotten while it runs | [No fix exists](bug-look-alikes.md#wrong-answers) |
@@ -40,7 +40,7 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K53 | Placements wasted room until a crashed node was suspect | [Fixed](bug-no-room-for-a-checkpoint.md#the-waste-after-a-crash), but for 0.6 s after a loss of power |
 | K54, K83 | Garbage became padding, and only simulated cells got a larger reserve | [Fixed](bug-no-room-for-a-checkpoint.md#rounds-that-took-more-than-they-freed), and that reserve is gone |
 | K55 | A copy of the metadata that moved to a spindle took offered room | It now [fits in the offer's margin](bug-no-room-for-a-checkpoint.md#the-copy-of-the-metadata) |
-| K56 | Without a controller, a connected guest's write waited for a claim | [Fixed in most cases](bug-look-stops-writes.md), by claims ahead and by giving way. For a migration's target [no fix is safe](bug-look-stops-writes.md#the-target-of-a-pending-migration) |
+| K56 | Without a controller, a connected guest's write waited for a claim | [Fixed in most cases](bug-look-stops-writes.md), by claims ahead and by giving way. It is open beside another connection, [after a change of owner](bug-resting-writer-waits.md), and [at a conflict on a shared volume](bug-shared-hosts-wait.md). For a migration's target [no fix is safe](bug-look-stops-writes.md#the-target-of-a-pending-migration) |
 | K57 | Without a controller, reads of data that had just moved waited, and whoever restarted stayed out | The first is [fixed in most cases](bug-stale-layouts.md#news-that-comes-too-late). For the second [no fix is safe](bug-waits-in-an-outage.md#no-safe-fix) |
 | K58 | Two failures in a small cell could leave no usable credit | [Fixed](credit.md#two-failures-in-a-small-cell), unless that would strand free space |
 | K59, K60, K111, K121 | A small cell, or a volume with one copy at hand, waits after a blackout | [No safe fix exists](bug-look-alikes.md#the-same-choice-made-the-other-way). An attempt served older bytes |
@@ -90,11 +90,11 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K110 | An outage within 7 s after a blackout stops guests | [Open](bug-waits-in-an-outage.md#open-the-first-7-s-after-a-blackout) |
 | K115 | A full cell refused trims of shared blocks | [Fixed after a rollback](bug-trims-of-shared-blocks.md#after-a-rollback). After a loss they would stop all writes |
 | K116 | A flattening waited in a full cell | [Fixed](bug-promised-room-was-taken.md#a-flattening-that-was-accepted-and-never-ended), unless a loss has taken its room |
-| K117 | A drain waited for an old piece of a stripe | [Fixed](bug-drains-that-never-end.md#old-pieces-are-moved), unless one of its pieces is damaged, another is damaged or away, and the absent disk has not been given up |
+| K117 | A drain waited for an old piece of a stripe | [Fixed](bug-drains-that-never-end.md#old-pieces-are-moved), unless one of its pieces is damaged, another is damaged or away, and the absent node's disks have not been given up. It is open [if no node is left for the piece](bug-drains-that-never-end.md#no-node-outside-the-stripe) |
 | K119 | Cells that are down stop names, lists and quotas | [No fix is safe](bug-silent-cell.md#what-cannot-be-fixed) |
 | K120 | A shared volume's writer is disconnected when its owner freezes, or is stopped in good order | A frozen owner can pass nothing on, and [neither the log nor a checkpoint has room](bug-owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) for who wrote what. The orderly stop is open. A call could hand that memory to the next owner, and none was built |
 | K122 | An NBD guest waits until its own gateway is back | No fix exists in a server. NBD cannot redirect a client, and a gateway that is down could not send that anyway. The 20 s are [QEMU's pause between tries](recipes.md). NVMe/TCP has several paths |
-| K123 | Credit runs out, a nearly full cell has none, and nothing connects | [No fix is safe](bug-waits-in-an-outage.md#no-safe-fix) |
+| K123 | Credit runs out, a nearly full cell has none, and nothing connects | [No fix is safe](bug-waits-in-an-outage.md#no-safe-fix), except for a client that connects again to read, which is open |
 | K124 | Lost notes of credit, and forgotten recorders that run on | Each [has a twin](bug-look-alikes.md#wrong-answers) in which the cell must serve. Notes that a running gateway still has are [no longer lost](bug-rejected-notes.md) |
 
 ## Who has checked the arguments
@@ -103,6 +103,6 @@ An independent review read each argument that no safe fix exists, at d50c1057, a
 
 - It accepted K14, K15, K17, K113 and K124 only given that a blackout with one dead node must end unaided, and K65 as a trade.
 - It found that the twelve rows on what keys can do break no promise, but that some of them could be mended.
-- It rejected parts of K12, K64 and K117, which have since been mended, and of [the exchanged disk](bug-returning-disks.md).
+- It rejected parts of K12, K64 and K117, which have since been mended, and of [the exchanged disk](bug-returning-disks.md), which is open.
 - It rejected a part of K123, which is open. A gateway with a lease could let an attachment's own client connect again to read.
 - It accepted the others. But it noted that the fix of K11 does refuse a command of that manual, which is the reason for leaving K23 and K114.

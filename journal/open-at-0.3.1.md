@@ -1,10 +1,29 @@
-# Open bugs that have no file of their own
+# Leads that nobody has confirmed
 
-[The known issues](../docs/reference/known-issues.md) list every kind that is open. What remains of a bug that was partly fixed is in that bug's file.
-
-## Leads
+[The known issues](../docs/reference/known-issues.md) list every kind that is open, and [the open bugs](open-bugs.md) say which have no test. What remains of a bug that was partly fixed is in that bug's file.
 
 - `a_quiet_volume_does_not_wait_for_a_slow_store_when_a_flood_drives_it_off_its_nodes` saw one write of 107 ms, where 100 are allowed, on one intermediate build. It passed on later ones unchanged, so it depends on the schedule.
 - In seed 117 of `weir-sim sweep --outages`, at about 627d75ac, a read waited after the store had died 17 ms into a new term. Later builds pass that seed.
 - In version 9, the first grant after a controller's first restart waits for 5 s. Release 0.3.0 does the same.
 - By reading, a spindle's room for the metadata cannot grow once that spindle is full.
+- Seed 410002556 of `--outages` still fails, because its client [does not repeat a read that was sent back](bug-late-append-uses-up-credit.md#a-read-that-was-sent-back).
+- Under [a fix that was not kept](bug-returning-disks.md#a-look-after-the-write), a read behind a firewall got no answer in one seed. That has not been traced.
+
+Independent tests at 4f884d3a left these, and nobody has followed them up:
+
+- Status gave `writers_take_turns` for shared volumes whose clients went back to older connections.
+- A node that had restarted while the leader was deaf was said, once, to be turned away for some seconds although it was up.
+- Scans of snapshots of 16 MiB with many lost blocks took 28 to 39 s, where the volume's own took 0.2 s.
+- On a busy machine, one request waited 7 s in an outage, with credit, a stopped node and commands under way.
+- A clone of a live volume raises its source's settings revision, even if it gets 503 with `may_have_changed: false`.
+- By reading, NVMe commands may be sent back for ever in any other line of over 25 s, such as at slow spindles.
+- By reading, an NBD client of a capped shared volume may miss its turn if it sends its reads again before its write.
+- By reading, nothing reports a slot that is false in all its pieces.
+- The check of the promises did not try the drivers, real Linux or QEMU clients, NVMe with TLS or digests, the packages or the recipes.
+
+Independent tests of the last fixes, at e0e66f8a and 8cbe69bd, left these by reading:
+
+- An encoding may count as the last reading of old pieces.
+- The check for last copies does not cover an old copy that has been read, so `weir node forget` or `weir disk remove` of a worn node may need no flag.
+- A host's shutdown is dropped while a controller of 0.3.0 leads.
+- An interrupted `weir snapshot create` may land late, as a request to the API does.

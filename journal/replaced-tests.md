@@ -745,3 +745,26 @@ Its faults are now those of `no_quorum_of_silent_recorders_is_dismissed_and_lost
 ## Disks under a leader of 0.2.0
 
 `a_disk_is_given_up_unasked_only_while_all_other_nodes_are_whole` wanted a missing disk given up while status showed the others whole. `only_a_drained_disk_is_given_up_unasked` wants that refused too, which is stricter.
+
+## An independent review at d8c75a7f
+
+A reader who wrote none of it read every change since 4f884d3a to an existing test, model, checker or file of the audit, and ran nothing. No seed, time limit or excuse of the seeds has changed, and no debugging code was left.
+No check of bytes is weaker. Several checks of availability are.
+
+| Change | Verdict |
+|---|---|
+| Two scenarios whose host now shuts down | **Weaker,** on purpose. A hang-up alone need no longer free the attachment |
+| Two whose operator now gives the former host up | **Weaker,** on purpose. They demanded that a successor writes unaided after a crash. Three further ones have been restored to their old form |
+| `an_nvme_host_keeps_its_attachment_however_long_it_is_away` | It passes only with its second host at another address. Its old scene, with one address, is still an expected failure |
+| `a_guest_is_expected_back…` | As strict for NBD, and its new twin is stricter for NVMe |
+| Dismissing a quorum | **Weaker** on availability, as declared. No test now validates a store by dismissals beside slots that are already lost |
+| `only_a_drained_disk_is_given_up_unasked` | Stricter about data, but **weaker** on availability, which was not declared. A failed disk could be replaced unasked under an earlier leader |
+| `test_a_host_is_fenced_before_the_second…` | **Weaker.** The fence is demanded only if Cinder drops the first record in time. The old scene could take a running guest's disk |
+| The audit's NVMe host | **Weaker** only in that it no longer demands a refused connect. At first it took any failed status of its read and write for a refusal, and it now demands that of an invalid namespace |
+| `a_detach_leaves_a_volume_in_use…` and `an_nvme_host_that_only_reads…either`, not declared | Stricter. Both were expected failures. The second keeps its old case. The first has 16 cases and wants the exact code, but its reader no longer rests for 20 s first |
+| The model of rival hosts, not declared | As strict. A failover no longer forgets an unwritten claim, since the volume's record now has it. A host may be away for any time, and there is one more planted flaw |
+| `write_over_a_slow_link`, not declared | Its two old tests are unchanged. The new one passes with half the load and a gentler network, so it does not stand for the expected failure |
+| `take_back_spindles`, the tests of identity and of roles, and `weir bench`'s shutdown, not declared | As strict, or stricter |
+| The copy of `one-lost-row-takes-a-snapshot` | Its faults and verdict are the same. Its new way to pick three summaries does not check that they share a row, so it rests on its recorded failure at 4c34823a |
+| The copy of `unread-log-drops-changes` | **Weaker** in that the lines may come only after a restart, and stricter in wanting 602. It counts lines, so a repeated one could hide a missing one |
+| The copy of `two-migrations.sh` | As strict about the guest's disk. It accepts the refusal of a command that 0.3.0 took, which the changelog states |
