@@ -3,7 +3,7 @@
 These are the README's known issues, in its order. Each links to its cause, and the manual says [what a user would see](../docs/reference/known-issues.md). Leads that nobody has confirmed are [listed apart](open-at-0.3.1.md).
 Each test asserts the right behaviour, and is marked `should_panic` or `expectedFailure`. Every test with such a mark is here. A fix takes off the mark, the known issue and the row.
 
-**Of these 37 bugs, 6 have no test,** and their rows say so. Nor have the issues of speed and memory, since tests never assert those.
+**Of these 37 bugs, 5 have no test,** and their rows say so. Nor have the issues of speed and memory, since tests never assert those.
 
 ## Lost data and wrong answers
 
@@ -52,7 +52,7 @@ Each test asserts the right behaviour, and is marked `should_panic` or `expected
 | A volume [whose growth cannot be saved](bug-growth-shown-after-a-failover.md) takes no new client. | [`a_volume_whose_growth_is_not_saved_takes_a_new_reader`](../crates/testing/sim/tests/scenarios/metadata/unsaved_answers.rs) |
 | [A link that turns slow](bug-repeated-appends.md#abandoned-appends-are-withdrawn) can stall a volume. | [`a_gateway_with_a_slow_link_does_not_waste_its_first_appends`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
 | [A power cut just after a disk's removal](bug-guessed-log-end.md#a-power-cut-just-after-a-missing-spindle-was-given-up) can make a volume wait for an operator. | [`giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards`](../crates/roles/node/tests/node/disks.rs) |
-| Guests can get ENOSPC if the leader changes [while the nodes of a mass failure return](bug-early-refusal.md#writes-got-enospc-as-a-partition-healed). | **None** |
+| Guests can get ENOSPC if the leader changes [while the nodes of a mass failure return](bug-early-refusal.md#writes-got-enospc-as-a-partition-healed). | [`a_write_waits_for_the_last_nodes_of_a_mass_failure_after_a_failover_too`](../crates/testing/sim/tests/scenarios/redundancy/endless_waits.rs) |
 | Where [a cap takes over 25 s](bug-capped-commands-never-end.md#two-holes-in-those-fixes) for what NVMe hosts keep outstanding, some commands wait until that load eases. That is new since 0.3.0. | [`a_read_that_its_host_repeats_late_gets_its_turn_at_a_cap`](../crates/testing/sim/tests/scenarios/gateways/linux_hosts.rs) |
 | One NVMe command that [needs over 25 s of its cap](bug-capped-commands-never-end.md#two-holes-in-those-fixes) never ends. | **None** |
 | If an NVMe host [disconnects beside a dead path or gateway](bug-nvme-hosts-take-turns.md#absence-was-taken-for-a-crash), the next host waits for an operator. That is new since 0.3.0. | **None** |
