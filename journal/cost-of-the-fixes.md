@@ -45,3 +45,18 @@ The scenario `quarter-peak` ran three times on 4c34823a and on f207e82e, in turn
 
 No run had an error or a wrong answer, but the load of the second did not finish. The last run failed only on healing, whose limit is 40 s.
 Healing took longer with the new build in every pair, even in the last, where the new build had the quieter host. That has to be measured again on a quiet machine.
+
+## With all the fixes
+
+The scenario `peak` ran three times on 4c34823a and on 76906900, in turn, on an otherwise idle VM of 32 cores. Each run carried 299,900 op/s with no error. The processor time is the cores in use divided by that rate.
+
+| Build | µs for an operation | Read p99, ms | Write p99, ms | Healing, s | Verdict |
+|---|---|---|---|---|---|
+| 4c34823a | 69.0 | 8.6 | 17.4 | 12.3 | Failed on slow reads |
+| 76906900 | 69.4 | 14.2 | 25.6 | 10.4 | Failed on slow reads and writes, while the host withheld 0.8 cores |
+| 4c34823a | 68.0 | 7.6 | 15.5 | 10.4 | Passed |
+| 76906900 | 69.0 | 7.4 | 15.4 | 10.1 | Passed |
+| 4c34823a | 66.4 | 7.5 | 15.5 | 10.0 | Passed |
+| 76906900 | 67.7 | 6.7 | 13.7 | 9.2 | Passed |
+
+An operation took 0.6 to 2% more processor time in each pair. Healing is not slower.

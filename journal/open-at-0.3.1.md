@@ -27,3 +27,19 @@ Independent tests of the last fixes, at e0e66f8a and 8cbe69bd, left these by rea
 - The check for last copies does not cover an old copy that has been read, so `weir node forget` or `weir disk remove` of a worn node may need no flag.
 - A host's shutdown is dropped while a controller of 0.3.0 leads.
 - An interrupted `weir snapshot create` may land late, as a request to the API does.
+
+## Seeds that fail at 76906900
+
+Of about 6,760 new seeds, these 8 failed, and none has been traced. Five of the six that were replayed at 4f884d3a pass there, which may only show that the schedule has changed.
+When 410004877 stopped, status named lost blocks of a snapshot, with several nodes away. Whether those come back was not checked. `weir-sim seed` replays each.
+
+| Seed | Failure |
+|---|---|
+| `410004877 --snapshots` | stuck: waited 120s for a node to be forgotten |
+| `410005083 --outages` | a Read of v3 at g3 waits for the controllers |
+| `410005085` | stuck: waited 120s for a node to be forgotten |
+| `410006741 --outages` | a Read of v4 at g4 waits for the controllers |
+| `410007180 --bad-sectors` | with Some(3) domains, a trim of v1 was refused at 48.497609517s |
+| `410008274 --commands` | stalled: g0 answered no read of v1 within 15s of the last fault |
+| `410008559 --commands` | stalled: g0 answered no read of v0 within 15s of the last fault |
+| `410009496 --outages` | a Read of v1 at g1 waits for the controllers |
