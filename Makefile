@@ -54,6 +54,7 @@ test-python:
 	$(PYTHON_TOOLS)/ruff check
 	$(PYTHON_TOOLS)/mypy $$($(PYTHON_TOOLS)/ruff check --show-files)
 	$(PYTHON_TOOLS)/python audit/audit selftest
+	scripts/index-journal --check
 	scripts/check-links .
 
 # Leaves out the tests with real processes, the models, the random seeds, and the slowest of the others.

@@ -1,10 +1,11 @@
 # Writes that land late
+<!-- Volumes: keeping a write that was given up on from landing late -->
 
 On a shared volume, a write whose client had given up could land on top of that client's next write.
 Each write now carries a count of the writes that its gateway had seen, and the owner checks that count when the write arrives.
 A hang-up that the network holds back for long can still let such a write through.
 
-These rules have since been [replaced by one that needs no clock](bug-late-write-on-shared-volume.md). Volumes that are not shared have [one writer at a time](one-writer.md).
+These rules have since been [replaced by one that needs no clock](bugs/late-write-on-shared-volume.md). Volumes that are not shared have [one writer at a time](one-writer.md).
 
 **The problem.** On a shared volume, a write whose client had given up could land on that client's next one. The simulator found it
 first. After the first fix, an independent audit still saw 30 stale blocks as a frozen gateway woke, and 98 after a client was cut off.

@@ -1,4 +1,5 @@
 # The main job on an aged cell
+<!-- Volumes: the main job at 80% full beside a backup, its scenario, and why it still fails at the whole rate -->
 
 The job is the main one at 80% full, with requests of 4 to 64 KiB, a backup, and the loss of one node in sixteen.
 **It passes at a sixth of the main job's rate for each spindle, in the simulator. At the whole rate it fails, on real processes.** No answer was wrong.

@@ -1,4 +1,5 @@
 # An independent audit
+<!-- Finding out whether it is right: an independent attempt to break each promise -->
 
 Every test had been written by an author of the code that it tests.
 Independent audits therefore listed the promises, and tried to break them on real processes with checkers that share no code with Weir.
@@ -185,7 +186,7 @@ Those were not run. This audit changed no code.
 A sixth independent audit ran 39 scenarios once, with 519 faults and 2,669,514 aligned requests. The probe of a drain under two policies now passes, with 9.0 s to spare.
 
 - **Two stale blocks on a shared volume,** in a scenario that had passed three times. A gateway's packets to its clients were dropped for 6 s.
-  Abandoned writes probably landed late. The connections had 128 requests unanswered, which is the edge of [a stated exception](bug-late-write-on-shared-volume.md),
+  Abandoned writes probably landed late. The connections had 128 requests unanswered, which is the edge of [a stated exception](bugs/late-write-on-shared-volume.md),
   but that was not the cause. **Since reproduced and [fixed](abandoned-writes.md#a-hang-up-can-trail-by-seconds).**
 - The other four promises were not seen broken. The closest of 24 recoveries had 5.0 s to spare.
 - By reading: repairs are still *planned* in order of what they can spare alone, so a drain of over 32,768 extents could delay one.
@@ -329,7 +330,7 @@ Both findings above were gone. Its own probes found more:
 
 1. **The first fix was incomplete.** The five minutes for which a node is awaited ran from when it was last heard, so one that had been suspect for longer was not waited for. They now run from the absence. **Fixed.**
 2. **A large stuck write landed on a later one,** in 5 of 17 runs, on a connection that was still open. The socket ran dry in the middle of it, which passed for the end of the backlog. **Fixed.**
-3. **So does the write of a client that half closes,** goes on reading, and has its hang-up stuck behind a long backlog. Nothing tells it from a busy client. It is now a [stated limit](bug-late-write-on-shared-volume.md).
+3. **So does the write of a client that half closes,** goes on reading, and has its hang-up stuck behind a long backlog. Nothing tells it from a busy client. It is now a [stated limit](bugs/late-write-on-shared-volume.md).
 4. The simulator's scenario of the nearest copy had no reader that shares only a rack. It has now.
 
 ## Repeated at 6b81270

@@ -1,4 +1,5 @@
 # Auditing the new promises
+<!-- Finding out whether it is right: trials of NVMe paths, repeated calls and lost blocks, and one that proved nothing at first -->
 
 **Problem.** [The check of 9ec143b3](promise-check.md) judged nothing of P65 to P67, only reads of P64, and only a late node of P68. Its power cuts also spared the metadata stores, which an earlier review's had not.
 

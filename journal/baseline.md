@@ -1,4 +1,5 @@
 # The baseline
+<!-- The aim, and how near we are: what Weir is compared with, and how -->
 
 Gains need a fixed build to be compared with.
 The baseline is the first commit that did the main job, before any tuning.

@@ -1,4 +1,5 @@
 # The block map
+<!-- Volumes: a map too large for memory, kept in the volume's own log -->
 
 A block map takes 2 TB for each PB, so it cannot be kept in memory.
 It is a copy-on-write tree of two levels, whose compressed pages are stored in the volume's own log.

@@ -1,4 +1,5 @@
 # Boot storms
+<!-- Space and redundancy: two hundred clones that read their template about once -->
 
 Clones read the same pieces, but each looked cold by itself, and their sequential reads and map pages were never promoted.
 So 200 clones read their template from the spindles 8 to 114 times over.

@@ -1,4 +1,5 @@
 # Trying to break recovery on real processes
+<!-- Finding out whether it is right: lost stores together with lost disks on real processes, and the four bugs that this found -->
 
 An independent review tried to make the [recorders](recorders.md), [disks by command](disks-by-command.md), [narrowing](narrowing.md) and migrations lose data.
 It ran release builds in small cells on one overloaded machine, so no time here is a measurement. Guests wrote 4 to 512 KiB at a time to volumes of 4 to 32 MiB,

@@ -1,4 +1,5 @@
 # Busy gateways
+<!-- Nodes: when threads split and pause, and keeping their turns short -->
 
 Under a heavy load, a gateway split its threads too late and too slowly, and its hottest volumes fell seconds behind.
 Threads now split sooner and several ways, an overloaded one leaves its queue in the sockets, and pauses follow the traffic.

@@ -1,4 +1,5 @@
 # Cache misses, and who gets the core
+<!-- Nodes: warm memory, nodes that do not preempt their gateways, and where the goals for speed stand -->
 
 A request costs four times as much under the main job as in a closed loop on a few volumes. The difference is waking up, and waiting for memory.
 Loops now reuse the memory that they freed last and prefetch the next task, and a busy node no longer preempts the gateway that woke it.

@@ -1,4 +1,5 @@
 # Cells
+<!-- Control and operation: growing past one controller -->
 
 One controller cannot hold the extents of 1,000 nodes, and one failure should not reach them all.
 A large cluster is therefore several cells, and a directory that records each call whole before it carries it out.

@@ -1,4 +1,5 @@
 # Changed blocks
+<!-- Volumes: comparing two snapshots, for incremental backups -->
 
 An incremental backup needs the blocks that differ between two snapshots, and must never miss one.
 We compare where the two maps say that each page and block is stored, from the top down, and ask each snapshot's own owner for its side.

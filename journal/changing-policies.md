@@ -1,4 +1,5 @@
 # Changing a volume's policy
+<!-- Space and redundancy: converting what is stored, shared extents too, and what will fit as stripes -->
 
 A volume kept the copies and the stripe that it was created with, and status hid what stripes add: one cluster took 1.65 times its free space.
 A change of policy now only rewrites records, and the controller converts whatever extents no longer fit, with the job that encodes.

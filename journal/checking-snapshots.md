@@ -1,4 +1,5 @@
 # Checking snapshots: an exhaustive model, and random operators in the simulator
+<!-- Finding out whether it is right: every ordering of cuts, clones and deletions, and snapshots checked as reads -->
 
 A wrong rule for deleting shared extents loses data long after the mistake, and in another volume.
 The rules were therefore searched exhaustively before they were built, and the search now runs the controller's own tree.

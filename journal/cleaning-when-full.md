@@ -1,4 +1,5 @@
 # Cleaning in a full cell
+<!-- Volumes: many extents at once, long runs, and pacing the writers -->
 
 One volume had one cleaner, which read and wrote 1 MiB of a spindle at a time, and writers ran at full speed until all of them had to stop.
 The cleaner now fills up to six extents at once, in runs of 4 MiB, and a volume that outruns it is slowed by itself.

@@ -1,4 +1,5 @@
 # Cleaning
+<!-- Volumes: getting back the space of overwritten blocks -->
 
 The cleaner picks the extents that give back the most space for each byte moved, weighted by their age.
 It also merges small extents, but only those that are small in absolute terms, so that data which is written once moves only to be encoded.

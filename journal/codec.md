@@ -1,4 +1,5 @@
 # The codec
+<!-- Space and redundancy: the choice of a Reed-Solomon library -->
 
 Decoding one slot must be quick, and one binary must run well on processors of different ages.
 Weir uses the multiply kernel of rustfs-erasure-codec, which chooses its instructions when it runs.

@@ -1,4 +1,5 @@
 # Giving the controller's state owners
+<!-- Control and operation: the controller's state as owners that guard their invariants, and what stays shared -->
 
 One `Cell` with 32 public fields and 392 methods became 14 owners, which nothing outside their folders can change.
 `ControllerState` keeps the steps that involve several owners. Behaviour is unchanged: 120 seeds have the same digests.

@@ -1,4 +1,5 @@
 # What the fixes since 0.3.0 cost the main job
+<!-- The aim, and how near we are: the main job on 0.3.0 and on the fixes since, in turn -->
 
 The scenario `peak` ran three times on 4c34823a and on 36bedecc, in turn, on an otherwise idle VM of 32 cores with its disks in memory. 36bedecc has the fixes for disks, fences, unsaved state and drivers, and not yet those for outages and room.
 No run had an error or a wrong answer, and each carried 299,900 op/s. The figures are from the phase in which the largest node is lost.

@@ -1,4 +1,5 @@
 # Credit: writes without a controller
+<!-- Control and operation: gateways open extents by themselves while no controller answers -->
 
 ## The problem
 
@@ -106,7 +107,7 @@ The audit's `credit-swap-2` had a stalled writer with seed 2 on a77f192c. On 4fa
 - Credit is given during a change of recorders, with the next panel as its holders. Before, a gateway had none until the change was over.
 - A new leader does not wait its 2 s once every node is up.
 
-**Giving the new credit before the old one ends** would close what is left of that gap, and was not built. [Revisions](bug-gap-in-credit.md) came later. Both would need room, so each would be half as large, and notes would have to be ordered across two notebooks.
+**Giving the new credit before the old one ends** would close what is left of that gap, and was not built. [Revisions](bugs/gap-in-credit.md) came later. Both would need room, so each would be half as large, and notes would have to be ordered across two notebooks.
 A change of recorders would still have its moment without a roll.
 
 **A permit cannot go along with a move between threads,** though that was our first plan. A new connection that finds the writer's epoch over tells nobody, since any later writer has claimed after its lookup. A carried permit would break that, and a late write could land.
@@ -123,4 +124,4 @@ At the same 500 moments it never showed credit before a guest stopped. It does n
 Each group went round the domains that the others used most. That repeats a few patterns, so on five equal nodes the loss of n0 and n3 left no group of three.
 A group of three now first goes round a pair that would take all groups so far. `some_credit_for_three_copies_outlasts_any_two_nodes_of_a_small_cell` tries every pair of 5, 6 and 7 nodes, and fails without that.
 
-It still does not where the group would strand free space, as one does that goes round the only two large nodes. That room [has been reported as free](bug-credit-strands-space.md), and a wait is the lesser harm.
+It still does not where the group would strand free space, as one does that goes round the only two large nodes. That room [has been reported as free](bugs/credit-strands-space.md), and a wait is the lesser harm.

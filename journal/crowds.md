@@ -1,4 +1,5 @@
 # Thousands of guests that begin at once
+<!-- Volumes: why thousands of guests that began at once stalled, and what misses wait for -->
 
 When 3,000 guests began to write in the same second, they stalled for 0.8 to 3 s, where 6ad5a2e had taken 0.08 s. Since then, each claim and each new extent has had to be saved on nodes.
 That wait is about a millisecond, and is kept. The seconds came from counting failure domains by their names, and later from recorders that were too small.

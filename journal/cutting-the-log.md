@@ -1,4 +1,5 @@
 # Cutting the log for a snapshot
+<!-- Volumes: taking a snapshot of a busy volume without making a write wait -->
 
 A snapshot's checkpoint must lie wholly below an extent number and every later write wholly above it, yet no write may wait for that checkpoint.
 So clients' writes move to an extent that was opened beforehand, and the checkpoint goes into the room that is left in the old ones.

@@ -1,4 +1,5 @@
 # Dead links, and leaders that give way
+<!-- Control and operation: relays that only copy bytes, and a leader that gives way to one that more nodes reach -->
 
 A link whose path is dead goes through a third server, which only copies bytes, so TLS stays end to end. One mechanism
 serves every pair of roles, and a dead link costs a client at most 0.3 s in the simulator's scenarios. A leader that few

@@ -1,4 +1,5 @@
 # Deleted volumes, names and quotas
+<!-- Volumes: keeping a deleted volume for a while, renaming one in use, and quotas across cells -->
 
 An operator who tried Weir could not take back a deletion, rename a disk, or bound what a tenant is given.
 A deleted volume now only loses its name and its clients, and stays an ordinary volume to repair and cleaning until its time is up.
@@ -30,7 +31,7 @@ identifier, which is random and in the URI already, finds the volume when the na
 
 ## Changing the tenant
 
-The controller has every gateway disconnect all tenants but the new one, and [only then changes the record](bug-old-tenant-keeps-reading.md). A client in the middle of its handshake is marked and turned away. Waiting for such clients instead would have let any tenant
+The controller has every gateway disconnect all tenants but the new one, and [only then changes the record](bugs/old-tenant-keeps-reading.md). A client in the middle of its handshake is marked and turned away. Waiting for such clients instead would have let any tenant
 hold the command up by asking for the name.
 
 ## Quotas

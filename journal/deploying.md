@@ -1,4 +1,5 @@
 # Following the guide under systemd and libvirt
+<!-- Control and operation: following the guide under systemd and libvirt, and the package -->
 
 The deployment guide had never been followed under systemd, or with libvirt.
 We followed it block by block in containers, with a guest that wrote throughout.
@@ -71,6 +72,6 @@ not even in almost two minutes without a majority of etcd. The directory's unit 
 | `weir join` with new settings said that the machine "runs" its roles, and HTTP stayed on loopback | It says that they need a restart |
 | Nothing started the keeper of etcd's revocation list again, so a member would have gone on with an old list | The keeper holds one end of a pipe, and the kernel sends etcd SIGTERM when that closes. With the keeper killed, systemd had both back within 8 s. To make the keeper etcd's parent was the alternative, but the process that a supervisor signals would then not be etcd |
 | The page said that every unit has a watchdog, and etcd's has none | The page says so. A member that is being defragmented answers nothing either, and must not be killed |
-| Status warned for a moment that a loss could stop writes, while a cell of 16 GiB was being filled fast and was 49% full | Nothing. Two scrapes of that whole fill had it, and the alert waits for two minutes. [The cause](bug-false-warning-of-a-loss.md) was found later |
+| Status warned for a moment that a loss could stop writes, while a cell of 16 GiB was being filled fast and was 49% full | Nothing. Two scrapes of that whole fill had it, and the alert waits for two minutes. [The cause](bugs/false-warning-of-a-loss.md) was found later |
 
 **etcd 3.6 has still not been run.** No package of it was at hand. With 3.5.16 from Debian 13, twenty real tests of revocation and of spare parts passed, once. That 3.6 takes the list as DER rests on reading its source.

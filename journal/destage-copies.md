@@ -1,4 +1,5 @@
 # What a large write costs a node
+<!-- Nodes: what a large write costs a node, and destaging from memory -->
 
 After the store was rewritten, a MiB written cost the nodes twice the processor time that it had at 5a1a03f.
 Large appends are now destaged from the bytes that arrived, which saves about a fifth of that time where the journal is small. Elsewhere one copy is saved.

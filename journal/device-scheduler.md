@@ -1,4 +1,5 @@
 # A scheduler that knows a device only by its completions
+<!-- Nodes: priority and shares on a device that is known only by its completions -->
 
 Priority, shares, slicing and merging used to be part of the stand-in's timing model, so a deployed node had none of them.
 Now one scheduler sits above every device, learns from completions how much it may issue, and the stand-in is a device below it.

@@ -1,4 +1,5 @@
 # Direct I/O through io_uring
+<!-- Nodes: io_uring, reads against fio, and sixteen nodes on one disk -->
 
 Nodes now bypass the page cache, and no disk access blocks their loop. A direct read costs a node 8 to 14 µs of processor time, where it cost 162.
 At depth 256 a node gets 77 to 83% of fio's reads a second, which is as many as fio gets when it reads two pages, as a node must.

@@ -1,6 +1,7 @@
 # Only a command changes a node's disks
+<!-- Nodes: only a command changes a node's disks, and none gives up last copies unasked -->
 
-**The problem.** A blank disk may be new, or lie beneath a mount that is late. [bug-late-disks](bug-late-disks.md) shows that nothing on the machine tells which, and then spends 24 sections on guessing well.
+**The problem.** A blank disk may be new, or lie beneath a mount that is late. [late-disks](bugs/late-disks.md) shows that nothing on the machine tells which, and then spends 24 sections on guessing well.
 That left four grounds for doubting a node, six fields in its record, and six known issues. An independent review of 21f389c9 reproduced these on real processes:
 
 - **L3.** Nodes got new disks by command, and their first ones were removed. After a restart the flags named only blank files, so the cell served nothing, and status advised erasing the nodes.

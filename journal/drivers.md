@@ -1,4 +1,5 @@
 # The Cinder driver and the Proxmox plugin
+<!-- Control and operation: how Cinder and Proxmox attach without saying why, and what has been run with their real code -->
 
 Both store nothing, speak to [the API](http-api.md), and give each host one attachment, whose key is the host's name.
 

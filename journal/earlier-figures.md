@@ -1,4 +1,5 @@
 # The figures of earlier builds
+<!-- The aim, and how near we are: the measurements of earlier builds -->
 
 Each round's measurements were once kept in the documents, where they hid what is true now.
 These are the runs of the main job, of the comparisons with Ceph and the baseline, and of other loads, that later runs have replaced.
@@ -155,7 +156,7 @@ On a busy machine, `quarter-peak` [failed twice](slow-reads.md#the-checks) on ne
 
 ## What the fixes of 0.2.0 cost
 
-**On a real disk, a lone write takes about 40% longer, and one volume takes 16% fewer small writes.** The likely cause is that an append now waits for [two durable writes in a row](bug-guessed-log-end.md#wide-rot-in-a-nodes-very-last-commit), but the fixes were only measured together.
+**On a real disk, a lone write takes about 40% longer, and one volume takes 16% fewer small writes.** The likely cause is that an append now waits for [two durable writes in a row](bugs/guessed-log-end.md#wide-rot-in-a-nodes-very-last-commit), but the fixes were only measured together.
 A small commit now takes [one durable step](one-durable-step.md), and a lone write takes 30% longer than in 6ad5a2e: 0.71 ms against 0.54.
 
 6ad5a2e at version 8 and a newer build at version 9 ran in turn, three times each, on quiet VMs with 32 cores of an AMD EPYC. The figures are medians and ranges. No run had a wrong answer.
@@ -214,7 +215,7 @@ This is `peers/compare --against` 6ad5a2e, with 3 copies and without credentials
 
 ### With credentials
 
-Gateways now [sign every slot](bug-rogue-node.md#a-nodes-false-bytes-were-believed). 1567e63, from before that, and 0acc6b7, which has many other fixes too, ran in turn, three times each, on such a VM.
+Gateways now [sign every slot](bugs/rogue-node.md#a-nodes-false-bytes-were-believed). 1567e63, from before that, and 0acc6b7, which has many other fixes too, ran in turn, three times each, on such a VM.
 Each run had six unthrottled nodes on tmpfs, TLS, one gateway, and four volumes of 64 MiB under `weir bench`.
 
 | | 1567e63 | 0acc6b7 | Change |

@@ -1,4 +1,5 @@
 # The event loop
+<!-- Nodes: a loop of our own, epoll against io_uring, and 40,000 op/s on one gateway -->
 
 A gateway's thread ran out of time at half of the main job's rate.
 Each role now runs on an event loop of our own, which spaces its turns so that it handles several messages in each.

@@ -1,4 +1,5 @@
 # A dead gateway behind a failing controller
+<!-- Control and operation: a dead gateway's lease across failovers, replacing a starved controller, and where the time after the lease goes -->
 
 A client should be served within 10 s of its gateway's death, but each controller failover began the dead gateway's lease again.
 The controller now records what is left of a silent lease, and a standby replaces a leader that keeps stalling.

@@ -1,4 +1,5 @@
 # The fast path
+<!-- Nodes: batches, groups of writes and hot blocks in the gateway, and what each gave -->
 
 The main job took 98 µs of processor time for an operation and failed, and a skeleton with the same messages needed 27 to 55.
 A gateway now takes a turn's requests as one batch, answers hot reads from memory, and sends small writes in groups.

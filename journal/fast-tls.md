@@ -1,4 +1,5 @@
 # TLS at speed
+<!-- Volumes: a cheaper signature, TLS on other threads, TLS 1.2, and what bounds one volume -->
 
 With TLS, one volume wrote a third of what it did without. A slot's signature cost seven times its encryption, and one thread did all the signing and encrypting.
 

@@ -1,4 +1,5 @@
 # Tests that failed now and then
+<!-- Finding out whether it is right: tests that failed now and then, and the races behind them -->
 
 A few tests with real processes failed now and then on a busy machine.
 We ran them many times under load, and traced each failure to a race in Weir or in the test.

@@ -1,4 +1,5 @@
 # What goes to flash, and in what size
+<!-- Nodes: the first policy, by frequency alone, which real traces overturned -->
 
 About 99% of reads must hit flash, and a working set that is larger than flash must not churn it.
 The first policy admitted a 32 KiB granule only if it was over twice as hot as its victim, which cut needless writes to flash fifty-fold.

@@ -1,4 +1,5 @@
 # Granules that stay together, and groups of granules
+<!-- Nodes: granules that stay together, groups of granules, and what short runs cost at true size -->
 
 The cache held runs of 1.6 slots on average, and each aged by itself, so hot granules lost parts. Loads with 64 KiB of locality paid for two first reads.
 A read now counts for every run of its granule, and each volume shows whether its granules come in groups of 64 or 128 KiB.

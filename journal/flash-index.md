@@ -1,4 +1,5 @@
 # Indexing all of a large node's flash
+<!-- Nodes: indexing terabytes of flash in eight bytes a granule -->
 
 A 48 TB node has 2.4 TB of flash, and the first index ran out of memory at 300 GB.
 Each run of cached slots now takes eight bytes, in chunks of a fixed size.

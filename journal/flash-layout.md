@@ -1,4 +1,5 @@
 # Packed slots on aligned devices, and an index that survives a crash
+<!-- Nodes: packed slots on aligned devices, and an index that survives a crash -->
 
 A slot is 16 bytes longer than a page, and the cache was forgotten at every restart.
 Slots stay packed, and a write reads the pages at its two ends first. The index is saved continuously and never trusted.

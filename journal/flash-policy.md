@@ -1,4 +1,5 @@
 # What goes to flash, tried on real traces
+<!-- Nodes: what goes to flash, in what size, and who keeps the heat, tried on real traces -->
 
 Admission by frequency alone gave real disks up to four times the slow reads of a plain LRU cache.
 The choice of eviction policy turned out to matter least. What matters is keeping writes, prefetching, and knowing when to do neither.

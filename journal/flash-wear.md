@@ -1,4 +1,5 @@
 # Flash wore out
+<!-- Nodes: gathering, unread writes in the cache, and destaging in place of compaction -->
 
 With 3 copies, flash took 10.1 bytes for each byte of 4 KiB writes, and 7.3 for writes of 17 KiB. That is 2 to 6 drive writes a day at half of the main job's peak.
 `scenario flash-wear` allows 5 and 3.5, of which the copies themselves take 3.01.

@@ -1,4 +1,5 @@
 # Sharing a gateway's network and threads
+<!-- Volumes: sharing a gateway's network and threads, by holding floods to a rate -->
 
 Two volumes that flood a gateway's link made a quiet volume's p99 122 ms, since links and threads serve in order of arrival.
 Now floods are held to one common rate for as long as quiet volumes find their requests delayed on the way, and the p99 is 5 to 6 ms.

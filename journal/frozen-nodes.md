@@ -1,4 +1,5 @@
 # A node that is killed or frozen, and processes that are restarted
+<!-- Volumes: finding a frozen node by its silence, and what a rolling restart waited for -->
 
 A write waited for three things in a row: for its append to be late, for a probe to fail, and for the controller's store.
 Now a node *seems frozen* once it has said nothing for 12 ms after a probe. The log opens its next extent then, and moves at 55 ms.

@@ -1,4 +1,5 @@
 # Fuzzing behind the checksums
+<!-- Finding out whether it is right: getting behind the checksums -->
 
 A fuzzer cannot guess a checksum, so it never reaches the code behind one.
 Our targets damage valid input and forge its checksum, and some run a whole role in the simulated world.

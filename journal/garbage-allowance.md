@@ -1,4 +1,5 @@
 # How much garbage to keep, and where
+<!-- Volumes: how much garbage a cell can afford, and which volumes get it -->
 
 Garbage used to fill 80% of all spare room, so that a loss of nodes stopped writes until it was cleaned.
 It is now sized for the cell as it would be after the worst loss that the policy survives, which costs much more cleaning on a half-empty cell.

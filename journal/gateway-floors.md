@@ -1,4 +1,5 @@
 # The gateway as floors, and counts that are checked
+<!-- Volumes: a volume as parts that own their state, and counts that are checked before a deletion -->
 
 One `Volume` with 110 methods became parts that own their state, in folders that import each other in no circle.
 Six throttles became one scheduler with a table of classes, and seven flags became one state machine for a node's health.

@@ -1,4 +1,5 @@
 # Restarting a gateway
+<!-- Control and operation: proving that a gateway's predecessor is dead, and keeping its port open -->
 
 A gateway that was killed and started again paused its guests for 6.5 s, since it waited for its own old lease, and QEMU lost a second even in an orderly restart.
 Now a lock that the old process held proves that it is dead, and the NBD port stays open in between.

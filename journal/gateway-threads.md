@@ -1,4 +1,5 @@
 # A gateway on several threads
+<!-- Volumes: shards under one session, and moving a volume with its clients -->
 
 A gateway's one thread had no time left at about 40,000 op/s. Its volumes are now spread over shards, under one session.
 Shards are added and stopped as the load asks, and a volume moves between them with its connections and its map.

@@ -1,4 +1,5 @@
 # Going around too much of a cell
+<!-- Volumes: so many nodes were avoided as late that the spindles of the rest were full -->
 
 [On 16 machines](many-machines.md#after-the-silent-cut-was-mended), the busiest volumes fell seconds behind late in a rebuild, where 21f389c9 kept up.
 Placement avoided every node that any gateway had found late, and the spindles of the rest could not empty their journals.

@@ -1,4 +1,5 @@
 # Handing over a volume that is still being recovered
+<!-- Volumes: an owner that is asked for its volume while it recovers it, and stalls after a partition -->
 
 A client that kept changing gateways stopped each recovery of its volume before it had saved anything.
 An owner now keeps the volume for as long as its recovery makes progress.

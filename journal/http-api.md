@@ -1,4 +1,5 @@
 # The HTTP API, the roles and the log of changes
+<!-- Control and operation: an API that passes its caller's name on, the roles, and how every request can be repeated -->
 
 A trial of 0.2.0 as an operator would run it found three things. There was nothing but a command line to automate. A hypervisor with two tenants needed an operator's key in
 `qemu.conf`, with which the user `libvirt-qemu` deleted a volume. And no log said that it had, or who.
@@ -53,7 +54,7 @@ It ran real processes, with callers in pairs and a host of its own for NVMe/TCP.
 | A backup's key opened a live volume as `ANY@ANY/TOKEN`, since a token finds its volume under any name | It opens nothing with a token |
 | Of two deletions at once, one often got 404 or 409 | It looks again by the identifier, and is told to repeat while the cell still has the volume |
 | With several cells, the second of two clonings found the name taken and deleted the first one's snapshot, so both could fail. The second of two renamings got `name_taken` | Both are told to repeat until the cell has the volume |
-| A host read what was written 9 s after its attachment had ended, since etcd had died in the same second | The fence [now waits](bug-former-hosts.md) for every gateway of the attachment |
+| A host read what was written 9 s after its attachment had ended, since etcd had died in the same second | The fence [now waits](bugs/former-hosts.md) for every gateway of the attachment |
 
 A repeated `attach` was suspected of reviving a token that a migration's first write had ended. That needs the same request identifier twice, and both the command line and the API draw a new one for each try.
 

@@ -1,4 +1,5 @@
 # Jobs: which piece to read, and how not to hold up clients
+<!-- Space and redundancy: which piece a job reads, and how it keeps out of clients' way -->
 
 Repair and encoding run on nodes, read pieces that may be damaged, and share a thread with clients.
 A job remembers the bad slots that it has heard of, and works in short turns.

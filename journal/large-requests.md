@@ -1,4 +1,5 @@
 # Large requests
+<!-- Volumes: long reads and writes on a fragmented volume -->
 
 Long reads and writes of a fragmented volume were limited by the gateway's one thread.
 Three rounds of work removed copies, moved the remaining ones to other threads, and read ahead.

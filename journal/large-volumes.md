@@ -1,4 +1,5 @@
 # Taking over large volumes, and keeping them in memory
+<!-- Volumes: taking over without reading the map, and what grows in a gateway's memory -->
 
 Taking over a 1 TiB volume took 1.4 to 1.7 s, because the replay read the map's pages.
 Replayed blocks now stay in the checkpoint's summary until their page is read, which took it to 0.15 s from flash and 0.77 s from spindles.

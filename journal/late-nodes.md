@@ -1,4 +1,5 @@
 # No guest waits for one late node
+<!-- Volumes: leaving a copy within milliseconds, and going around a node that lags behind the others -->
 
 A node that was merely late did far more harm than a dead one: it passed every probe, and the writes that waited for it filled their client's window.
 Now a busy log leaves a copy that trails by 2 ms, into an extent that is already open, and a node that keeps lagging is gone around like a dead one.

@@ -1,4 +1,5 @@
 # The binary and the local launcher
+<!-- Control and operation: a whole cluster on one machine -->
 
 A whole cluster must run on one machine, beside other clusters, and with no supervisor.
 Each cluster draws its own loopback address, and knows its processes by their id, boot and start time.

@@ -1,4 +1,5 @@
 # Putting a scattered volume back in order
+<!-- Volumes: putting a scattered volume back in order -->
 
 After random overwrites, a scan paid a seek for every few blocks, and nothing ever mended that.
 The owner now rewrites scattered leaves in order of address, and finds their blocks through the map. We call that arranging.

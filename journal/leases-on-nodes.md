@@ -1,4 +1,5 @@
 # Leases on nodes
+<!-- Control and operation: recorders extend leases while no controller does, short leases, and a design for writes -->
 
 ## The problem
 
@@ -52,7 +53,7 @@ The nemesis now takes the control plane away for up to 80 s, while gateways free
   The leader cannot delete it, since a late repeat may be of an extent that is in use. It now tells the owner to seal it at zero.
 - **`node rejoin` removed a sound spindle.** Its order to add the disk came before the node had heard that it was accepted, and silence was taken for a refusal. This is the "no spindle" of [the simulator's journal](simulator.md). It showed in 2 of 300 seeds, which pass now. It has no named test.
 
-Working out the roll's rules also found [a stale read](bug-lost-grant.md).
+Working out the roll's rules also found [a stale read](bugs/lost-grant.md).
 
 ## Results
 
@@ -104,7 +105,7 @@ Two more seeds stalled in a recovery, for causes that are older than these lease
 Two kinds of failing seed are left, both seen with `--nvme` on an earlier build, and judged only from their logs.
 
 - Lost nodes had shrunk the recorders to three, and then the store went back and one of them was destroyed. The cell waits for `recover --without`, as it must. The nemesis counts failure domains and not recorders, so it allows that overlap, and its operator only forgets nodes.
-- After two old stores had been put in, 168 KiB of pieces stayed on the nodes with no record. Status names them, and `weir metadata finish-restore` deletes them. That has been [traced and mended](bug-unsaved-pieces.md) since.
+- After two old stores had been put in, 168 KiB of pieces stayed on the nodes with no record. Status names them, and `weir metadata finish-restore` deletes them. That has been [traced and mended](bugs/unsaved-pieces.md) since.
 
 ## Writes: the design for reserved room
 

@@ -1,4 +1,5 @@
 # A log, not updates in place
+<!-- Volumes: why a volume is a log of sealed extents -->
 
 Updating blocks in place would need five times the seeks that the fleet has.
 A volume is therefore a log of sealed extents, made of slots of one size.

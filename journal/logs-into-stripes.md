@@ -1,4 +1,5 @@
 # Cleaning a full cell's logs before they are destaged
+<!-- Volumes: the roofline of a full cell, and deleting copies before they are destaged -->
 
 After [two attempts](nearly-full-cells.md), `full-cell` carried at most 1,698 of its 1,800 writes a second. It now carries all of them.
 **The largest gain came from deleting a log's copies while they are still in the journals.** [The reference](../docs/reference/performance.md#full-cells-and-streams) has the runs as written.

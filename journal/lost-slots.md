@@ -1,10 +1,11 @@
 # One bad slot stopped the repair of its extent
+<!-- Space and redundancy: one bad slot stopped the repair of its extent, and a lost page of the map could never be mended -->
 
 An independent review found this on real processes, with all four policies. As many nodes died as the policy survives, and one bit had rotted on a survivor, in a block that was overwritten long ago.
 The extent then stayed without redundancy for good, and the next loss took all of it: 2 MiB there, and up to 1 GiB at true size. Meanwhile changes of policy, squeezes and drains waited for nothing to be degraded.
 By the review's estimate, a rebuild of 33.5 TB meets 0.3 such sectors with 2 copies, and one with 4+1.
 
-A job failed at the first slot that no piece supplied, and was only tried again. The blocks under [a lost page of the map](bug-lost-page.md) could likewise never be trimmed.
+A job failed at the first slot that no piece supplied, and was only tried again. The blocks under [a lost page of the map](bugs/lost-page.md) could likewise never be trimmed.
 
 ## Options
 
@@ -58,7 +59,7 @@ Two kinds of slot still cost more than their own blocks. A checkpoint's summary 
 
 | For the summary | Verdict |
 |---|---|
-| Rebuild it from the tags | No. That [gives older bytes](bug-restore-hangs-the-volume.md#what-is-left) |
+| Rebuild it from the tags | No. That [gives older bytes](bugs/restore-hangs-the-volume.md#what-is-left) |
 | A copy in the root, which the controller keeps | No. It has up to 8 MiB of users' fragments, which controllers must not read |
 | A copy in a second extent | No. Each checkpoint would open an extent, which is what a full cell cannot afford |
 | Two slots of parity | It costs the least, but a lost row of a stripe takes several slots of a long summary |
@@ -74,7 +75,7 @@ Lost slots were recorded as runs, and an extent with more than 4,096 was not sal
 **The cost.** A checkpoint takes two more slots, or twice its summary. That is 13 more slots for a volume of 2 TiB, for up to 64 MiB of writes. Its effect on speed was not measured.
 The longer summaries broke two tests, and both showed weaknesses that were there already.
 
-- A small cell's trims [took the room of their own checkpoint](bug-no-room-for-a-checkpoint.md#gateways-ask-for-the-room).
+- A small cell's trims [took the room of their own checkpoint](bugs/no-room-for-a-checkpoint.md#gateways-ask-for-the-room).
 - An idle volume cleaned its last extent again every 1.3 s. That extent had 14 slots of pages and two summaries of 26, which look dead. The rule that leaves such an extent alone now allows for the summaries.
 
 ## Data from version 9
@@ -89,7 +90,7 @@ At first nothing added a second summary to a snapshot of version 9, or a twin to
 | A node squeezes the extent again, with a twin | It serves only bitmaps, since a repeated slot needs a signature for its new number. The controller also lacks the bitmap that the job must be given |
 | **Lengthen the extent, and say in its own record which slots are repeated** | Chosen. Whoever uses those slots gets the repeats with the layout, so no root and no owner changes |
 
-The rewrite that [adds signatures](bug-unsigned-data.md) already did nearly that, and is now called a refit. The controller finds the work in its records, for which it now reads roots. They hold only locations.
+The rewrite that [adds signatures](bugs/unsigned-data.md) already did nearly that, and is now called a refit. The controller finds the work in its records, for which it now reads roots. They hold only locations.
 
 A refit is the first thing that makes a sealed extent longer, and three rules had relied on that never happening.
 

@@ -1,4 +1,5 @@
 # The main job and its target
+<!-- The aim, and how near we are: the job that Weir is for, and the one number that it is measured by -->
 
 Weir's main job is to serve VM disks at peak load while the largest node is rebuilt.
 Its number is a read p99 under 10 ms, which in practice is a flash hit ratio of about 98.5%.

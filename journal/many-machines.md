@@ -1,4 +1,5 @@
 # Many machines
+<!-- The aim, and how near we are: a cluster on separate machines -->
 
 Tests on one machine hide the network and the number of machines.
 We ran the main job on 64 VMs, and 1,000 nodes on up to 250.

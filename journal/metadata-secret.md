@@ -1,4 +1,5 @@
 # The secret that seals the nodes' copy of the metadata
+<!-- Control and operation: the secret that seals the nodes' copy of the metadata, and the directory after a loss of every store -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # The metadata store
+<!-- Control and operation: a log of batches on etcd or a file, and failover -->
 
 A cell's three million records must change atomically and survive a failover, on etcd or in one file.
 Each batch of changes is one entry of a log, and is committed by swapping a small head record.

@@ -1,4 +1,5 @@
 # Monitoring
+<!-- Control and operation: metrics and a dashboard that cannot hold up a role -->
 
 A slow HTTP client must not hold up a role.
 HTTP therefore has its own thread, which asks the role for a copy of its counters.

@@ -1,4 +1,5 @@
 # Stripes that have no failure domain to spare (F2)
+<!-- Space and redundancy: turning stripes back into copies when too few failure domains are left -->
 
 **How it showed.** An independent review killed one node of seven, in a cell that was 3% full. After `rebuild_after` every write got ENOSPC, though six nodes took the same loss and went on.
 `weir volume policy --stripe none` was refused, since "there is 0 B" free. With four nodes dying in turn, and time for repair after each, seven nodes lost the volume and six kept it.

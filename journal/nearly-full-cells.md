@@ -1,4 +1,5 @@
 # The last room of a full cell
+<!-- Volumes: where the last room goes, and hot volumes behind a slow store -->
 
 [A later entry](logs-into-stripes.md) goes on from here, and carries the whole rate.
 

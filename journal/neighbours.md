@@ -1,4 +1,5 @@
 # Sharing a cluster fairly, and saying where a slow request's time went
+<!-- Volumes: sharing a cluster fairly, and saying where a slow request's time went -->
 
 Quiet volumes waited behind floods in the journal above all, and then on the one link to each node.
 The journal now serves the least-served volume first, keeps a tenth of its room from floods, and commits floods in small batches.

@@ -1,4 +1,5 @@
 # The node's disk layout
+<!-- Nodes: the store before that, with its table on flash -->
 
 A node makes too many pieces to give each a file.
 The first store allocated spans in one file for each spindle, and kept its table and journal on flash.

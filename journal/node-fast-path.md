@@ -1,4 +1,5 @@
 # The node's half of the fast path
+<!-- Nodes: reads without tasks, and lending connections to other threads -->
 
 Weir's own code took 42 µs of an operation, against a skeleton's 7. On a node, each read had a task, an alarm and two boxed futures, and each few appends a commit of their own.
 

@@ -1,4 +1,5 @@
 # A store for real disks
+<!-- Nodes: whole pages, a journal that is compacted, and disks that fail alone -->
 
 The old store relied on the page cache, rewrote sectors in place, and kept its only table on flash, so any dead device cost the whole node.
 The new one writes whole pages directly, commits to a segmented journal that it compacts, and keeps each spindle's table on that spindle.

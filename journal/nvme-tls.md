@@ -1,4 +1,5 @@
 # TLS for NVMe/TCP
+<!-- Volumes: a key for each attachment, a second library for its handshake, and a command that cost a host a path -->
 
 Plain NVMe/TCP trusts a whole network. The specification's remedy is TLS 1.3 with a pre-shared key, which rustls does not have.
 [The guide](../docs/guide/nvme.md#tls) says what was built.

@@ -1,4 +1,5 @@
 # NVMe/TCP, and a write that is retried on another path
+<!-- Volumes: NVMe/TCP with several paths, and the probe that keeps a retried write from landing late -->
 
 Stock OpenStack cannot attach NBD, Proxmox cannot grow a running NBD disk, and a guest with one path stops when its gateway freezes.
 NVMe/TCP mends all three. It also brings a host that retries a write on another path at once. An earlier study held a write up on one path,

@@ -1,4 +1,5 @@
 # One busy volume
+<!-- Volumes: other threads send for a full loop, prefetching, and the floors for large requests -->
 
 Five goals for a single volume were still missed against 21f389c9. **That for small requests is now met, by having other threads send for a full loop. Those for sequential reads and writes, and two of those with TLS, are not.**
 

@@ -1,6 +1,7 @@
 # A small write takes one durable step
+<!-- Nodes: twin frames in place of the receipt, and three older holes that their tests found -->
 
-[The receipt](bug-guessed-log-end.md#wide-rot-in-a-nodes-very-last-commit) made every append wait for two durable writes in a row, which cost a lone write 42% on a real disk.
+[The receipt](bugs/guessed-log-end.md#wide-rot-in-a-nodes-very-last-commit) made every append wait for two durable writes in a row, which cost a lone write 42% on a real disk.
 A small commit is now written twice at once: to the journal, and as a *twin* at the far end of the device.
 
 ## Why one step needs a second copy

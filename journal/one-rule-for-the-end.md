@@ -1,4 +1,5 @@
 # One function decides where a log ends
+<!-- Volumes: one function decides where a log ends -->
 
 **The problem.** An independent review counted six rules for a log's end. The gateway's takeover and the controller's rescue each combined them in an order of their own, and the model called only three.
 A copy's answer was four booleans, of whose 16 combinations few mean anything.

@@ -1,4 +1,5 @@
 # One sequential reader
+<!-- Volumes: reading ahead far enough to keep several spindles busy, and spreading a stream of writes -->
 
 One read of 1 MiB at a time got 89 MiB/s from 84 spindles. It now gets 456, and one of 128 KiB at a time gets 607.
 

@@ -1,4 +1,5 @@
 # One verdict on a store, a backup and a copy
+<!-- Control and operation: one verdict on a store, a backup and a copy -->
 
 Five bugs came from two functions that each guessed at a store's past from its present fields. `controller/verdict` now has the only decision, as a pure function of three things: the store's unfinished restore, the copy's, and whether an unheard node could know more.
 

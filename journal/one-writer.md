@@ -1,4 +1,5 @@
 # One writer at a time, and attachments
+<!-- Volumes: one connection writes at a time, and attachments -->
 
 A write that was abandoned could land late through the same gateway, and a VM that was started twice had two writers for ever.
 Now one connection writes at a time, by the order of fencing tokens, and an attachment says whose connections count.

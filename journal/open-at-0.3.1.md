@@ -1,4 +1,5 @@
 # Leads that nobody has confirmed
+<!-- Finding out whether it is right: leads that nobody has confirmed -->
 
 [The known issues](../docs/reference/known-issues.md) list every kind that is open, and [the open bugs](open-bugs.md) say which have no test. What remains of a bug that was partly fixed is in that bug's file.
 
@@ -6,8 +7,8 @@
 - In seed 117 of `weir-sim sweep --outages`, at about 627d75ac, a read waited after the store had died 17 ms into a new term. Later builds pass that seed.
 - In version 9, the first grant after a controller's first restart waits for 5 s. Release 0.3.0 does the same.
 - By reading, a spindle's room for the metadata cannot grow once that spindle is full.
-- Seed 410002556 of `--outages` still fails, because its client [does not repeat a read that was sent back](bug-late-append-uses-up-credit.md#a-read-that-was-sent-back).
-- Under [a fix that was not kept](bug-returning-disks.md#a-look-after-the-write), a read behind a firewall got no answer in one seed. That has not been traced.
+- Seed 410002556 of `--outages` still fails, because its client [does not repeat a read that was sent back](bugs/late-append-uses-up-credit.md#a-read-that-was-sent-back).
+- Under [a fix that was not kept](bugs/returning-disks.md#a-look-after-the-write), a read behind a firewall got no answer in one seed. That has not been traced.
 
 Independent tests at 4f884d3a left these, and nobody has followed them up:
 

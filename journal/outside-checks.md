@@ -1,4 +1,5 @@
 # The outside checks of the fixes since 0.3.0
+<!-- Finding out whether it is right: the outside checks of the fixes since 0.3.0 -->
 
 These ran on a release build of f207e82e, on one busy machine with its disks in memory. They judge behaviour, and say nothing about speed.
 

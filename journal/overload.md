@@ -1,4 +1,5 @@
 # An overload is not a failure
+<!-- Volumes: why lateness everywhere is not taken for failure -->
 
 An overload with no fault made gateways take their nodes for failed, which added load, and stalled clients for up to 46 s.
 A node is now read around only if it is later than other nodes, and not while many are slow.

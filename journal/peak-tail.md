@@ -1,4 +1,5 @@
 # The tail at the peak
+<!-- Nodes: slow reads and writes sorted by cause, a larger read cache, and scheduler settings that did not help -->
 
 `peak` [passes on a quiet host and fails on a busy one](slack.md#there-was-no-regression). We sorted its slow requests by cause, and tried what might give it slack.
 A larger read cache takes away about a quarter of the reads that wait too long for a spindle. **Nothing that we tried makes the write p99 survive a host that takes half a core.**

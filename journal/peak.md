@@ -1,4 +1,5 @@
 # What made reads slow at the peak
+<!-- Nodes: why reads were slow at the main job's peak, and what each remedy gave -->
 
 `peak` carried its 300,000 op/s and failed, and we blamed the loss of the node and the price of a write. The slow reads were in fact queued in their clients, behind hot volumes' writes,
 which waited for room in the nodes' journals. With that mended, `peak` and `peak-two-copies` **have each passed once,** on a machine whose host took no cores away.

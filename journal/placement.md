@@ -1,4 +1,5 @@
 # Placement and admission
+<!-- Space and redundancy: choosing among unequal nodes, and admitting only what could be rebuilt -->
 
 On unequal nodes, free bytes are not usable bytes, and a poor choice of nodes strands space.
 Nodes are drawn by water-filling, and an extent is admitted only if the largest node could still be rebuilt.

@@ -1,4 +1,5 @@
 # The check of the promises, up to b4296b2e
+<!-- Finding out whether it is right: each promise, and whether a real cluster kept it through faults -->
 
 An independent review checked four release builds against [the list](../audit/PROMISES.md), with [the audit](../audit/README.md) and seeds 4601 to 4605.
 **It found no write lost within the policy, no wrong read, no panic and no broken upgrade.**
@@ -21,7 +22,7 @@ Nine of the runs were of two variants of `lost-store`, which were written for th
 - In one, all nodes but up to two are cut off from the controllers and each other for 1 to 8 s. The store is then erased or set back, and the gateways live on.
 - In the other, as many nodes as may be lost stay away until just after `rebuild_after`, and another restarts. The store is lost within 3 s of their return.
 
-The first also held on 4fa8aa29, which lacks [the later fixes for such stores](bug-seal-lost-with-the-store.md#its-siblings). So it does not show that those work.
+The first also held on 4fa8aa29, which lacks [the later fixes for such stores](bugs/seal-lost-with-the-store.md#its-siblings). So it does not show that those work.
 
 ## What 16 of these runs reported
 
@@ -249,12 +250,12 @@ All 75 trials ran once, unchanged, in 13 minutes on a busy machine, and all fini
 
 | Promise | Trial | Evidence | Cause, and [known issue](../docs/reference/known-issues.md) |
 |---|---|---|---|
-| P20 | `full-snapshots` and `tight`, each `-2` and `-3`, and `outage-2` | Trims and zeroings of parts of blocks got ENOSPC while the cell was full, or the disks of four of eight nodes took no writes | A part of a block that a snapshot holds [takes a new block](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
-| P20 | `small-3`, `outage-2` and `-3` | So did those of whole blocks, while two nodes were left for 3 copies, or no disk took writes | A trim's record [needs all its copies](bug-repair-takes-all-room.md) (P20) |
-| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies served only after 49 s, and status gave no bound | The takeover [waits for the third copy](bug-guessed-log-end.md#what-could-not-be-kept) (P16) |
-| P15 | `owners-2` and `-3` | Eight times a client of a healthy gateway was disconnected: seven after another gateway was killed, and one after an orderly stop. None had accepted late writes | A new owner [does not know who wrote what](bug-owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) (P15) |
-| P52 | `cells-2` and `-3` | With one of two cells down and the directory restarted, no volume could be created in the other | The directory [must hear that cell first](bug-silent-cell.md#what-cannot-be-fixed) (P52) |
-| P25 | `upgrade-3` | Before `upgrade finish`, a node did not take a blank spindle by itself | Blank disks are [taken in time only from version 9](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25) (P25) |
+| P20 | `full-snapshots` and `tight`, each `-2` and `-3`, and `outage-2` | Trims and zeroings of parts of blocks got ENOSPC while the cell was full, or the disks of four of eight nodes took no writes | A part of a block that a snapshot holds [takes a new block](bugs/trims-of-shared-blocks.md#what-is-left) (P20) |
+| P20 | `small-3`, `outage-2` and `-3` | So did those of whole blocks, while two nodes were left for 3 copies, or no disk took writes | A trim's record [needs all its copies](bugs/repair-takes-all-room.md) (P20) |
+| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies served only after 49 s, and status gave no bound | The takeover [waits for the third copy](bugs/guessed-log-end.md#what-could-not-be-kept) (P16) |
+| P15 | `owners-2` and `-3` | Eight times a client of a healthy gateway was disconnected: seven after another gateway was killed, and one after an orderly stop. None had accepted late writes | A new owner [does not know who wrote what](bugs/owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) (P15) |
+| P52 | `cells-2` and `-3` | With one of two cells down and the directory restarted, no volume could be created in the other | The directory [must hear that cell first](bugs/silent-cell.md#what-cannot-be-fixed) (P52) |
+| P25 | `upgrade-3` | Before `upgrade finish`, a node did not take a blank spindle by itself | Blank disks are [taken in time only from version 9](bugs/late-disks.md#blank-files-before-an-upgrade-is-finished-p25) (P25) |
 
 ## Every promise at d428455d
 
@@ -340,13 +341,13 @@ All 75 trials ran once, unchanged, in 16 minutes on a busy machine, and all fini
 
 | Promise | Trial | Evidence | Cause, and [known issue](../docs/reference/known-issues.md) |
 |---|---|---|---|
-| P20 | `full-snapshots`, `tight` and `outage`, each `-2` and `-3` | Trims and zeroings of parts of blocks got ENOSPC while the cell was full or lacked its headroom | A part of a block that a snapshot holds [takes a new block](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
-| P20 | `tight-2` | So did ten of whole blocks, within 2 s, when a full cell had lost a spindle and a node was down. Their volumes all shared blocks with snapshots | The loss [left the headroom and nothing else](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
-| P20 | `small-3`, `outage-2` and `-3` | Any trim or zeroing got ENOSPC while two nodes were left for 3 copies, or no disk took writes | A trim's record [needs all its copies](bug-repair-takes-all-room.md) (P20) |
-| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies served only after 52 s, and status gave no bound | The takeover [waits for the third copy](bug-guessed-log-end.md#what-could-not-be-kept) (P16) |
-| P15 | `owners-2` and `-3`, `sharing-3` | 17 times a client of a healthy gateway was disconnected: 12 after another gateway was killed, 4 after a freeze, and 1 after an orderly stop. Six had accepted late writes, and had overlapping writes under way | A new owner [does not know who wrote what](bug-owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) (P15) |
-| P52 | `cells-2` and `-3` | With one of two cells down and the directory restarted, no volume could be created in the other | The directory [must hear that cell first](bug-silent-cell.md#what-cannot-be-fixed) (P52) |
-| P25 | `upgrade-2` | Before `upgrade finish`, a node did not take a blank spindle by itself | Blank disks are [taken in time only from version 9](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25) (P25) |
+| P20 | `full-snapshots`, `tight` and `outage`, each `-2` and `-3` | Trims and zeroings of parts of blocks got ENOSPC while the cell was full or lacked its headroom | A part of a block that a snapshot holds [takes a new block](bugs/trims-of-shared-blocks.md#what-is-left) (P20) |
+| P20 | `tight-2` | So did ten of whole blocks, within 2 s, when a full cell had lost a spindle and a node was down. Their volumes all shared blocks with snapshots | The loss [left the headroom and nothing else](bugs/trims-of-shared-blocks.md#what-is-left) (P20) |
+| P20 | `small-3`, `outage-2` and `-3` | Any trim or zeroing got ENOSPC while two nodes were left for 3 copies, or no disk took writes | A trim's record [needs all its copies](bugs/repair-takes-all-room.md) (P20) |
+| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies served only after 52 s, and status gave no bound | The takeover [waits for the third copy](bugs/guessed-log-end.md#what-could-not-be-kept) (P16) |
+| P15 | `owners-2` and `-3`, `sharing-3` | 17 times a client of a healthy gateway was disconnected: 12 after another gateway was killed, 4 after a freeze, and 1 after an orderly stop. Six had accepted late writes, and had overlapping writes under way | A new owner [does not know who wrote what](bugs/owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) (P15) |
+| P52 | `cells-2` and `-3` | With one of two cells down and the directory restarted, no volume could be created in the other | The directory [must hear that cell first](bugs/silent-cell.md#what-cannot-be-fixed) (P52) |
+| P25 | `upgrade-2` | Before `upgrade finish`, a node did not take a blank spindle by itself | Blank disks are [taken in time only from version 9](bugs/late-disks.md#blank-files-before-an-upgrade-is-finished-p25) (P25) |
 
 **An earlier check on the same day, at bd80f25f,** ran the same 75 trials with seed 10601. It lost no acknowledged write and had no wrong read or panic, and 15 trials broke the same promises except P25.
 Two of its breaks went beyond what the known issues then said. In `late-disks-3`, trims of parts of blocks got ENOSPC in a nearly empty cell whose headroom was broken (P20). In `sharing-2`, an owner's freeze of over 5 s
@@ -442,19 +443,19 @@ All 75 trials ran once, unchanged, in 16 minutes on a busy machine, and all fini
 
 | Promise | Trial | Evidence | Cause, and [known issue](../docs/reference/known-issues.md) |
 |---|---|---|---|
-| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3` | On a full cell, trims and zeroings got ENOSPC. Each of them covered a part of a block, and none of whole blocks was refused | A part of a block that a snapshot holds [takes a new block](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
+| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3` | On a full cell, trims and zeroings got ENOSPC. Each of them covered a part of a block, and none of whole blocks was refused | A part of a block that a snapshot holds [takes a new block](bugs/trims-of-shared-blocks.md#what-is-left) (P20) |
 | P20 | `outage-2` | So did those of parts of blocks while the disks of four of eight nodes took no writes. The cell was far from full, but refused new data for lack of headroom | The same |
-| P20 | `small-3`, `outage-2` and `-3` | Trims and zeroings of whole blocks got ENOSPC too, while two nodes were left for 3 copies, or no disk took writes | A trim's record [needs all its copies](bug-repair-takes-all-room.md) (P20) |
-| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies waited for 48 s, and status gave no bound | The takeover [waits for the third copy](bug-guessed-log-end.md#what-could-not-be-kept) until `rebuild_after` has passed (P16) |
-| P15 | `owners-2`, `owners-3` | Seven times an attached client of a healthy gateway was disconnected when another gateway went. Six were of VMs that wrote only their own blocks. Five followed a kill, and two came when the owner was stopped in good order | A new owner [does not know who wrote what](bug-owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) (P15). An owner that hands its volumes back does not pass that on either |
-| P52 | `cells-2`, `cells-3` | With one of two cells down and the directory restarted, no volume could be created in the other | The directory [must hear that cell first](bug-silent-cell.md#what-cannot-be-fixed) (P52) |
-| P25 | `upgrade-3` | Before `upgrade finish`, two nodes did not take a blank spindle and a blank flash device in time | Blank disks are [taken in time only from version 9](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25) (P25) |
+| P20 | `small-3`, `outage-2` and `-3` | Trims and zeroings of whole blocks got ENOSPC too, while two nodes were left for 3 copies, or no disk took writes | A trim's record [needs all its copies](bugs/repair-takes-all-room.md) (P20) |
+| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies waited for 48 s, and status gave no bound | The takeover [waits for the third copy](bugs/guessed-log-end.md#what-could-not-be-kept) until `rebuild_after` has passed (P16) |
+| P15 | `owners-2`, `owners-3` | Seven times an attached client of a healthy gateway was disconnected when another gateway went. Six were of VMs that wrote only their own blocks. Five followed a kill, and two came when the owner was stopped in good order | A new owner [does not know who wrote what](bugs/owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) (P15). An owner that hands its volumes back does not pass that on either |
+| P52 | `cells-2`, `cells-3` | With one of two cells down and the directory restarted, no volume could be created in the other | The directory [must hear that cell first](bugs/silent-cell.md#what-cannot-be-fixed) (P52) |
+| P25 | `upgrade-3` | Before `upgrade finish`, two nodes did not take a blank spindle and a blank flash device in time | Blank disks are [taken in time only from version 9](bugs/late-disks.md#blank-files-before-an-upgrade-is-finished-p25) (P25) |
 
 **What differs from 29591a4.** Four more promises held: P3, P8, P22 and P57. The audit has changed for three of them. The VMs that overwrite each other and must keep their connections now accept late writes, and
 the trials that restore a store now run `weir metadata finish-restore`, which [is weaker](replaced-tests.md) in three of them. The seed differs, so one trial's change may be chance.
 
 **An earlier check, at a0c4f3c,** ran the same 75 trials with seed 9101, lost no acknowledged write, and broke these seven promises and also P49 and P13, since in `restored-cell-3` a volume that no client had changed since the backup gave EIO, which is still a known issue.
-A trial of that tester's own broke P27 and P2 too, with [a bad sector in a spindle's table](bug-unscrubbed-tables.md) that outlived every scrub, which has been mended since and which the audit does not try.
+A trial of that tester's own broke P27 and P2 too, with [a bad sector in a spindle's table](bugs/unscrubbed-tables.md) that outlived every scrub, which has been mended since and which the audit does not try.
 
 ## The first review's scripts at 6663baf
 
@@ -556,7 +557,7 @@ All 75 trials ran once, unchanged, in 15 minutes on a busy machine. 56 broke not
 | Promise | Trial | Evidence | [Known issue](../docs/reference/known-issues.md) |
 |---|---|---|---|
 | P3, P8 | `sharing-3` | Once, a write that one VM had given up on replaced a later one through another attachment | W1 |
-| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3` | On a full cell, trims and zeroings of volumes with snapshots, and of clones, got ENOSPC | P20, added after this check. The runbook and the changelog give it as [a cost of the fix for H3](bug-trims-of-shared-blocks.md) |
+| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3` | On a full cell, trims and zeroings of volumes with snapshots, and of clones, got ENOSPC | P20, added after this check. The runbook and the changelog give it as [a cost of the fix for H3](bugs/trims-of-shared-blocks.md) |
 | P20 | `small-3`, `full-twice-3`, `outage-2` and `-3` | They got ENOSPC after two losses, or when the disks of many nodes took no writes | P20, which has named disks that refuse writes since this check |
 | P57 | `greedy-3` | A gateway grew by 1.18 GB while others were flooded | P57 |
 | P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies waited for 48 s, and status gave no bound | P16 |
@@ -591,17 +592,17 @@ All have seed 2801.
 | Promise | Trial | Evidence | Cause |
 |---|---|---|---|
 | P53, P17, P14, P5 | `upgrade-2`, `upgrade-3` | On the way back, each controller of 6ad5a2e exited at a record `u/…` that it does not know, and nothing was served again | The fix for L11 touched such records before version 9 was on. 0bb114e mends it |
-| P49, P13 | `killed-store-2`, `killed-store-3` | A cell was killed under load, backed up and restored, with no change in between. Its busy volumes gave EIO until `weir volume accept-loss`, after which nothing was missing | [A cost of the fix for M5](bug-restore-serves-old-bytes.md): an empty open extent looks like a deleted one. 6ad5a2e passes, and so does a cell that is stopped in good order |
+| P49, P13 | `killed-store-2`, `killed-store-3` | A cell was killed under load, backed up and restored, with no change in between. Its busy volumes gave EIO until `weir volume accept-loss`, after which nothing was missing | [A cost of the fix for M5](bugs/restore-serves-old-bytes.md): an empty open extent looks like a deleted one. 6ad5a2e passes, and so does a cell that is stopped in good order |
 | P3, P8 | `sharing-3` | Three times, a write that one VM had given up on replaced a later change through another attachment | What is left of W1 |
-| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3`, `late-disks-2` | Trims and zeroings of volumes with snapshots got ENOSPC. In `late-disks-2` the cell was far from full, but five of ten nodes lacked their spindles | [A cost of the fix for H3](bug-trims-of-shared-blocks.md) |
-| P20 | `small-3`, `full-twice-3`, `outage-2` and `-3` | They got ENOSPC after two losses, or while no disk took writes | [A cost of the fix for H4 and H5](bug-full-cell-hangs.md). They used to wait |
+| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3`, `late-disks-2` | Trims and zeroings of volumes with snapshots got ENOSPC. In `late-disks-2` the cell was far from full, but five of ten nodes lacked their spindles | [A cost of the fix for H3](bugs/trims-of-shared-blocks.md) |
+| P20 | `small-3`, `full-twice-3`, `outage-2` and `-3` | They got ENOSPC after two losses, or while no disk took writes | [A cost of the fix for H4 and H5](bugs/full-cell-hangs.md). They used to wait |
 | P57 | `greedy-3` | While 200 clients of one gateway read no replies, another gateway grew by 1.28 GB. The flooded ones grew by 0.53 GB at most | Probably the requests that are forwarded to an owner hold more than they count as, since their bound is 768 MiB. It was not traced. The check allows 1,124 MiB |
 | P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies waited for 48 s, with a `rebuild_after` of 45 s | The 15 s were given up to fix L7 |
-| P15 | `owners-3` | Twice an attached client of a healthy gateway was disconnected when another gateway was killed or frozen. In one case only that VM wrote those blocks | [What is left of P15](bug-owner-dies-under-a-write.md) |
+| P15 | `owners-3` | Twice an attached client of a healthy gateway was disconnected when another gateway was killed or frozen. In one case only that VM wrote those blocks | [What is left of P15](bugs/owner-dies-under-a-write.md) |
 | P52 | `cells-2`, `cells-3` | With one cell down and the directory restarted, no volume could be created in the other. Existing volumes were always served | The directory waits until it has heard every cell |
 | P19 | `small-2` | While one of three nodes was suspect, status offered 157 MB, and a write was refused after 7 MB, once the node was lost | Status counts on the suspect node's return. So it is at 6ad5a2e |
 | P22 | `backup-2`, `backup-3` | After a restore, 2 to 3 MB stayed in use with no volumes | Pieces from after the backup are never deleted, by design, and status says so |
-| P25 | `upgrade-3` | While releases were mixed, a blank flash device was not taken within 15 s | [It waits for ten minutes](bug-late-disks.md) until version 9 is on |
+| P25 | `upgrade-3` | While releases were mixed, a blank flash device was not taken within 15 s | [It waits for ten minutes](bugs/late-disks.md) until version 9 is on |
 | P5 | `full-twice-3` | A bound of 24 s was withdrawn for lack of room, after the two largest nodes of a full cell were destroyed | The headroom is for one node, but a bound was stated while both were suspect |
 
 Outside mixed releases, no blank disk needed `weir disk add`. No trial needed `node forget --lose-data`.

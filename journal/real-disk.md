@@ -1,4 +1,5 @@
 # Sixteen journals on one real disk
+<!-- The aim, and how near we are: measurements on a real disk -->
 
 A quarter of the main job ran well in memory, and collapsed on one real disk.
 This entry traces the causes in the store of that time, which used the page cache.

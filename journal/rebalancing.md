@@ -1,4 +1,5 @@
 # Rebalancing
+<!-- Space and redundancy: moving only what frees stranded space -->
 
 When nodes join a full cluster, a part of their space is stranded.
 Weir moves only the pieces whose move raises the free bytes, and does not even out the nodes.

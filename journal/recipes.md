@@ -1,4 +1,5 @@
 # Recipes for the chores
+<!-- Control and operation: the chores under TLS, tried with a real libvirt, and how tests run them -->
 
 An independent review tried 0.2.0 as an operator would. It had to work out for itself how to import an image, migrate a guest, grow its disk, back up under TLS,
 move a volume, keep a second copy and retire a controller's machine. [The recipes](../docs/guide/recipes.md) now have those. This entry says how each has been run, and what that found.

@@ -1,4 +1,5 @@
 # Keeping the metadata on nodes
+<!-- Control and operation: nodes keep a copy of the metadata, so that losing the store loses nothing -->
 
 ## The problem
 
@@ -13,7 +14,7 @@ None but the last was built.
 
 | Option | Why not |
 |---|---|
-| Pieces describe themselves, and a scan rebuilds the store | Names, snapshots and deletions need a replicated log anyway. A scan of tags [serves older bytes](bug-restore-hangs-the-volume.md) |
+| Pieces describe themselves, and a scan rebuilds the store | Names, snapshots and deletions need a replicated log anyway. A scan of tags [serves older bytes](bugs/restore-hangs-the-volume.md) |
 | Commit on the nodes, and drop etcd | It deletes the most. But a fault in new consensus code would then lose data by itself, and every cell would have to be moved |
 | **Commit in etcd, and then ship to a few nodes** | A fault in the new code loses nothing unless etcd is lost too. Two histories can fork, so it needs ballots and a joint change of members all the same |
 

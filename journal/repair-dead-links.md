@@ -1,4 +1,5 @@
 # Repair around dead links, and a bound that is kept or withdrawn
+<!-- Space and redundancy: repair that goes around a dead link, and a bound that is kept or withdrawn -->
 
 One dead link between two survivors stopped the repair of 4+1 stripes for good, while status went on promising 12 s.
 Jobs now reach a node through a third one, and a piece whose target has no path at all is planned elsewhere.

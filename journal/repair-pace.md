@@ -1,4 +1,5 @@
 # Pacing repair by what clients feel, and a bound of under six hours
+<!-- Space and redundancy: pacing repair by what clients feel, and a bound of under six hours -->
 
 Repair of data with no redundancy left was not paced, so under 2 copies and 4+1 a loss made most reads slow.
 All repair now starts at a floor, from which the bound is stated, and goes faster only while gateways report no harm.

@@ -1,4 +1,5 @@
 # Planning and running repair
+<!-- Space and redundancy: planning a rebuild so that no piece is stranded -->
 
 Repair must not strand a piece on a full cluster, or lose its room to new writes.
 All moves are planned when a node is lost, and their room is reserved at once.

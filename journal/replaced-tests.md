@@ -1,4 +1,5 @@
 # Tests that were replaced or changed since 6ad5a2e
+<!-- Finding out whether it is right: each test that was replaced or loosened while the review's bugs were fixed, and whether it is as strict -->
 
 An independent review compared every test of 6ad5a2e with what stands in its place, and ran the old scenarios unchanged on the new code.
 No check of an answer or of durability was given up to make a test pass. What was given up is availability: connections that used to be kept, and waits that used to end.
@@ -31,17 +32,17 @@ Of 64 whose text changed, about half only follow a new field or argument, or ass
 
 | Change | Verdict |
 |---|---|
-| A dozen scenarios of shared volumes use attachments that accept late writes, where they used the plain URI | The assertions are the same. Any other connection that overwrites another's bytes is now closed, which is [the fix](bug-late-write-on-shared-volume.md) and has its own test |
-| Six scenarios open their second connection at another moment | The same, for [volumes that are not shared](bug-older-connection.md). Those that need a particular race assert that it happened |
+| A dozen scenarios of shared volumes use attachments that accept late writes, where they used the plain URI | The assertions are the same. Any other connection that overwrites another's bytes is now closed, which is [the fix](bugs/late-write-on-shared-volume.md) and has its own test |
+| Six scenarios open their second connection at another moment | The same, for [volumes that are not shared](bugs/older-connection.md). Those that need a particular race assert that it happened |
 | `a_write_held_up_on_the_way_does_not_land_on_one_through_an_older_connection_to_the_same_gateway` lets its client connect again | The bytes are checked as before |
 | Three scenarios of old stores connect again and again, instead of once | Stricter: no connection may get an answer |
 | Three scenarios of takeovers have a `rebuild_after` of 600 s instead of 5, and one looks for other advice in status | Sound. They are about the wait, which now ends when the node is lost. `a_volume_with_three_copies_on_four_nodes_is_read_after_two_of_their_machines_have_died` has the short time |
 | `a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data` lets two nodes hear the controller | Sound: without witnesses its write is no longer acknowledged. It needs no restore now, which is stricter |
 | The controller's random histories may wait for a node that came back empty, and `a_node_whose_spindles_are_emptied_is_empty_and_works` adds its blank disks | They asserted the bugs |
 | A listing offers no multiple connections | It asserted the bug |
-| The fuzzer lets a second restore fail if a counter was forged near its limit | Sound: that refusal is [a fix](bug-fencing-token-overflow.md) |
-| `the_pieces_of_nodes_that_go_or_come_together_are_visited_in_slices`, which is newer than 6ad5a2e, allows status 5% since that samples | **Weaker**, and the price of [a leader that is not deposed](bug-long-steps.md). It now wants the exact figure once the visit is over, and a new test wants it at once in a small cell |
-| The simulated guests accept ENOSPC for some trims | **Weaker.** See [trims of shared blocks](bug-trims-of-shared-blocks.md). The other case is a cell with fewer failure domains left than copies, where a trim used to hang |
+| The fuzzer lets a second restore fail if a counter was forged near its limit | Sound: that refusal is [a fix](bugs/fencing-token-overflow.md) |
+| `the_pieces_of_nodes_that_go_or_come_together_are_visited_in_slices`, which is newer than 6ad5a2e, allows status 5% since that samples | **Weaker**, and the price of [a leader that is not deposed](bugs/long-steps.md). It now wants the exact figure once the visit is over, and a new test wants it at once in a small cell |
+| The simulated guests accept ENOSPC for some trims | **Weaker.** See [trims of shared blocks](bugs/trims-of-shared-blocks.md). The other case is a cell with fewer failure domains left than copies, where a trim used to hang |
 | The history checker no longer excuses a late write whose hang-up was held up | Stricter, but for attachments that accept late writes: see [the rules](../docs/design/abandoned-writes.md) |
 | `a_dead_nodes_blocks_that_were_read_only_once_come_back_to_flash_too_if_it_has_room` has a heat that does not halve, and three seeds instead of one | It passed by luck. The counts are halved in turn, once a minute, so one of its single reads could be forgotten before the node died. It still fails if only hot blocks are rewarmed |
 | The seeds' trial write to a shared volume comes back to its attachment, instead of making a new one for each try | It has the same 15 s. Seeds 82000504 and 82100257 starved it: a turn is [kept for an attachment](../docs/design/abandoned-writes.md#which-uri-to-use-for-a-shared-volume), so each try gave up its turn, and then waited for that to lapse |
@@ -72,7 +73,7 @@ An independent tester read the changes that these fixes made to earlier tests.
 | The node's crash histories skipped every piece whose seal might cut it, from when that was sent | It was **weaker** than it needed to be. A piece that the seal did not reach must be intact again, and one that was cut or put must not be. Only a seal that raced with appends or came at version 8 is left open |
 | The tests of cluster names and of a cell that is down | As strict |
 
-Since [no piece goes before a restore is finished](bug-trying-a-backup.md), the audit's trials `new-store`, `killed-store` and `restored-cell` now finish theirs. That is **weaker**,
+Since [no piece goes before a restore is finished](bugs/trying-a-backup.md), the audit's trials `new-store`, `killed-store` and `restored-cell` now finish theirs. That is **weaker**,
 as it would hide a piece that leaked before the restore. And `nothing_of_a_stripe_that_was_found_stays_once_its_volume_has_gone` finishes the restore before it deletes the volume.
 
 ## The fixes for signed slots, forged frames, revocation and tenants' names
@@ -82,7 +83,7 @@ An independent tester read these changes, and did not run them.
 | Change | Verdict |
 |---|---|
 | `one_node_s_word_does_not_cut_off_the_last_append` lost its mark, and called the rule for signed extents | It was **weaker**: it accepted no end at all, and unsigned extents lost their expected failure. It now wants the exact end, and the old test is back as `one_node_s_word_does_not_cut_off_the_end_of_an_extent_from_before_version_9` |
-| `a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them` asks for a witness | Fair, and its outcome is stricter. It said nothing of 4+1, where [a scrub lost data](bug-false-piece-believed.md) |
+| `a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them` asks for a witness | Fair, and its outcome is stricter. It said nothing of 4+1, where [a scrub lost data](bugs/false-piece-believed.md) |
 | `a_node_cannot_use_up_the_room_of_another` lost its mark | The same, but loose. It now also wants the exact refusal |
 | The tests of the table of extents, and the benchmarks of true size, follow the new key | As strict. Sizes are still measured only without keys |
 | Three tests of forged frames were moved, and those of an older revocation list and of another tenant's volume lost their marks | As strict |
@@ -108,7 +109,7 @@ Four further testers read these changes, none of which they had written. They di
 
 | Change | Why |
 |---|---|
-| The two tests of a backup of a running store accept a loss if an extent that the backup names has gone since, and stop the gateway before they look | They met [an open case of P49](bug-restore-serves-old-bytes.md#what-is-left-of-p49) when a node was slow, which now has an expected failure. **Weaker** in that case, though every byte is still compared. Otherwise no acceptance is allowed, as before. An independent tester judged that the old tests were not wrong, and that the new ones would miss a bug that dropped such extents often |
+| The two tests of a backup of a running store accept a loss if an extent that the backup names has gone since, and stop the gateway before they look | They met [an open case of P49](bugs/restore-serves-old-bytes.md#what-is-left-of-p49) when a node was slow, which now has an expected failure. **Weaker** in that case, though every byte is still compared. Otherwise no acceptance is allowed, as before. An independent tester judged that the old tests were not wrong, and that the new ones would miss a bug that dropped such extents often |
 | The test of a revoked tenant that has said goodbye gives each of its two writers a cluster | The second ended the first's connection, so it passed only if it looked soon enough. Another tester agreed, and found the new test stricter |
 
 That tester also read the last changes to other tests. Two tests of drains after a restore were wrong to expect a plain `finish-restore` to delete stripes that unknown nodes could complete, and are stricter now.
@@ -118,7 +119,7 @@ Two that give `--no-more-nodes` are as strict, but no longer try the plain comma
 
 | Change | Why |
 |---|---|
-| The two tests of a backup of a running store allow no acceptance again. Their backup has an open extent with a write, and no empty one | An empty extent together with a deletion is [still open](bug-restore-serves-old-bytes.md#what-is-left-of-p49), and a slow node can bring a deletion about in any write. Two new tests have the empty extent, write nothing after the backup, and allow no acceptance either |
+| The two tests of a backup of a running store allow no acceptance again. Their backup has an open extent with a write, and no empty one | An empty extent together with a deletion is [still open](bugs/restore-serves-old-bytes.md#what-is-left-of-p49), and a slow node can bring a deletion about in any write. Two new tests have the empty extent, write nothing after the backup, and allow no acceptance either |
 | `a_term_that_has_been_validated_is_not_reported_again_after_many_starts` lost its mark, and switches version 9 on | The fix needs a field. The old test is kept as `nor_is_it_if_the_journal_has_moved_at_version_8` |
 | `a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` lost its mark | It had failed for an empty extent, and not for a merge. `a_volume_of_small_extents_that_was_last_written_just_before_the_backup_is_read_after_the_restore` shows the merge |
 | `nor_do_the_last_writes_to_such_a_leaf_hang_the_volume…` accepts no loss in its old case, and has a second with a trim, which does | It had waited for an acceptance that only an empty extent asked for |
@@ -127,15 +128,15 @@ Two that give `--no-more-nodes` are as strict, but no longer try the plain comma
 
 | Change | Why |
 |---|---|
-| `the_data_of_a_node_whose_disks_are_hidden_is_moved_before_its_next_start` expects its write to be refused on four nodes, and has a second case with five, where it must be taken | Two nodes that are left have no headroom for 2 copies. The write was taken only because [the other two still counted as room](bug-last-spindle.md). Both cases move and read back everything as before |
+| `the_data_of_a_node_whose_disks_are_hidden_is_moved_before_its_next_start` expects its write to be refused on four nodes, and has a second case with five, where it must be taken | Two nodes that are left have no headroom for 2 copies. The write was taken only because [the other two still counted as room](bugs/last-spindle.md). Both cases move and read back everything as before |
 
 ## The last fix to empty extents
 
 | Change | Why |
 |---|---|
-| `after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty` no longer lets two nodes outvote a third, or do without it | It asserted [the bug](bug-restore-serves-old-bytes.md#two-more-ways-to-make-a-written-extent-look-empty) |
+| `after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty` no longer lets two nodes outvote a third, or do without it | It asserted [the bug](bugs/restore-serves-old-bytes.md#two-more-ways-to-make-a-written-extent-look-empty) |
 | `the_last_writes_to_a_lost_leaf_do_not_hang_the_volume_while_one_of_their_copies_is_away` accepts a loss where status doubts the end of an empty extent | **Weaker**, as an independent tester judged: Weir now does less. The old test is back as the expected failure `the_last_writes_to_a_lost_leaf_need_no_loss_to_be_accepted` |
-| `trying_an_older_backup_does_not_cut_off_the_end_of_a_log` keeps the nodes running through its first restore | **Weaker**, as an independent tester judged. It wanted two restarted nodes to end a log without the third, which [can give older bytes](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). Its assertions are the same, and the old test is the expected failure after it. `trying_an_older_backup_does_not_cut_off_the_end_of_a_log_if_its_missing_node_is_then_forgotten` checks the bytes after a blackout |
+| `trying_an_older_backup_does_not_cut_off_the_end_of_a_log` keeps the nodes running through its first restore | **Weaker**, as an independent tester judged. It wanted two restarted nodes to end a log without the third, which [can give older bytes](bugs/restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). Its assertions are the same, and the old test is the expected failure after it. `trying_an_older_backup_does_not_cut_off_the_end_of_a_log_if_its_missing_node_is_then_forgotten` checks the bytes after a blackout |
 
 ## The end of version 8
 
@@ -164,7 +165,7 @@ This release runs in no cell of version 8, and every rig now starts at the curre
 | `later_writes_to_a_lost_leaf_hang_no_takeover_once_the_acceptance_is_used_up` wants zeros from a trimmed block, and the error from one that was not trimmed | The same |
 ## Restores, in version 10
 
-A backup that the nodes cannot bring up to date now puts every volume in doubt: see [the entry](bug-restore-in-silence.md).
+A backup that the nodes cannot bring up to date now puts every volume in doubt: see [the entry](bugs/restore-in-silence.md).
 
 | Gone or changed | In its place | Verdict |
 |---|---|---|
@@ -420,7 +421,7 @@ The new test is stricter: it keeps every check of the bytes and the 300 s, and w
 | Change | Verdict |
 |---|---|
 | `a_disk_can_be_given_up_beside_an_open_copy_whose_spindle_was_late` is new, as L3 (b51d1036) | An independent review found, by reading alone, that no test was replaced or loosened. The new one asserts the right behaviour and expects only that refusal, and its passing companion covers a timely spindle and a new term |
-| `a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it` is marked, as F1 (8a46ab99) | An independent review found, by reading alone, that the old test was right, and that [the bug](bug-writes-evict-hot-blocks.md) is in the product and is disclosed. The marked test is **weaker:** seeds 0 to 15 must still pass, but 17 to 31 no longer run, which a separate test for seed 16 would have avoided. All 32 now run again before it asserts, which showed that seed 30 fails too |
+| `a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it` is marked, as F1 (8a46ab99) | An independent review found, by reading alone, that the old test was right, and that [the bug](bugs/writes-evict-hot-blocks.md) is in the product and is disclosed. The marked test is **weaker:** seeds 0 to 15 must still pass, but 17 to 31 no longer run, which a separate test for seed 16 would have avoided. All 32 now run again before it asserts, which showed that seed 30 fails too |
 
 ## Readers of snapshots, and refits
 
@@ -477,7 +478,7 @@ It found **one check that is weaker and one test that is narrower,** each for a 
 
 ## Errors beyond the policy, and rejoins that are not saved
 
-[The seeds](bug-rare-seeds.md) are described elsewhere. [The verdicts](#verdicts-on-the-changes-since-9cdf7740) are below.
+[The seeds](bugs/rare-seeds.md) are described elsewhere. [The verdicts](#verdicts-on-the-changes-since-9cdf7740) are below.
 
 | Test | Change |
 |---|---|
@@ -491,19 +492,19 @@ It found **one check that is weaker and one test that is narrower,** each for a 
 ## The outside check `one-writer`
 
 It passes 10 of its 11 cases. In `migration_hands_over_once` the target connects, the source writes, and the target's write on that same connection must succeed.
-That is the late write which [is now refused by default](bug-migration.md#late-writes). A corrected copy has two cases in its place, and passes all 12.
+That is the late write which [is now refused by default](bugs/migration.md#late-writes). A corrected copy has two cases in its place, and passes all 12.
 
 - One is the same, with `--accept-late-writes`.
 - In the other, the target's write must be refused and leave the source's bytes. The target then connects again, and every later assertion is as before.
 
 ## The expected failure of P20
 
-`a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` ran up to 199 timings until one failed. [Its cause is mended](bug-no-room-for-a-checkpoint.md#a-level-that-hid-wasteful-placements), so it has lost its mark,
+`a_very_small_full_cell_with_clones_and_a_node_away_takes_overwrites_in_any_timing` ran up to 199 timings until one failed. [Its cause is mended](bugs/no-room-for-a-checkpoint.md#a-level-that-hid-wasteful-placements), so it has lost its mark,
 and all 199 must pass. For a while it ran only 30, until the review below found that too narrow. The cause has a test of its own in the controller.
 
 `a_client_that_draws_out_its_handshake_does_not_outlast_a_deletion_whether_or_not_its_gateway_is_away` took a short write for a whole one. It now sends the rest, and asserts the same.
 
-`a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant` claims a volume behind its gateway's back. A new term now [has that gateway take it](bug-seal-lost-with-the-store.md#its-siblings), which rightly ends the tenure.
+`a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant` claims a volume behind its gateway's back. A new term now [has that gateway take it](bugs/seal-lost-with-the-store.md#its-siblings), which rightly ends the tenure.
 The test claims again 1 s after the failover, where it waited 12 s, and asserts the same.
 
 ## Verdicts on the changes since 9cdf7740
@@ -560,7 +561,7 @@ Independent reviews read each change.
 
 ## A damaged copy that knows its length
 
-`a_copy_that_is_damaged_in_the_journal_is_not_authoritative_and_comes_back_short` required [the bug](bug-unreadable-log-end.md#a-bad-sector-that-was-already-known). Its successor requires the whole length while the node runs,
+`a_copy_that_is_damaged_in_the_journal_is_not_authoritative_and_comes_back_short` required [the bug](bugs/unreadable-log-end.md#a-bad-sector-that-was-already-known). Its successor requires the whole length while the node runs,
 and also that the copy vouches for nothing once it has come back short, over two starts.
 | `status_warns_of_nvme_hosts_that_take_turns_and_not_of_one_that_follows_another` demanded that both hosts write. Its successor demands that the second is refused and named, and that one which follows writes. The tests' and the audit's hosts now have one NQN for all their paths | Not yet reviewed |
 | The two tests of a forced deletion that is refused halfway attached the volume meanwhile, which is now refused. They have a failover first, and a new test demands that refusal | Not yet reviewed |
@@ -643,10 +644,10 @@ It now holds up the driver's own first try on its own connection, for half as lo
 
 | Gone or changed | In its place | Why |
 |---|---|---|
-| a reserved volume that gives up its stripes has room to be written as copies | `a_reserved_volume_that_has_trimmed_its_stripes_is_written_again_and_keeps_them_while_copies_would_not_fit` | The room that it asserted was what [an upgrade took](bug-promised-room-was-taken.md). The policy is now refused, and both volumes are written in either order, after another fill |
+| a reserved volume that gives up its stripes has room to be written as copies | `a_reserved_volume_that_has_trimmed_its_stripes_is_written_again_and_keeps_them_while_copies_would_not_fit` | The room that it asserted was what [an upgrade took](bugs/promised-room-was-taken.md). The policy is now refused, and both volumes are written in either order, after another fill |
 | trims of shared blocks for which no room was kept leave a full cell its overwrites | `a_full_cell_takes_trims_of_the_blocks_that_a_rollback_has_shared_anew`, `trims_of_shared_blocks_whose_room_has_been_lost_leave_a_full_cell_its_overwrites` | It asserted the refusal after a rollback. The second has its assertions, after a loss |
 | a flatten that runs out of room says so, leaves the reserves alone and goes on later | `a_flatten_whose_room_is_lost_says_so_leaves_the_reserves_alone_and_goes_on_later` | It had three flattenings accepted where one fitted |
-| `clones_take_all_the_space_that_was_offered_though_each_write_copies_a_leaf` | The same scene, with both bounds raised by 30 slots for each clone | Its upper bound forbade [the margin that clones need](bug-many-volumes-lose-offered-room.md) |
+| `clones_take_all_the_space_that_was_offered_though_each_write_copies_a_leaf` | The same scene, with both bounds raised by 30 slots for each clone | Its upper bound forbade [the margin that clones need](bugs/many-volumes-lose-offered-room.md) |
 
 ## The Cinder driver's two detaches
 
@@ -690,14 +691,14 @@ They failed at 5194e33b, when timings had shifted. No assertion, limit or seed h
 
 The two tests in `real::api::late_requests` sent their change on the connection of an earlier `GET`. They do so again, since the server keeps connections again. `a_connection_takes_no_second_request_and_says_so` has gone with that behaviour. Its successor wants a late second request refused. A second reader found that weaker, and that the server had the gap too. `a_change_that_is_pipelined_behind_a_late_request_does_not_land` covers it, and the successor now lets its client connect again.
 
-A third reader, who wrote neither, reviewed 23e16f35 and 4f884d3a. Both do what they say, and the second left [a pipeline that trickles in](bug-pipelined-late-request.md) open.
+A third reader, who wrote neither, reviewed 23e16f35 and 4f884d3a. Both do what they say, and the second left [a pipeline that trickles in](bugs/pipelined-late-request.md) open.
 Without `auto_open = False`, the successor is as strict about the late change: its 503 can come only on the first connection, and the volume must outlast it.
 It no longer showed that a connection survives an answer to a second request. That was given up on purpose for old connections, but no test had it for young ones.
 `a_busy_connection_is_kept_for_a_while_and_ended_before_it_is_too_old_for_a_change` now does, with that setting.
 
 ## A hang-up no longer shows that an NVMe host has left
 
-Five scenarios took a closed connection or a silence for a host's departure, [which was the bug](bug-nvme-hosts-take-turns.md#absence-was-taken-for-a-crash). Their assertions and timing are unchanged.
+Five scenarios took a closed connection or a silence for a host's departure, [which was the bug](bugs/nvme-hosts-take-turns.md#absence-was-taken-for-a-crash). Their assertions and timing are unchanged.
 
 | Scenarios in `writers` | What they do now |
 |---|---|
@@ -711,7 +712,7 @@ The outside scripts `evicted-host-writes-on` and `cinder-detach-ends-neighbours-
 
 ## A record that Cinder never drops
 
-`test_a_host_is_fenced_before_the_second_of_two_detaches_at_once_returns` never dropped the first guest's record, which is the scene of [a killed service](bug-cinder-calls-at-once.md). It now drops it during the second detach, with the same assertions. A new test has both wait for each other.
+`test_a_host_is_fenced_before_the_second_of_two_detaches_at_once_returns` never dropped the first guest's record, which is the scene of [a killed service](bugs/cinder-calls-at-once.md). It now drops it during the second detach, with the same assertions. A new test has both wait for each other.
 
 ## A cursor's term has no order
 
@@ -733,12 +734,12 @@ It also checked the copies of four outside scripts, and made three of them stric
 
 ## The audit's NVMe host
 
-It took any finished connect for an opened disk, so `paths-3` called P11 and P13 broken when an ended attachment's host was [let into an empty subsystem](bug-ended-attachment-keeps-disk.md).
+It took any finished connect for an opened disk, so `paths-3` called P11 and P13 broken when an ended attachment's host was [let into an empty subsystem](bugs/ended-attachment-keeps-disk.md).
 It now lists the namespaces, as Linux does. An empty list counts as a refusal only if a read and a write then both fail.
 
 ## Dismissing a quorum
 
-`a_store_that_waits_for_a_node_which_may_have_lost_slots_is_validated_without_giving_those_up` dismissed all three recorders while they were silent, which [can give older bytes](bug-forget-and-validation-wait-for-each-other.md).
+`a_store_that_waits_for_a_node_which_may_have_lost_slots_is_validated_without_giving_those_up` dismissed all three recorders while they were silent, which [can give older bytes](bugs/forget-and-validation-wait-for-each-other.md).
 Its faults are now those of `no_quorum_of_silent_recorders_is_dismissed_and_lost_slots_outlast_the_wait`, which demands the refusal and still demands every block. That is **weaker** on availability, on purpose.
 `a_store_that_waits_for_nodes_with_last_copies_is_validated_without_giving_those_up` has its former checks, for two recorders of five.
 

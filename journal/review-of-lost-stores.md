@@ -1,6 +1,7 @@
 # Lost stores, detaches and paged grants on real processes
+<!-- Finding out whether it is right: lost stores, detaches and paged grants on real processes, and three bugs in terms and epochs -->
 
-Only the simulator had lost a store that was [ahead of its recorders](bug-seal-lost-with-the-store.md). An independent review tried that on real processes, along with the other work up to c099771d.
+Only the simulator had lost a store that was [ahead of its recorders](bugs/seal-lost-with-the-store.md). An independent review tried that on real processes, along with the other work up to c099771d.
 Its clusters had four to eight nodes, on one busy machine. Its guests kept a copy of every byte.
 
 ## What it found

@@ -1,4 +1,5 @@
 # The code as a newcomer reads it
+<!-- Finding out whether it is right: the code as a newcomer reads it, and tests that were changed after they failed -->
 
 Each part of the code had been read only by its author.
 Independent readers followed requests through it, and checked each test that had been changed after it failed.

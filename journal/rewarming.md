@@ -1,4 +1,5 @@
 # Bringing an absent node's hot blocks back to flash
+<!-- Nodes: bringing an absent node's hot blocks back to flash, and where slow reads come from -->
 
 An eighth of the hot blocks die with a largest node, and each costs four seeks to decode. A rolling restart did the same sixteen times.
 Now the node that will keep them decodes them, a stretch at a time and hottest first, and a node in maintenance hands them over before it stops.

@@ -1,4 +1,5 @@
 # Two gateways after a rollback
+<!-- Control and operation: why no rollback lets two gateways serve one volume, after four patches that did not do -->
 
 After a rollback of the metadata, two gateways could serve one volume, and four patches each closed only one case.
 A new leader now grants nothing for a whole lease, unless enough nodes have confirmed that its store is not behind.

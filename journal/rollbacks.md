@@ -1,4 +1,5 @@
 # A store that is rolled back by less than a heartbeat
+<!-- Control and operation: exposing a store that has lost its last moments -->
 
 A metadata store that was rolled back by less than one heartbeat could serve a volume without its newest writes.
 The first append to an extent now carries the metadata's version, so the nodes that hold a write can show that the store is behind.

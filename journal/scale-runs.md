@@ -1,4 +1,5 @@
 # The runs at scale
+<!-- The aim, and how near we are: the figures of every run at true size and on many machines -->
 
 Scaled-down tests hide the amount of metadata at true size, and the number of machines.
 These are the figures of every run at true size and on many machines, most of them from builds before the node was rebuilt for direct I/O.

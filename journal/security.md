@@ -1,4 +1,5 @@
 # Who gets in, and what they can hold
+<!-- Control and operation: mutual TLS, and bounds on what a client can hold -->
 
 Every connection was plaintext and trusted, and a client could pin any amount of a gateway's memory.
 Roles now use mutual TLS, each call says who may make it, and clients' memory is bounded.

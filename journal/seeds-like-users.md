@@ -1,4 +1,5 @@
 # Seeds that run what users run
+<!-- Finding out whether it is right: seeds with real commands and sizes, with outages, and with promised room -->
 
 **Problem.** Independent tests at 4c34823a found bugs that tens of thousands of seeds had missed. The seeds sent raw calls, had tiny extents and caches, demanded answers without controllers only of one fresh guest, and never reserved room.
 
@@ -25,12 +26,12 @@ Each of these seeds passed without its patch. Seeds shift with every change.
 
 Stale layouts went unnoticed for about a hundred seeds. News reaches a gateway within a millisecond, so the leader is now cut off from the gateways for a moment before it dies.
 
-Undoing only [the fix for late gateways](bug-gateway-without-credit.md) went unnoticed too, and its own scenario passes without it. [The later placement of credit](bug-credit-strands-space.md) avoids the same shortage there, so the patch undoes both.
+Undoing only [the fix for late gateways](bugs/gateway-without-credit.md) went unnoticed too, and its own scenario passes without it. [The later placement of credit](bugs/credit-strands-space.md) avoids the same shortage there, so the patch undoes both.
 
 ## What they found
 
-[Denials by an erased store](bug-erased-store-denies-by-identifier.md), [attachments without NVMe](bug-attachment-without-nvme.md), [a refused rename](bug-guarded-rename-refused.md), [room taken during a drain](bug-drain-frees-no-room.md),
-[moves before an outage](bug-moves-before-an-outage.md), [a dead link in a recovery](bug-dead-link-stops-a-recovery.md) and [a drained recorder](bug-drained-node-still-records.md).
+[Denials by an erased store](bugs/erased-store-denies-by-identifier.md), [attachments without NVMe](bugs/attachment-without-nvme.md), [a refused rename](bugs/guarded-rename-refused.md), [room taken during a drain](bugs/drain-frees-no-room.md),
+[moves before an outage](bugs/moves-before-an-outage.md), [a dead link in a recovery](bugs/dead-link-stops-a-recovery.md) and [a drained recorder](bugs/drained-node-still-records.md).
 
 A first form of `--promised-room` also drew extents of 16 slots. Its seed 1052 left a reservation 190 KiB short just after a drain. We put that down to padding, which there exceeds the 5% that a reservation adds, and did not prove it. No real cell has extents under 256 slots, so these seeds now have 32 or 256.
 

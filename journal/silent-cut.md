@@ -1,4 +1,5 @@
 # Why a silent cut cost two seconds
+<!-- Volumes: after a node was cut off, the hottest logs were sent to the smallest nodes -->
 
 [On 16 machines](many-machines.md#the-collapse-and-a-second-answer), 30 and 19% of reads were slow in the two seconds after a largest node was cut off. Leaving that node was not what took the time.
 The loss crowded the other large nodes' journals for a moment, and placement then sent the hottest logs to the smallest nodes, whose journals hold less than one of their extents.

@@ -1,4 +1,5 @@
 # A faster simulator
+<!-- Finding out whether it is right: a flat profile, and what fewer copies, spare blocks and a guided build each gained -->
 
 **Problem.** A release needs 50,000 new seeds, and a sweep did 7 to 13 a second on 32 idle cores. A seed had grown from 0.74 s of processor time to about 3.
 No change was to alter what a seed does or checks.

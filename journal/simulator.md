@@ -1,4 +1,5 @@
 # The simulator
+<!-- Finding out whether it is right: whole clusters from a seed, planted bugs, and what the hunts found -->
 
 The promises concern orderings that real processes seldom reach and cannot repeat.
 All roles therefore run unchanged in one thread from a seed, with a checker for each promise.
@@ -201,10 +202,10 @@ Over 8,000 seeds were run on the way, of which 3,800 had only a part of the faul
 
 | Seeds | What happened | Cause |
 |---|---|---|
-| 31 with `--snapshots` | An overwrite on a full cell was refused | [An idle extent kept the last reserve](bug-idle-reserve.md) |
-| 82240138 with `--checked` | A trim was refused while nodes came and went | [Short outages added up](bug-early-refusal.md) |
-| 82260164 with `--full` | A trim of a shared block was refused with no fault | [Its floor was too high](bug-trims-of-shared-blocks.md#their-floor-lay-where-new-data-may-stop) |
-| Two with only faults of disks and nodes | A blank disk was never taken, and a takeover waited for one | The end of a drain made the controller forget the node's mounts. [It no longer does](bug-late-disks.md), as `the_end_of_a_drain_does_not_keep_such_a_node_from_taking_the_blank_disk` shows |
+| 31 with `--snapshots` | An overwrite on a full cell was refused | [An idle extent kept the last reserve](bugs/idle-reserve.md) |
+| 82240138 with `--checked` | A trim was refused while nodes came and went | [Short outages added up](bugs/early-refusal.md) |
+| 82260164 with `--full` | A trim of a shared block was refused with no fault | [Its floor was too high](bugs/trims-of-shared-blocks.md#their-floor-lay-where-new-data-may-stop) |
+| Two with only faults of disks and nodes | A blank disk was never taken, and a takeover waited for one | The end of a drain made the controller forget the node's mounts. [It no longer does](bugs/late-disks.md), as `the_end_of_a_drain_does_not_keep_such_a_node_from_taking_the_blank_disk` shows |
 | 82000504, 82100257, and 82140172 with `--checked` | The trial write to a shared volume got no turn | [The trial was wrong](replaced-tests.md) |
 
 ## The first sweep of version 10
@@ -219,7 +220,7 @@ These seeds were run at 572303e4, on a busy machine.
 | `--checked` | 7030000 | 125 | 0 |
 | `--full` | 7040000 | 179 | 0 |
 
-None read wrong bytes, lost data or made the product panic. The five failures had [two causes](bug-old-store-speaks.md), which cb76739e mends.
+None read wrong bytes, lost data or made the product panic. The five failures had [two causes](bugs/old-store-speaks.md), which cb76739e mends.
 They pass with the fix, but other changes had shifted the seeds by then, so the named tests are the evidence. No sweep followed the fix.
 
 Another 98 seeds ran on a working build from just before, and one failed. Two failures are thus left.
@@ -241,10 +242,10 @@ These failures were traced after the last change to the product. None read wrong
 |---|---|---|---|
 | 81170245 with `--snapshots`, 81200255 with `--signed-late` | 16328f8d | A snapshot gave EIO | Each had a rotten piece beside a lost node, which was beyond the policy. Both pass on that commit with [the check of 290f01c6](replaced-tests.md) |
 | 81180220 and 83080264 with `--beyond` | 870a5e6e | Blocks under a rotten page gave errors that the check did not excuse | The check is wrong, and has not been changed |
-| 81180287 with `--beyond` | 16328f8d | Status named 64 lost blocks of a snapshot, and only 32 gave errors | It [has been mended](bug-rare-seeds.md) |
-| 83020210 with `--snapshots` | 870a5e6e | The recovery of a store waited for one blank node of seven | It [has been mended](bug-rare-seeds.md) |
-| 1035 with `--upgraded` | fe50132f | Two blank nodes of five could not rejoin, and nothing was served | It [has been mended](bug-rare-seeds.md) |
-| 83180090 with `--snapshots` | 870a5e6e | A rejoin succeeded on an old store, which was recovered 0.3 s later. The node was then turned away again | It [has been mended](bug-rare-seeds.md) |
+| 81180287 with `--beyond` | 16328f8d | Status named 64 lost blocks of a snapshot, and only 32 gave errors | It [has been mended](bugs/rare-seeds.md) |
+| 83020210 with `--snapshots` | 870a5e6e | The recovery of a store waited for one blank node of seven | It [has been mended](bugs/rare-seeds.md) |
+| 1035 with `--upgraded` | fe50132f | Two blank nodes of five could not rejoin, and nothing was served | It [has been mended](bugs/rare-seeds.md) |
+| 83180090 with `--snapshots` | 870a5e6e | A rejoin succeeded on an old store, which was recovered 0.3 s later. The node was then turned away again | It [has been mended](bugs/rare-seeds.md) |
 
 **The check of `--beyond` forgets deferred blocks.** It takes a page for replaced once a block under it has been written again. In both seeds blocks 288 to 319 were still deferred when the volume was closed, so the older pages were still the map.
 The errors were right, and those 32 blocks could be read. The check errs only towards false alarms. To be exact, it would have to read each version's summary.
@@ -263,7 +264,7 @@ Of 4,200 seeds of all kinds, eight failed.
 
 | Seeds | What failed |
 |---|---|
-| 83240381 with `--snapshots`, 83320239 with `--signed-late` | A gateway found an extent in use below a snapshot's cut, and closed the volume. [A seal had been lost with the store](bug-seal-lost-with-the-store.md), which could also lose data. It is mended |
+| 83240381 with `--snapshots`, 83320239 with `--signed-late` | A gateway found an extent in use below a snapshot's cut, and closed the volume. [A seal had been lost with the store](bugs/seal-lost-with-the-store.md), which could also lose data. It is mended |
 | 83260365 | A volume answered no read within 15 s of the last fault |
 | 83300212, 83300232 and 83300334 with `--beyond` | More blocks gave errors than the check allows, as in the two seeds where the check was at fault |
 | 83310278 with `--nvme` | A node gave up at its start, because its journal belonged to former disks |
@@ -294,7 +295,7 @@ The kinds took turns, from seed 84110000 on, without `--crowded`. b4296b2e has t
 
 | Build | Seeds | Those that failed |
 |---|---|---|
-| 9ec143b3 | 3,500 | 84120089, [a lost seal](bug-seal-lost-with-the-store.md), and 84150132, [a credit of one group](bug-rare-seeds.md). Both are mended |
+| 9ec143b3 | 3,500 | 84120089, [a lost seal](bugs/seal-lost-with-the-store.md), and 84150132, [a credit of one group](bugs/rare-seeds.md). Both are mended |
 | a77f192c | 2,000 | 84200133, a slow scrub, which is mended |
 | 4fa8aa29 | 500 | None |
 | f59ae17f | 1,100 | 84230073 with `--snapshots`: [kept pieces](open-bugs.md) |

@@ -1,4 +1,5 @@
 # What the cell does about one disk
+<!-- Nodes: what the cell does about a disk that dies, hangs or is drained -->
 
 The controller still places pieces on nodes. To it a dead disk is a node that has become smaller and lacks some pieces.
 Those pieces are rebuilt all over the cell and not back onto their node, and a draining disk is a list of pieces to move.

@@ -1,4 +1,5 @@
 # Slack at the peak
+<!-- Nodes: a budget for an operation, longer pauses that commits cut short, and why a backlog did not drain -->
 
 [`peak` passed](peak.md) at 76 µs an operation, but failed whenever the host took a core away, and a long backlog might never drain.
 We made a budget, and found that **a turn of a loop is the largest thing that can be saved.** Loops now pause longer while cores are short, and a commit no longer waits out those pauses.

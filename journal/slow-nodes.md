@@ -1,4 +1,5 @@
 # When a node is slow
+<!-- Volumes: what clients' requests do when a node is slow -->
 
 A write must not wait for a frozen node, but leaving a node that is merely busy wastes extents.
 Reads and appends are probed apart, and a node says when its journal is nearly full.

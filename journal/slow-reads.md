@@ -1,4 +1,5 @@
 # Slow reads through a node's loss, traced
+<!-- Nodes: writes that held up reads, queues at spindles after a loss, and a pace that was misled -->
 
 The worst seconds of the main job were not misses. Writes waited for the journal, used up a volume's 128 requests in flight, and its reads then waited in the client.
 Destages are now chosen when a spindle is free, compaction no longer holds up heavy flows, and quiet volumes have a queue of their own at each spindle.

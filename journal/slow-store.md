@@ -1,4 +1,5 @@
 # A metadata store whose commits take a second
+<!-- Control and operation: serving while etcd takes a second for each commit -->
 
 With etcd on slow disks, every request waited up to 42 s. Five waits were in series, and etcd lost its own leader.
 With commits that take 1 s, the longest request of an attached volume in the simulator is 1.1 s, and nothing changes

@@ -1,4 +1,5 @@
 # Small requests
+<!-- Nodes: the processor time of a 4 KiB request, and much that did not lessen it -->
 
 The processor time of a 4 KiB request had grown by up to 8%.
 We compared builds side by side on the same cores, and won back a part of it in the cache and the allocator.

@@ -1,4 +1,5 @@
 # What snapshots and clones cost on real processes
+<!-- Volumes: what snapshots and clones cost on real processes -->
 
 The goals were a snapshot of 1 TiB in under 1 s with no request waiting 50 ms, cheap clones, reads within 10% at any depth, and a main job that a snapshot does not disturb.
 A snapshot took 13 to 260 ms, 1,000 clones took 0.02 s, and deep or much snapshotted volumes read within 9% in op/s.

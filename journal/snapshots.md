@@ -1,4 +1,5 @@
 # Snapshots and clones
+<!-- Volumes: snapshots and clones as a tree of versions, in which each extent has one keeper -->
 
 Sealed extents never change and the block map is copy-on-write, so taking a snapshot is easy, and getting its space back is not.
 Versions form a tree in which each extent has one keeper, whose own map says what is live there, so nothing counts references and no read walks a chain.
@@ -86,7 +87,7 @@ forced deletion arrives, the cell declines that part, and the directory takes it
 ## What it costs
 
 - A hidden snapshot keeps all that it held, even blocks that every child has overwritten. Status counts it, and flattening the clones frees it.
-- A trim of a shared block frees nothing and copies a leaf, so [a full cell limits them](bug-trims-of-shared-blocks.md).
+- A trim of a shared block frees nothing and copies a leaf, so [a full cell limits them](bugs/trims-of-shared-blocks.md).
 - A clone's first grant lists every extent of its lineage, whether or not its map uses it.
 - A new controller must find each extent's keeper. With 1.5 million extents, one run on a busy machine opened an extent 1.47 s after the kill, against
   0.62 to 0.87 s in earlier runs. Keepers are now looked up once for each span instead of each extent, and that has not been measured again.

@@ -1,4 +1,5 @@
 # Backups of nightly snapshots
+<!-- Volumes: making backups of nightly snapshots fast, without copying what they share -->
 
 With a snapshot every night, nearly all of a volume's blocks are shared, and [arranging](layout.md) may not move those. So a full backup paid a seek for every old write.
 A volume that gets full backups now sorts each day's blocks by address before the snapshot freezes them. No shared block is copied.

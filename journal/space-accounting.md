@@ -1,4 +1,5 @@
 # Who stops first when space runs out
+<!-- Space and redundancy: who stops first when space runs out -->
 
 Reported free space must really be accepted, and a full cell must never leave the cleaner without room.
 There are several reserves, at which first new blocks, then all writes, and then trims are stopped.
@@ -71,7 +72,7 @@ only if not one slot fits otherwise. With no fault, the worst that a mistake can
 
 **Progress is argued, not proved.** The borrower starts with room for a largest extent and a checkpoint, except in cells of a few MiB, and no other volume's trims,
 checkpoints or cleaning can take that. But a round over thin garbage can cost more than it frees, until later checkpoints free its own, and placement is greedy.
-An independent review did find [more ways to lose the reserve](bug-full-cell-hangs.md).
+An independent review did find [more ways to lose the reserve](bugs/full-cell-hangs.md).
 
 The four clusters were run again with other random timing and more overwrites, trims and load, still with no fault. Before, 41 of 100 runs failed. After, none of 400.
 A first version let the borrower into the headroom as soon as a slow disk had moved a log, and failed one run in 454. Hence the 2 s.

@@ -1,4 +1,5 @@
 # Squeezing
+<!-- Space and redundancy: getting snapshots' space back, with the bitmap stored in the pieces that it describes -->
 
 A snapshot's map is never rewritten, so its extents cannot be cleaned, and seven snapshots of a volume with Zipf writes took 8.7 times the space of their blocks.
 A sparse extent is now rewritten with only its live slots, behind a bitmap, so that no location changes. That brings it to 1.23 times.

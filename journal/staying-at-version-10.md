@@ -1,4 +1,5 @@
 # Staying at version 10
+<!-- Finding out whether it is right: why the fixes of 0.3.1 have no new format -->
 
 **Problem.** About ten remnants of the bugs at 4c34823a were first thought to need a new stored format. A release runs only beside the version before its own, so version 11 would make every cluster of 0.2.0 upgrade twice.
 

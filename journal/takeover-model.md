@@ -1,4 +1,5 @@
 # A model of sealing, fencing and takeover
+<!-- Finding out whether it is right: every ordering of sealing, fencing and takeover -->
 
 The orderings that break a takeover take about ten particular steps, which random seeds seldom find.
 An exhaustive model goes through all of them for one extent, and calls the gateway's own code to find the log's end.
@@ -25,7 +26,7 @@ those slots their full count some other way. Acknowledged slots are safe either 
 
 After a power cut no copy is a witness, so a successor needed an answer from every copy. In an audit even 3-copy volumes then waited for an
 operator. Now, once it has been silent for `rebuild_after` since the others returned, **two intact copies** settle the end (`presume_end`). A copy is intact if its node has
-the disks that it had, and knows of no damage. At first they did so after 3 s, which [lost writes](bug-guessed-log-end.md).
+the disks that it had, and knows of no damage. At first they did so after 3 s, which [lost writes](bugs/guessed-log-end.md).
 
 A second audit brought every node back but for one disk, and the volume waited again, since the node was up. A node's answer that the disk has failed now counts as
 its absence does.

@@ -1,4 +1,5 @@
 # Tests that did not guard what they named
+<!-- Finding out whether it is right: rules that no test guarded, and tests that held only for their own seed -->
 
 A review of 4c34823a listed rules that no test guarded, and tests that held only for their own seed. Each rule was switched off in a trial build, and a test was written until it failed there and passed on the product.
 `WEIR_SEED_SHIFT=N` adds N to the seed of every simulated world, which shows whether a scenario depends on its own. None of this found a wrong answer in the product.
@@ -21,7 +22,7 @@ The older test of a repair passed without its fix in its four seeds, and failed 
 - Reads have since begun to compare unsigned pieces, and the scenario of a read that began unsigned now passes without its check. So did a form in which every copy lies, probably because such a read gives up its calls before the signing ends.
   The same check for long reads and for squeezed extents has no test either.
 - No scenario fails because an earlier epoch is believed after one answer. That needs an answer which is overtaken by a later lookup's.
-- `every_gateway_gets_credit_if_their_guests_start_one_after_another_on_unequal_nodes` fails only if both [its own fix](bug-gateway-without-credit.md) and [the next](bug-credit-strands-space.md) are off. The second took away the cause.
+- `every_gateway_gets_credit_if_their_guests_start_one_after_another_on_unequal_nodes` fails only if both [its own fix](bugs/gateway-without-credit.md) and [the next](bugs/credit-strands-space.md) are off. The second took away the cause.
   With it, the first changed nothing in 37 cells of random sizes with eight gateways, or in cells that filled up before a gateway came. So no test needs the move of the largest credit by itself.
 
 ## Tests that held by luck

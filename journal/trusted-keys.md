@@ -1,4 +1,5 @@
 # What the keys are trusted with, and the leads about them
+<!-- Control and operation: which known holes in the keys break a promise, and what became of the leads -->
 
 A review at 4c34823a listed fifteen known holes, K26 to K40. Those that broke a promise are mended. [The manual](../docs/guide/security.md#what-each-key-is-trusted-with) states the rest.
 Each of the rest takes a stolen key or a process that has been taken over, or lies outside what is promised. That is not to say that none could be narrowed.
@@ -22,11 +23,11 @@ Each of the rest takes a stolen key or a process that has been taken over, or li
 
 | Lead | Result |
 |---|---|
-| One token on two volumes | It was real, and [is mended](bug-one-token-on-two-volumes.md), in one cell and in two |
-| A frame of empty names | Lists [are bounded](bug-unchecked-lists-and-names.md) as they are decoded |
-| Rollbacks pass a quota | It was real, and [is mended](bug-rollback-passes-quota.md) |
+| One token on two volumes | It was real, and [is mended](bugs/one-token-on-two-volumes.md), in one cell and in two |
+| A frame of empty names | Lists [are bounded](bugs/unchecked-lists-and-names.md) as they are decoded |
+| Rollbacks pass a quota | It was real, and [is mended](bugs/rollback-passes-quota.md) |
 | A clone sheds its source's caps | That is so, by reading. A new volume has none either, so only the tenant's default caps can bind its admin. The manual now says that |
-| The scope is checked only before a poll, and a clone shows another tenant's name | Both [are mended](bug-origin-of-another-tenant.md) |
+| The scope is checked only before a poll, and a clone shows another tenant's name | Both [are mended](bugs/origin-of-another-tenant.md) |
 | A retired secret counts again once the store and all `kept-secrets` are lost | That is so, by reading, and was not run. New credentials cannot know whether the copies had been written again before the loss, and to refuse the old secret would then lose the cell. It takes a node that has been taken over too. The manual now says that |
 
 ## The leads of the test of the platforms
@@ -34,8 +35,8 @@ Each of the rest takes a stolen key or a process that has been taken over, or li
 | Lead | Result |
 |---|---|
 | Nothing bounds hidden snapshots | By reading, one is hidden only while it has several children. So there are fewer of them than of volumes and snapshots |
-| A forced attach or a rollback cannot be called off | A detach now always raises the revision, and [any later command](bug-late-unguarded-requests.md) calls off one that has been given up |
-| A failover alone hides a client from a driver | The drivers [no longer decide](bug-cinder-ends-a-waiting-guest.md) by that list, and the controller [allows for a failover](bug-returning-guest-is-detached.md) |
-| A portal that was down is never tried again | It [is mended](bug-proxmox-missing-path.md) |
-| A link is made between another task's two steps | Tasks [take turns](bug-proxmox-parallel-clones.md), and the link [goes by UUID](bug-proxmox-path.md) |
-| A clone that is refused its growth stays | It was real, and [is mended](bug-small-untruths-of-the-api.md). One whose policy is refused afterwards still stays until Cinder deletes it |
+| A forced attach or a rollback cannot be called off | A detach now always raises the revision, and [any later command](bugs/late-unguarded-requests.md) calls off one that has been given up |
+| A failover alone hides a client from a driver | The drivers [no longer decide](bugs/cinder-ends-a-waiting-guest.md) by that list, and the controller [allows for a failover](bugs/returning-guest-is-detached.md) |
+| A portal that was down is never tried again | It [is mended](bugs/proxmox-missing-path.md) |
+| A link is made between another task's two steps | Tasks [take turns](bugs/proxmox-parallel-clones.md), and the link [goes by UUID](bugs/proxmox-path.md) |
+| A clone that is refused its growth stays | It was real, and [is mended](bugs/small-untruths-of-the-api.md). One whose policy is refused afterwards still stays until Cinder deletes it |

@@ -1,4 +1,5 @@
 # Writes that wait for no read
+<!-- Volumes: logging a part of a block, and filling it out later -->
 
 A write that was not aligned to 4 KiB read the rest of its blocks first, so on the trace `vm` 24% of writes took over 10 ms.
 Now only its own bytes are logged. They lie in memory over the old block, within a bound, and are stored with each checkpoint.

@@ -1,4 +1,5 @@
 # Upgrades with no outage
+<!-- Control and operation: releases that work side by side, by writing each value in the oldest format that holds it -->
 
 Any change to a message or a record stopped every VM, because a peer of another version was refused and postcard cannot skip a field.
 Now each value is written in the oldest format that can hold it, and types keep new fields, variants and calls from being made before the operator switches their version on.

@@ -1,4 +1,5 @@
 # Wake-ups
+<!-- Nodes: when a role's thread sleeps, and what waking it costs -->
 
 A third of a gateway's time went to waking the processes that it sent to.
 A thread that serves many connections now sleeps briefly, so that it handles several messages for each wake-up.

@@ -1,4 +1,5 @@
 # Watching what guests do not notice
+<!-- Control and operation: standbys, slow disks, counting for each volume, bursts, and the trend of space -->
 
 An independent trial of 0.2.0 was told "Healthy" while a guest's gateway was frozen, while both standbys and two of five etcd members were dead, and while a
 node's disks took 3 s. A typo in the standbys' addresses stopped the cell at its first failover. A node that could not reach its controller logged nothing. No metric had a

@@ -1,4 +1,5 @@
 # When data counts as cold
+<!-- Space and redundancy: when copies become a stripe -->
 
 Encoding an extent that is soon cleaned wastes the work.
 An extent is encoded once it has been sealed for `encode_after`, unless its owner reports that it is mostly overwritten.

@@ -1,4 +1,5 @@
 # Hot blocks that lie far apart
+<!-- Volumes: memory that follows the hot blocks, and a cleaner that chased its own checkpoints -->
 
 A gateway with 50 volumes of 250 GB and 300,000 scattered hot blocks made seven reads of nodes for each read of a client.
 Under two were for the client, and the rest came from a cleaner that never stopped. It now makes one, because the locations of hot blocks outlast their leaves.

@@ -1,4 +1,5 @@
 # What a write costs a node, and two risks to data
+<!-- Nodes: what a write costs a node, the spare page, and a journal full of a missing spindle's slots -->
 
 A slot is now salted once where it arrives, and the journal and the spindle are both written from that buffer. Nothing is read back unless 16 MiB of buffer run out.
 A page that is written again is protected even in an overfull journal, and slots for a missing spindle can no longer leave appends without an answer.

@@ -53,7 +53,7 @@ struct Cli {
 
     // It gains secrecy, tenants, and checks on what nodes say. It is off because it needs an authority, and TLS cost
     // 7 to 12% of the op/s at 4 KiB. Signing slots then cost about 11 to 14% more. Give it wherever anything
-    // listens beyond loopback. See journal/security.md and journal/bug-rogue-node.md.
+    // listens beyond loopback. See journal/security.md and journal/bugs/rogue-node.md.
     /// A directory from `weir ca issue`. With it, everything is over mutual TLS
     #[arg(long, global = true, env = "WEIR_CREDENTIALS", value_name = "DIR", display_order = 100)]
     credentials: Option<PathBuf>,

@@ -27,7 +27,7 @@ use crate::{Narrowing, SpaceMap};
 /// A search that has read this many rows makes do with lower bounds. That is safe.
 const MAX_ROWS_PER_SEARCH: usize = 2048;
 /// Sets of this many domains are too many to visit. Such a search relies on [`Search::bound_by_spreading`], and reads few
-/// rows besides those of single domains. `journal/bug-wide-stripe-hangs-the-controller.md` has the numbers.
+/// rows besides those of single domains. `journal/bugs/wide-stripe-hangs-the-controller.md` has the numbers.
 const DEEP_FROM: usize = 9;
 const MAX_ROWS_PER_DEEP_SEARCH: usize = 64;
 /// A row that is not cached is counted from every set of nodes that has extents. This bounds the sets of a deep search.

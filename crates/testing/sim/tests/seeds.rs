@@ -249,7 +249,7 @@ fn no_new_blocks_are_admitted_against_room_that_a_node_has_yet_to_give_back_when
 }
 
 // These two seeds no longer reach what they once found. A flattening waits in a full cell by design, and for the trim see
-// `journal/bug-no-room-for-a-checkpoint.md`.
+// `journal/bugs/no-room-for-a-checkpoint.md`.
 #[test]
 fn a_clone_is_flattened_in_the_end() {
     weir_sim::run_with_snapshots_on_sound_disks(95000211);

@@ -32,7 +32,7 @@ pub enum Command {
         size: Option<Size>,
         // It saves erasing a used disk by hand, a gain that has not been measured. It is off because a wrong path
         // would then destroy somebody's data. Turn it on once the refusal has named the disk that is meant. See
-        // journal/bug-two-paths.md.
+        // journal/bugs/two-paths.md.
         /// Erase it even if it holds something else
         #[arg(long)]
         overwrite: bool,

@@ -63,7 +63,7 @@ pub enum Command {
         name: String,
         // It ends the wait for a node that will never return, a gain that has not been measured. It is off because
         // that node may have the last copy of some data. Turn it on only when its disks are gone for good. See
-        // journal/bug-guessed-log-end.md.
+        // journal/bugs/guessed-log-end.md.
         /// Go ahead even if some data cannot be read without the node
         #[arg(long)]
         lose_data: bool,

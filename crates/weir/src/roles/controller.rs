@@ -29,7 +29,7 @@ pub struct Controller {
     cell: Option<u16>,
     // It keeps blank nodes from making a new cell of an erased store, which would turn the former cell's nodes away. Without
     // credentials it is off, because no place is known that outlives the store and belongs to this cluster alone. Turn it
-    // on for any cell whose data matters, as the package and `weir up` do. See journal/bug-erased-store-denies-hosts.md.
+    // on for any cell whose data matters, as the package and `weir up` do. See journal/bugs/erased-store-denies-hosts.md.
     /// Where to remember which store has the cell's volumes and how far it has come, so that an erased or older one is never believed. Keep it apart from the store
     /// [default: where revocations are kept. Without credentials, nothing is remembered]
     #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
@@ -49,7 +49,7 @@ pub struct Controller {
     failure_domain: Option<FailureDomain>,
     // It lets pieces share a rack or a machine again, a gain in usable nodes that has not been measured. It is off
     // because a controller with a forgotten flag once lowered the level in silence. Turn it on only for the start
-    // that is meant to lower it. See journal/bug-forgotten-failure-domain.md.
+    // that is meant to lower it. See journal/bugs/forgotten-failure-domain.md.
     /// Give the cell this --failure-domain although it has a wider one. Take the flag away again afterwards
     #[arg(long, requires = "failure_domain")]
     lower_failure_domain: bool,

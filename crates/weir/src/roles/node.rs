@@ -48,7 +48,7 @@ pub struct Node {
     flash_disk: Vec<DiskFlag>,
     // It saves erasing a used disk by hand, a gain that has not been measured. It is off because a wrong path would
     // then destroy somebody's data. Turn it on for the first start of a node with such disks. See
-    // journal/bug-two-paths.md.
+    // journal/bugs/two-paths.md.
     /// When joining with none of its own disks, erase those that hold something else too
     #[arg(long)]
     overwrite: bool,

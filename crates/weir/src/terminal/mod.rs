@@ -77,7 +77,7 @@ pub fn print_error(message: &str) {
 pub struct Consent {
     // It lets a script run the command, a gain that has not been measured. It is off so that a person sees what will
     // be destroyed. Turn it on where nobody is there to answer. No journal entry weighs it, and the nearest is
-    // journal/bug-repeated-commands.md.
+    // journal/bugs/repeated-commands.md.
     /// Do not ask first
     #[arg(long, short)]
     yes: bool,

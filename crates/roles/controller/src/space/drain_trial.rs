@@ -1,7 +1,7 @@
 //! The dry run that decides whether a nearly full cell can drain a node.
 //!
 //! It plans a move for each of the node's pieces, which takes too long for one step if the node is large. It is then made
-//! on another thread, while the command's caller asks again. `journal/bug-long-steps.md` says why the outcome still holds.
+//! on another thread, while the command's caller asks again. `journal/bugs/long-steps.md` says why the outcome still holds.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! A leader that runs ahead answers a seal that only its store has. If that store is lost, the extent is open again, and the next
 //! grant would delete it if it is a cleaner's output. So no checkpoint may rely on such a seal. See
-//! `journal/bug-seal-lost-with-the-store.md`.
+//! `journal/bugs/seal-lost-with-the-store.md`.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! To move a leaf is to store its index page again, and the old one is then garbage beside other leaves. In a sparse map
 //! that can be as much as the move has freed. But no round stores more than all the index pages, so such extents are left
-//! until enough of them can be cleaned together. `journal/bug-sparse-volume-on-a-full-cell.md` has the measurements.
+//! until enough of them can be cleaned together. `journal/bugs/sparse-volume-on-a-full-cell.md` has the measurements.
 
 use weir_core::slot::BLOCK_BYTES;
 

@@ -33,7 +33,7 @@ pub enum Command {
         names: Vec<String>,
         // It saves waiting for the snapshots' clients, a gain that has not been measured. It is off because a backup
         // that reads one would be cut off. Turn it on once they are known not to matter. See
-        // journal/bug-in-use-at-a-silent-gateway.md.
+        // journal/bugs/in-use-at-a-silent-gateway.md.
         /// Delete them even if they have clients
         #[arg(long)]
         force: bool,

@@ -34,7 +34,7 @@ pub struct Attach {
     refuse_late_writes: bool,
     // With it two clients wrote the same blocks 1,000 times in 1.5 to 1.7 s instead of about 10 s. It is off because
     // a write that was given up on can then replace an acknowledged one. Turn it on only for a client that cannot
-    // connect again. See journal/bug-late-write-on-shared-volume.md.
+    // connect again. See journal/bugs/late-write-on-shared-volume.md.
     /// Never make the target of a migration, or a VM of a shared volume, connect again because another has written. A write that it gives up on may then replace that one's
     #[arg(long)]
     accept_late_writes: bool,

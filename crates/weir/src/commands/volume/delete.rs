@@ -13,7 +13,7 @@ pub struct Delete {
     names: Vec<String>,
     // It saves detaching first, or waiting for a silent gateway, a gain that has not been measured. It is off because
     // a running VM would lose its disk. Turn it on once the clients are known to be gone. See
-    // journal/bug-in-use-at-a-silent-gateway.md.
+    // journal/bugs/in-use-at-a-silent-gateway.md.
     /// Delete them even if they are attached or have clients
     #[arg(long)]
     force: bool,

@@ -1,4 +1,4 @@
-//! The state in which status shows a node. `journal/bug-up-before-recording.md` has the reasons.
+//! The state in which status shows a node. `journal/bugs/up-before-recording.md` has the reasons.
 //!
 //! Whoever sees that nothing is degraded and that no node is suspect may take the cell to survive its next failures. That
 //! also takes enough recorders, and they change only a moment after the nodes. So a node that has just come up, been resumed or

@@ -1,5 +1,5 @@
 //! Each of these runs looks, to all that takes part in it, like another in which the cell must do just what it does.
-//! `journal/bug-look-alikes.md` names the other run.
+//! `journal/bugs/look-alikes.md` names the other run.
 
 use std::collections::BTreeMap;
 

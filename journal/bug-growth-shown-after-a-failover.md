@@ -1,23 +1,0 @@
-# A failover showed a growth that was not saved
-
-**How it showed.** No seed found it. We asked what a gateway could do with [a revision that was lost with the store](bug-seal-lost-with-the-store.md#what-is-left), and the worst answer was a size. So we went through the ways in which it could still learn one.
-
-A scenario cut off the recorders, grew a volume, and restarted the controller with four of seven recorders in reach. The command was never confirmed, but an NVMe host saw the new size and wrote beyond the old end.
-The store then went back to what was saved. In all six seeds **the write was acknowledged, and the volume ended before it.** No release has had recorders or NVMe.
-
-**Cause.** Only the leader's memory said which volumes had unsaved changes. A new term tells each NVMe gateway the size of its volumes, in case the last term did not, and it took all that the store had for saved.
-
-**A wrong guess.** We first suspected the second before a leader notices that saves have stalled. A scenario showed nothing there, since a renewal waits until its news is saved or the stall is noticed.
-
-| Option | Verdict |
-|---|---|
-| A term that has saved nothing sends no volume's record | Lookups would still bring the size, and adoptions and surveys would stop during a mass failure |
-| It answers no lookup either | No client could connect and read then |
-| The gateway loses its session with such a term | The write has been acknowledged by then |
-| **The volume's record says that its growth is not saved** | Built. Each term hides such a volume as the first did. It costs one more commit for each growth |
-
-The leader clears the mark once it has seen a save, and then tells the gateways again. The price is that this one volume takes no new client while nothing can be saved, which was already so without a failover.
-
-**The first attempt failed.** It hid the volume from when the store was validated. But a term answers the renewals of known sessions before that, so the mark now counts from the start.
-
-**Test.** [`a_growth_that_is_not_saved_stays_hidden_after_a_failover`](../crates/testing/sim/tests/scenarios/writers/nvme.rs). The nemesis does not have this sequence.

@@ -1,0 +1,17 @@
+# Hosts of a shared volume wait, or are dropped
+
+These are open. None gives a wrong byte, and each has [a test that is expected to fail](../open-bugs.md).
+
+## In an outage
+
+An independent check of clients' records had two NVMe hosts write some of the same blocks, and took the controllers away. Each stopped writing at its first overwrite of the other's block, although there was credit. Release 0.3.0 does the same.
+
+**Cause.** A conflict reopens the session under a new fencing token, which only a leader gives. All its writes are held meanwhile. An NBD client is closed, and cannot connect again.
+
+**A fix that has not been built.** An NVMe session could be reopened with the owner alone, under its old token, with a new write sequence and a probe. But the owner takes a refused token for a connection that is about to close, and tells abandoned writes by their tokens. So that changes the protocol, and needs a model first.
+
+## Connecting together
+
+A host without multipath answers no probe after a reconnect, so the whole volume is held for it. The hosts get that hold one after another, and each waits for 5 s at most, since it sends no keep-alive meanwhile. One that goes on without it can meet a conflict, and is dropped 10 s later.
+
+A hold belongs to an attachment. So if two of its paths connect at once, the first to finish ends the other's hold. No fix has been tried for either.

@@ -1,0 +1,22 @@
+# By default, both copies could lie on one machine
+
+**How it showed.** An independent trial labelled eight nodes as four machines, and gave no `--failure-domain`. Of 33 extents, 4 had both copies on one machine, and status said "Healthy".
+Another typed one rack as `east`, `East` and `east `, and 7 of 34 extents had both copies there. And `weir ca bundle` put every machine in rack `r1` unasked, so the check for a missing label never applied to the package.
+
+**The fix.** A cell that is begun with no flag records `machine` as its level. It also records that nobody asked for that, and then takes a node without the label for a machine of its own.
+Such a node may get its label later while it holds pieces. Those that then share a machine are moved apart, and stripes that the machines are too few for are [narrowed](../narrowing.md).
+
+A cell that has recorded `node` keeps it. Status looks at up to 1,024 pieces of each node that shares a machine, and if two belong to one extent it gives the steps that this cell needs: more machines, a policy without stripes, or only the flag.
+
+A label that differs from an earlier member's only in case or spaces is refused, and warned of if it is on record already. A bundle has no rack unless it is given one, and then leaves the machine's as it is.
+
+| Rejected | Why |
+|---|---|
+| Make `machine` the flag's default | Every older cell would be raised at its first restart, with a rebuild that nobody asked for. Nodes without labels would be shut out |
+| Take unlabelled nodes in every cell that goes by machine | Where an operator chose that level, a forgotten label is refused today, and should be |
+| Refuse them only under a controller that has the flag | The answer would depend on who leads |
+| Use the host's name where there is no label | Containers and local clusters share or invent names, so a cell could get one domain, or a new one at each start |
+| Treat the spellings as one domain | An upgrade could then merge domains and stop writes, and two releases would disagree meanwhile |
+| Warn whenever two nodes share a machine | It says nothing of the data. Counting all extents instead would take a pass over millions for each status |
+
+**The tests** are the last four of `state::tests::failure_domains` in the controller. The simulator now gives no flag, so all its seeds with two nodes to a machine check the default.
