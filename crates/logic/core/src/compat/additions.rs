@@ -35,6 +35,7 @@ impl<const V: u8> Gate<V> {
 pub trait AlwaysOn {}
 
 impl AlwaysOn for Gate<9> {}
+impl AlwaysOn for Gate<10> {}
 
 impl<const V: u8> Gate<V>
 where

@@ -19,7 +19,7 @@ pub use codec::{
 use serde::{Deserialize, Serialize, Serializer};
 
 /// This release's version. The first change to a format after a release raises it by one.
-pub const VERSION: u8 = 10;
+pub const VERSION: u8 = 11;
 /// The formats from this one on are read for ever, because what is stored is never converted.
 pub const FIRST_VERSION: u8 = 8;
 
