@@ -1,0 +1,5 @@
+//! Cold extents, which hold blocks in order of address. `journal/sorted-runs.md` has the design.
+
+mod compression;
+
+pub use compression::{Compressor, Decompressor};
