@@ -13,4 +13,4 @@ The formats had to stay. It turned out that the history of terms already records
 
 Where the trial was never chosen, and the backup is later than the one that the cell went on from, each has something that the other lacks. The cell then waits, and says how to keep either. Another try also needs enough recorders now, since a stale copy may not know that the restore has been finished.
 
-[A test](../crates/roles/controller/src/verdict/tests.rs) follows every history of seven steps, of writes, backups, moves, an upgrade, finishes, and lost stores with clocks that are right or behind. It knows which writes each state holds. It checks the verdict, and not the gathering of its facts, which the scenarios do.
+[A test](../crates/roles/decisions/src/verdict/tests.rs) follows every history of seven steps, of writes, backups, moves, an upgrade, finishes, and lost stores with clocks that are right or behind. It knows which writes each state holds. It checks the verdict, and not the gathering of its facts, which the scenarios do.

@@ -11,7 +11,7 @@ Each test asserts the right behaviour, and is marked `should_panic` or `expected
 | Bug | Tests |
 |---|---|
 | [A disk that is exchanged with no error](bugs/returning-disks.md#a-disk-that-is-exchanged-with-no-error) can be written to for up to 5 s, and those writes count as a copy. | [`no_piece_is_acknowledged_that_went_to_another_spindle`](../crates/roles/node/tests/node/returning_disks.rs), [`the_journal_keeps_what_was_destaged_to_another_spindle`](../crates/roles/node/tests/node/returning_disks.rs), [`no_append_is_acknowledged_that_went_to_other_flash`](../crates/roles/node/tests/node/returning_disks.rs), [`a_disk_that_is_exchanged_in_an_instant_is_not_written_to`](../crates/roles/node/tests/node/returning_disks.rs) |
-| [One lost row](bugs/summaries-in-one-row.md#what-it-cost-and-what-remains) can take a whole volume of an earlier release, until that has been rewritten. | [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/controller/src/background/fragility.rs) |
+| [One lost row](bugs/summaries-in-one-row.md#what-it-cost-and-what-remains) can take a whole volume of an earlier release, until that has been rewritten. | [`a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`](../crates/roles/decisions/src/background/fragility.rs) |
 | Lost blocks cannot return with their node if [0.3.0 has signed their extent](bugs/signed-beside-unsigned-formers.md) meanwhile. | **None** |
 | [Some cases beyond the tolerance](bugs/look-alikes.md#wrong-answers) give older bytes or deny a volume. | [`no_older_bytes_are_served_if_the_controllers_state_goes_back_with_all_that`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs), [`no_older_bytes_are_served_if_two_holders_of_a_dead_gateway_s_notes_go_back_and_the_third_is_late`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs), [`no_older_bytes_are_served_if_two_copies_of_a_write_go_back_and_the_third_is_away_until_it_is_lost`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs), [`no_older_bytes_are_served_beside_a_quorum_of_recorders_that_is_forgotten_while_it_runs`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs), [`three_blank_nodes_on_an_erased_store_deny_no_volume`](../crates/testing/sim/tests/scenarios/metadata/look_alikes.rs) |
 | [A lying node](bugs/unsigned-data.md#what-is-left) can falsify the end of a log that was left open when the cell got credentials. | [`one_node_of_three_does_not_cut_off_the_end_of_an_unsigned_extent`](../crates/logic/core/src/log_end/tests.rs) |

@@ -23,7 +23,7 @@ committed, and the new leader began the same one. Each failover also forgot how 
 - A cell refuses snapshots beyond 100,000. Status and the start of a term still visit each.
 - A leader does not record how many nodes reach it just after a pause of its own.
 
-**The tests.** Those in `crates/roles/controller/src/state/tests/long_steps.rs` count the work in one step. `true_size long-steps` has the cases at true size.
+**The tests.** Those in `crates/roles/decisions/src/state/tests/long_steps.rs` count the work in one step. `true_size long-steps` has the cases at true size.
 
 **What it cost.** In a full cell the last extent of a lost rack is queued for repair some twenty seconds after the first. There is one write to the store a second for each suspect node, and
 the limit on snapshots. A cell that had more before the upgrade keeps them, and is as slow as it was until some are deleted.

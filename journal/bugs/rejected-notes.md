@@ -14,4 +14,4 @@ A note puts only a volume of its own gateway in doubt, so no gateway can stop an
 
 **What is left.** The 2 s are a matter of timing, since no gateway of 0.3.0 says that it has no more notes. That case lies [beyond the tolerance](../../docs/reference/promises.md#beyond-the-tolerance).
 
-**Tests.** The first and the last in the controller's [`tests/credit.rs`](../../crates/roles/controller/src/state/tests/credit.rs) failed before.
+**Tests.** The first and the last in the controller's [`tests/credit.rs`](../../crates/roles/decisions/src/state/tests/credit.rs) failed before.

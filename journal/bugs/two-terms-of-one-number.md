@@ -9,7 +9,7 @@ The counts of changes happened to be equal, so the second leader never sent its 
 
 **Cost.** Up to nine more bytes in a renewal and in its answer.
 
-**Test.** `a_cursor_from_a_lost_term_of_the_same_number_confirms_nothing_and_hides_no_node` in the controller's [`ownership.rs`](../../crates/roles/controller/src/state/tests/ownership.rs). With seven bits of the nonce added at c7db06f0, the seed still has both terms, and passes.
+**Test.** `a_cursor_from_a_lost_term_of_the_same_number_confirms_nothing_and_hides_no_node` in the controller's [`ownership.rs`](../../crates/roles/decisions/src/state/tests/ownership.rs). With seven bits of the nonce added at c7db06f0, the seed still has both terms, and passes.
 
 ## Polls and scrubs
 

@@ -44,7 +44,7 @@ pub struct Config {
 }
 
 impl Config {
-    pub(crate) fn repair_model(&self) -> RepairModel {
+    pub fn repair_model(&self) -> RepairModel {
         RepairModel { reads_a_cross_check: self.checks_jobs, ..RepairModel::default() }
     }
 

@@ -10,9 +10,9 @@
 use std::hash::{Hash, Hasher};
 
 use stateright::{Model, Property};
-use weir_controller::{HostSighting, Writers};
 use weir_core::compat::{self, Added, Gate};
 use weir_core::{FencingToken, VolumeId};
+use weir_decisions::ownership::{HostSighting, Writers};
 use weir_wire::admin::{AttachMode, AttachmentChange};
 use weir_wire::control::{AdmitHost, RivalHost};
 use weir_wire::writers::{Attachment, AttachmentId, ConnectionId, HostDigest, OpenClient, name_of_nvme_host};

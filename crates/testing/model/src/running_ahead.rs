@@ -9,7 +9,7 @@
 //! - A lost lease or grant is the matter of [`leases`](crate::leases) and [`grants`](crate::grants).
 
 use stateright::{Model, Property};
-pub use weir_controller::Output;
+pub use weir_decisions::Output;
 
 pub const COMMANDS_HOLD: &str = "a command that has been confirmed holds";
 pub const TENANTS_STAY_APART: &str = "no client reaches another tenant's volume";

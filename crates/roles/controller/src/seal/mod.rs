@@ -12,10 +12,9 @@ use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
 use weir_core::compat;
+use weir_decisions::records::secrets::{put_secrets, take_secrets};
 use weir_host::{Host, Signal};
 use weir_metastore::{Keyring, ReadError, Seal, Store, Unsealed};
-
-use crate::records::secrets::{put_secrets, take_secrets};
 
 const HIDDEN: u8 = 0;
 

@@ -5,11 +5,11 @@
 //! whose numbers a store that was rolled back has given out again.
 
 use weir_core::{Epoch, SessionId, VolumeId};
+use weir_decisions::state::ControllerState;
 use weir_wire::control::{Answer, ControlCall, Lookup, Refusal};
 use weir_wire::rpc::{Call, Responder};
 
 use super::Dispatcher;
-use crate::state::ControllerState;
 
 enum Authority {
     Session(SessionId),

@@ -13,6 +13,8 @@ use std::time::Duration;
 use futures::future::ready;
 use futures::{FutureExt, TryFutureExt};
 use weir_core::VolumeId;
+use weir_decisions::Output;
+use weir_decisions::state::ControllerState;
 use weir_wire::admin::{AdminCall, Outcome};
 use weir_wire::change_log::{Asked, Change};
 use weir_wire::codes::UNSAVED;
@@ -23,8 +25,6 @@ use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::Dispatcher;
 use super::leader::Leader;
-use crate::Output;
-use crate::state::ControllerState;
 
 /// Every caller has given up by then, or has asked again.
 const HOLD_UNSAVED: Duration = Duration::from_secs(20);

@@ -8,6 +8,9 @@ use futures::FutureExt;
 use futures::future::{ready, try_join};
 use weir_core::compat::Added;
 use weir_core::{Epoch, VolumeId};
+use weir_decisions::Output;
+use weir_decisions::ownership::Priority;
+use weir_decisions::state::{ControllerState, WriteTicket};
 use weir_wire::control::{
     Answer, Claim, ClaimAhead, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello,
     Join, LeaseGrant, LookedUp, Lookup, NotActive, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
@@ -18,9 +21,6 @@ use weir_wire::versions::{Meet, Met};
 use super::leader::Leader;
 use super::rival_hosts::{admit_host, await_gateways, note_shutdown};
 use super::{Dispatcher, authorization};
-use crate::Output;
-use crate::ownership::Priority;
-use crate::state::{ControllerState, WriteTicket};
 
 /// Notifications gather for this long, so a gateway renews 50 times a second at most.
 const GATHER_NOTIFICATIONS: Duration = Duration::from_millis(20);

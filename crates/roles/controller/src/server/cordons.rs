@@ -4,13 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use weir_decisions::space::BeforeDrain;
+use weir_decisions::state::ControllerState;
 use weir_wire::AdminError;
 use weir_wire::admin::{DrainNode, Outcome};
 use weir_wire::control::{Answer, NotActive};
 
 use super::leader::Leader;
-use crate::space::BeforeDrain;
-use crate::state::ControllerState;
 
 const RECORDERS_CHANGE_WITHIN: Duration = Duration::from_secs(1);
 const HOLD_FOR_TRIAL: Duration = Duration::from_secs(1);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use weir_core::NodeId;
 use weir_core::compat::{Added, Gate};
+use weir_decisions::membership::Rejoining;
 use weir_wire::admin::{CommandDisk, Outcome};
 use weir_wire::control::NotActive;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, OF_ANOTHER_NODE};
@@ -17,7 +18,6 @@ use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::admin::pass_on;
 use super::leader::Leader;
-use crate::membership::Rejoining;
 
 /// A node that runs calls several times within this.
 const HEARD_WITHIN: Duration = Duration::from_secs(5);

@@ -3,11 +3,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use weir_decisions::state::ControllerState;
 use weir_metastore::CopyEnd;
 use weir_wire::recorder::Label;
 
 use super::leader::Leader;
-use crate::state::ControllerState;
 
 /// A node has no edition if no secret verifies its label.
 #[derive(Default)]

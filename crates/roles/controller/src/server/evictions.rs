@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::VolumeId;
+use weir_decisions::state::ControllerState;
 use weir_wire::admin::Outcome;
 use weir_wire::control::NotActive;
 use weir_wire::directory::{ChangeVolumes, Checked, Declined, Marking, Permit};
@@ -18,7 +19,6 @@ use weir_wire::turns::Turn;
 use weir_wire::{AdminError, refusal};
 
 use super::leader::Leader;
-use crate::state::ControllerState;
 
 const HOLD_FOR_EVICTION: Duration = Duration::from_millis(500);
 

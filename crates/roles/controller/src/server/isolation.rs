@@ -5,10 +5,10 @@ use std::rc::Rc;
 use futures::future::join_all;
 use rand::seq::{IteratorRandom, SliceRandom};
 use weir_core::NodeId;
+use weir_decisions::membership::Hidden;
 use weir_wire::rpc::Role;
 
 use super::leader::Leader;
-use crate::membership::Hidden;
 
 const MAX_RELAYS: usize = 16;
 /// One node may refuse to relay out of malice, or have a dead link of its own.

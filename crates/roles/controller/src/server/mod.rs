@@ -26,6 +26,10 @@ use std::rc::Rc;
 
 use futures::future::{Either, join};
 use weir_core::{CellId, StoreId, Term};
+use weir_decisions::records::RecordError;
+use weir_decisions::standby_state::StandbyState;
+use weir_decisions::state::ControllerState;
+use weir_decisions::{Config, failure_domain};
 use weir_host::Host;
 use weir_metastore::{Fitness, Follower, Replica, Seal, Store, Unsealed};
 use weir_wire::admin::AdminCall;
@@ -39,10 +43,8 @@ use weir_wire::spares::{Duty, Readiness};
 use self::commands::Commands;
 use self::leader::Leader;
 use self::reach::Callers;
-use crate::records::RecordError;
-use crate::standby_state::StandbyState;
-use crate::state::ControllerState;
-use crate::{Config, Memory, failure_domain};
+
+use crate::Memory;
 
 /// Beyond this many calls waiting for the store, callers are sent away to try again.
 const MAX_CALLS_HELD: usize = 65_536;

@@ -8,15 +8,15 @@ use futures::future::try_join_all;
 use weir_core::NodeId;
 use weir_core::compat::Added;
 use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_decisions::Output;
+use weir_decisions::background::{Evidence, JobId};
+use weir_decisions::context::NodeCommand;
+use weir_decisions::space::SealDeleteBatch;
 use weir_wire::node::{Announce, Inventory, JobError, RecordMetadataVersion, SealAndDelete};
 use weir_wire::rpc::Call;
 
 use super::isolation::check_isolation;
 use super::leader::Leader;
-use crate::Output;
-use crate::background::{Evidence, JobId};
-use crate::context::NodeCommand;
-use crate::space::SealDeleteBatch;
 
 /// A link notices a dead node in seconds. The limits here are for a live one whose work is stuck.
 const LIMIT: Duration = Duration::from_secs(60);

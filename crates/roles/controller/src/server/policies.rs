@@ -3,12 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_decisions::state::{BeforePolicy, ControllerState};
 use weir_wire::admin::{ChangePolicy, Outcome};
 use weir_wire::control::NotActive;
 use weir_wire::refusal;
 
 use super::leader::Leader;
-use crate::state::{BeforePolicy, ControllerState};
 
 /// This outlasts the lease of an owner that does not answer, and is within a command's time-out.
 const HOLD_FOR_NEW_POLICY: Duration = Duration::from_secs(10);

@@ -7,12 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use weir_decisions::membership::MAX_NODES;
+use weir_decisions::records::Reach;
 use weir_host::Instant;
 use weir_metastore::Fitness;
 use weir_wire::control::HEARTBEAT_INTERVAL;
-
-use crate::membership::MAX_NODES;
-use crate::records::Reach;
 
 /// Three hellos have been missed by then.
 const HEARD_FOR: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);

@@ -16,6 +16,9 @@ use futures::lock::Mutex;
 use weir_core::MetadataVersion;
 use weir_core::Roster;
 use weir_core::compat::{ClusterVersion, Gate};
+use weir_decisions::membership::Membership;
+use weir_decisions::recording::{DueRoll, Errand, Unverified};
+use weir_decisions::state::{ControllerState, RecorderEvent};
 use weir_host::{Backoff, Task};
 use weir_metastore::{CopyEnd, MAX_FRAME_BYTES, ReadError, Unsealed, is_genuine_promise, sign_promise};
 use weir_wire::recorder::{
@@ -24,9 +27,6 @@ use weir_wire::recorder::{
 use weir_wire::rpc::{Addressee, Call, Link};
 
 use super::leader::Leader;
-use crate::membership::Membership;
-use crate::recording::{DueRoll, Errand, Unverified};
-use crate::state::{ControllerState, RecorderEvent};
 
 /// A recorder is called this often, so that each side knows that the other is there.
 const CALL_EVERY: Duration = Duration::from_secs(1);

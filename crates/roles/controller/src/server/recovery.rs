@@ -8,15 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use weir_core::Term;
+use weir_decisions::context::TICK;
+use weir_decisions::records::{self, CopySummary, RecordError};
+use weir_decisions::state::{ControllerState, RecorderEvent};
+use weir_decisions::verdict::Replacement;
 use weir_metastore::{Backup, CopyError, CopyReader, RestoreError, WholeCopy};
 use weir_wire::recorder::{FetchCopy, Label, MAX_CALL_BYTES, Recovery};
 
 use super::leader::Leader;
 use super::recorders::{Failure, RecorderLink, gate};
-use crate::context::TICK;
-use crate::records::{self, CopySummary, RecordError};
-use crate::state::{ControllerState, RecorderEvent};
-use crate::verdict::Replacement;
 
 const FETCHES_UNDER_WAY: usize = 4;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);

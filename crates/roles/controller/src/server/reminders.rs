@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use weir_core::compat::Gate;
+use weir_decisions::Config;
 use weir_wire::recorder::{Remind, Reminded};
 use weir_wire::rpc::Link;
 
 use super::Dispatcher;
-use crate::{Config, Memory};
+
+use crate::Memory;
 
 const REMIND_EVERY: Duration = Duration::from_millis(200);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);

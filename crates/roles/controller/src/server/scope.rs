@@ -4,6 +4,7 @@
 //! identifiers is left only those that exist now, since the next ones can be guessed.
 
 use weir_core::VolumeId;
+use weir_decisions::state::ControllerState;
 use weir_wire::admin::{AdminCall, AttachmentChange, ChangeAttachments, Outcome};
 use weir_wire::control::{NotActive, VolumeInfo};
 use weir_wire::guarded::RemoveVolumes;
@@ -14,7 +15,6 @@ use weir_wire::writers::AttachmentId;
 use weir_wire::{AdminError, refusal};
 
 use super::commands::Commands;
-use crate::state::ControllerState;
 
 /// Answers a call that reaches beyond its caller's scope, and returns any other.
 pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {

@@ -1,4 +1,4 @@
-//! Holds the store against what the controllers and the directory [remember](crate::memory).
+//! Holds the store against what the controllers and the directory remember.
 
 use weir_core::MetadataVersion;
 use weir_wire::recorder::{Remembered, Remind, Reminded};

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::VolumeId;
+use weir_decisions::state::ControllerState;
 use weir_wire::AdminError;
 use weir_wire::admin::{ChangeAttachments, Fence, Outcome};
 use weir_wire::guarded::DetachOthers;
@@ -11,7 +12,6 @@ use weir_wire::turns::Turn;
 
 use super::client_polls::change_after_client_poll;
 use crate::server::leader::Leader;
-use crate::state::ControllerState;
 
 /// A fence that takes longer is reported as pending, and the caller asks again.
 const HOLD_FOR_FENCE: Duration = Duration::from_secs(1);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select;
 use weir_core::VolumeId;
+use weir_decisions::state::ControllerState;
 use weir_wire::admin::{EvictClients, ListClients, Outcome};
 use weir_wire::control::{Answer, NotActive, PollId};
 use weir_wire::refusal;
@@ -15,7 +16,6 @@ use weir_wire::turns::Turn;
 use weir_wire::writers::ClientList;
 
 use crate::server::leader::Leader;
-use crate::state::ControllerState;
 
 /// A gateway that takes longer to say who its clients are is reported as silent.
 const CLIENTS_LISTED_WITHIN: Duration = Duration::from_secs(1);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use weir_decisions::state::ControllerState;
 use weir_wire::admin::Outcome;
 use weir_wire::control::NotActive;
 use weir_wire::directory::{MarkForDeletion, Marking};
@@ -14,7 +15,6 @@ use weir_wire::turns::Turn;
 use super::client_polls::{after_client_poll, change_after_client_poll};
 use crate::server::evictions::{hold_for_fences, once_vacated};
 use crate::server::leader::Leader;
-use crate::state::ControllerState;
 
 const OR_FORCE: &str = ", or give --force";
 

@@ -6,6 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::Identity;
+use weir_decisions::records::VolumeRecord;
+use weir_decisions::state::ControllerState;
 use weir_wire::admin::ListVolumes;
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::names::ListDeleted;
@@ -16,10 +18,8 @@ use weir_wire::snapshots::{ListSnapshots, volume_name_of};
 use weir_wire::turns::Preface;
 
 use super::queries::if_sure_of_names;
-use crate::records::VolumeRecord;
 use crate::server::commands::{Commands, once_saved};
 use crate::server::leader::Leader;
-use crate::state::ControllerState;
 
 /// A caller for whom this many items are being held is told to ask again.
 const MAX_ITEMS_HELD: usize = 4 * PART_ITEMS;

@@ -13,6 +13,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use weir_decisions::Output;
+use weir_decisions::state::ControllerState;
 use weir_wire::AdminError;
 use weir_wire::admin::{AdminCall, Outcome, SavedStatus};
 use weir_wire::control::NotActive;
@@ -39,8 +41,6 @@ use super::disks::{command_disk, rejoin_node};
 use super::evictions::{change_tenant, change_volumes, set_tenant, undelete_volume};
 use super::leader::Leader;
 use super::policies::change_policy;
-use crate::Output;
-use crate::state::ControllerState;
 
 const HOLD_FOR_FIRST_COPIES: Duration = Duration::from_secs(5);
 

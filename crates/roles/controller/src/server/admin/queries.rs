@@ -4,16 +4,16 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use weir_decisions::Output;
+use weir_decisions::state::ControllerState;
 use weir_wire::AdminError;
 use weir_wire::admin::Outcome;
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::scope::Scope;
 
-use crate::Output;
 use crate::server::commands::{Commands, unless_denied_blindly};
 use crate::server::leader::Leader;
-use crate::state::ControllerState;
 
 /// Answers a call that asks which volumes or snapshots there are, which only a validated store can say.
 pub fn list<C, T: 'static>(

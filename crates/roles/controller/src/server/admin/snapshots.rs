@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::VolumeId;
+use weir_decisions::state::ControllerState;
 use weir_wire::admin::Outcome;
 use weir_wire::guarded::Revisions;
 use weir_wire::scope::Scope;
@@ -13,7 +14,6 @@ use weir_wire::turns::Turn;
 use super::client_polls::change_after_client_poll;
 use crate::server::evictions::once_vacated;
 use crate::server::leader::Leader;
-use crate::state::ControllerState;
 
 /// Snapshots that take longer are reported as pending, and the caller asks again.
 const HOLD_FOR_SNAPSHOTS: Duration = Duration::from_secs(1);

@@ -232,7 +232,7 @@ impl Rig {
     pub fn restore(&mut self, records: weir_metastore::Records) {
         let (metadata_version, term) = (self.cell.cx.metadata_version, self.cell.cx.term);
         let mut backup = weir_metastore::Backup { metadata_version, term, records };
-        crate::restore(&mut backup).unwrap();
+        crate::records::restore(&mut backup).unwrap();
         self.store.records = backup.records;
     }
 
