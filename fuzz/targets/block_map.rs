@@ -3,7 +3,7 @@
 
 use libfuzzer_sys::fuzz_target;
 use weir_core::slot::BLOCK_BYTES;
-use weir_gateway::{Root, Summary, map_page};
+use weir_engine::map::{Root, Summary, page as map_page};
 
 fuzz_target!(|bytes: &[u8]| {
     if let Some(root) = Root::decode(bytes) {

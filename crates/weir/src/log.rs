@@ -49,7 +49,7 @@ static EMPTIED: Condvar = Condvar::new();
 thread_local!(static IS_WRITER: Cell<bool> = const { Cell::new(false) });
 const UNPOISONED: &str = "nothing panics while the log is locked";
 
-/// `WEIR_LOG` chooses what is logged, like `info,weir_gateway=debug`.
+/// `WEIR_LOG` chooses what is logged, like `info,weir_engine=debug`.
 pub fn start(output: Output) -> Result<()> {
     let wanted = std::env::var("WEIR_LOG").unwrap_or_else(|_| "info".into());
     let filter: Targets = wanted.parse().context("WEIR_LOG")?;

@@ -1,6 +1,6 @@
 //! What the block map's pages weigh, and what checkpoints add to a volume's writes.
 //!
-//!     cargo run --release -p weir-gateway --example block_map -- 1 64 1024
+//!     cargo run --release -p weir-engine --example block_map -- 1 64 1024
 //!
 //! Each number is a volume's size in GiB. The volume is filled in order, or at random, and then overwritten.
 
@@ -11,8 +11,9 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::ExtentNumber;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
-use weir_gateway::map_page::{self, Entries};
-use weir_gateway::{BlockMap, Location};
+use weir_engine::Location;
+use weir_engine::map::BlockMap;
+use weir_engine::map::page::{self as map_page, Entries};
 
 /// This is as many as the gateway lets come between two checkpoints.
 const WRITES_PER_CHECKPOINT: usize = 16_384;

@@ -51,3 +51,10 @@ impl dyn Caller + '_ {
         }
     }
 }
+
+/// A caller on another thread has gone once it no longer waits for the answer.
+impl<T> Caller for futures::channel::oneshot::Sender<T> {
+    fn has_hung_up(&self) -> bool {
+        self.is_canceled()
+    }
+}

@@ -1,5 +1,7 @@
 //! The gateway: it speaks NBD and NVMe/TCP, and owns the volumes that are written through it. It keeps nothing durable.
 //!
+//! It may touch clients, threads and cells, but no slot or key. Those are the engine's.
+//!
 //! The main thread carries out clients' handshakes and keeps the leases. Volumes are served by further threads, the
 //! shards, and each client's connection is handed to the shard that has its volume.
 //!
@@ -11,48 +13,16 @@
 //! | `shard` | One thread that serves volumes |
 //! | `changes` | Which blocks differ between two snapshots |
 //! | `route` | Client sessions; finding or becoming each volume's owner; which connection may write |
-//! | `volume` | One owned volume, which puts the parts below together: recovery, requests and writes |
-//! | `gc` | Cleaning and checkpoints |
-//! | `read` | Reading blocks, and reading ahead |
-//! | `map` | Where each block lives |
-//! | `log` | Records, getting them onto every copy, and ending a log that was left open |
-//! | `fetch` | Reading slots from the nearest piece, or around it |
-//! | `extents` | A volume's extents, and opening and sealing them |
-//! | `ownership` | One volume's epoch, phase and limits |
-//! | `floods` | The rate to which floods are held while they delay quiet volumes |
-//! | `scheduler` | When background work may run |
-//! | `cell` | The client of one cell: the lease, and each node's health |
 //!
 //! Each imports only those below it, and a test keeps it so.
 
-mod blocks;
-mod budget;
-mod caller;
-mod cell;
 mod changes;
 mod config;
 mod discovery;
 mod dispatch;
-mod error;
-mod extents;
-mod fetch;
-mod floods;
 mod front;
-mod gc;
-mod log;
-mod map;
-mod ownership;
-mod packed;
-mod read;
 mod route;
-mod scheduler;
 mod shard;
-mod shared_work;
-mod single_flight;
-mod stopwatch;
-mod volume;
-mod wait_queue;
-mod wakeup;
 
 use std::io;
 use std::rc::Rc;
@@ -60,10 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use config::{BadThreads, Cluster, Config, NvmeConfig, Threads};
-pub use extents::Location;
 use futures::future::join_all;
-pub use log::{Record, checkpointed_slots};
-pub use map::{BlockMap, Root, Summary, page as map_page};
 use weir_host::Host;
 use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::latency::Latencies;

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use stateright::{Model, Property};
 use weir_core::ExtentNumber;
-use weir_gateway::Location;
-use weir_gateway::checkpointed_slots;
+use weir_engine::Location;
+use weir_engine::checkpointed_slots;
 
 pub const KEEPS_BLOCKS: &str = "the checkpoint and the log after it lead to every block";
 pub const KEEPS_CHECKPOINT: &str = "the last checkpoint can be read";

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use bytes::BytesMut;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, PieceId, VolumeId};
-use weir_gateway::map_page::{self, FANOUT, PageKey};
-use weir_gateway::{Location, Record, Root};
+use weir_engine::map::Root;
+use weir_engine::map::page::{self as map_page, FANOUT, PageKey};
+use weir_engine::{Location, Record};
 
 use crate::cell::FIRST_PIECE;
 

@@ -18,6 +18,9 @@ use crate::blocks::BLOCK;
 use crate::extents::Location;
 use crate::log::Record;
 
+/// One read compares no more than the largest request that a client may send.
+const MAX_COMPARED_BYTES: u64 = 32 << 20;
+
 /// These take 384 KiB. A repeat is seldom more than a second of writes behind the end of the log.
 const MAX_REPLAYED: usize = 1 << 14;
 
@@ -80,7 +83,7 @@ impl Volume {
         else {
             return Ok(true);
         };
-        if end - offset > weir_nbd::MAX_PAYLOAD_BYTES.into() {
+        if end - offset > MAX_COMPARED_BYTES {
             return Ok(false);
         }
         let read =

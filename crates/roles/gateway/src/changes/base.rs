@@ -15,7 +15,7 @@ use weir_host::Signal;
 use weir_wire::writers::ConnectionId;
 
 use crate::route::{Client, ClientSession, Resume, Route};
-use crate::volume::{Caller, IoError, Reply, Request};
+use weir_engine::volume::{Caller, IoError, Reply, Request};
 
 type BaseRequest = (Request, oneshot::Sender<Result<Reply, IoError>>);
 

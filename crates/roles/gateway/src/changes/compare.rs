@@ -9,10 +9,10 @@ use futures::future::try_join;
 use futures::{StreamExt, stream};
 use weir_wire::outline::{Level, Source};
 
-use crate::blocks::cut_at_multiples;
-use crate::error::IoError;
-use crate::map::outline::{MAX_PARTS, blocks_per_part, parts_of};
-use crate::map::page::FANOUT;
+use weir_engine::blocks::cut_at_multiples;
+use weir_engine::error::IoError;
+use weir_engine::map::outline::{MAX_PARTS, blocks_per_part, parts_of};
+use weir_engine::map::page::FANOUT;
 
 /// Each level, with the number of its parts that one request asks for. A request for leaves covers one index page.
 const LEVELS: [(Level, u64); 3] =

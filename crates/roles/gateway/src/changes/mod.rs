@@ -16,10 +16,10 @@ use compare::{Comparison, Outlined};
 use weir_wire::forward::Operation;
 use weir_wire::outline::{Level, Source};
 
-use crate::blocks::BLOCK;
-use crate::map::outline::parts_of;
 use crate::route::ClientSession;
-use crate::volume::{IoError, Reply, Request};
+use weir_engine::blocks::BLOCK;
+use weir_engine::map::outline::parts_of;
+use weir_engine::volume::{IoError, Reply, Request};
 
 /// At most 1 GiB is compared at a time.
 const WINDOW_BLOCKS: u64 = 1 << 18;

@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use weir_core::{ExtentId, ExtentNumber, VolumeId};
 
 use super::*;
-use crate::map::outline::blocks_per_part;
+use weir_engine::map::outline::blocks_per_part;
 
 /// A fake snapshot. It has the number of the last write to each block, and the source of a page is the last write
 /// under it.

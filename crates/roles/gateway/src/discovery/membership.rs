@@ -23,9 +23,9 @@ use weir_wire::writers::AttachmentId;
 
 use super::CellLocator;
 use super::renewal::keep_lease;
-use crate::cell::{ControllerProxy, Lease, SharedCell};
 use crate::dispatch::Dispatcher;
 use crate::shard::{CellState, Shard};
+use weir_engine::cell::{ControllerProxy, Lease, SharedCell};
 
 /// The gateway stays in an idle cell for this long, which is longer than a guest takes to restart.
 const LINGER: Duration = Duration::from_secs(120);

@@ -1,4 +1,4 @@
-//! Sends the notes of one [credit](crate::cell::Account) to its holders, and hands them in to the controller.
+//! Sends the notes of one [credit](weir_engine::cell::Account) to its holders, and hands them in to the controller.
 //!
 //! This outlasts the session. A controller that has not ended that may still take a call which waits for these notes.
 
@@ -17,7 +17,7 @@ use weir_wire::rpc::{Addressee, Link};
 
 use super::membership::Membership;
 use super::revisions::follow_revisions;
-use crate::cell::Account;
+use weir_engine::cell::Account;
 
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), longest: Duration::from_millis(500) };
 

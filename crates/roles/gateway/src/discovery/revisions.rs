@@ -7,7 +7,7 @@ use std::time::Duration;
 use weir_wire::credit_revision::ReviseCredit;
 
 use super::membership::Membership;
-use crate::cell::Account;
+use weir_engine::cell::Account;
 
 /// An offer may have to wait for the room of another gateway's credit.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);

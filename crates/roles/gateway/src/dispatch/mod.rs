@@ -30,10 +30,10 @@ use weir_host::{Host, Remote, Signal};
 use weir_wire::control::VolumeInfo;
 
 use crate::config::Config;
-use crate::floods::FloodControl;
-use crate::read::AheadBudget;
 use crate::route::Route;
 use crate::shard::{CellState, MapCache, Shard};
+use weir_engine::floods::FloodControl;
+use weir_engine::read::AheadBudget;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct ShardId(usize);

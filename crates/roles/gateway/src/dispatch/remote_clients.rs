@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use weir_core::{FencingToken, VolumeId};
 use weir_wire::rpc::Presence;
 
-use crate::volume::Caller;
+use weir_engine::volume::Caller;
 
 type Key = (VolumeId, FencingToken);
 

@@ -2,7 +2,7 @@
 //! protocol.
 //!
 //! Each protocol has a folder. The files beside those hold what every protocol needs: who may open which
-//! volume, and whose [budget](crate::budget) their requests take.
+//! volume, and whose [budget](weir_engine::budget) their requests take.
 
 mod exports;
 pub mod nbd;
@@ -21,8 +21,8 @@ use session::Tenures;
 use weir_host::net::{Listener, Stream};
 use weir_host::{HandshakeLimiter, Host};
 
-use crate::budget::SharedBudget;
 use crate::discovery::CellLocator;
+use weir_engine::budget::SharedBudget;
 
 /// A handshake may take this long. That outlasts the absence of a controller, which is needed to find a volume.
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);

@@ -10,7 +10,6 @@ use weir_wire::writers::{Attachment, AttachmentId};
 use super::Front;
 use super::exports::Export;
 use crate::route::{NotOpened, Opened};
-use crate::volume::Caller;
 
 /// This outlasts the lease of an owner that has died, with a controller's failover on top.
 const OPENED_WITHIN: Duration = Duration::from_secs(15);
@@ -56,11 +55,5 @@ async fn open(front: &Front, export: &Export) -> Option<Opened> {
             // A thread that stops drops its tasks, and has given its volumes to others first.
             Ok(Err(NotOpened::Moved)) | Err(oneshot::Canceled) => front.host.sleep(BETWEEN_TRIES).await,
         }
-    }
-}
-
-impl<T> Caller for oneshot::Sender<T> {
-    fn has_hung_up(&self) -> bool {
-        self.is_canceled()
     }
 }

@@ -11,7 +11,7 @@ use weir_wire::writers::{ConnectionId, WriteRefusal};
 use super::claims::Claims;
 use super::permit::{Openings, WritePermit};
 use super::{Client, Owner, Route};
-use crate::volume::{Caller, IoError, Volume};
+use weir_engine::volume::{Caller, IoError, Volume};
 
 /// After the controller has said to wait, it is not asked again sooner, however many requests are waiting.
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);

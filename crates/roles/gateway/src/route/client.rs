@@ -9,7 +9,7 @@ use weir_host::Instant;
 use weir_wire::writers::{AttachmentId, ConnectionId};
 
 use super::{NvmeHost, Route};
-use crate::volume::Caller;
+use weir_engine::volume::Caller;
 
 /// Serves a client that has been taken off one thread, given its volume's route on another.
 pub type Resume = Box<dyn FnOnce(Rc<Route>) + Send>;

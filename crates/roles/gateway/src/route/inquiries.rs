@@ -11,7 +11,7 @@ use weir_wire::rpc::Link;
 use weir_wire::writers::ConnectionId;
 
 use super::{Owner, Route};
-use crate::volume::IoError;
+use weir_engine::volume::IoError;
 
 /// While an owner elsewhere is silent, the controller is asked this often whether it still is the owner.
 const BETWEEN_INQUIRIES: Duration = Duration::from_millis(200);

@@ -54,8 +54,8 @@ use weir_wire::rpc::Link;
 use weir_wire::writers::{AttachmentId, ConnectionId};
 use writes_under_way::{AstrayWrites, WritesUnderWay};
 
-use crate::cell::CellClient;
-use crate::volume::{Caller, IoError, LastWriters, Request, Volume, VolumeLimits, WarmPages};
+use weir_engine::cell::CellClient;
+use weir_engine::volume::{Caller, IoError, LastWriters, Request, Volume, VolumeLimits, WarmPages};
 
 const BETWEEN_TRIES: Backoff =
     Backoff { first: Duration::from_millis(2), longest: Duration::from_millis(200) };

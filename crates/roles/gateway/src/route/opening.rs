@@ -15,7 +15,7 @@ use weir_wire::writers::ConnectionId;
 
 use super::forwarding::{self, ProbeError};
 use super::{Owner, Route};
-use crate::volume::{Caller, IoError};
+use weir_engine::volume::{Caller, IoError};
 
 /// An owner that cannot be called this many times is asked to hand over, if that is all that the connection needs.
 /// That may cost its writer the connection, so a gateway that reaches no node either takes the fault for its own.

@@ -20,7 +20,7 @@ use weir_wire::forward::Rivalry;
 use weir_wire::writers::AttachmentId;
 
 use super::Client;
-use crate::volume::Caller;
+use weir_engine::volume::Caller;
 
 /// An older opening cannot be withdrawn.
 const MOST_RIVALS: usize = 64;

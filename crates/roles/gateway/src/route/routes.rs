@@ -12,9 +12,9 @@ use weir_wire::rpc::{Addressee, Link};
 
 use super::Route;
 use super::busy_poll::BusyPoll;
-use crate::cell::CellClient;
-use crate::ownership::Phase;
-use crate::volume::{Resources, Volume};
+use weir_engine::cell::CellClient;
+use weir_engine::ownership::Phase;
+use weir_engine::volume::{Resources, Volume};
 
 /// An idle snapshot is kept for this long, which outlasts the pauses between the connections of one backup.
 const SNAPSHOT_KEPT_FOR: Duration = Duration::from_secs(10);

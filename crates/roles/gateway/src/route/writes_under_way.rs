@@ -12,7 +12,7 @@ use slab::Slab;
 use weir_core::FencingToken;
 use weir_host::Instant;
 
-use crate::volume::Caller;
+use weir_engine::volume::Caller;
 
 /// No socket goes on sending for this long after it has been closed.
 const ASTRAY_FOR: Duration = Duration::from_secs(1800);

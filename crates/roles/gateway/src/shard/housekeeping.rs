@@ -8,9 +8,9 @@ use super::Shard;
 use super::cells::notice_returns;
 use super::map_cache::Usage;
 use super::traffic::Traffic;
-use crate::map::{Memory, PAGE_MEMORY_BYTES, Part, STEPS_PER_ROUND};
-use crate::scheduler::Class;
-use crate::volume::Volume;
+use weir_engine::map::{Memory, PAGE_MEMORY_BYTES, Part, STEPS_PER_ROUND};
+use weir_engine::scheduler::Class;
+use weir_engine::volume::Volume;
 
 const TICK: Duration = Duration::from_millis(250);
 const TICKS_PER_SECOND: u64 = 4;

@@ -23,10 +23,10 @@ use weir_core::{CellId, Labels, VolumeId};
 use weir_host::{Host, Instant};
 
 use crate::config::Config;
-use crate::floods::{FloodControl, FloodControlShare};
-use crate::read::AheadBudget;
 use crate::route::{Routes, Transfer};
-use crate::volume::Resources;
+use weir_engine::floods::{FloodControl, FloodControlShare};
+use weir_engine::read::AheadBudget;
+use weir_engine::volume::Resources;
 
 pub struct Shard {
     host: Host,

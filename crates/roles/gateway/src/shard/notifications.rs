@@ -5,8 +5,8 @@ use weir_wire::control::{Examined, Notification};
 use weir_wire::refit::Refitted;
 
 use super::Shard;
-use crate::fetch::examine;
-use crate::gc::refit;
+use weir_engine::fetch::examine;
+use weir_engine::gc::refit;
 
 impl Shard {
     /// Acts on a notification that concerns none of the gateway's volumes. Returns once the controller has any answer.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use weir_core::Stripe;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
-use weir_gateway::map_page::{self, StoredPage};
+use weir_engine::map::page::{self as map_page, StoredPage};
 use weir_wire::node::{Class, Flow, Holding, Read};
 use weir_wire::rpc::Link;
 

@@ -7,8 +7,8 @@ use weir_nbd::Context;
 use weir_wire::forward::Operation;
 
 use super::connection::Connection;
-use crate::budget::MAX_SPANS;
-use crate::volume::{Caller, IoError, Reply, Request};
+use weir_engine::budget::MAX_SPANS;
+use weir_engine::volume::{Caller, IoError, Reply, Request};
 
 pub async fn answer(
     connection: &Connection,

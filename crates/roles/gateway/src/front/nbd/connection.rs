@@ -12,7 +12,7 @@ use super::requests;
 use crate::changes::Changes;
 use crate::front::session::{Join, Queue, Session, Socket, Ticket};
 use crate::route::Client;
-use crate::volume::{IoError, Reply};
+use weir_engine::volume::{IoError, Reply};
 
 pub struct Connection {
     pub session: Rc<Session>,

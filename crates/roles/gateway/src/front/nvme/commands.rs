@@ -22,11 +22,11 @@ use weir_wire::forward::Operation;
 use super::arrears::Arrears;
 use super::ledger::{Effect, Owed, needs_reopening};
 use super::queue::{self, IoQueue, Unread};
-use crate::blocks::cut_at_multiples;
-use crate::budget::{LEAST_REQUEST_BYTES, room_for};
 use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket, with_own_data};
 use crate::route::Client;
-use crate::volume::{IoError, Reply, Request};
+use weir_engine::blocks::cut_at_multiples;
+use weir_engine::budget::{LEAST_REQUEST_BYTES, room_for};
+use weir_engine::volume::{IoError, Reply, Request};
 
 /// Data that is no larger is read before there is room for it, since the inbox reads that far ahead anyway.
 const UNRESERVED_DATA_BYTES: usize = 64 << 10;

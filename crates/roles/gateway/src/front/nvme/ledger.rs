@@ -19,7 +19,7 @@ use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status};
 use super::window::Window;
 use crate::front::session::Session;
 use crate::route::Client;
-use crate::volume::{IoError, Reply, Request};
+use weir_engine::volume::{IoError, Reply, Request};
 
 /// A host that keeps to its queues' sizes has no more commands outstanding.
 const MAX_HELD: usize = MAX_IO_QUEUES as usize * MAX_QUEUE_ENTRIES as usize;

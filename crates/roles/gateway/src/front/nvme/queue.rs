@@ -15,7 +15,7 @@ use super::association::Association;
 use super::commands;
 use crate::front::session::{Join, Queue, Session, Socket, Ticket};
 use crate::route::{Client, NvmeHost};
-use crate::volume::{IoError, Reply};
+use weir_engine::volume::{IoError, Reply};
 
 const TERMINATED_WITHIN: Duration = Duration::from_secs(1);
 

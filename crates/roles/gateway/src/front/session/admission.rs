@@ -15,13 +15,13 @@ use weir_wire::writers::ConnectionId;
 
 use super::tenure::Tenure;
 use super::{Join, Session};
-use crate::budget::{CellBudgets, InboxRoom, SharedBudget};
 use crate::changes::Base;
 use crate::discovery::SessionGuard;
 use crate::front::Front;
 use crate::front::exports::{self, Destination, Export};
 use crate::front::quota::{Principal, Quota};
 use crate::route::Opened;
+use weir_engine::budget::{CellBudgets, InboxRoom, SharedBudget};
 
 const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_secs(1);
 

@@ -28,7 +28,7 @@ use weir_host::Host;
 use write_groups::WriteGroups;
 
 use crate::route::{Client, ClientSession, Route};
-use crate::volume::{IoError, Reply};
+use weir_engine::volume::{IoError, Reply};
 
 /// Each reopening takes a lookup and a probe, so far fewer fit between an eviction's list and its order.
 const MAX_FORMER_TOKENS: usize = 4096;

@@ -9,10 +9,10 @@ use weir_host::{Instant, Signal};
 use weir_wire::writers::{AttachmentId, ConnectionId};
 
 use super::{Admission, Join, Queue, Rights, Session};
-use crate::budget::Budget;
 use crate::route::{Client, NvmeHost, Resume};
-use crate::volume::Caller;
-use crate::wait_queue::WaitQueue;
+use weir_engine::budget::Budget;
+use weir_engine::volume::Caller;
+use weir_engine::wait_queue::WaitQueue;
 
 pub struct Peer {
     pub admission: Admission,

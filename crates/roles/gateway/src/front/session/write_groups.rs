@@ -16,7 +16,7 @@ use weir_host::{Instant, Signal};
 
 use super::Session;
 use super::batch::Unanswered;
-use crate::volume::{Reply, Request, Volume, WriteGroup};
+use weir_engine::volume::{Reply, Request, Volume, WriteGroup};
 
 /// Groups are spaced so that about this many are in flight.
 const GROUPS_IN_FLIGHT: u32 = 2;

@@ -2,7 +2,8 @@
 
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Epoch, ExtentNumber, Policy};
-use weir_gateway::{Location, Root};
+use weir_engine::Location;
+use weir_engine::map::Root;
 use weir_nbd::Client;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape};
