@@ -68,6 +68,39 @@ fn the_backup_role_makes_a_small_incremental_backup_that_restores_and_brings_a_s
 }
 
 #[test]
+fn no_backup_builds_on_one_that_was_cut_short() {
+    let site = Site::start(1);
+    let cluster = &site.cluster;
+    let fails = |script: &str| !site.command(script).output().unwrap().status.success();
+    let (full, tuesday) = (recipe(FULL_BACKUP), recipe(INCREMENTAL_BACKUP));
+    let wednesday = tuesday.replace("tuesday", "wednesday").replace("monday", "tuesday");
+    // The disk of the backups takes no file of over 2 MiB.
+    let cut_short = |script| assert!(fails(&format!("ulimit -f 4096\n{script}")));
+    cluster.run("volume create web-1 --size 16MiB");
+    cluster.write_pattern("web-1", "first", [0..8 * MIB, 9 * MIB..16 * MIB]);
+
+    cut_short(full);
+    assert!(fails(tuesday));
+    cluster.run("snapshot delete web-1@backup-monday --yes");
+    site.run(full);
+
+    cluster.write_pattern("web-1", "second", [MIB..4 * MIB, 8 * MIB..12 * MIB]);
+    cut_short(tuesday);
+    assert!(fails(&wednesday));
+    cluster.run("snapshot delete web-1@backup-tuesday --yes");
+    site.run(tuesday);
+    site.run(&wednesday);
+    site.run(&recipe(IMPORT).replace("web-1.qcow2", "wednesday.qcow2").replace("web-1", "restored"));
+    assert!(site.contents("restored") == site.contents("web-1"));
+
+    // A week later, the old file must not pass for the backup of a new snapshot.
+    cluster.write_pattern("web-1", "third", [0..MIB, 15 * MIB..16 * MIB]);
+    cut_short(full);
+    fs::remove_file(site.path("tuesday.qcow2")).unwrap();
+    assert!(fails(tuesday));
+}
+
+#[test]
 fn without_tls_a_sparse_gibibyte_is_backed_up_and_restored_with_the_settings_that_the_page_gives() {
     let site = Site { cluster: Cluster::start(&spec("gateways = 2", &[512; 4])) };
     let cluster = &site.cluster;
