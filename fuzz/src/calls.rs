@@ -5,7 +5,7 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use bytes::Bytes;
 use weir_core::{PieceId, checksum};
-use weir_wire::rpc::{Call, Link, Visitor, frame};
+use weir_rpc::{Call, Link, Visitor, frame};
 use weir_world::World;
 
 use crate::Splice;
@@ -94,7 +94,13 @@ pub fn perform(world: &World, address: &str, models: &[Model], steps: &[Step]) {
             Payload::Slots(count) => slots(PieceId(0), 0..u32::from(count % 4)),
             Payload::Checksummed(data) => checksummed(data),
         };
-        weir_wire::visit_calls(&mut Sender { link: &link, method, message, payload, replies: &mut replies });
+        weir_commands::visit_calls(&mut Sender {
+            link: &link,
+            method,
+            message,
+            payload,
+            replies: &mut replies,
+        });
         world.run_for(Duration::from_millis(step.then_wait_ms.into()));
     }
     world.run_for(Duration::from_secs(2));

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use weir_commands::admin::{GetStatus, ListVolumes};
+use weir_commands::snapshots::ListSnapshots;
+use weir_commands::volumes::CreateVolumes;
 use weir_controller::Config;
 use weir_core::compat::Software;
 use weir_core::{Epoch, ExtentNumber, Policy, SessionId, VolumeId};
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
-use weir_wire::admin::{CreateVolumes, GetStatus, ListVolumes};
 use weir_wire::control::{Claim, Claimed, Garbage, Join, Lookup, Open, Purpose};
-use weir_wire::snapshots::ListSnapshots;
 use weir_world::{Process, World};
 
 use crate::node::{self, CONTROLLER};

@@ -10,8 +10,8 @@ use weir_core::compat::{ClusterVersion, VERSION};
 use weir_core::{Incarnation, Labels, MetadataVersion, PieceId, StoreId, TermNonce, checksum, slot};
 use weir_device::{LocalDisks, PAGE_BYTES};
 use weir_node::Config;
+use weir_rpc::serve;
 use weir_wire::control::{ControlCall, HeartbeatReply, Settings};
-use weir_wire::rpc::serve;
 use weir_world::{Drive, Drives, Process, World};
 
 const PREFIX_BYTES: usize = 24;

@@ -2,18 +2,18 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
+use weir_commands::admin::{EvictClients, ListClients, *};
+use weir_commands::snapshots::CreateSnapshots;
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments};
 use weir_core::compat::Software;
 use weir_core::{DiskId, ExtentId, ExtentNumber, FencingToken, Incarnation, PieceId};
 use weir_fuzz::calls::{Step, model, perform};
 use weir_fuzz::cell::{Ownership, check_controller_and_successor, create, start_controller, start_nodes};
 use weir_fuzz::node::CONTROLLER;
 use weir_metastore::MemoryStore;
-use weir_wire::admin::*;
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, EvictClients, ListClients};
+use weir_wire::control::versions::Holding;
 use weir_wire::control::*;
-use weir_wire::snapshots::CreateSnapshots;
-use weir_wire::versions::Holding;
-use weir_wire::writers::{Attachment, AttachmentId, ConnectionId};
+use weir_wire::types::writers::{Attachment, AttachmentId, ConnectionId};
 use weir_world::World;
 
 fn heartbeat(name: &str) -> Heartbeat {
@@ -122,7 +122,10 @@ fuzz_target!(|steps: Vec<Step>| {
             change: AttachmentChange::Attach(attachment, AttachMode::Force),
         }),
         model(&ListClients { volumes: vec![volume] }),
-        model(&EvictClients { volumes: vec![volume], whom: weir_wire::writers::Whom::OtherTenants(None) }),
+        model(&EvictClients {
+            volumes: vec![volume],
+            whom: weir_wire::types::writers::Whom::OtherTenants(None),
+        }),
         model(&DrainNode { name: "n0".into() }),
         model(&ForgetNode { name: "n1".into(), even_with_last_copies: Default::default() }),
         model(&StartScrub),

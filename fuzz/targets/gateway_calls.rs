@@ -5,6 +5,8 @@ use std::future::pending;
 use std::time::Duration;
 
 use libfuzzer_sys::fuzz_target;
+use weir_commands::snapshots::{CreateSnapshots, Creation};
+use weir_commands::volumes::CreateVolumes;
 use weir_core::slot::BODY_BYTES;
 use weir_core::{Epoch, FencingToken};
 use weir_fuzz::calls::{Step, checksummed, model, perform};
@@ -13,13 +15,11 @@ use weir_fuzz::node::CONTROLLER;
 use weir_gateway::Config;
 use weir_metastore::MemoryStore;
 use weir_nbd::Client;
+use weir_rpc::Link;
 use weir_wire::Controllers;
-use weir_wire::admin::CreateVolumes;
 use weir_wire::control::Lookup;
+use weir_wire::forward::outline::Level;
 use weir_wire::forward::{Cancel, Forward, Operation, WriteSequence, Writer};
-use weir_wire::outline::Level;
-use weir_wire::rpc::Link;
-use weir_wire::snapshots::{CreateSnapshots, Creation};
 use weir_world::World;
 
 const PEERS: &str = "gateway:1";

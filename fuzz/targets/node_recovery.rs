@@ -10,8 +10,8 @@ use libfuzzer_sys::fuzz_target;
 use weir_core::compat::ClusterVersion;
 use weir_core::{Incarnation, PieceId};
 use weir_fuzz::node::{ADDRESS, METADATA_VERSION, forge_frame, slots, start_alone};
+use weir_rpc::Link;
 use weir_wire::node::{Append, Class, Inventory, NodeError, Put, Read, Scrub, SealAndDelete};
-use weir_wire::rpc::Link;
 use weir_world::{DriveImage, Drives, World};
 
 const PIECES: [PieceId; 3] = [PieceId(1), PieceId(2), PieceId(3)];

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_fuzz::node::{ADDRESS, METADATA_VERSION, forge_frame, start_alone};
+use weir_rpc::Link;
 use weir_wire::recorder::{Ballot, Canvass, CopyId, FetchCopy, Label, Mandate, Promise, Record};
-use weir_wire::rpc::Link;
 use weir_world::World;
 
 const COPY_BYTES: u64 = 10_000;

@@ -4,16 +4,16 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
+use weir_commands::snapshots::*;
+use weir_commands::volumes::DeleteVolumes;
 use weir_core::{ExtentId, ExtentNumber, SlotBitmap};
 use weir_fuzz::calls::{Step, model, perform};
 use weir_fuzz::cell::{Ownership, check_controller_and_successor, start_controller, start_nodes};
 use weir_fuzz::node::CONTROLLER;
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
-use weir_wire::admin::DeleteVolumes;
+use weir_wire::control::versions::*;
 use weir_wire::control::*;
-use weir_wire::snapshots::*;
-use weir_wire::versions::*;
 use weir_world::World;
 
 const FIRST: ExtentNumber = ExtentNumber(1);

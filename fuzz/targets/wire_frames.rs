@@ -4,7 +4,8 @@
 use bytes::BytesMut;
 use libfuzzer_sys::fuzz_target;
 use weir_core::checksum;
-use weir_wire::rpc::frame::{self, HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, Parsed};
+use weir_rpc::frame;
+use weir_rpc::frame::{HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, Parsed};
 
 /// A fuzzer cannot find a checksum by itself.
 fn mend_checksum(buffer: &mut [u8]) -> Option<()> {

@@ -5,7 +5,7 @@ use libfuzzer_sys::fuzz_target;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_core::compat::encode;
-use weir_wire::rpc::{Call, Visitor, frame};
+use weir_rpc::{Call, Visitor, frame};
 
 struct Message<'a> {
     method: u16,
@@ -32,5 +32,5 @@ fn pass_on<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
 
 fuzz_target!(|input: (u16, bool, &[u8])| {
     let (method, is_reply, bytes) = input;
-    weir_wire::visit_calls(&mut Message { method, is_reply, bytes });
+    weir_commands::visit_calls(&mut Message { method, is_reply, bytes });
 });

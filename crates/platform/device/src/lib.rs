@@ -34,4 +34,4 @@ pub use label_guard::NO_LABEL;
 pub use scheduler::Priority;
 pub use stand_in::InjectedFaults;
 pub use weir_host::device::{PAGE_BYTES, aligned_buffer};
-pub use weir_wire::disk::{ErrorCounts, Tier};
+pub use weir_wire::types::disk::{ErrorCounts, Tier};

@@ -5,14 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use weir_commands::admin::{GetStatus, ListVolumes};
+use weir_commands::directory::GetRoom;
+use weir_commands::health_report::{Monitor, RoleMetrics};
+use weir_commands::status::Status;
 use weir_core::CellId;
 use weir_host::Host;
-use weir_wire::admin::{GetStatus, ListVolumes};
-use weir_wire::control::Answer;
-use weir_wire::directory::GetRoom;
-use weir_wire::health_report::{Monitor, RoleMetrics};
-use weir_wire::rpc::Call;
-use weir_wire::status::Status;
+use weir_rpc::Call;
+use weir_wire::types::Answer;
 use weir_wire::{Controllers, WarningCode, warning};
 
 use crate::volumes::Volumes;

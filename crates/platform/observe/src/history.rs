@@ -6,10 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::Serialize;
+use weir_commands::status::Status;
 use weir_core::Term;
 use weir_host::{Host, Instant};
-use weir_wire::latency::Latencies;
-use weir_wire::status::Status;
+use weir_wire::types::latency::Latencies;
 
 use crate::dashboard::Source;
 

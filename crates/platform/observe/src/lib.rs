@@ -17,9 +17,9 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::health_report::Monitor;
 use weir_core::Expiry;
 use weir_host::Host;
-use weir_wire::health_report::Monitor;
 
 use crate::cached_state::StateCache;
 pub use crate::dashboard::Dashboard;

@@ -11,10 +11,10 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use prometheus_client::encoding::prometheus_text;
 use serde::Serialize;
+use weir_commands::health_report::{HealthReport, RoleMetrics, UsageReport};
+use weir_commands::status::Status;
 use weir_core::{CellId, Expiry};
 use weir_wire::WarningCode;
-use weir_wire::health_report::{HealthReport, RoleMetrics, UsageReport};
-use weir_wire::status::Status;
 
 use crate::cached_state::StateCache;
 use crate::history::Point;

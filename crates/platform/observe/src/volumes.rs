@@ -1,8 +1,8 @@
 //! What the dashboard shows of each volume. Anybody may read it, so it has no attachment's identifier.
 
 use serde::Serialize;
-use weir_wire::admin::VolumeReport;
-use weir_wire::usage::Usage;
+use weir_commands::volumes::VolumeReport;
+use weir_wire::types::usage::Usage;
 
 const MAX_LISTED: usize = 10_000;
 

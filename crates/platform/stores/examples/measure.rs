@@ -18,9 +18,9 @@ use futures::future::{join, join_all};
 use rustix::process::Signal;
 use weir_host::Host;
 use weir_metastore::{Follower, Leadership, Records, Replica, Store};
+use weir_rpc::serve;
 use weir_stores::EmbeddedStore;
 use weir_wire::control::ControlCall;
-use weir_wire::rpc::serve;
 
 use crate::members::Members;
 
@@ -195,7 +195,7 @@ async fn warm_failover(host: &Host, store: Rc<dyn Store>, leader: Leadership, ad
     let seen = active.clone();
     let _server = host.spawn_scoped(serve(host.clone(), host.listen(address)?, move |call, _| {
         if let ControlCall::Ping(_, responder) = call {
-            responder.reply(seen.borrow().as_ref().map(drop).ok_or(weir_wire::control::NotActive));
+            responder.reply(seen.borrow().as_ref().map(drop).ok_or(weir_wire::types::NotActive));
         }
     }));
     let stop = async {

@@ -1,30 +1,27 @@
 //! The calls that operators make to a controller. A long job is started by a call, and is then watched through
 //! status.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate};
-use weir_core::size::{Size, TIB};
-use weir_core::slot::BLOCK_BYTES;
-use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_plain_name};
+use weir_core::{CellId, ExtentId, Term, VolumeId};
+use weir_wire::AdminError;
+use weir_wire::types::disk::DiskCommand;
+use weir_wire::types::writers::{ClientList, Whom};
+use weir_wire::types::{Answer, Outcome, Portal};
 
-use crate::control::{Answer, VolumeInfo};
-use crate::disk::DiskCommand;
 use crate::guarded::{
     AttachWithSeed, DetachIfUnused, DetachOthers, GrowIfUnchanged, IfUnchanged, RemoveFromCell,
     RemoveVolumes, RollBackIfUnchanged, SnapshotIfUnchanged,
 };
-use crate::loss::AcceptLoss;
 use crate::names::{
     DeletedVolume, FindLastBearers, GetNamingRequest, ListDeleted, NoteOutlived, PurgeVolumes, RenameVolume,
     UndeleteVolume,
 };
 use crate::pages::{ListSnapshotPage, ListVolumePage};
-use crate::recorder::{RecoverMetadata, Recovery};
-use crate::rejoin::RejoinNode;
-use crate::seen::{Bearer, FindBearers, Seen};
+use crate::recovery::{AcceptLoss, RecoverMetadata, Recovery, RejoinNode};
+use crate::seen::{Bearer, FindBearers};
 use crate::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
     RollBack, SnapshotReport,
@@ -34,15 +31,12 @@ use crate::tenants::{
     AdjustQuota, Allocations, ListAllocations, ListQuotas, Quotas, SetQuota, SetTenant, TenantQuota,
 };
 use crate::upgrade::{GetSoftware, ProcessReport, SwitchOn};
-use crate::usage::{Caps, Usage};
-use crate::writers::{Attachment, AttachmentId, Attachments, ClientList, Whom};
-use crate::{AdminError, refusal};
+use crate::volumes::{
+    CapVolume, ChangeAttachments, ChangePolicy, CreateVolumes, DeleteVolumes, GrowVolume, ReserveSpace,
+    VolumeReport,
+};
 
-const MAX_VOLUME_BYTES: u64 = 64 * TIB;
-pub(crate) const MAX_NAME_BYTES: usize = 128;
-pub(crate) const MAX_NAMES_PER_CALL: usize = 100_000;
-
-crate::service! {
+weir_rpc::service! {
     AdminCall at Controller {
         400: GetStatus by Controller | Operator | Platform | Backup | Reader | Api => Answer<Status>,
         401: ListExtents by Operator => Answer<Vec<ExtentReport>>,
@@ -115,9 +109,6 @@ crate::service! {
     }
 }
 
-/// The reply to a call that can be refused.
-pub type Outcome<T> = Answer<Result<T, AdminError>>;
-
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
 
@@ -163,117 +154,8 @@ pub struct ExtentReport {
     pub nodes: Vec<String>,
 }
 
-/// Creates all of the named volumes, or none of them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CreateVolumes {
-    /// This is drawn at random, so that a repeat of the call is not mistaken for a clash of names.
-    pub request: u64,
-    #[serde(deserialize_with = "crate::bounded::list")]
-    pub names: Vec<String>,
-    pub size_bytes: u64,
-    pub policy: Policy,
-    pub shared: bool,
-    pub tenant: Option<String>,
-    /// By default, each volume goes to the cell with the most room.
-    pub cell: Option<CellId>,
-}
-
-impl CreateVolumes {
-    /// Checks the rules that do not depend on the state of the cluster.
-    pub fn check(&self) -> Result<(), AdminError> {
-        check_names(&self.names)?;
-        check_tenant(self.tenant.as_deref())?;
-        check_size(self.size_bytes)
-    }
-}
-
-/// QEMU mirrors a disk only into one of exactly its size, which is any number of these.
-const SECTOR_BYTES: u64 = 512;
-
-/// Gateways of version 9 would leave out a last block that the volume has only in part.
-pub fn check_is_served(size_bytes: u64, cluster_version: ClusterVersion) -> Result<(), AdminError> {
-    if !size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
-        Gate::<10>::open(cluster_version)?;
-    }
-    Ok(())
-}
-
-pub fn check_size(size_bytes: u64) -> Result<(), AdminError> {
-    if (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(SECTOR_BYTES) {
-        return Ok(());
-    }
-    let largest = Size(MAX_VOLUME_BYTES);
-    Err(refusal!(
-        InvalidSize,
-        "a volume's size is a multiple of 512 bytes up to {largest}, not {size_bytes} bytes"
-    ))
-}
-
-pub fn check_tenant(tenant: Option<&str>) -> Result<(), AdminError> {
-    let identity = tenant.map(|tenant| Identity::new(Role::Tenant, tenant));
-    identity.transpose().map(drop).map_err(|why| refusal!(InvalidName, "{why}"))
-}
-
-pub fn check_names(names: &[String]) -> Result<(), AdminError> {
-    if !(1..=MAX_NAMES_PER_CALL).contains(&names.len()) {
-        return Err(refusal!(InvalidRequest, "one call creates 1 to {MAX_NAMES_PER_CALL} volumes"));
-    }
-    let mut seen = BTreeSet::new();
-    for name in names {
-        if !is_plain_name(name, MAX_NAME_BYTES) {
-            return Err(refusal!(
-                InvalidName,
-                "{name:?} is not a volume name: use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', \
-                 starting with a letter or digit"
-            ));
-        }
-        if !seen.insert(name) {
-            return Err(refusal!(InvalidRequest, "volume '{name}' is named twice").volume(name));
-        }
-    }
-    Ok(())
-}
-
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListVolumes;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct VolumeReport {
-    pub info: VolumeInfo,
-    /// The name of the gateway that owns the volume.
-    pub owner: Option<String>,
-    pub attachments: Attachments,
-    /// The size of the blocks that the volume held at its last checkpoint.
-    pub stored_bytes: u64,
-    /// This and the next three fields count only the extents that the volume keeps. Its snapshots keep the others.
-    pub raw_bytes: u64,
-    pub garbage_bytes: u64,
-    pub extents: u64,
-    pub striped_extents: u64,
-    /// The bytes that the volume shares with snapshots, as of the last checkpoint. Flattening brings this down to
-    /// zero.
-    pub inherited_bytes: u64,
-    /// The name of the snapshot that it was cloned from, until it is flattened. That snapshot may have been deleted.
-    pub origin: Option<String>,
-    pub snapshots: u64,
-    /// The raw bytes of the extents that its snapshots keep.
-    pub snapshot_raw_bytes: u64,
-    /// The data that it can refer to, and that does not have its present policy yet.
-    pub converting_bytes: u64,
-    /// Recent traffic, or `None` while the volume is idle.
-    pub usage: Option<Usage>,
-    /// The identifier that it had at first, if it has been rolled back since.
-    pub first_id: Added<9, VolumeId>,
-    /// About how many runs of consecutive slots its blocks lay in at its last checkpoint.
-    pub runs: Added<10, u64>,
-}
-
-impl VolumeReport {
-    /// Returns an identifier that no rollback changes, once version 9 has been switched on.
-    pub fn lasting_id(&self) -> VolumeId {
-        self.first_id.get().copied().unwrap_or(self.info.id)
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DescribeVolume {
@@ -329,81 +211,12 @@ pub struct FindPortal {
     pub gateway: String,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Portal {
-    /// Its next renewal will say.
-    #[default]
-    Unreported,
-    Off,
-    At {
-        address: String,
-        /// The gateway trusts no network, so it serves only attachments that have a key.
-        needs_tls: bool,
-    },
-}
-
-/// Changes who may write to a volume. The caller repeats the call until the reply is [`Fence::Complete`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChangeAttachments {
-    pub volume: VolumeId,
-    /// The revision of the [`Attachments`] that the caller has seen. The call is refused if they have changed since.
-    pub revision: u64,
-    pub change: AttachmentChange,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum AttachmentChange {
-    Attach(Attachment, AttachMode),
-    /// Ends every attachment.
-    Detach,
-    /// Ends the only migration. Commands of version 9 send this, and later ones name the attachment.
-    AbortMigration,
-    /// Ends one attachment of a shared volume, or the target of one migration.
-    DetachOne(Gate<9>, AttachmentId),
-    /// Makes the target of a migration the holder, and ends all that are older, as its first write would.
-    CompleteMigration(Gate<10>, AttachmentId),
-}
-
-impl Attachments {
-    /// Returns those that end if the `change` is made.
-    pub fn ended_by(&self, change: &AttachmentChange) -> Vec<&Attachment> {
-        match *change {
-            AttachmentChange::Detach | AttachmentChange::Attach(_, AttachMode::Force) => self.all().collect(),
-            AttachmentChange::AbortMigration => self.successors.iter().collect(),
-            AttachmentChange::DetachOne(_, id) => self.all().filter(|it| it.id == id).collect(),
-            AttachmentChange::CompleteMigration(_, id) if self.has(id) => {
-                self.all().take_while(|it| it.id != id).collect()
-            }
-            AttachmentChange::Attach(..) | AttachmentChange::CompleteMigration(..) => Vec::new(),
-        }
-    }
-}
-
-/// What becomes of the attachments that the volume has already.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AttachMode {
-    /// The volume must have no other attachment, unless it is shared.
-    Exclusive,
-    /// The other attachments end at the first write of the new one.
-    Migrate,
-    /// The other attachments end now.
-    Force,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fence {
     /// No write that an ended attachment sends from now on is carried out.
     Complete,
     /// The change is recorded, but a gateway may not have heard of it yet.
     Pending,
-}
-
-/// Sets a volume's size. The call is refused if the volume is larger already.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GrowVolume {
-    pub name: String,
-    pub size_bytes: u64,
-    pub seen: Seen,
 }
 
 /// Tells the gateways that serve a volume of its present size and settings. The reply names those that have a lease and
@@ -426,43 +239,6 @@ pub struct Provisioned {
     pub size_bytes: u64,
     /// The blocks that they held at their last checkpoints, less those that they share with snapshots.
     pub stored_bytes: u64,
-}
-
-/// Replaces a volume's [reservation](VolumeInfo::reserved_bytes). With zero it has none.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReserveSpace {
-    pub gate: Gate<10>,
-    pub name: String,
-    pub bytes: u64,
-    pub seen: Seen,
-}
-
-/// Replaces all of a volume's rate limits.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CapVolume {
-    pub name: String,
-    pub caps: Caps,
-    pub seen: Seen,
-}
-
-/// Gives a volume and its snapshots other copies or another stripe. Its report shows how much is left to convert.
-///
-/// Once this has succeeded, nothing more is written under the old policy. Otherwise it may have to be repeated.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChangePolicy {
-    pub name: String,
-    pub policy: Policy,
-    pub seen: Seen,
-}
-
-/// Deletes all of the named volumes, or none of them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DeleteVolumes {
-    #[serde(deserialize_with = "crate::bounded::list")]
-    pub names: Vec<String>,
-    /// Unless this is set, the call is refused if one of the volumes is attached or has a client.
-    pub force: bool,
-    pub seen: Seen,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,10 +5,10 @@ use std::marker::PhantomData;
 
 use serde::de::{Deserialize, Deserializer, Error, SeqAccess, Visitor};
 
-use crate::admin::MAX_NAMES_PER_CALL;
+use crate::checks::MAX_NAMES_PER_CALL;
 
 /// A list that is only somewhat too long is left for its call to refuse, with a code.
-const MAX_ITEMS: usize = 2 * MAX_NAMES_PER_CALL;
+pub const MAX_ITEMS: usize = 2 * MAX_NAMES_PER_CALL;
 
 pub fn list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Vec<T>, D::Error> {
     from.deserialize_seq(Bounded(PhantomData))
@@ -33,14 +33,4 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Bounded<T> {
         }
         Ok(list)
     }
-}
-
-#[test]
-fn a_call_with_too_long_a_list_is_not_decoded() {
-    use crate::snapshots::FindSnapshots;
-    use weir_core::compat::{decode, encode};
-    let is_read = |count| {
-        decode::<FindSnapshots>(&encode(&FindSnapshots { names: vec![String::new(); count] })).is_ok()
-    };
-    assert!(is_read(MAX_ITEMS) && !is_read(MAX_ITEMS + 1));
 }

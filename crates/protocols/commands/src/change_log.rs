@@ -4,18 +4,19 @@
 //! refuses, a second line says so. The tokens of attachments are secrets, and are left out.
 
 use weir_core::VolumeId;
+use weir_rpc::{Call, Replier, Responder};
+use weir_wire::AdminError;
 
-use crate::AdminError;
-use crate::admin::{
-    AdminCall, AttachmentChange, CapVolume, ChangeAttachments, ChangePolicy, CreateVolumes, DeleteVolumes,
-    GrowVolume, ReserveSpace,
-};
+use crate::admin::AdminCall;
 use crate::directory::DirectoryCall;
 use crate::guarded::{RemoveFromCell, VolumeChange};
 use crate::names::{RenameVolume, UndeleteVolume};
-use crate::rpc::{Call, Replier, Responder};
 use crate::snapshots::{CloneSnapshot, CreateSnapshots, RollBack, volume_name_of};
 use crate::tenants::{AdjustQuota, SetQuota, SetTenant};
+use crate::volumes::{
+    AttachmentChange, CapVolume, ChangeAttachments, ChangePolicy, CreateVolumes, DeleteVolumes, GrowVolume,
+    ReserveSpace,
+};
 
 /// A call with more names than this takes several lines.
 const NAMES_PER_LINE: usize = 200;

@@ -1,6 +1,7 @@
 //! Adds up the statuses of several cells into one for the cluster.
 
-use crate::Warning;
+use weir_wire::Warning;
+
 use crate::status::{LeftOut, RebalanceReport, ScrubReport, SpaceReport, Status};
 
 impl Status {

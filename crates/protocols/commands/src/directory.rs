@@ -7,18 +7,20 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
+use weir_wire::control::spares::GetReadiness;
+use weir_wire::control::{ListNames, Ping};
+use weir_wire::types::{Answer, Outcome, VolumeInfo};
 
-use crate::admin::{CreateVolumes, DeleteVolumes, GrowVolume, ListCells, Outcome};
-use crate::control::{Answer, ListNames, Ping, VolumeInfo};
+use crate::admin::ListCells;
 use crate::guarded::{GrowIfUnchanged, IfUnchanged, Revisions};
 use crate::names::{AwaitArrival, CheckIsStaying, DeleteAndPurge, RenameVolume, UndeleteVolume};
 use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
-use crate::spares::GetReadiness;
 use crate::tenants::{AdjustQuota, ListQuotas, Quotas, SetQuota, SetTenant};
 use crate::upgrade::{GetSoftware, SwitchOn};
+use crate::volumes::{CreateVolumes, DeleteVolumes, GrowVolume};
 
-crate::service! {
+weir_rpc::service! {
     DirectoryCall at Controller {
         500: FindCell by Gateway | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Option<CellId>>,
         621: ListCellStores by Gateway | Operator | Platform | TenantAdmin | Backup | Reader => Answer<BTreeMap<CellId, StoreId>>,
@@ -34,7 +36,7 @@ crate::service! {
     }
 }
 
-crate::service! {
+weir_rpc::service! {
     CellCall at Controller {
         510: GetRoom by Controller | Operator | Platform | Backup | Reader => Outcome<Room>,
         511: GetVolumeList by Controller => Outcome<VolumeList>,

@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::{AttachmentId, Attachments};
+use weir_wire::{AdminError, refusal};
 
-use crate::admin::{CapVolume, ChangeAttachments, ChangePolicy, DeleteVolumes, GrowVolume, ReserveSpace};
-use crate::control::VolumeInfo;
 use crate::names::RenameVolume;
 use crate::snapshots::{CreateSnapshots, RollBack};
 use crate::tenants::SetTenant;
-use crate::writers::{AttachmentId, Attachments};
-use crate::{AdminError, refusal};
+use crate::volumes::{CapVolume, ChangeAttachments, ChangePolicy, DeleteVolumes, GrowVolume, ReserveSpace};
 
 /// The revisions of a volume that a caller has seen. One that is left out is not compared.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

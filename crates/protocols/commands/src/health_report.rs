@@ -6,10 +6,11 @@ use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
 use weir_core::Expiry;
+use weir_wire::types::latency::Latencies;
+use weir_wire::types::usage::Tally;
+use weir_wire::types::{Counters, NodeLoad};
 
-use crate::latency::Latencies;
-use crate::status::{Counters, NodeLoad, Status};
-use crate::usage::Tally;
+use crate::status::Status;
 
 #[derive(Clone, Debug)]
 pub struct HealthReport {

@@ -8,11 +8,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
+use weir_wire::types::VolumeInfo;
+use weir_wire::{AdminError, refusal};
 
-use crate::admin::{DeleteVolumes, check_names};
-use crate::control::VolumeInfo;
+use crate::checks::check_names;
 use crate::seen::Seen;
-use crate::{AdminError, refusal};
+use crate::volumes::DeleteVolumes;
 
 /// Renames a volume and its snapshots. Its connections go on, and the URIs of its attachments stay valid.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,19 +1,20 @@
 //! Holds every call and reply to the samples of each version.
 
 use weir_core::{Codec, Scheme};
+use weir_rpc::frame::Kind;
+use weir_rpc::{Addressee, Call, Destination, Visitor};
 use weir_samples::Samples;
-
-use crate::rpc::frame::Kind;
-use crate::rpc::{Addressee, Call, Destination, Visitor};
-use crate::status::Counters;
+use weir_wire::types::Counters;
 
 /// Counters after these first ones may be added at any time.
 const COUNTERS_OF_THE_FIRST_RELEASE: usize = 19;
 
-impl Visitor for Samples {
+struct EachCall<'a>(&'a mut Samples);
+
+impl Visitor for EachCall<'_> {
     fn call<C: Call>(&mut self) {
-        if self.of::<C>(&format!("call {}", C::METHOD)) {
-            self.of::<C::Reply>(&format!("reply {}", C::METHOD));
+        if self.0.of::<C>(&format!("call {}", C::METHOD)) {
+            self.0.of::<C::Reply>(&format!("reply {}", C::METHOD));
         }
     }
 }
@@ -21,7 +22,7 @@ impl Visitor for Samples {
 #[test]
 fn formats_match_their_samples() {
     weir_samples::check("wire", |samples| {
-        crate::visit_calls(samples);
+        crate::visit_calls(&mut EachCall(samples));
         samples.of::<Destination>("relay");
         if samples.version() >= 9 {
             samples.of::<Addressee>("addressee");

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use weir_core::{Identity, Role};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::{AttachmentId, ClientList};
+use weir_wire::{AdminError, refusal};
 
-use crate::admin::VolumeReport;
-use crate::control::VolumeInfo;
 use crate::pages::Window;
-use crate::writers::{AttachmentId, ClientList};
-use crate::{AdminError, refusal};
+use crate::volumes::VolumeReport;
 
 /// The credentials for backups take and delete only snapshots whose own names begin with this.
 pub const BACKUP_PREFIX: &str = "backup-";

@@ -1,10 +1,10 @@
 //! A name is not an identity. A command is repeated when its answer is lost, and may wait at a prompt for hours, and the
 //! name may pass to another volume meanwhile. So a call that names a volume also says which one its caller saw.
 
-use crate::{AdminError, refusal};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, VolumeId};
+use weir_wire::{AdminError, refusal};
 
 /// What has a name, as the one who answers the call knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use weir_core::{VolumeId, is_plain_name};
+use weir_wire::types::VolumeInfo;
+use weir_wire::{AdminError, refusal};
 
-use crate::admin::{MAX_NAME_BYTES, MAX_NAMES_PER_CALL, check_names, check_tenant};
-use crate::control::VolumeInfo;
+use crate::checks::{MAX_NAME_BYTES, MAX_NAMES_PER_CALL, check_names, check_tenant};
 use crate::seen::Seen;
-use crate::{AdminError, refusal};
 
 /// Splits `VOLUME@NAME`.
 pub fn parse_snapshot_name(name: &str) -> Result<(&str, &str), AdminError> {
@@ -172,4 +172,15 @@ pub fn is_passing(snapshot: &str) -> bool {
     let numbers =
         snapshot.split_once('@').and_then(|(_, own)| own.strip_prefix(PASSING_PREFIX)?.split_once('-'));
     numbers.is_some_and(|(clone, attempt)| is_number(clone) && is_number(attempt))
+}
+
+#[test]
+fn a_call_with_too_long_a_list_is_not_decoded() {
+    use weir_core::compat::{decode, encode};
+
+    use crate::bounded::MAX_ITEMS;
+    let is_read = |count| {
+        decode::<FindSnapshots>(&encode(&FindSnapshots { names: vec![String::new(); count] })).is_ok()
+    };
+    assert!(is_read(MAX_ITEMS) && !is_read(MAX_ITEMS + 1));
 }

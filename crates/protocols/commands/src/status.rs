@@ -6,11 +6,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize, Serializer};
 use weir_core::compat::Added;
 use weir_core::{Incarnation, Term};
+use weir_wire::types::disk::DiskReport;
+use weir_wire::types::latency::Latencies;
+use weir_wire::types::{Counters, NodeLoad, NodeState};
+use weir_wire::{Subject, Warning, WarningCode};
 
-use crate::disk::DiskReport;
-use crate::latency::Latencies;
 use crate::upgrade::UpgradeReport;
-use crate::{Subject, Warning, WarningCode};
 
 /// Stands for no bound at all. It is a number, so that whoever compares it with a deadline gets the right answer.
 pub const NO_BOUND_SECONDS: u64 = u32::MAX as u64;
@@ -218,14 +219,6 @@ pub struct LeftOut {
     pub stripes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum NodeState {
-    Up,
-    Suspect,
-    Lost,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub name: String,
@@ -263,89 +256,4 @@ pub struct NodeSpace {
     pub reserve_bytes: u64,
     pub headroom_bytes: u64,
     pub stranded_bytes: u64,
-}
-
-/// A node's load over the last few seconds. Shares are from 0 to 1.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct NodeLoad {
-    pub reads_per_second: f32,
-    pub flash_hit_ratio: f32,
-    pub promoted_bytes_per_second: f32,
-    pub flash_busy_share: f32,
-    pub spindle_busy_share: f32,
-    /// Promoted data on flash now.
-    pub cached_bytes: u64,
-    /// Data in the journal that has not reached the slow tier.
-    pub undestaged_bytes: u64,
-    /// How many times a day all of the node's flash would be written at the present rate.
-    pub flash_writes_per_day: Added<10, f32>,
-}
-
-macro_rules! counters {
-    ($($name:ident),* $(,)?) => {
-        /// Totals that only rise. Each process fills in its own, and the controller adds them up.
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
-        #[serde(from = "Vec<u64>")]
-        pub struct Counters {
-            $(pub $name: u64,)*
-        }
-
-        impl From<Vec<u64>> for Counters {
-            fn from(values: Vec<u64>) -> Self {
-                let mut values = values.into_iter();
-                Self { $($name: values.next().unwrap_or(0),)* }
-            }
-        }
-
-        impl Counters {
-            pub fn by_name(self) -> impl Iterator<Item = (&'static str, u64)> {
-                [$((stringify!($name), self.$name),)*].into_iter()
-            }
-
-            pub fn plus(self, other: Counters) -> Counters {
-                Counters { $($name: self.$name.saturating_add(other.$name),)* }
-            }
-
-            pub fn since(self, earlier: Counters) -> Counters {
-                Counters { $($name: self.$name.saturating_sub(earlier.$name),)* }
-            }
-        }
-    };
-}
-
-/// Counters are sent as a list without its last zeros. A release ignores those that it does not know, so a counter
-/// can be added at the end without a new version.
-impl Serialize for Counters {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            return serializer.collect_map(self.by_name());
-        }
-        let values: Vec<u64> = self.by_name().map(|(_, value)| value).collect();
-        values[..values.iter().rposition(|&value| value > 0).map_or(0, |last| last + 1)].serialize(serializer)
-    }
-}
-
-counters! {
-    client_reads,
-    client_writes,
-    client_read_bytes,
-    client_written_bytes,
-    cleaned_bytes,
-    decoded_reads,
-    filled_out_blocks,
-    read_modify_writes,
-    broken_invariants,
-    slow_written_bytes,
-    flash_written_bytes,
-    promoted_bytes,
-    flash_hits,
-    flash_misses,
-    extents_opened,
-    extents_encoded,
-    extents_squeezed,
-    squeezed_bytes,
-    pieces_rebuilt,
-    reads_from_memory,
-    refused_writes,
-    extents_opened_on_credit,
 }

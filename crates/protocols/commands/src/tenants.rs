@@ -9,11 +9,11 @@ use std::num::{NonZeroU32, NonZeroU64};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::size::Size;
+use weir_wire::types::usage::Caps;
+use weir_wire::{AdminError, refusal};
 
-use crate::admin::check_tenant;
+use crate::checks::check_tenant;
 use crate::seen::Seen;
-use crate::usage::Caps;
-use crate::{AdminError, refusal};
 
 /// What some volumes count against a quota.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

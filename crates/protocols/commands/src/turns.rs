@@ -17,9 +17,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_core::{Identity, VolumeId, compat};
 use weir_host::{Host, Instant};
+use weir_rpc::{Call, Responder};
+use weir_wire::types::{Answer, NotActive};
 
-use crate::control::{Answer, NotActive};
-use crate::rpc::{Call, Responder};
 use crate::scope::Scope;
 use crate::snapshots::volume_name_of;
 

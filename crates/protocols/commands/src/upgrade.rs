@@ -1,10 +1,11 @@
 //! The calls that report which release each process runs, and that switch a new version on. See
 //! [`weir_core::compat`].
 
-use crate::{AdminError, refusal};
 use serde::{Deserialize, Serialize};
 use weir_core::CellId;
 use weir_core::compat::{Added, ClusterVersion, Software};
+use weir_wire::types::ProcessRole;
+use weir_wire::{AdminError, refusal};
 
 /// Asks a controller or a directory process which release it runs. It answers even while it stands by.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,26 +38,6 @@ pub struct ProcessReport {
     pub software: Software,
     /// The process has not been heard from lately, and this is what it ran before that.
     pub is_away: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum ProcessRole {
-    Controller,
-    Directory,
-    Node,
-    Gateway,
-}
-
-impl ProcessRole {
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Controller => "controller",
-            Self::Directory => "directory",
-            Self::Node => "node",
-            Self::Gateway => "gateway",
-        }
-    }
 }
 
 impl ProcessReport {

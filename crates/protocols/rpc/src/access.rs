@@ -30,28 +30,3 @@ pub fn admit<C: Call>(caller: Option<&Identity>, message: &[u8]) -> Result<C, Fr
         _ => Ok(call),
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::rpc::{Role, Visitor};
-
-    #[test]
-    fn tenants_hypervisors_and_etcd_may_make_no_call_and_only_a_controller_takes_commands() {
-        struct Check;
-        impl Visitor for Check {
-            fn call<C: Call>(&mut self) {
-                for role in [Role::Tenant, Role::Hypervisor, Role::Etcd] {
-                    let refused = admit::<C>(Some(&Identity::new(role, "x").unwrap()), &[]);
-                    assert!(matches!(refused, Err(FrameError::Forbidden(_))), "{role} calls {}", C::NAME);
-                }
-                assert!(
-                    C::SERVER == Role::Controller || !C::CALLERS.iter().any(|role| role.gives_commands()),
-                    "{}",
-                    C::NAME
-                );
-            }
-        }
-        crate::visit_calls(&mut Check);
-    }
-}

@@ -9,9 +9,8 @@
 
 use weir_host::Host;
 
-use super::Call;
+use super::Service;
 use super::frame::{self, FrameError, Head, Kind};
-use crate::control::{Heartbeat, Hello};
 
 /// The head of a ping whose message is the name of the caller's cluster.
 pub(super) const HEAD: Head = Head { kind: Kind::Ping, method: 2, call: 0 };
@@ -28,15 +27,11 @@ pub(super) fn check(host: &Host, message: &[u8]) -> Result<(), FrameError> {
 }
 
 /// Checks a call from somebody who has not said which cluster is meant.
-///
-/// A running cluster is named from its controllers outwards, and its nodes must be heard meanwhile. They send no
-/// addressee, but a member's heartbeat names its store, and any other store refuses it.
-pub(super) fn check_nameless(host: &Host, method: u16, message: &[u8]) -> Result<(), FrameError> {
+pub(super) fn check_nameless<S: Service>(host: &Host, method: u16, message: &[u8]) -> Result<(), FrameError> {
     let Some(own) = host.cluster_name() else { return Ok(()) };
-    match method {
-        Hello::METHOD => Ok(()),
-        Heartbeat::METHOD if frame::decode::<Heartbeat>(message)?.seen.is_some() => Ok(()),
-        _ => Err(FrameError::OtherCluster(format!(
+    match S::takes_nameless(method, message)? {
+        true => Ok(()),
+        false => Err(FrameError::OtherCluster(format!(
             "this process belongs to cluster '{own}'. If that is the one that you mean, give --cluster-name"
         ))),
     }

@@ -1,5 +1,7 @@
 //! Typed calls over a stream. Many are in flight at once, and replies come in any order.
 //!
+//! It may touch streams, and names no call. Those are in `wire` and `commands`.
+//!
 //! A call is a small message and a payload of slots, which is never copied on its way out. Calls on one link
 //! arrive in the order in which they were made. Any call may be lost, and its effect is then unknown.
 
@@ -18,8 +20,7 @@ pub use access::{Forbidden, admit};
 pub use addressee::Addressee;
 pub use connect::Relays;
 pub use link::{Link, LinkError, Pending};
-#[cfg(test)]
-pub(crate) use relay::Destination;
+pub use relay::Destination;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use server::{Presence, Replier, Responder, Service, serve, serve_as};
@@ -59,7 +60,8 @@ pub trait Visitor {
 /// }
 /// ```
 ///
-/// Calls that another service has numbered can be listed after its own, and keep their callers.
+/// Calls that another service has numbered can be listed after its own, and keep their callers. A controller's
+/// service may end with its rule for [callers that name no cluster](Service::takes_nameless).
 #[macro_export]
 macro_rules! service {
     (
@@ -67,12 +69,13 @@ macro_rules! service {
             $($method:literal: $call:ident by $($caller:ident)|+ $(as $($name:ident).+)? => $reply:ty,)*
         }
         $(and as a controller does { $($shared:ident,)* })?
+        $(nameless if $takes_nameless:path)?
     ) => {
-        $(impl $crate::rpc::Call for $call {
+        $(impl $crate::Call for $call {
             const METHOD: u16 = $method;
             const NAME: &str = stringify!($call);
-            const SERVER: $crate::rpc::Role = $crate::rpc::Role::$server;
-            const CALLERS: &[$crate::rpc::Role] = &[$($crate::rpc::Role::$caller),+];
+            const SERVER: $crate::Role = $crate::Role::$server;
+            const CALLERS: &[$crate::Role] = &[$($crate::Role::$caller),+];
             type Reply = $reply;
 
             $(fn acts_as(&self) -> Option<&str> {
@@ -83,35 +86,39 @@ macro_rules! service {
         $(#[$doc])*
         #[allow(clippy::large_enum_variant, reason = "a call is taken apart as soon as it has been decoded")]
         pub enum $service {
-            $($call($call, $crate::rpc::Responder<$call>),)*
-            $($($shared($shared, $crate::rpc::Responder<$shared>),)*)?
+            $($call($call, $crate::Responder<$call>),)*
+            $($($shared($shared, $crate::Responder<$shared>),)*)?
         }
 
         impl $service {
-            pub fn visit(visitor: &mut impl $crate::rpc::Visitor) {
+            pub fn visit(visitor: &mut impl $crate::Visitor) {
                 $(visitor.call::<$call>();)*
             }
         }
 
-        impl $crate::rpc::Service for $service {
-            const SERVER: $crate::rpc::Role = $crate::rpc::Role::$server;
+        impl $crate::Service for $service {
+            const SERVER: $crate::Role = $crate::Role::$server;
 
-            fn serves(role: $crate::rpc::Role) -> bool {
-                $(<$call as $crate::rpc::Call>::CALLERS.contains(&role))||*
-                    $($(|| <$shared as $crate::rpc::Call>::CALLERS.contains(&role))*)?
+            fn serves(role: $crate::Role) -> bool {
+                $(<$call as $crate::Call>::CALLERS.contains(&role))||*
+                    $($(|| <$shared as $crate::Call>::CALLERS.contains(&role))*)?
             }
+
+            $(fn takes_nameless(method: u16, message: &[u8]) -> Result<bool, $crate::frame::FrameError> {
+                $takes_nameless(method, message)
+            })?
 
             fn decode(
                 method: u16,
                 message: &[u8],
-                replier: &$crate::rpc::Replier,
-            ) -> Result<Self, $crate::rpc::frame::FrameError> {
+                replier: &$crate::Replier,
+            ) -> Result<Self, $crate::frame::FrameError> {
                 match method {
                     $($method => Ok(Self::$call(replier.admit(message)?, replier.responder())),)*
-                    $($(<$shared as $crate::rpc::Call>::METHOD => {
+                    $($(<$shared as $crate::Call>::METHOD => {
                         Ok(Self::$shared(replier.admit(message)?, replier.responder()))
                     })*)?
-                    _ => Err($crate::rpc::frame::FrameError::UnknownMethod(method)),
+                    _ => Err($crate::frame::FrameError::UnknownMethod(method)),
                 }
             }
         }

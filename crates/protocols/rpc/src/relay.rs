@@ -29,7 +29,7 @@ const COPY_BYTES: usize = 128 << 10;
 
 /// The message of a [`Kind::Relay`] frame.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Destination {
+pub struct Destination {
     pub address: String,
     pub role: String,
 }

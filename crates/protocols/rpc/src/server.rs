@@ -44,6 +44,11 @@ pub trait Service: Sized + 'static {
     /// Whether `role` may make any of the calls.
     fn serves(role: Role) -> bool;
 
+    /// Whether a controller of a named cluster takes this call from somebody who has not said which cluster is meant.
+    fn takes_nameless(_method: u16, _message: &[u8]) -> Result<bool, FrameError> {
+        Ok(false)
+    }
+
     fn decode(method: u16, message: &[u8], replier: &Replier) -> Result<Self, FrameError>;
 }
 
@@ -53,6 +58,10 @@ impl<A: Service, B: Service> Service for Either<A, B> {
 
     fn serves(role: Role) -> bool {
         A::serves(role) || B::serves(role)
+    }
+
+    fn takes_nameless(method: u16, message: &[u8]) -> Result<bool, FrameError> {
+        Ok(A::takes_nameless(method, message)? || B::takes_nameless(method, message)?)
     }
 
     fn decode(method: u16, message: &[u8], replier: &Replier) -> Result<Self, FrameError> {
@@ -163,7 +172,7 @@ impl<C: Call> Responder<C> {
         None
     }
 
-    /// A reply is in the newest format that both ends have, so that it carries [codes](crate::codes) whatever the
+    /// A reply is in the newest format that both ends have, so that it carries codes whatever the
     /// cluster's version.
     fn send_head(&self, reply: &C::Reply, payload_bytes: usize) {
         let head = Head { kind: Kind::Reply, method: C::METHOD, call: self.0.call };
@@ -412,7 +421,7 @@ impl<F> Server<F> {
                 Kind::Relayed if may_be_tunnel && is_relay => return Ok(Tunnel::FromRelay),
                 Kind::Call => {
                     if S::SERVER == Role::Controller && !has_named_cluster && addressee.is_none() {
-                        cluster_name::check_nameless(&self.host, head.method, &message)?;
+                        cluster_name::check_nameless::<S>(&self.host, head.method, &message)?;
                     }
                     has_called = true;
                     let replier =

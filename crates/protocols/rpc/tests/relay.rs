@@ -8,8 +8,8 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use weir_core::{Identity, StoreId};
 use weir_host::Host;
+use weir_rpc::{Addressee, Link, LinkError, Relays, Role, serve};
 use weir_tls::{Authority, secure};
-use weir_wire::rpc::{Addressee, Link, LinkError, Relays, Role, serve};
 use weir_world::{Process, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -18,13 +18,13 @@ const SECOND: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 pub struct WhoAmI;
 
-weir_wire::service!(Mirror at Node { 1: WhoAmI by Gateway => (String, bool), });
+weir_rpc::service!(Mirror at Node { 1: WhoAmI by Gateway => (String, bool), });
 
 /// Returns whether the call was relayed.
 #[derive(Serialize, Deserialize)]
 pub struct Take;
 
-weir_wire::service!(Sink at Gateway { 2: Take by Gateway => bool, });
+weir_rpc::service!(Sink at Gateway { 2: Take by Gateway => bool, });
 
 struct Rig {
     world: World,

@@ -4,8 +4,8 @@ use bytes::{BufMut, Bytes};
 use futures::future::{join_all, select};
 use serde::{Deserialize, Serialize};
 use weir_host::{Inbox, Outbox};
-use weir_wire::rpc::frame::{self, Kind};
-use weir_wire::rpc::{Link, LinkError, Role, serve};
+use weir_rpc::frame::Kind;
+use weir_rpc::{Link, LinkError, Role, frame, serve};
 use weir_world::{Process, World};
 
 const ADDRESS: &str = "server:1";
@@ -17,7 +17,7 @@ pub struct Echo {
     delay_ms: u64,
 }
 
-weir_wire::service!(Echoes at Node { 1: Echo by Gateway => u64, });
+weir_rpc::service!(Echoes at Node { 1: Echo by Gateway => u64, });
 
 fn start_server(world: &World) -> Process {
     let server = world.start("server");
@@ -170,7 +170,7 @@ fn a_malformed_frame_gets_a_rejection_that_says_why_and_harms_no_other_caller() 
 fn a_caller_is_told_when_its_method_is_unknown() {
     #[derive(Serialize, Deserialize)]
     struct Novel;
-    impl weir_wire::rpc::Call for Novel {
+    impl weir_rpc::Call for Novel {
         const NAME: &str = "Novel";
         const SERVER: Role = Role::Node;
         const CALLERS: &[Role] = &[Role::Gateway];

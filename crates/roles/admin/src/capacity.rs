@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join;
+use weir_commands::admin::{GetProvisioned, GetStatus, Provisioned};
 use weir_core::{CellId, Policy};
-use weir_wire::admin::{GetProvisioned, GetStatus, Provisioned};
 
 use crate::{Client, Result};
 
@@ -18,7 +18,7 @@ pub struct CellCapacity {
     pub free: Vec<Free>,
 }
 
-/// The figures are those of [status](weir_wire::status::Status).
+/// The figures are those of [status](weir_commands::status::Status).
 #[derive(Clone, Copy, Debug)]
 pub struct Free {
     pub policy: Policy,

@@ -1,13 +1,13 @@
 //! Changes the caps of a volume, or the default ones of a tenant.
 
 use serde::Serialize;
+use weir_commands::guarded::VolumeChange;
+pub use weir_commands::tenants::CapsChange;
+use weir_commands::tenants::QuotaChange;
+use weir_commands::volumes::CapVolume;
 use weir_core::compat::Gate;
-use weir_wire::admin::CapVolume;
-use weir_wire::control::VolumeInfo;
-use weir_wire::guarded::VolumeChange;
-pub use weir_wire::tenants::CapsChange;
-use weir_wire::tenants::QuotaChange;
-use weir_wire::usage::Caps;
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::usage::Caps;
 
 use crate::sighting::seen;
 use crate::{Client, Named, Result};

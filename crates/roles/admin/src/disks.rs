@@ -1,9 +1,10 @@
 //! Adds, drains and removes the single disks of a running node.
 
+use weir_commands::admin::{CommandDisk, CommandDiskIfHarmless};
+use weir_commands::status::{NodeReport, Status};
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{CommandDisk, CommandDiskIfHarmless};
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
-use weir_wire::status::{NodeReport, NodeState, Status};
+use weir_wire::types::NodeState;
+use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 use weir_wire::{ErrorCode, Subject, WarningCode, refusal};
 
 use crate::extents::Extent;

@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use serde::Serialize;
-use weir_wire::admin::ListExtents;
+use weir_commands::admin::ListExtents;
 
 use crate::{Client, Result};
 

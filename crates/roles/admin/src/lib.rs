@@ -1,5 +1,5 @@
 //! The operator's commands, as methods of [`Client`]. They neither print nor prompt. Their results serialise to what
-//! `weir --json` prints, and their errors have [codes](weir_wire::codes).
+//! `weir --json` prints, and their errors have [codes](weir_wire::types::codes).
 //!
 //! **Every change can be repeated,** by another process too, when its caller does not know how it ended:
 //!

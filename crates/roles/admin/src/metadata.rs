@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
+use weir_commands::admin::{DismissObjection, FinishRestore, GetStatus};
+use weir_commands::recovery::{RecoverMetadata, Recovery};
+use weir_commands::tenants::ListQuotas;
 use weir_core::CellId;
 use weir_core::compat::{ClusterVersion, Gate};
-use weir_wire::admin::{DismissObjection, FinishRestore, GetStatus};
-use weir_wire::recorder::{RecoverMetadata, Recovery};
-use weir_wire::tenants::ListQuotas;
 use weir_wire::{Warning, WarningCode, refusal};
 
 use crate::{Client, Result};

@@ -1,12 +1,12 @@
 //! Lets nodes rejoin, and follows their drains. The client must be that of the node's cell.
 
 use serde::Serialize;
+use weir_commands::admin::{CommandDisk, DrainNode, GetSavedStatus, SavedStatus};
+use weir_commands::recovery::RejoinNode;
+use weir_commands::status::{NodeReport, Status};
 use weir_core::compat::Gate;
-use weir_wire::admin::{CommandDisk, DrainNode, GetSavedStatus, SavedStatus};
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport};
-use weir_wire::rejoin::RejoinNode;
-use weir_wire::status::{NodeReport, NodeState, Status};
-use weir_wire::upgrade::ProcessRole;
+use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport};
+use weir_wire::types::{NodeState, ProcessRole};
 use weir_wire::{AdminError, ErrorCode, Subject, WarningCode, refusal};
 
 use crate::client::STATUS_POLL_INTERVAL;

@@ -1,6 +1,6 @@
 //! One page of a list that spans the cells.
 
-use weir_wire::pages::Window;
+use weir_commands::pages::Window;
 
 #[derive(Debug)]
 pub struct Page<T> {

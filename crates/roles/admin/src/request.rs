@@ -2,11 +2,10 @@
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::Serialize;
+use weir_commands::guarded::Revisions;
+use weir_commands::seen::no_longer_the_same;
+use weir_commands::snapshots::PASSING_PREFIX;
 use weir_core::{VolumeId, compat};
-use weir_wire::guarded::Revisions;
-use weir_wire::snapshots::PASSING_PREFIX;
-
-use weir_wire::seen::no_longer_the_same;
 
 use crate::{Client, Result};
 

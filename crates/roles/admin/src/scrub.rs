@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 use serde::Serialize;
-use weir_wire::admin::StartScrub;
-use weir_wire::status::ScrubReport;
+use weir_commands::admin::StartScrub;
+use weir_commands::status::ScrubReport;
 
 use crate::{Client, Progress, Result};
 

@@ -1,13 +1,15 @@
-//! Keeps a command to the volumes that it first saw, whatever becomes of their names. See [`weir_wire::seen`].
+//! Keeps a command to the volumes that it first saw, whatever becomes of their names. See [`weir_commands::seen`].
 
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use weir_commands::admin::DescribeVolume;
+use weir_commands::seen::{Bearer, FindBearers, Seen, no_longer_the_same};
+use weir_commands::volumes::VolumeReport;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{DescribeVolume, Outcome, VolumeReport};
-use weir_wire::rpc::Call;
-use weir_wire::seen::{Bearer, FindBearers, Seen, no_longer_the_same};
+use weir_rpc::Call;
+use weir_wire::types::Outcome;
 use weir_wire::{AdminError, refusal};
 
 use crate::request::names_of;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Serialize, Serializer};
+use weir_commands::admin::{GetStatus, ListUnready, Unready};
+use weir_commands::status::Status;
 use weir_core::compat::Gate;
-use weir_wire::admin::{GetStatus, ListUnready, Unready};
-use weir_wire::status::Status;
 use weir_wire::{AdminError, Warning, warning};
 
 use crate::phrase::in_counting_order;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+pub use weir_commands::tenants::QuotaChange;
+use weir_commands::tenants::{AdjustQuota, Allocation, CapsChange, ListAllocations, ListQuotas, TenantQuota};
 use weir_core::compat::Gate;
-pub use weir_wire::tenants::QuotaChange;
-use weir_wire::tenants::{AdjustQuota, Allocation, CapsChange, ListAllocations, ListQuotas, TenantQuota};
-use weir_wire::usage::Caps;
+use weir_wire::types::usage::Caps;
 
 use crate::{Client, Listing, Result};
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use serde::Serialize;
+use weir_commands::upgrade::{ProcessReport, SwitchOn, UpgradeReport};
 use weir_core::CellId;
 use weir_core::compat::{ClusterVersion, VERSION};
-use weir_wire::control::LEASE;
 use weir_wire::refusal;
-use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn, UpgradeReport};
+use weir_wire::types::{LEASE, ProcessRole};
 
 pub use crate::client::Unanswered;
 use crate::phrase::in_counting_order;

@@ -2,12 +2,14 @@
 
 use weir_admin::disks::NodeDisk;
 use weir_admin::{Client, LocalCluster};
+use weir_commands::admin::AdminCall;
+use weir_commands::status::{NodeReport, Status};
+use weir_commands::upgrade::ProcessReport;
 use weir_core::compat::{ClusterVersion, Software};
-use weir_wire::admin::AdminCall;
-use weir_wire::disk::{DiskAction, DiskReport, DiskState, Tier};
-use weir_wire::status::{NodeReport, NodeState, Status};
-use weir_wire::upgrade::{ProcessReport, ProcessRole};
-use weir_wire::{AdminError, ErrorCode, rpc};
+use weir_rpc as rpc;
+use weir_wire::types::disk::{DiskAction, DiskReport, DiskState, Tier};
+use weir_wire::types::{NodeState, ProcessRole};
+use weir_wire::{AdminError, ErrorCode};
 use weir_world::World;
 
 const PATH: &str = "/dev/sda";

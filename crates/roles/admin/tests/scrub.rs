@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use weir_admin::{Client, LocalCluster};
+use weir_commands::admin::AdminCall;
+use weir_commands::status::{LeftOut, ScrubReport, Status};
 use weir_core::compat::Added;
-use weir_wire::admin::AdminCall;
-use weir_wire::rpc;
-use weir_wire::status::{LeftOut, ScrubReport, Status};
+use weir_rpc as rpc;
 use weir_world::World;
 
 #[test]

@@ -9,10 +9,10 @@ use axum::Extension;
 use futures::channel::oneshot;
 use send_wrapper::SendWrapper;
 use weir_admin::Client;
+use weir_commands::scope::Scope;
 use weir_core::Identity;
 use weir_host::{Host, Instant};
 use weir_wire::refusal;
-use weir_wire::scope::Scope;
 
 use crate::failure::Failure;
 use crate::patience::Patience;

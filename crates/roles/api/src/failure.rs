@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use utoipa::ToSchema;
-use weir_wire::codes::Code;
+use weir_wire::types::codes::Code;
 use weir_wire::{AdminError, ErrorClass, ErrorCode};
 
 #[derive(Serialize, ToSchema)]

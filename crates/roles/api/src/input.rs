@@ -11,10 +11,10 @@ use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 use utoipa::{IntoParams, ToSchema};
 use weir_admin::Named;
+use weir_commands::checks::check_tenant;
+use weir_commands::guarded::Revisions;
+use weir_commands::pages::Window;
 use weir_core::{CellId, VolumeId, is_plain_name};
-use weir_wire::admin::check_tenant;
-use weir_wire::guarded::Revisions;
-use weir_wire::pages::Window;
 use weir_wire::{AdminError, refusal};
 
 use crate::failure::Failure;

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
+use weir_commands::admin::GetStatus;
 use weir_controller::{Config, FailureDomain};
 use weir_core::SessionId;
 use weir_core::compat::Software;
 use weir_metastore::MemoryStore;
+use weir_rpc::Link;
 use weir_wire::Controllers;
-use weir_wire::admin::GetStatus;
-use weir_wire::control::{Join, NotActive, Renew};
-use weir_wire::rpc::Link;
-use weir_wire::status::Counters;
+use weir_wire::control::{Join, Renew};
+use weir_wire::types::{Counters, NotActive};
 use weir_world::{Process, World};
 
 const NAMES: [&str; 2] = ["c0", "c1"];

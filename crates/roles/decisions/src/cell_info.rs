@@ -10,12 +10,12 @@ mod directory;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use weir_commands::directory::Permit;
+use weir_commands::recovery::Recovery;
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
 use weir_core::{CellId, MetadataVersion, PieceId, Restoration, SessionId, StoreId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
-use weir_wire::directory::Permit;
-use weir_wire::recorder::Recovery;
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use self::backup_faith::BackupFaith;

@@ -8,10 +8,10 @@ use serde::Serialize;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{ExtentId, MetadataVersion, NodeId, PieceId, SessionId, Term};
 use weir_host::Instant;
-use weir_wire::control::{ExtentKey, SigningMethod};
-use weir_wire::credit::ReadNotes;
-use weir_wire::disk::DiskCommand;
 use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Ping, Scrub};
+use weir_wire::types::credit::ReadNotes;
+use weir_wire::types::disk::DiskCommand;
+use weir_wire::types::{ExtentKey, SigningMethod};
 
 use crate::background::JobId;
 use crate::membership::SaveTicket;

@@ -1,6 +1,6 @@
 //! Adding up the counters that nodes and gateways report.
 
-use weir_wire::status::Counters;
+use weir_wire::types::Counters;
 
 /// Adds what a process has counted since `last`. An old report that arrives late adds nothing.
 pub fn add_reported(total: &mut Counters, last: &mut Counters, reported: Counters) {

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
 
+use weir_commands::admin::{ExtentReport, ListExtents};
 use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Incarnation, NodeId, Scheme, VolumeId, slot};
-use weir_wire::admin::{ExtentReport, ListExtents};
-use weir_wire::control::{Extent, ExtentState};
-use weir_wire::log_end::SPARE;
+use weir_wire::node::log_end::SPARE;
+use weir_wire::types::{Extent, ExtentState};
 
 use crate::membership::Membership;
 

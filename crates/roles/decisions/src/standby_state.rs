@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 use weir_core::{ExtentId, NodeId, PieceId};
 use weir_placement::{Availability, NodeSpec, SpaceMap};
-use weir_wire::control::Extent;
+use weir_wire::types::Extent;
 
 use crate::extents::piece_bytes;
 use crate::membership::MAX_NODES;

@@ -7,22 +7,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::lock::Mutex;
-use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, MetadataVersion, StoreId};
-use weir_host::{Host, Signal};
-use weir_wire::Controllers;
-use weir_wire::admin::{GrowVolume, Outcome};
-use weir_wire::control::Answer;
-use weir_wire::directory::{
+use weir_commands::directory::{
     ChangeAdmitted, ChangeAndPurge, ChangeTenant, ChangeVolumes, CheckDeletion, Checked, CosignDirectory,
     Declined, DirectoryVersion, GetRoom, GetVolumeList, GrowAdmitted, GrowAdmittedIfUnchanged, IdentifyCell,
     MarkForDeletion, Marking, Permit, Room, VolumeList, WATCH_EVERY, WatchCell,
 };
-use weir_wire::guarded::{IfUnchanged, Revisions};
+use weir_commands::guarded::{IfUnchanged, Revisions};
+use weir_commands::tenants::{Allocation, ListAllocations, SetTenant};
+use weir_commands::volumes::GrowVolume;
+use weir_core::compat::{Added, Gate};
+use weir_core::{CellId, MetadataVersion, StoreId};
+use weir_host::{Host, Signal};
+use weir_rpc::{Addressee, Call, Link};
 use weir_wire::recorder::{Remembered, Remind};
-use weir_wire::rpc::{Addressee, Call, Link};
-use weir_wire::tenants::{Allocation, ListAllocations, SetTenant};
-use weir_wire::{AdminError, refusal};
+use weir_wire::types::{Answer, Outcome};
+use weir_wire::{AdminError, Controllers, refusal};
 
 use crate::leader::Leader;
 use crate::volume_index::{CellStore, VolumeIndex};

@@ -4,8 +4,8 @@
 //! in one cell. A cell's room is therefore measured against what its volumes may yet write. Subtracting one from
 //! the other would not do: a full cell would then look better than an empty one that has promised too much.
 
+use weir_commands::directory::Room;
 use weir_core::CellId;
-use weir_wire::directory::Room;
 
 /// Returns a cell for each of the `volumes`: the one that will have the most free bytes for each byte that it has
 /// promised. The result is empty if there are no cells.

@@ -30,16 +30,16 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use weir_commands::directory::{QuotaCopy, Unsettled};
+use weir_commands::names::{RenameVolume, UndeleteVolume};
+use weir_commands::seen::{Bearer, Seen, check_seen, no_longer_the_same};
+use weir_commands::snapshots::CloneSnapshot;
+use weir_commands::tenants::{Allocation, Quotas};
+use weir_commands::volumes::CreateVolumes;
 use weir_core::compat::{self, ClusterVersion, DecodeError, Mismatch, UnknownFormat, VERSION};
 use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
-use weir_wire::admin::CreateVolumes;
-use weir_wire::control::VolumeInfo;
-use weir_wire::directory::{QuotaCopy, Unsettled};
-use weir_wire::names::{RenameVolume, UndeleteVolume};
-use weir_wire::seen::{Bearer, Seen, check_seen, no_longer_the_same};
-use weir_wire::snapshots::CloneSnapshot;
-use weir_wire::tenants::{Allocation, Quotas};
+use weir_wire::types::VolumeInfo;
 use weir_wire::{AdminError, refusal};
 
 pub use self::cell_stores::CellStore;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::{Either, poll_immediate, select};
 use weir_host::Host;
-use weir_wire::slow::Stage;
+use weir_wire::types::slow::Stage;
 
 use crate::error::IoError;
 use crate::stopwatch;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use weir_host::{Host, Instant};
 use weir_wire::node::Served;
-use weir_wire::slow::{SLOW, SlowRequests, Stage};
+use weir_wire::types::slow::{SLOW, SlowRequests, Stage};
 
 /// A node's time that is shorter says nothing about why a request was slow.
 const WORTH_A_LAP: Duration = Duration::from_millis(1);

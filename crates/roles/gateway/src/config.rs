@@ -6,8 +6,8 @@ use std::str::FromStr;
 
 use ipnet::IpNet;
 use weir_core::Labels;
-use weir_wire::admin::Portal;
 use weir_wire::control::Succession;
+use weir_wire::types::Portal;
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -31,10 +31,10 @@ use std::time::Duration;
 
 pub use config::{BadThreads, Cluster, Config, NvmeConfig, Threads};
 use futures::future::join_all;
+use weir_commands::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_host::Host;
-use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
-use weir_wire::latency::Latencies;
-use weir_wire::status::Counters;
+use weir_wire::types::Counters;
+use weir_wire::types::latency::Latencies;
 
 use crate::discovery::CellLocator;
 use crate::dispatch::Dispatcher;

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use weir_core::StoreId;
 use weir_host::{Host, Instant, Task};
+use weir_rpc::{Addressee, Call, Link, LinkError, Relays, Role};
 use weir_wire::node::{Source, Target};
-use weir_wire::rpc::{Addressee, Call, Link, LinkError, Relays, Role};
 
 /// A connection is dropped when a whole period has passed without a job asking for it.
 const SWEEP_PERIOD: Duration = Duration::from_secs(60);

@@ -1,4 +1,4 @@
-//! Reads an extent for a [salvage](weir_wire::lost_slots). A slot that neither the source nor a former layout can supply
+//! Reads an extent for a [salvage](weir_wire::types::lost_slots). A slot that neither the source nor a former layout can supply
 //! is read as a mark. One of a bitmap is made again from its twin.
 
 use std::cell::RefCell;
@@ -7,8 +7,8 @@ use std::ops::Range;
 use bytes::{Bytes, BytesMut};
 use weir_core::SlotBitmap;
 use weir_core::slot::{self, SLOT_BYTES};
-use weir_wire::lost_slots::{LostSlots, Remnant, Salvage};
-use weir_wire::node::{Build, JobError, Source};
+use weir_wire::node::{Build, JobError, Remnant, Salvage, Source};
+use weir_wire::types::lost_slots::LostSlots;
 
 use crate::Shared;
 use crate::source::Reader;

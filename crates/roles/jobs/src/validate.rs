@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{PieceId, SlotBitmap};
-use weir_wire::lost_slots::Salvage;
-use weir_wire::node::{Build, CheckParity, NodeError, Selection, Source};
+use weir_wire::node::{Build, CheckParity, NodeError, Salvage, Selection, Source};
 
 pub fn build(build: &Build) -> Result<(), NodeError> {
     let Build { source, selection, scheme, targets, .. } = build;

@@ -20,8 +20,8 @@ use weir_host::Host;
 use weir_host::device::{BlockDevice, Completion, Devices, Durability, Transfer};
 use weir_linux::IoEngine;
 use weir_node::Config;
+use weir_rpc::{Link, LinkError};
 use weir_wire::node::{CatchUp, Class, NodeError, Probe, Put, SealAndDelete};
-use weir_wire::rpc::{Link, LinkError};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -91,7 +91,7 @@ async fn start(
     // All that this controller does is to let a new node format its disks.
     let controller = format!("{address}-controller");
     let _controller =
-        host.spawn_scoped(weir_wire::rpc::serve(host.clone(), host.listen(&controller)?, |call, _| {
+        host.spawn_scoped(weir_rpc::serve(host.clone(), host.listen(&controller)?, |call, _| {
             if let weir_wire::control::ControlCall::WhichDisks(_, responder) = call {
                 responder.reply(Ok(None));
             }

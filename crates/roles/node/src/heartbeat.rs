@@ -6,14 +6,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{pending, select};
+use weir_commands::health_report::{HealthReport, RoleMetrics};
 use weir_core::Incarnation;
 use weir_core::compat::{Added, Software};
 use weir_host::{Host, Instant};
+use weir_rpc::Link;
 use weir_wire::Controllers;
 use weir_wire::control::{HEARTBEAT_INTERVAL, Heartbeat, Hello, NodeProfile, Refusal};
-use weir_wire::health_report::{HealthReport, RoleMetrics};
-use weir_wire::rpc::Link;
-use weir_wire::status::NodeLoad;
+use weir_wire::types::NodeLoad;
 
 use crate::load::{CounterSample, counters};
 use crate::store::{Capacity, Store};

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use tokio::sync::Semaphore;
 use weir_host::Host;
+use weir_rpc::{Call, Responder};
 use weir_wire::node::NodeError;
-use weir_wire::rpc::{Call, Responder};
 
 const MAX_RUNNING: usize = 32;
 const MAX_ADMITTED: usize = 1024;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_device::{Device, Tier};
 use weir_host::Instant;
-use weir_wire::status::{Counters, NodeLoad};
+use weir_wire::types::{Counters, NodeLoad};
 
 use crate::Node;
 use crate::cache::FlashCache;

@@ -14,10 +14,10 @@ use weir_core::DiskId;
 use weir_core::compat::Gate;
 use weir_device::{Device, Tier};
 use weir_host::Host;
+use weir_rpc::Link;
 use weir_wire::Controllers;
+use weir_wire::control::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
 use weir_wire::control::{HEARTBEAT_INTERVAL, Hello};
-use weir_wire::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
-use weir_wire::rpc::Link;
 
 use crate::disks::Disks;
 use crate::format::{DeviceId, Label};

@@ -13,7 +13,7 @@
 use stateright::{Model, Property};
 use weir_core::log_end::{Answer, FencedCopy, Trust};
 use weir_core::{NodeId, Panel, Roster};
-use weir_wire::credit::are_all_notes_taken;
+use weir_wire::types::credit::are_all_notes_taken;
 
 pub const REPLAYS_ALL: &str = "the next owner knows of every extent that is ever written";
 const USES_LAST_CREDIT: &str = "the next owner finds an extent of the last credit";

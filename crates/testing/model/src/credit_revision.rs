@@ -10,8 +10,8 @@
 use stateright::{Model, Property};
 use weir_core::compat::Gate;
 use weir_core::{ExtentNumber, Incarnation, NodeId, Panel, PieceId, Roster, Term, VolumeId, slot};
-use weir_wire::credit::{Credit, Group, Note};
-use weir_wire::credit_revision::{Editions, OfferId};
+use weir_wire::control::credit_revision::{Editions, OfferId};
+use weir_wire::types::credit::{Credit, Group, Note};
 
 pub const NOTES_ARE_FOUND: &str = "any record that a leader may read has each note that the gateway may use";
 pub const ALWAYS_HAS_CREDIT: &str = "the gateway can draw at every moment";

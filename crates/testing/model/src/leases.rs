@@ -11,8 +11,8 @@ use stateright::{Model, Property};
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::{Panel, Roster, SessionId};
 use weir_host::Instant;
-use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_wire::recorder::{Extend, Holder, HolderRun, Orders, Recall, Roll};
+use weir_wire::types::{LEASE, LEASE_MARGIN};
 
 pub const ENDS_FOR_GOOD: &str = "a gateway whose session has ended has no lease";
 const LEASES: &str = "the last recorders give a lease";

@@ -10,12 +10,14 @@
 use std::hash::{Hash, Hasher};
 
 use stateright::{Model, Property};
+use weir_commands::volumes::{AttachMode, AttachmentChange};
 use weir_core::compat::{self, Added, Gate};
 use weir_core::{FencingToken, VolumeId};
 use weir_decisions::ownership::{HostSighting, Writers};
-use weir_wire::admin::{AttachMode, AttachmentChange};
 use weir_wire::control::{AdmitHost, RivalHost};
-use weir_wire::writers::{Attachment, AttachmentId, ConnectionId, HostDigest, OpenClient, name_of_nvme_host};
+use weir_wire::types::writers::{
+    Attachment, AttachmentId, ConnectionId, HostDigest, OpenClient, name_of_nvme_host,
+};
 
 pub const KEEPS_ITS_DISK: &str =
     "a living host that has written is the only one to write, and is not refused";

@@ -57,7 +57,7 @@ fn filled_volumes(cluster: &Cluster, policy: Policy) -> Vec<Rc<Client>> {
         let name = format!("v{nth}");
         cluster.create_volume(&name, 1, policy, false);
         cluster
-            .ask(&weir_wire::admin::GrowVolume {
+            .ask(&weir_commands::volumes::GrowVolume {
                 name: name.clone(),
                 size_bytes: 64 * MIB,
                 seen: Default::default(),

@@ -12,14 +12,14 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use weir_commands::seen::FindBearers;
+use weir_commands::volumes::{CreateVolumes, DeleteVolumes};
 use weir_core::Policy;
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Host;
 use weir_wire::Controllers;
-use weir_wire::admin::{CreateVolumes, DeleteVolumes};
 use weir_wire::control::{ListNames, Lookup};
-use weir_wire::seen::FindBearers;
 
 use crate::guest::{Workload, WorkloadProfile};
 use crate::random_choices::RandomChoices;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use weir_commands::admin::ListExtents;
 use weir_core::size::MIB;
 use weir_core::{ExtentId, Policy, slot};
-use weir_wire::admin::ListExtents;
 
 use crate::nemesis::Fault;
 use crate::random_choices::RandomChoices;

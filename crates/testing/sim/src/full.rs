@@ -8,10 +8,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use weir_commands::admin::MaintainNode;
 use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Policy, Stripe};
-use weir_wire::admin::MaintainNode;
 
 use crate::random_choices::RandomChoices;
 use crate::run::finish;

@@ -22,10 +22,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use weir_commands::admin::{ListExtents, ThrottleNode};
 use weir_host::Task;
 use weir_metastore::store::Image;
-use weir_wire::admin::{ListExtents, ThrottleNode};
-use weir_wire::disk::DiskAction;
+use weir_wire::types::disk::DiskAction;
 use weir_world::DrivesImage;
 
 pub use self::fault::Fault;

@@ -9,11 +9,11 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_admin::volumes::Undelete;
 use weir_admin::{Client, Named};
+use weir_commands::admin::DrainNode;
 use weir_core::size::MIB;
 use weir_core::{Policy, VolumeId};
 use weir_wire::ErrorClass;
-use weir_wire::admin::DrainNode;
-use weir_wire::codes::Code;
+use weir_wire::types::codes::Code;
 
 use crate::commands::{Operator, change_policy};
 use crate::guest::registers::bytes_of_blocks;

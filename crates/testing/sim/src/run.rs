@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Policy, Stripe};
-use weir_wire::status::Counters;
+use weir_wire::types::Counters;
 use weir_world::{Conditions, Latency};
 
 use crate::commands::CommandLoad;

@@ -12,9 +12,9 @@ use futures::future::try_join_all;
 use weir_core::Role;
 use weir_core::size::Size;
 use weir_host::Host;
+use weir_rpc::Link;
 use weir_tls::Authority;
 use weir_wire::node::Class;
-use weir_wire::rpc::Link;
 
 use crate::rig::{Rig, VALID_FOR, host_for, read_anywhere};
 

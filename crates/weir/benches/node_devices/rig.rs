@@ -13,10 +13,11 @@ use weir_core::compat::ClusterVersion;
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{Identity, MetadataVersion, PieceId, Role, StoreId, TermNonce};
 use weir_host::{Host, Task};
+use weir_rpc as rpc;
+use weir_rpc::Link;
 use weir_tls::Authority;
 use weir_wire::control::{ControlCall, HeartbeatReply, Settings};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, Put, Read};
-use weir_wire::rpc::{self, Link};
 
 pub const PIECE_SLOTS: u32 = MAX_CALL_SLOTS;
 pub const VALID_FOR: Duration = Duration::from_secs(365 * 24 * 3600);

@@ -12,8 +12,8 @@ use anyhow::{Context, Result};
 use futures::future::{try_join, try_join_all};
 use rand::Rng;
 use weir_host::Host;
+use weir_rpc::Link;
 use weir_wire::node::Class;
-use weir_wire::rpc::Link;
 
 use crate::rig::{PIECE_SLOTS, Process, Rig, put, read_anywhere, slots_of};
 

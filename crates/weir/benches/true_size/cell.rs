@@ -10,7 +10,7 @@ use rand::Rng;
 use weir_core::size::Size;
 use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, VolumeId, slot};
 use weir_host::Host;
-use weir_wire::control::{Extent, ExtentState, Origin};
+use weir_wire::types::{Extent, ExtentState, Origin};
 
 use crate::owner::{Owner, Session};
 use crate::percentiles;

@@ -13,7 +13,7 @@ use weir_core::size::Size;
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Host;
 use weir_nbd::Client;
-use weir_wire::control::{Extent, ExtentState, LEASE, Origin};
+use weir_wire::types::{Extent, ExtentState, LEASE, Origin};
 
 use crate::cell::layouts;
 use crate::fragmented::Fragmented;

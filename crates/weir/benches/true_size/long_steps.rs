@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::Rng;
+use weir_commands::admin::{DrainNode, ResumeNode};
+use weir_commands::status::Status;
+use weir_commands::volumes::{ChangePolicy, DeleteVolumes};
 use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Policy, Scheme, VolumeId, slot};
 use weir_host::Host;
-use weir_wire::admin::{ChangePolicy, DeleteVolumes, DrainNode, ResumeNode};
-use weir_wire::control::{Extent, ExtentState, Origin, Ping};
-use weir_wire::status::{NodeState, Status};
+use weir_wire::control::Ping;
+use weir_wire::types::{Extent, ExtentState, NodeState, Origin};
 
 use crate::cell::FIRST_PIECE;
 use crate::fake_node::RACKS;

@@ -9,8 +9,9 @@ use weir_core::compat::Software;
 use weir_core::{Epoch, ExtentNumber, SessionId, VolumeId};
 use weir_host::Task;
 use weir_wire::control::{
-    Claim, Claimed, Commit, ExtentState, Garbage, Join, Open, Opened, Purpose, Release, Renew, Seal,
+    Claim, Claimed, Commit, Garbage, Join, Open, Opened, Purpose, Release, Renew, Seal,
 };
+use weir_wire::types::ExtentState;
 
 use crate::rig::Rig;
 

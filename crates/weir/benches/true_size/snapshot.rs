@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use futures::future::{try_join, try_join_all};
+use weir_commands::snapshots::{CreateSnapshots, Creation};
 use weir_core::size::Size;
 use weir_host::{Host, Instant};
-use weir_wire::snapshots::{CreateSnapshots, Creation};
 
 use crate::gateway::{Bench, REBUILD_AFTER, plant};
 use crate::percentiles;

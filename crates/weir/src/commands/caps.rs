@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use weir_admin::caps::CapsChange;
 use weir_core::size::Size;
-use weir_wire::usage::Caps;
+use weir_wire::types::usage::Caps;
 
 /// A limit that is `None` has been given as `none`, and is to be lifted.
 #[derive(Clone, Copy)]

@@ -5,9 +5,9 @@ use serde_json::json;
 use weir_admin::Client;
 use weir_admin::disks::{NodeDisk, Permissions};
 use weir_admin::nodes::find_node;
+use weir_commands::status::Status;
 use weir_core::size::Size;
-use weir_wire::disk::{DiskAction, DiskState, Tier};
-use weir_wire::status::Status;
+use weir_wire::types::disk::{DiskAction, DiskState, Tier};
 
 use crate::terminal::phrase::{percent, share};
 use crate::terminal::{BAD, GOOD, Output, Table, WARNING, paint, progress_bar};

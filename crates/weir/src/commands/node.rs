@@ -7,10 +7,10 @@ use serde_json::json;
 use weir_admin::Client;
 use weir_admin::disks::{NodeDisk, Permissions};
 use weir_admin::nodes::find_node;
+use weir_commands::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
 use weir_core::compat::Added;
 use weir_core::size::Size;
-use weir_wire::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
-use weir_wire::disk::{DiskAction, DiskReport};
+use weir_wire::types::disk::{DiskAction, DiskReport};
 
 use crate::terminal::{Consent, Output, progress_bar};
 

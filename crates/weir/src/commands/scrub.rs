@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use weir_admin::Client;
-use weir_wire::status::{LeftOut, ScrubReport};
+use weir_commands::status::{LeftOut, ScrubReport};
 
 use crate::terminal::phrase::count;
 use crate::terminal::{Output, progress_bar};

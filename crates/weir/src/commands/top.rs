@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use weir_admin::Client;
+use weir_commands::volumes::VolumeReport;
 use weir_core::size::Size;
-use weir_wire::admin::VolumeReport;
-use weir_wire::usage::{Caps, Traffic, Usage};
+use weir_wire::types::usage::{Caps, Traffic, Usage};
 
 use super::caps::in_words;
 use crate::terminal::phrase::{count, percent};

@@ -6,8 +6,9 @@ use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::phrase::in_counting_order;
 use weir_admin::upgrade::UpgradeStatus;
+use weir_commands::upgrade::{ProcessReport, UpgradeReport};
 use weir_core::compat::{Software, VERSION};
-use weir_wire::upgrade::{ProcessReport, ProcessRole, UpgradeReport};
+use weir_wire::types::ProcessRole;
 
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Output, Table};
@@ -100,7 +101,7 @@ fn render(survey: &UpgradeStatus) -> String {
 #[cfg(test)]
 mod tests {
     use weir_core::compat::{ClusterVersion, VERSION};
-    use weir_wire::upgrade::ProcessRole;
+    use weir_wire::types::ProcessRole;
 
     use super::*;
 

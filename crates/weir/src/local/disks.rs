@@ -10,7 +10,7 @@ use weir_admin::Client;
 use weir_admin::disks::{NodeDisk, Permissions};
 use weir_core::size::{MIB, Size};
 use weir_host::Host;
-use weir_wire::disk::DiskAction;
+use weir_wire::types::disk::DiskAction;
 
 use super::job::{self, Job, Summary};
 use super::manifest::Manifest;

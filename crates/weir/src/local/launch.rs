@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use weir_admin::Client;
+use weir_commands::status::{NodeReport, Status};
 use weir_host::Host;
-use weir_wire::status::{NodeReport, NodeState, Status};
+use weir_wire::types::NodeState;
 
 use super::command;
 use super::held_sockets::HeldSockets;

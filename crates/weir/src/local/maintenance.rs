@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use weir_admin::Client;
-use weir_wire::admin::{MaintainNode, ResumeNode};
+use weir_commands::admin::{MaintainNode, ResumeNode};
 
 /// If the job is killed while a node is down, the node is rebuilt after this long.
 const PERIOD: Duration = Duration::from_secs(300);

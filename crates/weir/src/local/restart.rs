@@ -10,10 +10,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{Either, select};
 use serde_json::json;
 use weir_admin::Client;
+use weir_commands::admin::GetStatus;
+use weir_commands::status::NodeReport;
 use weir_core::size::Size;
 use weir_host::Host;
-use weir_wire::admin::GetStatus;
-use weir_wire::status::{NodeReport, NodeState};
+use weir_wire::types::NodeState;
 
 use super::held_sockets::HeldSockets;
 use super::job::{self, Job, Summary};

@@ -1,9 +1,9 @@
 //! `weir api` runs a server of the HTTP API. It stores nothing, so any signal may simply end it.
 
 use anyhow::{Context, Result, ensure};
+use weir_commands::health_report::Monitor;
 use weir_core::Role;
 use weir_host::Host;
-use weir_wire::health_report::Monitor;
 
 use super::expiries::{self, WarningTarget};
 use crate::address;

@@ -8,7 +8,7 @@ use weir_controller::{Config, FailureDomain, Memory};
 use weir_core::{CellId, Role};
 use weir_host::Host;
 use weir_observe::Dashboard;
-use weir_wire::upgrade::ProcessRole;
+use weir_wire::types::ProcessRole;
 
 use super::CommonFlags;
 use super::expiries::{self, WarningTarget};

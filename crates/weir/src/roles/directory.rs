@@ -6,7 +6,7 @@ use weir_core::Role;
 use weir_directory::Config;
 use weir_host::Host;
 use weir_observe::Dashboard;
-use weir_wire::upgrade::ProcessRole;
+use weir_wire::types::ProcessRole;
 
 use super::CommonFlags;
 use super::expiries::{self, WarningTarget};

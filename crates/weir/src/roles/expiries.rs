@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use weir_commands::admin::ListCells;
+use weir_commands::health_report::{Monitor, RoleMetrics};
 use weir_core::{Expiry, Role};
 use weir_host::{Host, Instant};
 use weir_wire::Controllers;
-use weir_wire::admin::ListCells;
 use weir_wire::control::ReportExpiries;
-use weir_wire::health_report::{Monitor, RoleMetrics};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A new controller has heard no report, so they are repeated.

@@ -12,7 +12,7 @@ use weir_gateway::{Cluster, Config, NvmeConfig, Threads};
 use weir_host::Host;
 use weir_observe::Dashboard;
 use weir_wire::control::Succession;
-use weir_wire::upgrade::ProcessRole;
+use weir_wire::types::ProcessRole;
 
 use super::expiries::{self, WarningTarget};
 use super::spares::{Cells, Watch};

@@ -24,10 +24,10 @@ pub use etcd::Etcd;
 pub use gateway::Gateway;
 pub use node::Node;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use weir_commands::health_report::Monitor;
 use weir_core::Labels;
 use weir_host::Host;
 use weir_observe::{Dashboard, Subject};
-use weir_wire::health_report::Monitor;
 
 use crate::address;
 use crate::terminal::Output;

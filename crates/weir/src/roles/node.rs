@@ -14,14 +14,13 @@ use weir_host::Host;
 use weir_linux::IoEngine;
 use weir_node::Config;
 use weir_observe::Dashboard;
-use weir_wire::upgrade::ProcessRole;
+use weir_wire::types::ProcessRole;
 
 use super::expiries::{self, WarningTarget};
 use super::spares::{Cells, Watch};
 use super::{CommonFlags, LabelFlags};
-use crate::files;
 use crate::terminal::Output;
-use crate::{address, signals};
+use crate::{address, files, signals};
 
 #[derive(clap::Args)]
 #[group(id = "role", args = ["controllers"])]

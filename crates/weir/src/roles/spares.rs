@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use weir_commands::health_report::{Monitor, RoleMetrics};
 use weir_core::compat::{Gate, VERSION};
 use weir_host::{Host, Instant, Outage};
+use weir_rpc::Link;
 use weir_stores::EtcdStore;
-use weir_wire::health_report::{Monitor, RoleMetrics};
-use weir_wire::rpc::Link;
-use weir_wire::spares::{Duty, Finding, GetReadiness, Probe, REPORT_EVERY, ReportSpares};
-use weir_wire::upgrade::ProcessRole;
+use weir_wire::control::spares::{Duty, Finding, GetReadiness, Probe, REPORT_EVERY, ReportSpares};
+use weir_wire::types::ProcessRole;
 
 /// This is longer than a link takes to give up connecting, so that the error is the link's.
 const ANSWER_WITHIN: Duration = Duration::from_millis(2500);

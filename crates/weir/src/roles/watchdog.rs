@@ -3,8 +3,8 @@
 //! It does not ask whether the role is ready. A restart mends neither a lost controller nor a failed disk.
 
 use sd_notify::NotifyState;
+use weir_commands::health_report::Monitor;
 use weir_host::{Host, Outage};
-use weir_wire::health_report::Monitor;
 
 const SIGNS_PER_PERIOD: u32 = 4;
 

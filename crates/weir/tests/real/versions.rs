@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-use weir_wire::rpc::frame::{HEADER_BYTES, VERSION};
+use weir_rpc::frame::{HEADER_BYTES, VERSION};
 
 use crate::support::{Cluster, Load, eventually, refuse, spec, weir};
 

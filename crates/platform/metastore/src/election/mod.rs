@@ -9,16 +9,19 @@ use std::time::Duration;
 
 use weir_core::{MetadataVersion, StoreId, Term, TermNonce};
 use weir_host::{Host, Instant, Task};
-use weir_wire::control::{NotActive, Ping};
-use weir_wire::rpc::{Addressee, Link, LinkError};
-use weir_wire::spares::Duty;
+use weir_rpc::{Addressee, Link, LinkError};
+use weir_wire::control::Ping;
+use weir_wire::control::spares::Duty;
+use weir_wire::types::NotActive;
 
 pub use self::failure_detector::Fitness;
 use self::failure_detector::{FailureDetector, PingResult};
 use crate::cluster_name;
 use crate::history::snapshot::Manifest;
-use crate::history::{self, Damage, Follower, HEAD, Head, ReadError, Reader, TERM_HISTORY, TermHistory};
-use crate::history::{COMPACTION_LOCK, CompactionLock, SNAPSHOT, codec, log};
+use crate::history::{
+    self, COMPACTION_LOCK, CompactionLock, Damage, Follower, HEAD, Head, ReadError, Reader, SNAPSHOT,
+    TERM_HISTORY, TermHistory, codec, log,
+};
 use crate::leadership::{Leadership, TakeoverState};
 use crate::store::{RetryingStore, Store};
 

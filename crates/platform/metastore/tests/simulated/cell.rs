@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use weir_host::{Host, Signal};
 use weir_metastore::{Follower, Leadership, MemoryStore, Records, Replica, backup};
-use weir_wire::control::{ControlCall, NotActive};
-use weir_wire::rpc::serve;
+use weir_rpc::serve;
+use weir_wire::control::ControlCall;
+use weir_wire::types::NotActive;
 use weir_world::{Process, World};
 
 pub const SECOND: Duration = Duration::from_secs(1);

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use weir_wire::status::{NodeReport, NodeState, Status};
-use weir_wire::upgrade::UpgradeReport;
+use weir_commands::status::{NodeReport, Status};
+use weir_commands::upgrade::UpgradeReport;
+use weir_wire::types::NodeState;
 use weir_wire::{Subject, Warning, WarningCode};
 
 use super::metric_set::MetricSet;

@@ -1,7 +1,7 @@
 //! Each disk of a cell, as metrics.
 
-use weir_wire::disk::DiskReport;
-use weir_wire::status::NodeReport;
+use weir_commands::status::NodeReport;
+use weir_wire::types::disk::DiskReport;
 
 use super::metric_set::MetricSet;
 

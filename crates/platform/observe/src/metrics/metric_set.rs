@@ -7,7 +7,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use weir_wire::latency::Histogram;
+use weir_wire::types::latency::Histogram;
 
 /// Every second one of the fine buckets is kept. The bounds then are 64, 96, 128, 192 µs and so on.
 const BUCKETS_MERGED: usize = 2;

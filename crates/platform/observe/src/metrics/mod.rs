@@ -10,14 +10,14 @@ pub mod usage;
 
 use std::time::Duration;
 
+use weir_commands::health_report::{HealthReport, RoleMetrics};
 use weir_core::compat::VERSION;
 use weir_core::{CellId, Expiry};
 use weir_wire::WarningCode;
-use weir_wire::codes::Code;
-use weir_wire::health_report::{HealthReport, RoleMetrics};
-use weir_wire::latency::Latencies;
-use weir_wire::slow::Stage;
-use weir_wire::status::{Counters, NodeLoad};
+use weir_wire::types::codes::Code;
+use weir_wire::types::latency::Latencies;
+use weir_wire::types::slow::Stage;
+use weir_wire::types::{Counters, NodeLoad};
 
 use self::metric_set::MetricSet;
 use crate::Subject;

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use weir_wire::health_report::{UsageReport, Use};
-use weir_wire::usage::Answered;
+use weir_commands::health_report::{UsageReport, Use};
+use weir_wire::types::usage::Answered;
 
 use super::metric_set::MetricSet;
 

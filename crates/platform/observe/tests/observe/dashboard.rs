@@ -2,8 +2,9 @@
 
 use std::process::Command;
 
-use weir_wire::health_report::{HealthReport, RoleMetrics};
-use weir_wire::status::{NodeState, Status};
+use weir_commands::health_report::{HealthReport, RoleMetrics};
+use weir_commands::status::Status;
+use weir_wire::types::NodeState;
 use weir_wire::{Warning, WarningCode};
 
 use crate::rig::{HOSTILE, active, serve, status};

@@ -4,10 +4,10 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
+use weir_commands::health_report::{HealthReport, RoleMetrics};
+use weir_commands::status::Status;
 use weir_observe::Dashboard;
-use weir_wire::codes::Code;
-use weir_wire::health_report::{HealthReport, RoleMetrics};
-use weir_wire::status::Status;
+use weir_wire::types::codes::Code;
 use weir_wire::{Warning, WarningCode};
 
 use crate::rig::{HOSTILE, active, request, serve, serve_with, status};

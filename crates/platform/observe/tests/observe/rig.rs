@@ -5,16 +5,15 @@ use std::net::{SocketAddr, TcpStream};
 use std::sync::mpsc;
 use std::time::Duration;
 
+use weir_commands::health_report::{HealthReport, Monitor, RoleMetrics, UsageReport, Use, VolumeUse};
+use weir_commands::status::{ClientLoad, NodeReport, NodeSpace, SpaceReport, Status};
 use weir_core::size::TIB;
 use weir_core::{Identity, Role};
 use weir_observe::{Dashboard, Subject};
 use weir_tls::Authority;
-use weir_wire::disk::{DiskReport, DiskState, ErrorCounts, Tier};
-use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics, UsageReport, Use, VolumeUse};
-use weir_wire::latency::Latencies;
-use weir_wire::status::{
-    ClientLoad, Counters, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status,
-};
+use weir_wire::types::disk::{DiskReport, DiskState, ErrorCounts, Tier};
+use weir_wire::types::latency::Latencies;
+use weir_wire::types::{Counters, NodeLoad, NodeState};
 
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 pub const HOSTILE: &str = "<img src=x onerror=alert(1)>\"\\\n</script>";

@@ -8,7 +8,7 @@ use etcd_client::{Member, StatusResponse};
 use futures::future::{join, join_all};
 use weir_core::Role;
 use weir_host::{Inbox, Instant, Outage, Outbox};
-use weir_wire::spares::{EtcdHealth, EtcdSpace};
+use weir_wire::control::spares::{EtcdHealth, EtcdSpace};
 
 use super::{EtcdStore, in_words};
 

@@ -17,11 +17,10 @@ use futures::future::{Either, select};
 use futures::stream::{self, FuturesUnordered};
 use weir_core::StoreId;
 use weir_host::{Host, Instant, Outage, TimedOut};
+use weir_rpc::{Call, Link, LinkError, Pending, Relays, Role};
 
-use crate::AdminError;
-use crate::admin::Outcome;
-use crate::control::NotActive;
-use crate::rpc::{Call, Link, LinkError, Pending, Relays, Role};
+use crate::types::{NotActive, Outcome};
+use crate::{AdminError, ErrorCode};
 
 /// The timeout of one attempt. It is longer than a controller holds any call of a gateway or node.
 const ATTEMPT: Duration = Duration::from_millis(1500);
@@ -44,6 +43,12 @@ pub struct Unreachable {
     why: String,
     is_mismatch: bool,
     lacks_call: bool,
+}
+
+impl From<Unreachable> for AdminError {
+    fn from(why: Unreachable) -> Self {
+        Self::new(ErrorCode::CellUnavailable, why)
+    }
 }
 
 /// A client of all of a cell's controllers.

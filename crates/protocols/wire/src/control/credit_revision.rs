@@ -1,4 +1,4 @@
-//! A [credit](crate::credit) that has no notes can be **revised**, with no moment at which its gateway could not draw on it.
+//! A [credit](crate::types::credit) that has no notes can be **revised**, with no moment at which its gateway could not draw on it.
 //! The gateway, the controller and the model share these rules.
 //!
 //! The leader **offers** the next **edition**. The gateway confines itself to notes that mean the same under both editions, has
@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
 use weir_core::{Incarnation, MetadataVersion, NodeId, Piece, PieceId, SessionId, Term, VolumeId};
 
-use crate::control::Extent;
-use crate::credit::{Credit, Group, Note};
+use crate::types::Extent;
+use crate::types::credit::{Credit, Group, Note};
 
 /// Accepts an offer, if one is named, and asks how the credit stands. The reply is `None` once it is ending.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

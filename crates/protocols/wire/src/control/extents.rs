@@ -1,62 +1,12 @@
 //! How an owner opens, seals and deletes its volume's extents.
 
-use std::num::NonZeroU64;
-
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
-use weir_core::{Epoch, ExtentId, ExtentNumber, Incarnation, Layout, MetadataVersion, NodeId, VolumeId};
+use weir_core::{Epoch, ExtentId, ExtentNumber, MetadataVersion, NodeId, VolumeId};
 
 use super::{Garbage, Space};
-use crate::extent_key::ExtentKey;
-use crate::lost_slots::Losses;
-use crate::refit::Repeats;
-use crate::versions::Holding;
-
-/// The controller's record of one extent.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
-    pub number: ExtentNumber,
-    pub origin: Origin,
-    pub state: ExtentState,
-    /// This rises with each change of layout.
-    pub version: u32,
-    pub layout: Layout,
-    /// The length that it had, with any repeats, if it has been squeezed since. Its pieces then begin with a
-    /// [`SlotBitmap`](weir_core::SlotBitmap), and the length in its state is what they hold now, with that bitmap.
-    pub squeezed_from: Option<u32>,
-    /// Gateways sign its slots with this. One that was opened without credentials, or before version 9, has none
-    /// until it has been [rewritten](Refit).
-    pub key: Added<9, ExtentKey>,
-    /// A node writes the bitmap of a squeezed extent, so its [signature](ExtentKey::sign_bitmap) is kept here.
-    pub bitmap_signature: Added<9, NonZeroU64>,
-    pub losses: Added<10, Box<Losses>>,
-    /// When it was sealed, in seconds of the cell's own clock.
-    pub sealed_at: Added<10, u32>,
-    /// This is set if it has a bitmap, and ends with that again.
-    pub has_twin: Added<10, ()>,
-    pub repeats: Added<10, Box<Repeats>>,
-}
-
-/// Which part of a gateway wrote an extent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Origin {
-    /// The extent is appended to, and is replayed after a crash.
-    Log,
-    /// The extent is written in one go, and is never replayed.
-    Cleaner,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ExtentState {
-    Open {
-        capacity_slots: u32,
-        /// The incarnation of each node of the layout, when the extent was placed.
-        incarnations: Vec<Incarnation>,
-    },
-    Sealed {
-        slots: u32,
-    },
-}
+use crate::control::versions::Holding;
+use crate::types::Extent;
 
 /// Places a new extent. A repeat returns the same one. Any other number that is not above all earlier ones
 /// gets [`Opened::Wait`].
@@ -81,7 +31,7 @@ pub struct Open {
     /// it has moved. It is left out while room is ample.
     pub checkpoint_slots: Added<10, u32>,
     /// The notes that must be taken first, if the controller has yet to confirm them.
-    pub notes: Added<10, Box<crate::credit::HandIn>>,
+    pub notes: Added<10, Box<crate::types::credit::HandIn>>,
     pub garbage: Garbage,
 }
 

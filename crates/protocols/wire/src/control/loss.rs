@@ -14,13 +14,3 @@ pub struct ReportLoss {
     pub epoch: Epoch,
     pub extent: ExtentNumber,
 }
-
-/// Lets a volume go on with what is left of its log. It is refused unless an owner has just reported a loss, and it
-/// covers no extent that is opened afterwards.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct AcceptLoss {
-    pub gate: Gate<9>,
-    /// This is drawn at random, so that a late repeat of the call does not accept a second loss.
-    pub request: u64,
-    pub volume: VolumeId,
-}

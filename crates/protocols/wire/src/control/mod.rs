@@ -3,9 +3,16 @@
 //! Callers repeat a call until it is answered, so every call is safe to repeat, and an old repeat may arrive late.
 //! No call is held for as long as a second. All that a reply reveals is durable.
 
+mod controllers;
+pub mod credit_revision;
 mod extents;
+pub mod loss;
 mod nodes;
+pub mod refit;
+pub mod rejoin;
 mod sessions;
+pub mod spares;
+pub mod versions;
 mod volumes;
 
 use std::time::Duration;
@@ -13,25 +20,30 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{Expiry, ExtentNumber, SessionId, VolumeId};
+use weir_rpc::Call;
+use weir_rpc::frame::{self, FrameError};
 
+pub use self::controllers::{Controllers, Unreachable};
 pub use self::extents::*;
 pub use self::nodes::*;
 pub use self::sessions::*;
 pub use self::volumes::*;
-use crate::credit::HandIn;
-use crate::credit_revision::{Editions, ReviseCredit};
-pub use crate::extent_key::{ExtentKey, SigningMethod};
-use crate::loss::ReportLoss;
-use crate::lost_slots::Surveyed;
+use crate::control::credit_revision::{Editions, ReviseCredit};
+use crate::control::loss::ReportLoss;
+use crate::control::refit::Refitted;
+use crate::control::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
+use crate::control::spares::{GetReadiness, Readiness, ReportSpares};
+use crate::control::versions::{
+    CommitCut, CutCommitted, FinishFlatten, Meet, Met, Review, Squeeze, Squeezed,
+};
 use crate::recorder::{Remind, Reminded};
-use crate::refit::Refitted;
-use crate::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
-use crate::spares::{GetReadiness, Readiness, ReportSpares};
-use crate::usage::RecallRefusals;
-use crate::versions::{CommitCut, CutCommitted, FinishFlatten, Meet, Met, Review, Squeeze, Squeezed};
-use crate::writers::AttachmentId;
+use crate::types::credit::HandIn;
+use crate::types::lost_slots::Surveyed;
+use crate::types::usage::RecallRefusals;
+use crate::types::writers::AttachmentId;
+use crate::types::{Answer, Extent, VolumeInfo};
 
-crate::service! {
+weir_rpc::service! {
     ControlCall at Controller {
         300: Heartbeat by Node as profile.name => Answer<Result<HeartbeatReply, Refusal>>,
         301: Ping by Controller => Answer<()>,
@@ -80,14 +92,18 @@ crate::service! {
         385: Leave by Gateway => Answer<()>,
         720: Surveyed by Gateway => Answer<Result<(), Refusal>>,
     }
+    nameless if is_from_starting_node_or_member
 }
 
-/// The reply of a controller, which is an error unless that controller is the active one.
-pub type Answer<T> = Result<T, NotActive>;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("this controller is not the active one")]
-pub struct NotActive;
+/// A running cluster is named from its controllers outwards, and its nodes must be heard meanwhile. They send no
+/// addressee, but a member's heartbeat names its store, and any other store refuses it.
+fn is_from_starting_node_or_member(method: u16, message: &[u8]) -> Result<bool, FrameError> {
+    Ok(match method {
+        Hello::METHOD => true,
+        Heartbeat::METHOD => frame::decode::<Heartbeat>(message)?.seen.is_some(),
+        _ => false,
+    })
+}
 
 /// Why the active controller has refused a call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -115,13 +131,6 @@ impl Refusal {
     }
 }
 
-/// The length of a lease, which a gateway counts from when it sent the renewal. It outlasts a controller failover.
-pub const LEASE: Duration = Duration::from_secs(6);
-/// A lease need not outlast a failover if [recorders](crate::recorder::Holder) would extend it. It is then this long,
-/// unless the gateway's renewals have been late.
-pub const SHORT_LEASE: Duration = Duration::from_secs(2);
-/// What a controller adds to [`LEASE`], for clocks that run at different speeds.
-pub const LEASE_MARGIN: Duration = Duration::from_millis(400);
 /// How often nodes send heartbeats, and the longest that a controller holds a renewal that has no notification to
 /// deliver.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);

@@ -7,8 +7,8 @@ use weir_core::compat::{Added, Software};
 use weir_core::{DiskId, Incarnation, Labels, MetadataVersion, PieceId, Restoration};
 
 use super::Settings;
-use crate::disk::Disks;
-use crate::status::{Counters, NodeLoad};
+use crate::types::disk::Disks;
+use crate::types::{Counters, NodeLoad};
 
 /// A node sends this to every controller, active or not, once in each [`HEARTBEAT_INTERVAL`](super::HEARTBEAT_INTERVAL), and never through a
 /// relay. From it the controllers learn which of them the nodes can reach.

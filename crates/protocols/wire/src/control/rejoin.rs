@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::DiskId;
 use weir_core::compat::Gate;
 
-use crate::disk::Tier;
+use crate::types::disk::Tier;
 
 /// A node asks this in the place of sending heartbeats, for as long as it has no disks that it may use.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub struct RecordedDisks {
     pub identity: DiskId,
     /// Where each was last found. This is empty until version 10 is switched on.
     pub paths: Vec<(String, Tier)>,
-    /// As in [`Disks::list_changes`](crate::disk::Disks::list_changes), if a list is on record.
+    /// As in [`Disks::list_changes`](crate::types::disk::Disks::list_changes), if a list is on record.
     pub list_changes: Option<u64>,
     /// This is set once an operator has let the node rejoin with the disks that it has found.
     pub leave: Option<Leave>,
@@ -33,20 +33,8 @@ pub struct RecordedDisks {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leave {
-    /// This is as in [`RejoinNode`].
+    /// This is as in the call `RejoinNode`.
     pub overwrite: bool,
-}
-
-/// Gives up the disks that a running node lacks, and puts those to use that it has instead. It changes nothing for a
-/// node that has all its own and no others. The reply says of each disk that could not be taken why.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RejoinNode {
-    pub gate: Gate<10>,
-    pub name: String,
-    /// Whether to format a disk even if it holds something else.
-    pub overwrite: bool,
-    /// Without this, the call is refused while some data cannot be read without the disks that the node lacks.
-    pub even_with_last_copies: bool,
 }
 
 /// A node says why it cannot use the leave that it has for the disks that it has `found`. Release 0.3.0 hangs up on this.

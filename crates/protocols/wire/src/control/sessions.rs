@@ -9,16 +9,16 @@ use weir_core::{
     StripedPolicies, Term, VolumeId,
 };
 
-use super::{Extent, Settings, VolumeInfo};
+use super::Settings;
 use crate::Warning;
-use crate::credit::CreditNews;
-use crate::latency::Latencies;
-use crate::lost_slots::Survey;
-use crate::refit::Refit;
-use crate::status::{Counters, NodeState};
-use crate::usage::{Tallies, Usage};
-use crate::versions::CutOrder;
-use crate::writers::{OpenClient, ShutOuts, Whom};
+use crate::control::refit::Refit;
+use crate::control::versions::CutOrder;
+use crate::types::credit::CreditNews;
+use crate::types::latency::Latencies;
+use crate::types::lost_slots::Survey;
+use crate::types::usage::{Tallies, Usage};
+use crate::types::writers::{OpenClient, ShutOuts, Whom};
+use crate::types::{Counters, Extent, NodeState, VolumeInfo};
 
 /// Starts a gateway's session in a cell. The session has no lease until it is [renewed](Renew).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,14 +97,14 @@ pub struct Renew {
     pub late_nodes: Added<10, Vec<NodeId>>,
     /// For extents with a piece on a node that has gone away, the recent reads of that piece. Each read is reported once.
     pub hot_extents: Added<10, Vec<(ExtentId, u32)>>,
-    /// Its renewals have been prompt, so a [`SHORT_LEASE`](super::SHORT_LEASE) would do.
+    /// Its renewals have been prompt, so a [`SHORT_LEASE`](crate::types::SHORT_LEASE) would do.
     pub takes_short_lease: Added<10, bool>,
     /// The [dead runs](Succession::dead_runs) again, in the first renewal that each leader gets.
     pub dead_runs: Added<10, Vec<RunId>>,
     /// The versions of the session's grants that may not be saved. To a store that lacks one, the session has ended.
     pub relies_on: Added<10, Vec<MetadataVersion>>,
     /// Where it serves NVMe/TCP, if it does. A [`Join`] cannot say, since it is sent before the cell's version is known.
-    pub portal: Added<10, crate::admin::Portal>,
+    pub portal: Added<10, crate::types::Portal>,
     /// The newest credit that the session has been given.
     pub credit: Added<10, Option<PieceId>>,
 }
@@ -142,7 +142,7 @@ impl Renew {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Activity {
     pub volume: VolumeId,
-    /// The revision of the newest [`VolumeInfo`](super::VolumeInfo) that the gateway has.
+    /// The revision of the newest [`VolumeInfo`](crate::types::VolumeInfo) that the gateway has.
     pub revision: u64,
     pub usage: Usage,
 }
@@ -191,7 +191,7 @@ pub struct Renewal {
 /// The lease that a renewal grants. These are ordered from worse to better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LeaseGrant {
-    /// How long the lease lasts, from when the renewal was sent. It is [`LEASE`](super::LEASE) or [`SHORT_LEASE`](super::SHORT_LEASE), except just
+    /// How long the lease lasts, from when the renewal was sent. It is [`LEASE`](crate::types::LEASE) or [`SHORT_LEASE`](crate::types::SHORT_LEASE), except just
     /// after a silence or a failover.
     pub lasts: Duration,
     /// Whether the grant also holds if the lease has run out, so that the gateway may have been replaced. The two

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
 
-use crate::upgrade::ProcessRole;
+use crate::types::ProcessRole;
 
 /// How often each process sends [`ReportSpares`].
 pub const REPORT_EVERY: Duration = Duration::from_secs(5);

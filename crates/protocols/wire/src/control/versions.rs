@@ -7,17 +7,8 @@ use serde::{Deserialize, Serialize};
 use weir_core::compat::Added;
 use weir_core::{Epoch, ExtentId, ExtentNumber, SlotBitmap, VolumeId};
 
-use crate::control::{Commit, Extent, Garbage, VolumeInfo};
-
-/// Which extents a version keeps.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Keeping {
-    /// The version keeps the extents with this number or a higher one. This rises only by the owner's own
-    /// [`CommitCut`], and falls when an ancestor is deleted.
-    pub from: ExtentNumber,
-    /// Its parent keeps the extents from this number up to `from`. This serves only to measure a [`Holding`].
-    pub parent_from: ExtentNumber,
-}
+use crate::control::{Commit, Garbage};
+use crate::types::{Extent, Keeping, VolumeInfo};
 
 /// How many bytes a version's map refers to, as blocks or as its own pages, and in whose extents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,50 +5,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
 use weir_core::{
-    Epoch, ExtentNumber, FencingToken, Lineage, MetadataVersion, Policy, Restoration, SessionId, VolumeId,
+    Epoch, ExtentNumber, FencingToken, Lineage, MetadataVersion, Restoration, SessionId, VolumeId,
 };
 
-use super::{Extent, Refusal};
-use crate::usage::Caps;
-use crate::versions::Keeping;
-use crate::writers::{AttachmentId, Attachments, ConnectionId, WriteRefusal};
-
-/// What the controller records about a volume or a snapshot, apart from its owner, its extents and its checkpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VolumeInfo {
-    pub id: VolumeId,
-    pub name: String,
-    pub size_bytes: u64,
-    pub policy: Policy,
-    pub shared: bool,
-    pub caps: Caps,
-    /// A copy of its tenant's default caps, which the controller keeps up to date.
-    pub default_caps: Added<10, Caps>,
-    /// Room is kept for it to hold this much besides what snapshots keep. A snapshot's means nothing.
-    pub reserved_bytes: Added<10, u64>,
-    /// This rises with each change of any other field.
-    pub revision: u64,
-    /// Over TLS, only this tenant and operators can see and open it.
-    pub tenant: Option<String>,
-    /// A snapshot is named `VOLUME@NAME`, and is never written.
-    pub is_snapshot: bool,
-    pub keeping: Keeping,
-    /// Its owner is to copy all that it does not keep, and then to call [`FinishFlatten`].
-    pub is_flattening: bool,
-    /// It has been deleted, and is only kept in case it is wanted back, or for its clones. Its owner must serve no client.
-    pub is_deleted: bool,
-}
-
-impl VolumeInfo {
-    pub fn caps_in_force(&self) -> Caps {
-        self.caps.or(self.default_caps.get().copied().unwrap_or_default())
-    }
-
-    /// Returns `volume 'NAME'` or `snapshot 'NAME'`, for messages.
-    pub fn title(&self) -> String {
-        format!("{} '{}'", if self.is_snapshot { "snapshot" } else { "volume" }, self.name)
-    }
-}
+use super::Refusal;
+use crate::types::writers::{AttachmentId, Attachments, ConnectionId, WriteRefusal};
+use crate::types::{Extent, VolumeInfo};
 
 /// Finds a volume by name. A gateway makes this call for each client connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

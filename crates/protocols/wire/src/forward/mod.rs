@@ -1,15 +1,17 @@
 //! The calls that other gateways make to a volume's owner, to forward their clients' requests.
 
+pub mod outline;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
 use weir_core::{Epoch, FencingToken, VolumeId};
 
-use crate::outline::{Level, Source};
-use crate::writers::AttachmentId;
+use crate::forward::outline::{Level, Source};
+use crate::types::writers::AttachmentId;
 
-crate::service! {
+weir_rpc::service! {
     GatewayCall at Gateway {
         200: Forward by Gateway => Result<Forwarded, ForwardError>,
         201: Cancel by Gateway => (),

@@ -2,6 +2,8 @@
 //!
 //! A slot that a node returns is the slot that it was given, or there is an error. Payloads are whole slots.
 
+pub mod log_end;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,11 +15,11 @@ use weir_core::{
     VolumeId,
 };
 
-use crate::credit::ReadNotes;
-use crate::disk::DiskCommand;
-use crate::lost_slots::{LostSlots, Salvage};
+use crate::types::credit::ReadNotes;
+use crate::types::disk::DiskCommand;
+use crate::types::lost_slots::LostSlots;
 
-crate::service! {
+weir_rpc::service! {
     NodeCall at Node {
         100: Append by Gateway => Result<Appended, NodeError>,
         101: Put by Gateway | Node => Result<(), NodeError>,
@@ -513,4 +515,24 @@ pub struct CheckParity {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct InjectLatency {
     pub added_latency: Duration,
+}
+
+/// Makes a [`Build`](crate::node::Build) go on past slots that are damaged wherever they could be read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Salvage {
+    pub gate: Gate<10>,
+    /// The job succeeds only if it has marked exactly these. Otherwise it says which it would have marked, so the
+    /// controller knows them beforehand, and a job's check covers them.
+    pub lost: LostSlots,
+    pub present: Remnant,
+    /// A slot that the job's source lacks is looked for in these.
+    pub formers: Vec<(Source, Remnant)>,
+}
+
+/// What a salvage must know about a source.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Remnant {
+    pub squeezed_from: Option<u32>,
+    /// A slot is given up without an answer about these pieces, but not without one about any other.
+    pub absent: Vec<PieceId>,
 }

@@ -16,7 +16,7 @@ use weir_core::{Roster, SessionId, StoreId};
 use weir_host::Instant;
 
 use super::Mandate;
-use crate::control::{LEASE, LEASE_MARGIN};
+use crate::types::{LEASE, LEASE_MARGIN};
 
 /// Asks for a lease, which the gateway counts from when it sent this. The reply says whether the recorder agrees.
 #[derive(Clone, Debug, Serialize, Deserialize)]

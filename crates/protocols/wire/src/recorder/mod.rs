@@ -13,10 +13,9 @@ pub use leases::{Delegate, Delegated, Extend, Holder, HolderRun, Orders, Recall,
 pub use rules::{Kept, Recorder, Target, Write};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
-use weir_core::size::Size;
 use weir_core::{CellId, MetadataVersion, StoreId, TermNonce};
 
-crate::service! {
+weir_rpc::service! {
     /// A recorder carries out a controller's calls one at a time, in the order in which they came.
     RecorderCall at Node {
         760: Canvass by Controller => Result<Standing, RecorderError>,
@@ -168,53 +167,4 @@ pub struct Remind {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reminded {
     pub saved: Option<MetadataVersion>,
-}
-
-/// Asks how far the active controller has come in recovering its store from the recorders' copy, which it does unasked.
-/// The reply comes at once. Repeat the call until it is [`Recovery::Whole`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RecoverMetadata {
-    pub gate: Gate<10>,
-    /// The nodes whose copies are gone for good. Whatever only they had saved is lost.
-    pub without: Vec<String>,
-}
-
-/// How far the recovery of a store has come.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Recovery {
-    /// The recorders have confirmed that the store lacks nothing.
-    Whole,
-    /// More of these recorders must answer. None is named while no node with a copy has been found.
-    WaitingFor(Vec<String>),
-    /// The recorders are still called by the leader of another store, so this is probably the wrong one.
-    LedElsewhere,
-    Fetching {
-        from: String,
-        done_bytes: u64,
-        total_bytes: u64,
-    },
-    Writing {
-        done_bytes: u64,
-        total_bytes: u64,
-    },
-    /// Nothing that the recorders have would help, for this reason.
-    Impossible(String),
-}
-
-impl std::fmt::Display for Recovery {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Whole => write!(f, "the store lacks nothing"),
-            Self::WaitingFor(names) if names.is_empty() => write!(f, "waiting for nodes that have a copy"),
-            Self::WaitingFor(names) => write!(f, "waiting for the copies of some of {}", names.join(", ")),
-            Self::LedElsewhere => write!(f, "waiting until no controller with another store leads the nodes"),
-            Self::Fetching { from, done_bytes, total_bytes } => {
-                write!(f, "fetched {} of {} from {from}", Size(*done_bytes), Size(*total_bytes))
-            }
-            Self::Writing { done_bytes, total_bytes } => {
-                write!(f, "wrote {} of {} to the store", Size(*done_bytes), Size(*total_bytes))
-            }
-            Self::Impossible(why) => f.write_str(why),
-        }
-    }
 }

@@ -18,7 +18,7 @@ use weir_core::{
     Scheme, SessionId, VolumeId,
 };
 
-use crate::control::{Extent, ExtentKey, ExtentState, Origin};
+use crate::types::{Extent, ExtentKey, ExtentState, Origin};
 
 const PIECES_PER_NOTE: u64 = Policy::COPIES[1] as u64;
 /// Its kind is no record's.
@@ -30,7 +30,7 @@ pub struct Credit {
     pub gate: Gate<10>,
     /// The first of its piece identifiers. A later credit has a higher one.
     pub id: PieceId,
-    /// They were recorders when the credit was given or [revised](crate::credit_revision).
+    /// They were recorders when the credit was given or [revised](crate::control::credit_revision).
     pub holders: Roster<NodeId>,
     pub groups: Vec<Group>,
     /// The incarnation that each holder and each node of a group had then.
@@ -105,7 +105,7 @@ pub enum CreditNews {
     None,
     /// It is the one that the gateway has named.
     Same,
-    /// If the gateway has an edition of it, it should [ask](crate::credit_revision::ReviseCredit) how that stands. It must stop
+    /// If the gateway has an edition of it, it should [ask](crate::control::credit_revision::ReviseCredit) how that stands. It must stop
     /// at once to draw on the groups that have no room here.
     New(Box<Credit>),
 }

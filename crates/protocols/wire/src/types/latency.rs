@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::slow::SlowRequests;
+use crate::types::slow::SlowRequests;
 
 /// Each doubling is cut into four equal steps, so a bucket is at most a quarter as wide as what it holds.
 const STEP_BITS: u32 = 2;

@@ -14,8 +14,7 @@ use weir_core::compat::Gate;
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{Epoch, ExtentNumber, Layout, PieceId, SlotBitmap, VolumeId};
 
-use crate::control::VolumeInfo;
-use crate::node::Source;
+use crate::types::VolumeInfo;
 
 /// Slots of one extent, by their original numbers, as runs in rising order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,26 +139,6 @@ impl Former {
     fn times_absent(&self, piece: PieceId) -> usize {
         self.absent.iter().filter(|&&id| id == piece).count()
     }
-}
-
-/// Makes a [`Build`](crate::node::Build) go on past slots that are damaged wherever they could be read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Salvage {
-    pub gate: Gate<10>,
-    /// The job succeeds only if it has marked exactly these. Otherwise it says which it would have marked, so the
-    /// controller knows them beforehand, and a job's check covers them.
-    pub lost: LostSlots,
-    pub present: Remnant,
-    /// A slot that the job's source lacks is looked for in these.
-    pub formers: Vec<(Source, Remnant)>,
-}
-
-/// What a salvage must know about a source.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Remnant {
-    pub squeezed_from: Option<u32>,
-    /// A slot is given up without an answer about these pieces, but not without one about any other.
-    pub absent: Vec<PieceId>,
 }
 
 /// Tells a gateway to claim a version unless it owns it, and to answer with [`Surveyed`]. It is repeated until then,

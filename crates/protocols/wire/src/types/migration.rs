@@ -4,7 +4,7 @@
 //! any attachment. That one has no client proves nothing, since a guest may be between connections. An attachment is
 //! therefore ended for a migration's sake only while the guest is seen on another.
 
-use crate::writers::{Attachment, Attachments, ClientList, OpenClient};
+use crate::types::writers::{Attachment, Attachments, ClientList, OpenClient};
 
 /// Whether a client at `gateway` may be using `attachment`, or else the plain URI. Before version 10 a gateway does not
 /// say which one a client uses.
@@ -48,7 +48,7 @@ mod tests {
     use weir_core::{CellId, VolumeId};
 
     use super::*;
-    use crate::writers::AttachmentId;
+    use crate::types::writers::AttachmentId;
 
     /// Attachment 0 is the holder, and 1 and 2 are migrations. Each is at the gateway of its number.
     fn attachments() -> Attachments {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 
-use crate::slow::SlowRequests;
+use crate::types::slow::SlowRequests;
 
 /// Limits on all of a volume's clients together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

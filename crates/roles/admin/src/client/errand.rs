@@ -1,4 +1,4 @@
-//! What all the calls of one changing command have in common. See [`weir_wire::turns`].
+//! What all the calls of one changing command have in common. See [`weir_commands::turns`].
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use weir_core::compat;
-use weir_wire::rpc::Call;
+use weir_rpc::Call;
 
 use super::Client;
 

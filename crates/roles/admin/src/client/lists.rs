@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use weir_commands::admin::ListVolumes;
+use weir_commands::names::{DeletedVolume, ListDeleted};
+use weir_commands::pages::PART_ITEMS;
+use weir_commands::snapshots::{ListSnapshots, SnapshotReport};
+use weir_commands::turns::Preface;
+use weir_commands::volumes::VolumeReport;
 use weir_core::VolumeId;
-use weir_wire::admin::{ListVolumes, VolumeReport};
-use weir_wire::control::Answer;
-use weir_wire::names::{DeletedVolume, ListDeleted};
-use weir_wire::pages::PART_ITEMS;
-use weir_wire::rpc::Call;
-use weir_wire::snapshots::{ListSnapshots, SnapshotReport};
-use weir_wire::turns::Preface;
+use weir_rpc::Call;
+use weir_wire::types::Answer;
 
 use super::Client;
 use crate::Result;

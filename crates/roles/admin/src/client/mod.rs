@@ -6,25 +6,24 @@ mod lists;
 mod software;
 mod tries;
 
-pub(crate) use cells::those_up;
-pub use software::Unanswered;
-
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+pub(crate) use cells::those_up;
 use futures::future::{join_all, select_all, select_ok};
+pub use software::Unanswered;
 use tokio::sync::OnceCell;
+use weir_commands::admin::{DescribeVolume, GetClusterVersion, GetStatus, ListCells};
+use weir_commands::directory::ListCellStores;
+use weir_commands::status::Status;
+use weir_commands::turns::{Preface, Stamp};
 use weir_core::compat::Gate;
 use weir_core::{CellId, Identity, Role};
 use weir_host::Host;
-use weir_wire::admin::{DescribeVolume, GetClusterVersion, GetStatus, ListCells, Outcome};
-use weir_wire::control::Answer;
-use weir_wire::directory::ListCellStores;
-use weir_wire::rpc::{Call, Link, LinkError};
-use weir_wire::spares::{Duty, GetReadiness, Readiness};
-use weir_wire::status::Status;
-use weir_wire::turns::{Preface, Stamp};
+use weir_rpc::{Call, Link, LinkError};
+use weir_wire::control::spares::{Duty, GetReadiness, Readiness};
+use weir_wire::types::{Answer, Outcome};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use self::errand::Errand;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
-use weir_wire::rpc::Link;
-use weir_wire::upgrade::{GetSoftware, UpgradeReport};
+use weir_commands::upgrade::{GetSoftware, UpgradeReport};
+use weir_rpc::Link;
 
 use crate::{Client, Result};
 

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use weir_wire::rpc::LinkError;
+use weir_rpc::LinkError;
 
 pub struct Tries {
     /// How many may have reached each controller.

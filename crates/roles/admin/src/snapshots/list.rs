@@ -2,10 +2,10 @@
 
 use futures::future::join_all;
 use serde::Serialize;
+use weir_commands::pages::{ListSnapshotPage, Window};
+use weir_commands::seen::no_longer_the_same;
+use weir_commands::snapshots::{SnapshotReport, volume_name_of};
 use weir_core::{CellId, VolumeId};
-use weir_wire::pages::{ListSnapshotPage, Window};
-use weir_wire::seen::no_longer_the_same;
-use weir_wire::snapshots::{SnapshotReport, volume_name_of};
 
 use super::Found;
 use crate::request::as_text;

@@ -9,13 +9,13 @@ use std::slice;
 pub use list::Snapshot;
 use serde::Serialize;
 pub use take::Take;
-use weir_core::compat::Gate;
-use weir_core::{CellId, VolumeId};
-use weir_wire::guarded::{Revisions, RollBackIfUnchanged};
-use weir_wire::seen::no_longer_the_same;
-use weir_wire::snapshots::{
+use weir_commands::guarded::{Revisions, RollBackIfUnchanged};
+use weir_commands::seen::no_longer_the_same;
+use weir_commands::snapshots::{
     DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport, volume_name_of,
 };
+use weir_core::compat::Gate;
+use weir_core::{CellId, VolumeId};
 use weir_wire::{ErrorCode, refusal};
 
 use crate::phrase::some_of;

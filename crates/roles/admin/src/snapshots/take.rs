@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use weir_commands::guarded::{Revisions, SnapshotIfUnchanged};
+use weir_commands::snapshots::{CreateSnapshots, Creation, parse_snapshot_name, volume_name_of};
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_host::Backoff;
-use weir_wire::admin::Outcome;
-use weir_wire::guarded::{Revisions, SnapshotIfUnchanged};
-use weir_wire::rpc::Call;
-use weir_wire::snapshots::{CreateSnapshots, Creation, parse_snapshot_name, volume_name_of};
+use weir_rpc::Call;
+use weir_wire::types::Outcome;
 use weir_wire::{AdminError, refusal};
 
 use crate::phrase::some_of;

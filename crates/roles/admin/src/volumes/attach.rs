@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use serde::Serialize;
+use weir_commands::admin::Fence;
+use weir_commands::guarded::{AttachWithSeed, DetachIfUnused};
+use weir_commands::scope::Scope;
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, VolumeReport};
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, Fence, Outcome, VolumeReport};
-use weir_wire::guarded::{AttachWithSeed, DetachIfUnused};
-use weir_wire::rpc::Call;
-use weir_wire::scope::Scope;
-use weir_wire::writers::{Attachment, AttachmentId, MadeFor};
+use weir_rpc::Call;
+use weir_wire::types::Outcome;
+use weir_wire::types::writers::{Attachment, AttachmentId, MadeFor};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::{NvmeTarget, migration};
@@ -163,7 +165,7 @@ impl Client {
                 AttachmentChange::CompleteMigration(cell.gate().await?, id)
             }
         };
-        let detached_from = volume.attachments.ended_by(&how).iter().map(|it| it.gateway.clone()).collect();
+        let detached_from = how.ends(&volume.attachments).iter().map(|it| it.gateway.clone()).collect();
         // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
         end(cell, &volume, how, if_unused).await?;
         Ok(Detached { name: volume.info.name, detached_from })

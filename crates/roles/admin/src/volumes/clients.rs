@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use serde::Serialize;
+use weir_commands::admin::{EvictClients, ListClients};
 use weir_core::{FencingToken, VolumeId};
-use weir_wire::admin::{EvictClients, ListClients};
-use weir_wire::writers::{ClientList, OpenClient, Whom};
+use weir_wire::types::writers::{ClientList, OpenClient, Whom};
 use weir_wire::{Subject, refusal};
 
 use crate::phrase::note_on;

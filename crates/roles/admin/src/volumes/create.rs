@@ -1,10 +1,9 @@
 //! Makes volumes, empty or from a snapshot.
 
 use serde::Serialize;
-use weir_core::VolumeId;
-use weir_core::{CellId, Policy};
-use weir_wire::admin::CreateVolumes;
-use weir_wire::snapshots::CloneSnapshot;
+use weir_commands::snapshots::CloneSnapshot;
+use weir_commands::volumes::CreateVolumes;
+use weir_core::{CellId, Policy, VolumeId};
 
 use crate::sighting::seen;
 use crate::{Client, Named, RequestId, Result};

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use futures::TryFutureExt;
 use serde::Serialize;
+use weir_commands::guarded::{RemoveFromCell, RemoveVolumes, Revisions};
+use weir_commands::names::{DeleteAndPurge, PurgeVolumes};
+use weir_commands::seen::no_longer_the_same;
+use weir_commands::volumes::DeleteVolumes;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
-use weir_wire::admin::DeleteVolumes;
-use weir_wire::guarded::{RemoveFromCell, RemoveVolumes, Revisions};
-use weir_wire::names::{DeleteAndPurge, PurgeVolumes};
-use weir_wire::seen::no_longer_the_same;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use crate::request::names_of;

@@ -1,8 +1,8 @@
 //! Lists the deleted volumes that are still kept, brings them back, and purges them.
 
 use serde::Serialize;
+use weir_commands::names::{DeletedVolume, PurgeVolumes, UndeleteVolume};
 use weir_core::{CellId, VolumeId};
-use weir_wire::names::{DeletedVolume, PurgeVolumes, UndeleteVolume};
 use weir_wire::refusal;
 
 use crate::client::those_up;

@@ -5,15 +5,17 @@ use std::slice;
 use std::time::Duration;
 
 use futures::future::join;
+use weir_commands::admin::AnnounceVolume;
+use weir_commands::checks::{check_names, check_size, check_tenant};
+use weir_commands::guarded::Revisions;
+use weir_commands::names::GetNamingRequest;
+use weir_commands::snapshots::{CloneSnapshot, PASSING_PREFIX};
+use weir_commands::tenants::Allocation;
+use weir_commands::volumes::CreateVolumes;
 use weir_core::compat::Gate;
 use weir_core::size::Size;
-use weir_wire::admin::{AnnounceVolume, CreateVolumes, check_names, check_size, check_tenant};
-use weir_wire::codes::Code;
-use weir_wire::control::VolumeInfo;
-use weir_wire::guarded::Revisions;
-use weir_wire::names::GetNamingRequest;
-use weir_wire::snapshots::{CloneSnapshot, PASSING_PREFIX};
-use weir_wire::tenants::Allocation;
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::codes::Code;
 use weir_wire::{AdminError, ErrorClass, ErrorCode, Subject, refusal};
 
 use super::{Create, MakeClones, Volume};

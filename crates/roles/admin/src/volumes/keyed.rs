@@ -1,10 +1,10 @@
 //! Attachments that their maker knows by a key of its own, such as the name of a host. So it need store nothing, and can end
 //! one without knowing how a migration has gone.
 
+use weir_commands::guarded::DetachOthers;
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, VolumeReport};
 use weir_core::compat::Gate;
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, VolumeReport};
-use weir_wire::guarded::DetachOthers;
-use weir_wire::writers::{AttachmentId, Attachments};
+use weir_wire::types::writers::{AttachmentId, Attachments};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::attach::{change, end, until_fenced};

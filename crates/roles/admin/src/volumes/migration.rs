@@ -2,9 +2,10 @@
 //!
 //! The change that is then sent names its attachment, so that a repeat of it can end no other.
 
-use weir_wire::admin::{ListClients, VolumeReport};
+use weir_commands::admin::ListClients;
+use weir_commands::volumes::VolumeReport;
 use weir_wire::refusal;
-use weir_wire::writers::{Attachment, AttachmentId, Attachments, ClientList};
+use weir_wire::types::writers::{Attachment, AttachmentId, Attachments, ClientList};
 
 use crate::{Client, Result};
 

@@ -27,10 +27,11 @@ pub use paths::NvmeTarget;
 pub use report::{Attachment, Volume, VolumeInUse};
 pub use rewrite::{Converting, Flattening, policy_of};
 pub use settings::{Given, Grown, LossAccepted, Renamed};
-use weir_wire::admin::{DescribeVolume, VolumeReport};
-use weir_wire::control::VolumeInfo;
-use weir_wire::directory::WATCH_EVERY;
-use weir_wire::seen::no_longer_the_same;
+use weir_commands::admin::DescribeVolume;
+use weir_commands::directory::WATCH_EVERY;
+use weir_commands::seen::no_longer_the_same;
+use weir_commands::volumes::VolumeReport;
+use weir_wire::types::VolumeInfo;
 
 use crate::sighting::no_such_volume;
 use crate::{Client, Named, Result};

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use weir_commands::names::{DeletedVolume, FindLastBearers, NoteOutlived};
 use weir_core::compat::Gate;
-use weir_wire::names::{DeletedVolume, FindLastBearers, NoteOutlived};
 use weir_wire::{ErrorCode, refusal};
 
 use crate::{Client, Result};

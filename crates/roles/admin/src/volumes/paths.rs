@@ -7,12 +7,12 @@ use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
+use weir_commands::admin::{FindGateway, FindPortal, ListGateways};
 use weir_core::NvmeKey;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{FindGateway, FindPortal, ListGateways, Portal};
-use weir_wire::control::Answer;
-use weir_wire::rpc::Call;
-use weir_wire::writers::Attachment;
+use weir_rpc::Call;
+use weir_wire::types::writers::Attachment;
+use weir_wire::types::{Answer, Portal};
 use weir_wire::{ErrorCode, refusal};
 
 use crate::client::those_up;

@@ -1,11 +1,12 @@
 //! What callers are told about volumes.
 
 use serde::Serialize;
+use weir_commands::admin::ListClients;
+use weir_commands::pages::{ListVolumePage, Window};
+use weir_commands::volumes::VolumeReport;
 use weir_core::{CellId, Policy, VolumeId};
-use weir_wire::admin::{ListClients, VolumeReport};
-use weir_wire::pages::{ListVolumePage, Window};
-use weir_wire::usage::Caps;
-use weir_wire::writers;
+use weir_wire::types::usage::Caps;
+use weir_wire::types::writers;
 
 use super::NvmeTarget;
 use crate::client::those_up;

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use serde::Serialize;
+use weir_commands::guarded::VolumeChange;
+use weir_commands::snapshots::FlattenVolume;
+use weir_commands::volumes::ChangePolicy;
 use weir_core::{Policy, PolicyError};
-use weir_wire::admin::ChangePolicy;
-use weir_wire::control::VolumeInfo;
-use weir_wire::guarded::VolumeChange;
-use weir_wire::snapshots::FlattenVolume;
+use weir_wire::types::VolumeInfo;
 use weir_wire::{AdminError, refusal};
 
 use crate::sighting::seen;

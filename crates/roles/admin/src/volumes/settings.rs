@@ -3,14 +3,14 @@
 use std::slice;
 
 use serde::Serialize;
+use weir_commands::guarded::{GrowIfUnchanged, IfUnchanged, Revisions, VolumeChange};
+use weir_commands::names::RenameVolume;
+use weir_commands::recovery::AcceptLoss;
+use weir_commands::tenants::SetTenant;
+use weir_commands::volumes::{GrowVolume, ReserveSpace};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{GrowVolume, ReserveSpace};
-use weir_wire::control::VolumeInfo;
-use weir_wire::guarded::{GrowIfUnchanged, IfUnchanged, Revisions, VolumeChange};
-use weir_wire::loss::AcceptLoss;
-use weir_wire::names::RenameVolume;
-use weir_wire::tenants::SetTenant;
+use weir_wire::types::VolumeInfo;
 use weir_wire::{ErrorCode, refusal};
 
 use super::{MAX_TRIES, Volume};

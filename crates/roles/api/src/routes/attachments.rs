@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use weir_admin::volumes::{self, Attach, Detach, Ending};
 use weir_admin::{Client, Named};
+use weir_commands::volumes::AttachMode;
 use weir_core::compat::Added;
-use weir_wire::admin::AttachMode;
-use weir_wire::writers::MadeFor;
+use weir_wire::types::writers::MadeFor;
 use weir_wire::{ErrorCode, refusal};
 
 use super::{Gone, Made, Reply, made};

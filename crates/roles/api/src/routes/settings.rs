@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use weir_admin::caps::CapsChange;
 use weir_admin::{Client, Named};
-use weir_wire::names::RenameVolume;
-use weir_wire::{AdminError, ErrorCode, refusal, usage};
+use weir_commands::names::RenameVolume;
+use weir_wire::types::usage;
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::Reply;
 use super::volumes::Volume;

@@ -4,8 +4,8 @@ use axum::Json;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use weir_admin::{Client, Page, tenants};
+use weir_commands::checks::check_tenant;
 use weir_wire::AdminError;
-use weir_wire::admin::check_tenant;
 
 use super::Reply;
 use super::settings::Caps;

@@ -1,7 +1,7 @@
 use weir_core::compat::Added;
 use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme};
 use weir_metastore::MemoryStore;
-use weir_wire::control::{Extent, ExtentKey, ExtentState, Origin};
+use weir_wire::types::{Extent, ExtentKey, ExtentState, Origin};
 use weir_world::World;
 
 use super::*;

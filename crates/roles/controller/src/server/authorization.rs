@@ -6,8 +6,9 @@
 
 use weir_core::{Epoch, SessionId, VolumeId};
 use weir_decisions::state::ControllerState;
-use weir_wire::control::{Answer, ControlCall, Lookup, Refusal};
-use weir_wire::rpc::{Call, Responder};
+use weir_rpc::{Call, Responder};
+use weir_wire::control::{ControlCall, Lookup, Refusal};
+use weir_wire::types::Answer;
 
 use super::Dispatcher;
 

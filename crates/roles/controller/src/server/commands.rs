@@ -12,15 +12,15 @@ use std::time::Duration;
 
 use futures::future::ready;
 use futures::{FutureExt, TryFutureExt};
+use weir_commands::admin::AdminCall;
+use weir_commands::change_log::{Asked, Change};
+use weir_commands::turns::Turn;
 use weir_core::VolumeId;
 use weir_decisions::Output;
 use weir_decisions::state::ControllerState;
-use weir_wire::admin::{AdminCall, Outcome};
-use weir_wire::change_log::{Asked, Change};
-use weir_wire::codes::UNSAVED;
-use weir_wire::control::{Answer, NotActive};
-use weir_wire::rpc::{Call, Responder, Role};
-use weir_wire::turns::Turn;
+use weir_rpc::{Call, Responder, Role};
+use weir_wire::types::codes::UNSAVED;
+use weir_wire::types::{Answer, NotActive, Outcome};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::Dispatcher;

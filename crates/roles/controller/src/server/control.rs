@@ -11,12 +11,13 @@ use weir_core::{Epoch, VolumeId};
 use weir_decisions::Output;
 use weir_decisions::ownership::Priority;
 use weir_decisions::state::{ControllerState, WriteTicket};
+use weir_rpc::{Call, Responder};
+use weir_wire::control::versions::{Meet, Met};
 use weir_wire::control::{
-    Answer, Claim, ClaimAhead, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello,
-    Join, LeaseGrant, LookedUp, Lookup, NotActive, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
+    Claim, ClaimAhead, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello, Join,
+    LeaseGrant, LookedUp, Lookup, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
 };
-use weir_wire::rpc::{Call, Responder};
-use weir_wire::versions::{Meet, Met};
+use weir_wire::types::{Answer, NotActive};
 
 use super::leader::Leader;
 use super::rival_hosts::{admit_host, await_gateways, note_shutdown};

@@ -4,11 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use weir_commands::admin::DrainNode;
 use weir_decisions::space::BeforeDrain;
 use weir_decisions::state::ControllerState;
 use weir_wire::AdminError;
-use weir_wire::admin::{DrainNode, Outcome};
-use weir_wire::control::{Answer, NotActive};
+use weir_wire::types::{Answer, NotActive, Outcome};
 
 use super::leader::Leader;
 

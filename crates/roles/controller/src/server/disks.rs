@@ -6,14 +6,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::CommandDisk;
+use weir_commands::recovery::RejoinNode;
 use weir_core::NodeId;
 use weir_core::compat::{Added, Gate};
 use weir_decisions::membership::Rejoining;
-use weir_wire::admin::{CommandDisk, Outcome};
-use weir_wire::control::NotActive;
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, OF_ANOTHER_NODE};
 use weir_wire::node::Ping;
-use weir_wire::rejoin::RejoinNode;
+use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, OF_ANOTHER_NODE};
+use weir_wire::types::{NotActive, Outcome};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::admin::pass_on;

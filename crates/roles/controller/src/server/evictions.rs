@@ -7,15 +7,14 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::directory::{ChangeVolumes, Checked, Declined, Marking, Permit};
+use weir_commands::guarded::Revisions;
+use weir_commands::names::UndeleteVolume;
+use weir_commands::tenants::SetTenant;
+use weir_commands::turns::Turn;
 use weir_core::VolumeId;
 use weir_decisions::state::ControllerState;
-use weir_wire::admin::Outcome;
-use weir_wire::control::NotActive;
-use weir_wire::directory::{ChangeVolumes, Checked, Declined, Marking, Permit};
-use weir_wire::guarded::Revisions;
-use weir_wire::names::UndeleteVolume;
-use weir_wire::tenants::SetTenant;
-use weir_wire::turns::Turn;
+use weir_wire::types::{NotActive, Outcome};
 use weir_wire::{AdminError, refusal};
 
 use super::leader::Leader;

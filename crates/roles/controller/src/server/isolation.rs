@@ -6,7 +6,7 @@ use futures::future::join_all;
 use rand::seq::{IteratorRandom, SliceRandom};
 use weir_core::NodeId;
 use weir_decisions::membership::Hidden;
-use weir_wire::rpc::Role;
+use weir_rpc::Role;
 
 use super::leader::Leader;
 

@@ -25,6 +25,9 @@ use std::io;
 use std::rc::Rc;
 
 use futures::future::{Either, join};
+use weir_commands::admin::AdminCall;
+use weir_commands::directory::CellCall;
+use weir_commands::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_core::{CellId, StoreId, Term};
 use weir_decisions::records::RecordError;
 use weir_decisions::standby_state::StandbyState;
@@ -32,18 +35,15 @@ use weir_decisions::state::ControllerState;
 use weir_decisions::{Config, failure_domain};
 use weir_host::Host;
 use weir_metastore::{Fitness, Follower, Replica, Seal, Store, Unsealed};
-use weir_wire::admin::AdminCall;
-use weir_wire::control::{Answer, ControlCall, Join, NotActive, Renew};
-use weir_wire::directory::CellCall;
-use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
-use weir_wire::rpc;
-use weir_wire::rpc::{Call, Responder, Role};
-use weir_wire::spares::{Duty, Readiness};
+use weir_rpc as rpc;
+use weir_rpc::{Call, Responder, Role};
+use weir_wire::control::spares::{Duty, Readiness};
+use weir_wire::control::{ControlCall, Join, Renew};
+use weir_wire::types::{Answer, NotActive};
 
 use self::commands::Commands;
 use self::leader::Leader;
 use self::reach::Callers;
-
 use crate::Memory;
 
 /// Beyond this many calls waiting for the store, callers are sent away to try again.

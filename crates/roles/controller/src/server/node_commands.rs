@@ -12,8 +12,8 @@ use weir_decisions::Output;
 use weir_decisions::background::{Evidence, JobId};
 use weir_decisions::context::NodeCommand;
 use weir_decisions::space::SealDeleteBatch;
+use weir_rpc::Call;
 use weir_wire::node::{Announce, Inventory, JobError, RecordMetadataVersion, SealAndDelete};
-use weir_wire::rpc::Call;
 
 use super::isolation::check_isolation;
 use super::leader::Leader;

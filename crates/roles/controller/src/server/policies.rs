@@ -3,10 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::volumes::ChangePolicy;
 use weir_decisions::state::{BeforePolicy, ControllerState};
-use weir_wire::admin::{ChangePolicy, Outcome};
-use weir_wire::control::NotActive;
 use weir_wire::refusal;
+use weir_wire::types::{NotActive, Outcome};
 
 use super::leader::Leader;
 

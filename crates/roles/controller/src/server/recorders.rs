@@ -13,18 +13,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, join3, select, try_join};
 use futures::lock::Mutex;
-use weir_core::MetadataVersion;
-use weir_core::Roster;
 use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::{MetadataVersion, Roster};
 use weir_decisions::membership::Membership;
 use weir_decisions::recording::{DueRoll, Errand, Unverified};
 use weir_decisions::state::{ControllerState, RecorderEvent};
 use weir_host::{Backoff, Task};
 use weir_metastore::{CopyEnd, MAX_FRAME_BYTES, ReadError, Unsealed, is_genuine_promise, sign_promise};
+use weir_rpc::{Addressee, Call, Link};
 use weir_wire::recorder::{
     Ballot, Canvass, CopyId, Delegate, Label, Mandate, RecallAll, Record, RecorderError,
 };
-use weir_wire::rpc::{Addressee, Call, Link};
 
 use super::leader::Leader;
 

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use weir_commands::recovery::Recovery;
 use weir_core::Term;
 use weir_decisions::context::TICK;
 use weir_decisions::records::{self, CopySummary, RecordError};
 use weir_decisions::state::{ControllerState, RecorderEvent};
 use weir_decisions::verdict::Replacement;
 use weir_metastore::{Backup, CopyError, CopyReader, RestoreError, WholeCopy};
-use weir_wire::recorder::{FetchCopy, Label, MAX_CALL_BYTES, Recovery};
+use weir_wire::recorder::{FetchCopy, Label, MAX_CALL_BYTES};
 
 use super::leader::Leader;
 use super::recorders::{Failure, RecorderLink, gate};

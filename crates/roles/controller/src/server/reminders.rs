@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use weir_core::compat::Gate;
 use weir_decisions::Config;
+use weir_rpc::Link;
 use weir_wire::recorder::{Remind, Reminded};
-use weir_wire::rpc::Link;
 
 use super::Dispatcher;
-
 use crate::Memory;
 
 const REMIND_EVERY: Duration = Duration::from_millis(200);

@@ -3,7 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_wire::control::{AdmitHost, Answer, PollId, ReportShutdown, RivalHost};
+use weir_wire::control::{AdmitHost, PollId, ReportShutdown, RivalHost};
+use weir_wire::types::Answer;
 
 use super::leader::Leader;
 

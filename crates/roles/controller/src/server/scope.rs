@@ -3,15 +3,16 @@
 //! A call is checked in the same turn in which it is taken, and finds its volumes then. One that waits before it acts on
 //! identifiers is left only those that exist now, since the next ones can be guessed.
 
+use weir_commands::admin::AdminCall;
+use weir_commands::guarded::RemoveVolumes;
+use weir_commands::scope::Scope;
+use weir_commands::snapshots::{CreateSnapshots, RollBack, volume_name_of};
+use weir_commands::volumes::{AttachmentChange, ChangeAttachments};
 use weir_core::VolumeId;
 use weir_decisions::state::ControllerState;
-use weir_wire::admin::{AdminCall, AttachmentChange, ChangeAttachments, Outcome};
-use weir_wire::control::{NotActive, VolumeInfo};
-use weir_wire::guarded::RemoveVolumes;
-use weir_wire::rpc::{Call, Responder};
-use weir_wire::scope::Scope;
-use weir_wire::snapshots::{CreateSnapshots, RollBack, volume_name_of};
-use weir_wire::writers::AttachmentId;
+use weir_rpc::{Call, Responder};
+use weir_wire::types::writers::AttachmentId;
+use weir_wire::types::{NotActive, Outcome, VolumeInfo};
 use weir_wire::{AdminError, refusal};
 
 use super::commands::Commands;
@@ -159,7 +160,7 @@ impl Sight<'_> {
     fn check_names(&self, names: impl IntoIterator<Item: AsRef<str>>) -> Result<(), AdminError> {
         names.into_iter().try_for_each(|name| {
             match self.state.volumes().named(name.as_ref()).map(|it| &it.record.info) {
-                Some(info) if !self.scope.sees(info) => Err(weir_wire::scope::unseen(&info.name)),
+                Some(info) if !self.scope.sees(info) => Err(weir_commands::scope::unseen(&info.name)),
                 _ => Ok(()),
             }
         })

@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
+use weir_commands::status::NO_BOUND_SECONDS;
 use weir_core::{ExtentId, NodeId, Piece, Scheme, Urgency, slot};
 use weir_placement::{LostPiece, Nodes, Rebuild, Survivor};
-use weir_wire::control::Extent;
-use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
+use weir_wire::types::{Extent, NodeState};
 
 use super::obstacle::{Deadline, obstacle_after_losses};
 use super::{Repairs, Resources};

@@ -18,8 +18,8 @@ use std::time::Duration;
 use weir_core::compat::Gate;
 use weir_core::{NodeId, Piece};
 use weir_host::Instant;
-use weir_wire::control::Extent;
 use weir_wire::node::{Announce, Build, Digest, DigestPiece, DryRun, JobError, NodeError};
+use weir_wire::types::Extent;
 use weir_wire::{Warning, warning};
 
 use super::{FailureCause, Job, JobId};

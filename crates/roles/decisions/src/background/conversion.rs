@@ -10,7 +10,7 @@ use std::time::Duration;
 use weir_core::size::Size;
 use weir_core::{ExtentId, Lineage, Policy, Scheme, VolumeId, slot};
 use weir_host::Instant;
-use weir_wire::control::Extent;
+use weir_wire::types::Extent;
 use weir_wire::{Warning, warning};
 
 use super::fragility::{root_for, sturdy};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::{ExtentId, Policy, Scheme};
 use weir_host::Instant;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use super::fragility::{may_lose_both_bitmaps, root_for, sturdy};
 use super::jobs::NewJob;

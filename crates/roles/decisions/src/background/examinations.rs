@@ -11,7 +11,8 @@ use rand::seq::IteratorRandom;
 use weir_core::compat::Gate;
 use weir_core::{ExtentId, SessionId};
 use weir_host::Instant;
-use weir_wire::control::{EXAMINED_WITHIN, Extent, Notification};
+use weir_wire::control::{EXAMINED_WITHIN, Notification};
+use weir_wire::types::Extent;
 
 use super::refits::lacks_signatures;
 use crate::context::Context;

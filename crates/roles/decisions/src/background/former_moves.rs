@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use weir_core::{ExtentId, Layout, Piece, Scheme};
 use weir_host::Instant;
-use weir_wire::control::{Extent, ExtentState};
-use weir_wire::lost_slots::Former;
 use weir_wire::node::JobError;
-use weir_wire::status::NodeState;
+use weir_wire::types::lost_slots::Former;
+use weir_wire::types::{Extent, ExtentState, NodeState};
 
 use super::jobs::NewJob;
 use super::salvage::{Salvages, formers_of, is_being_drained, partners_of_absent};

@@ -5,8 +5,7 @@
 
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentId, Geometry, Location, Policy, Root, Scheme, SlotBitmap};
-use weir_wire::control::Extent;
-use weir_wire::refit::Repeats;
+use weir_wire::types::{Extent, Repeats};
 
 use crate::extents::{original_slots, slots};
 use crate::ownership::Volumes;
@@ -93,7 +92,7 @@ fn place_of(extent: &Extent, summary: &[u32], slot: u32) -> Option<u32> {
 mod tests {
     use weir_core::compat::{Added, Gate};
     use weir_core::{Layout, NodeId, Piece, PieceId, Stripe};
-    use weir_wire::control::{ExtentState, Origin};
+    use weir_wire::types::{ExtentState, Origin};
 
     use super::*;
 

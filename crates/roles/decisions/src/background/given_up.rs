@@ -5,7 +5,7 @@
 //! The word on a single disk gives up no piece here, since that may lie on any other that its node has ever had.
 
 use weir_core::{NodeId, Piece};
-use weir_wire::lost_slots::Former;
+use weir_wire::types::lost_slots::Former;
 
 use super::salvage::{Salvages, absent_pieces};
 use crate::membership::Membership;

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use weir_core::{ExtentId, Policy, Urgency, slot};
 use weir_host::Instant;
 use weir_placement::Narrowing;
-use weir_wire::control::Extent;
+use weir_wire::types::Extent;
 
 use super::conversion::{best_scheme, best_sturdy_scheme};
 use super::jobs::NewJob;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use weir_core::Urgency;
 use weir_host::Instant;
-use weir_wire::latency::{Histogram, Latencies};
+use weir_wire::types::latency::{Histogram, Latencies};
 
 use crate::context::TICK;
 

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
+use weir_commands::status::RebalanceReport;
 use weir_core::{ExtentId, Scheme, slot};
 use weir_host::Instant;
 use weir_placement::{Movable, PieceMove, ProtectedScheme, RepairModel, bound_bytes};
-use weir_wire::control::Extent;
-use weir_wire::status::RebalanceReport;
+use weir_wire::types::Extent;
 
 use super::{Jobs, Move, Repairs, Resources};
 use crate::extents::{is_open, piece_bytes};

@@ -1,4 +1,4 @@
-//! Has gateways [refit](weir_wire::refit) the extents that lack a protection which new ones have.
+//! Has gateways [refit](weir_wire::control::refit) the extents that lack a protection which new ones have.
 //!
 //! Which they are follows from the records alone, so a new controller simply goes on. Each gateway rewrites one at a time,
 //! at the [pace](super::optional_pace) of other work that nothing waits for. An extent gets all that it lacks with its new layout.
@@ -12,8 +12,9 @@ use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_core::{ExtentId, PieceId, Root, Scheme, SessionId, SlotBitmap, VolumeId, slot};
 use weir_host::Instant;
-use weir_wire::control::{Extent, ExtentState, Notification};
-use weir_wire::refit::{Refit, Repeats};
+use weir_wire::control::Notification;
+use weir_wire::control::refit::Refit;
+use weir_wire::types::{Extent, ExtentState, Repeats};
 use weir_wire::{Warning, warning};
 
 use super::fragility::{lacking_repeats, may_lose_both_bitmaps, may_lose_summary, root_for, sturdy};

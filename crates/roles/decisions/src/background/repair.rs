@@ -14,8 +14,8 @@ use std::time::Duration;
 use weir_core::{ExtentId, Layout, NodeId, Piece, Scheme, Urgency};
 use weir_host::{Backoff, Instant};
 use weir_wire::control::Notification;
-use weir_wire::latency::Latencies;
-use weir_wire::status::{Counters, NodeState};
+use weir_wire::types::latency::Latencies;
+use weir_wire::types::{Counters, NodeState};
 
 use super::jobs::{NewJob, has_good_piece_to_spare};
 use super::pending::{Failure, Moves, Rank};

@@ -3,7 +3,7 @@
 //! The controller fences the copies, and applies the [rule](decide) that a new owner would. A fence harms no
 //! owner, which moves on to another extent. If the rule finds the end and the volume has no owner, the copies that fall
 //! short are rebuilt, and the extent is sealed in the same step that switches to them. If the end cannot be told, nothing
-//! is decided and no piece is given up. The longest copy is only copied to [spares](weir_wire::log_end::SPARE), and the extent stays open.
+//! is decided and no piece is given up. The longest copy is only copied to [spares](weir_wire::node::log_end::SPARE), and the extent stays open.
 //!
 //! A failover loses nothing, since all of this begins again with the next fence.
 
@@ -14,9 +14,9 @@ use weir_core::log_end::{Answer, Decision, End, decide};
 use weir_core::{Epoch, ExtentId, Layout, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Damage, Nodes};
-use weir_wire::control::{ExtentState, Origin};
-use weir_wire::log_end::{asked_for, has_waited_out};
+use weir_wire::node::log_end::{asked_for, has_waited_out};
 use weir_wire::node::{Fence, Fenced, NodeError};
+use weir_wire::types::{ExtentState, Origin};
 
 use super::bound::SEALING;
 use super::jobs::NewJob;

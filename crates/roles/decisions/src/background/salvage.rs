@@ -1,4 +1,4 @@
-//! Decides when an extent is [salvaged](weir_wire::lost_slots), and keeps the pieces of its former layouts.
+//! Decides when an extent is [salvaged](weir_wire::types::lost_slots), and keeps the pieces of its former layouts.
 //!
 //! A salvage is a repair that replaces every piece. One is due when an ordinary repair has met a slot that it cannot read,
 //! and again when a piece has returned that the last salvage had to do without, or the others are to be
@@ -10,10 +10,9 @@ use rustc_hash::FxHashMap;
 use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentId, NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
-use weir_wire::control::Extent;
-use weir_wire::lost_slots::{Former, Losses, LostSlots, Remnant, Salvage};
-use weir_wire::node::{Holding, JobError, Source};
-use weir_wire::status::NodeState;
+use weir_wire::node::{Holding, JobError, Remnant, Salvage, Source};
+use weir_wire::types::lost_slots::{Former, Losses, LostSlots};
+use weir_wire::types::{Extent, NodeState};
 
 use super::former_moves::LastCopying;
 use super::rereading::Rereading;

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use weir_commands::status::{LeftOut, ScrubReport};
 use weir_core::compat::{Added, Gate};
 use weir_core::size::MIB;
 use weir_core::{ExtentId, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
-use weir_wire::control::{Extent, Findings};
+use weir_wire::control::Findings;
 use weir_wire::node::{CheckParity, JobError, Scrub, Scrubbed};
-use weir_wire::status::{LeftOut, NodeState, ScrubReport};
+use weir_wire::types::{Extent, NodeState};
 
 use super::examinations::{can_be_examined, is_signed};
 use super::refits::lacks_signatures;

@@ -10,9 +10,10 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use weir_core::{ExtentId, Scheme, SlotBitmap};
 use weir_host::Instant;
-use weir_wire::control::{Extent, ExtentState, Refusal};
+use weir_wire::control::Refusal;
+use weir_wire::control::versions::{Squeeze, Squeezed};
 use weir_wire::node::Selection;
-use weir_wire::versions::{Squeeze, Squeezed};
+use weir_wire::types::{Extent, ExtentState};
 
 use super::fragility::{root_for, sturdy};
 use super::jobs::NewJob;

@@ -1,4 +1,4 @@
-//! Has owners [say](weir_wire::lost_slots::Survey) which blocks their volumes and snapshots have lost.
+//! Has owners [say](weir_wire::types::lost_slots::Survey) which blocks their volumes and snapshots have lost.
 //!
 //! The answers are not recorded, so each term asks again. A version is asked again only while its answer can change.
 
@@ -10,7 +10,7 @@ use weir_core::compat::Gate;
 use weir_core::{ExtentId, Piece, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Notification;
-use weir_wire::lost_slots::{Harm, Survey, Surveyed};
+use weir_wire::types::lost_slots::{Harm, Survey, Surveyed};
 
 use super::{Repairs, Resources, formers_of};
 use crate::context::Context;

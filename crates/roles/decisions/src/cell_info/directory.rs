@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
+use weir_commands::directory::{DirectoryVersion, Unsettled, WATCH_EVERY, WatchCell};
 use weir_core::compat::Added;
 use weir_core::{MetadataVersion, StoreId};
 use weir_host::Instant;
-use weir_wire::directory::{DirectoryVersion, Unsettled, WATCH_EVERY, WatchCell};
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::{CALLER_COUNTS_FOR, CellInfo};

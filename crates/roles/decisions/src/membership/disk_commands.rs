@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use weir_commands::admin::CommandDisk;
 use weir_core::NodeId;
 use weir_core::size::usable_bytes;
 use weir_host::Instant;
-use weir_wire::admin::CommandDisk;
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, Tier};
+use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, Tier};
 use weir_wire::{AdminError, refusal};
 
 use super::disk_list::Service;

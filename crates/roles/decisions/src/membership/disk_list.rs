@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::NodeId;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_core::size::usable_bytes;
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Disks, Tier};
+use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Disks, Tier};
 
 use super::{Membership, Node};
 use crate::context::{Context, NodeCommand};

@@ -13,7 +13,7 @@ use weir_core::compat::ClusterVersion;
 use weir_core::{DiskId, ExtentId, NodeId, PieceId};
 use weir_host::Instant;
 use weir_wire::control::NodeProfile;
-use weir_wire::disk::{DiskReport, DiskState, Disks, ErrorCounts, Tier};
+use weir_wire::types::disk::{DiskReport, DiskState, Disks, ErrorCounts, Tier};
 
 use super::disk_list::ListedDisk;
 use super::{Membership, Node, Registration};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::DiskId;
 use weir_core::compat::Added;
 use weir_wire::control::Heartbeat;
-use weir_wire::disk::DiskReport;
+use weir_wire::types::disk::DiskReport;
 
 use crate::records::{KnownMounts, NodeRecord};
 
@@ -105,7 +105,7 @@ fn compare(known: &BTreeMap<String, u64>, disks: &[DiskReport]) -> Files {
 
 #[cfg(test)]
 mod tests {
-    use weir_wire::disk::{DiskState, Tier};
+    use weir_wire::types::disk::{DiskState, Tier};
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_core::NodeId;
 use weir_core::compat::Added;
 use weir_host::Instant;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use super::{FAILOVER_GRACE, Membership, Node, NodeChange, SUSPECT_AFTER};
 use crate::context::{Context, OWN_PAUSE, TICK};

@@ -5,7 +5,7 @@ use weir_core::compat::Added;
 use weir_core::size::TIB;
 use weir_host::Instant;
 use weir_wire::control::Heartbeat;
-use weir_wire::status::{Counters, NodeState};
+use weir_wire::types::{Counters, NodeState};
 
 use super::rejoin::same_name_as;
 use super::{Membership, NodeChange};

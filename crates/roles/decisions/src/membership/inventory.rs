@@ -9,9 +9,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
-use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Holding, PieceList};
-use weir_wire::status::NodeState;
+use weir_wire::types::{Extent, ExtentState, NodeState};
 
 use super::{Membership, Node, NodeChange, PieceFault};
 use crate::cell_info::CellInfo;

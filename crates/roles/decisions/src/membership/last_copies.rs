@@ -3,8 +3,8 @@
 
 use weir_core::{ExtentId, NodeId, Piece};
 use weir_host::Instant;
-use weir_wire::control::Extent;
-use weir_wire::disk::DiskReport;
+use weir_wire::types::Extent;
+use weir_wire::types::disk::DiskReport;
 use weir_wire::{AdminError, refusal};
 
 use super::{Membership, Node, PieceFault};

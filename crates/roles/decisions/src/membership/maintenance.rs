@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use weir_commands::admin::MaintainNode;
 use weir_core::{NodeId, Piece};
-use weir_wire::admin::MaintainNode;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 use weir_wire::{AdminError, refusal};
 
 use super::{Membership, Node, NodeChange};

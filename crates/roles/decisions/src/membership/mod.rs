@@ -27,23 +27,6 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 use std::time::Duration;
 
-use rollback_quorum::RollbackQuorum;
-use rustc_hash::FxHashMap;
-use weir_core::compat::{Added, ClusterVersion};
-use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, Scheme};
-use weir_host::Instant;
-use weir_placement::{Availability, NodeSpec};
-use weir_wire::control::{Extent, HEARTBEAT_INTERVAL, NodeProfile, NodeView};
-use weir_wire::status::{Counters, NodeLoad, NodeState};
-use weir_wire::{AdminError, refusal};
-use witnesses::SavesForWrites;
-
-use crate::FailureDomain;
-use crate::context::Context;
-use crate::extents::piece_bytes;
-use crate::recording::Recording;
-use crate::records::{Key, NodeRecord};
-
 pub use disk_list::DiskList;
 pub use disks::DiskErrors;
 pub use former_doubts::Trust;
@@ -53,7 +36,23 @@ pub use isolation::Hidden;
 pub use last_copies::GivenUp;
 pub use rejoin::Rejoining;
 pub use retire::Withdrawal;
+use rollback_quorum::RollbackQuorum;
+use rustc_hash::FxHashMap;
+use weir_core::compat::{Added, ClusterVersion};
+use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, Scheme};
+use weir_host::Instant;
+use weir_placement::{Availability, NodeSpec};
+use weir_wire::control::{HEARTBEAT_INTERVAL, NodeProfile, NodeView};
+use weir_wire::types::{Counters, Extent, NodeLoad, NodeState};
+use weir_wire::{AdminError, refusal};
+use witnesses::SavesForWrites;
 pub use witnesses::{SaveTicket, Standing};
+
+use crate::FailureDomain;
+use crate::context::Context;
+use crate::extents::piece_bytes;
+use crate::recording::Recording;
+use crate::records::{Key, NodeRecord};
 
 /// A node that has been silent for this long is suspect.
 pub const SUSPECT_AFTER: Duration = Duration::from_millis(1500);

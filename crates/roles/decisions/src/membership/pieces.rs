@@ -2,8 +2,7 @@
 
 use weir_core::{ExtentId, Layout, NodeId, Piece};
 use weir_host::Instant;
-use weir_wire::control::{Extent, ExtentState};
-use weir_wire::status::NodeState;
+use weir_wire::types::{Extent, ExtentState, NodeState};
 
 use super::{Membership, Node, PieceFault};
 

@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
+use weir_commands::recovery::RejoinNode;
 use weir_core::compat::Gate;
 use weir_core::{DiskId, NodeId};
 use weir_host::Instant;
+use weir_wire::control::rejoin::{CannotRejoin, Leave, RecordedDisks, WhichDisks};
 use weir_wire::control::{Heartbeat, Refusal};
-use weir_wire::disk::DiskReport;
-use weir_wire::rejoin::{CannotRejoin, Leave, RecordedDisks, RejoinNode, WhichDisks};
+use weir_wire::types::disk::DiskReport;
 use weir_wire::{AdminError, refusal};
 
 use super::last_copies::GivenUp;

@@ -1,7 +1,7 @@
 //! Draining and forgetting, which are the two ways to take a node out of the cell, and resuming one.
 
 use weir_core::NodeId;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 use weir_wire::{AdminError, refusal};
 
 use super::witnesses::{Seat, Standing};

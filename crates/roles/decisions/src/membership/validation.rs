@@ -14,7 +14,7 @@
 use weir_core::DiskId;
 use weir_host::Instant;
 use weir_wire::control::Heartbeat;
-use weir_wire::disk::Tier;
+use weir_wire::types::disk::Tier;
 
 use super::witnesses::{SaveTicket, Seat, Standing, count_domains, savers_among};
 use super::{Membership, Node};

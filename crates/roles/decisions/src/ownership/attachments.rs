@@ -1,6 +1,6 @@
 //! Attaching and detaching a volume. An attachment that has ended is [fenced](super::fences).
 
-use weir_wire::admin::{AttachmentChange, ChangeAttachments};
+use weir_commands::volumes::{AttachmentChange, ChangeAttachments};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::writers::ChangeRefusal;

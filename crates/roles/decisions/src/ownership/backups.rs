@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use weir_commands::snapshots::volume_name_of;
 use weir_core::VolumeId;
 use weir_host::Instant;
-use weir_wire::snapshots::volume_name_of;
-use weir_wire::usage::Traffic;
+use weir_wire::types::usage::Traffic;
 
 use super::Volumes;
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use weir_core::SessionId;
 use weir_host::Instant;
-use weir_wire::control::{Notification, PollId, VolumeInfo};
-use weir_wire::writers::Whom;
+use weir_wire::control::{Notification, PollId};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::Whom;
 
 use super::{Sessions, Volumes};
 use crate::context::Context;

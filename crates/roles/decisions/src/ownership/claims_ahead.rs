@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use weir_core::{FencingToken, VolumeId};
 use weir_wire::control::{ClaimAhead, PollId};
-use weir_wire::writers::{AttachmentId, ConnectionId, HostDigest, OpenClient, name_of_nvme_host};
+use weir_wire::types::writers::{AttachmentId, ConnectionId, HostDigest, OpenClient, name_of_nvme_host};
 
 use super::rival_hosts::origin_among;
 use super::{Sessions, Volumes, Writers};

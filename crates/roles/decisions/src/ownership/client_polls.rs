@@ -10,11 +10,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use weir_commands::seen::no_longer_the_same;
 use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{Notification, PollId, ReportClients, VolumeInfo};
-use weir_wire::seen::no_longer_the_same;
-use weir_wire::writers::{Attachment, ClientList, OpenClient, Whom};
+use weir_wire::control::{Notification, PollId, ReportClients};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::{Attachment, ClientList, OpenClient, Whom};
 use weir_wire::{AdminError, refusal};
 
 use super::{Sessions, Volumes};

@@ -1,4 +1,4 @@
-//! The sessions' [credits](weir_wire::credit), and how one is ended.
+//! The sessions' [credits](weir_wire::types::credit), and how one is ended.
 //!
 //! That a credit is ending is recorded before any notebook is fenced, so that no later leader takes it for a good one. The
 //! holders' answers are not recorded, and a new leader asks again.
@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use weir_core::log_end::{Answer, FencedCopy, Trust};
 use weir_core::{NodeId, PieceId, SessionId};
 use weir_host::Instant;
-use weir_wire::control::Extent;
-use weir_wire::credit::{Credit, Group, MAX_NOTES_PER_CALL, Note, ReadNotes, are_all_notes_taken};
-use weir_wire::credit_revision::{Editions, OfferId};
+use weir_wire::control::credit_revision::{Editions, OfferId};
 use weir_wire::node::{Fence, Holding};
+use weir_wire::types::Extent;
+use weir_wire::types::credit::{Credit, Group, MAX_NOTES_PER_CALL, Note, ReadNotes, are_all_notes_taken};
 
 use super::Sessions;
 use crate::context::{Context, NodeCommand};
@@ -50,7 +50,7 @@ pub struct OpenCredit {
     pub revisions_begun: u32,
 }
 
-/// A [revision](weir_wire::credit_revision) that is under way. A new leader begins another.
+/// A [revision](weir_wire::control::credit_revision) that is under way. A new leader begins another.
 pub struct Revision {
     pub offer: (OfferId, Credit),
     pub offered_at: Instant,

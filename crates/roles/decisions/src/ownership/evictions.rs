@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
+use weir_commands::snapshots::volume_name_of;
 use weir_core::compat::Added;
 use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::PollId;
-use weir_wire::snapshots::volume_name_of;
-use weir_wire::writers::Whom;
+use weir_wire::types::writers::Whom;
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::canvass::Canvass;

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 
 use weir_core::{ExtentId, ExtentNumber, Incarnation, Piece, PieceId, SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{ExtentState, Origin};
 use weir_wire::node::{Fence, NodeError};
+use weir_wire::types::{ExtentState, Origin};
 use weir_wire::{AdminError, refusal};
 
 use super::evictions::OVERDUE_AFTER;

@@ -7,7 +7,7 @@
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::control::PollId;
-use weir_wire::writers::{Attachment, Attachments, FormerHosts, Whom};
+use weir_wire::types::writers::{Attachment, Attachments, FormerHosts, Whom};
 
 use super::canvass::Canvass;
 use super::{Sessions, Volumes};

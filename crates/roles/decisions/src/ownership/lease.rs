@@ -18,7 +18,7 @@
 use std::time::Duration;
 
 use weir_host::Instant;
-use weir_wire::control::{LEASE, LEASE_MARGIN, SHORT_LEASE};
+use weir_wire::types::{LEASE, LEASE_MARGIN, SHORT_LEASE};
 
 /// This is the length of a lease as the controller counts it, with the margin.
 pub const LONGEST_LEASE: Duration = LEASE.saturating_add(LEASE_MARGIN);

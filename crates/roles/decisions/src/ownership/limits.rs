@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use weir_commands::checks::{check_is_served, check_size};
+use weir_commands::tenants::Allocation;
+use weir_commands::volumes::{CapVolume, GrowVolume};
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_core::{Epoch, SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::admin::{CapVolume, GrowVolume, check_is_served, check_size};
-use weir_wire::control::{Activity, Notification, VolumeInfo};
-use weir_wire::tenants::Allocation;
-use weir_wire::usage::{Caps, Usage};
+use weir_wire::control::{Activity, Notification};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::usage::{Caps, Usage};
 use weir_wire::{AdminError, refusal};
 
 use super::{Sessions, Tenants, Volumes};

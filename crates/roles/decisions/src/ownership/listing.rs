@@ -5,9 +5,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use rand::Rng;
+use weir_commands::directory::ListMark;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
-use weir_wire::directory::ListMark;
 
 use super::Volumes;
 use crate::context::Context;

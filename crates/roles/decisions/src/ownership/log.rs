@@ -1,8 +1,9 @@
 //! What a volume's record and totals say of its log: the extents that it keeps, their numbers, and its checkpoint.
 
 use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Scheme, VolumeId};
-use weir_wire::control::{Commit, Extent, Open};
-use weir_wire::versions::{Holding, Keeping};
+use weir_wire::control::versions::Holding;
+use weir_wire::control::{Commit, Open};
+use weir_wire::types::{Extent, Keeping};
 
 use super::Volumes;
 use crate::extents::{ExtentTotals, Extents};

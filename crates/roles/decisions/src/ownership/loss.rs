@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
+use weir_commands::recovery::AcceptLoss;
+use weir_commands::snapshots::volume_name_of;
 use weir_core::compat::Added;
 use weir_core::{ExtentNumber, VolumeId};
 use weir_host::Instant;
-use weir_wire::loss::{AcceptLoss, ReportLoss};
-use weir_wire::snapshots::volume_name_of;
+use weir_wire::control::loss::ReportLoss;
 use weir_wire::{AdminError, refusal};
 
 use super::Volumes;

@@ -4,8 +4,8 @@
 //! recalls nothing, and one that has just got it back gives gateways time to call.
 
 use weir_core::SessionId;
-use weir_wire::control::SHORT_LEASE;
 use weir_wire::recorder::Roll;
+use weir_wire::types::SHORT_LEASE;
 
 use super::Sessions;
 use super::lease::Extension;

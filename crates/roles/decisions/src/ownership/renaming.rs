@@ -1,10 +1,10 @@
 //! Renaming a volume. Gateways know a volume by its identifier once a client has opened it, so they need do nothing.
 
 use rand::Rng;
+use weir_commands::names::RenameVolume;
 use weir_core::VolumeId;
 use weir_core::compat::Added;
-use weir_wire::names::RenameVolume;
-use weir_wire::writers::AttachmentId;
+use weir_wire::types::writers::AttachmentId;
 
 use super::{Sessions, Volumes};
 use crate::context::Context;

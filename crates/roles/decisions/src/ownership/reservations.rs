@@ -6,7 +6,7 @@
 //! blocks are overwritten: with the help of the encoder. Whatever would take the stripe away must ask for the difference.
 
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
-use weir_wire::control::VolumeInfo;
+use weir_wire::types::VolumeInfo;
 
 use super::volumes::Volume;
 use crate::extents::share_of;

@@ -10,7 +10,9 @@ use std::time::Duration;
 use weir_core::{FencingToken, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{AdmitHost, PollId, ReportShutdown, RivalHost};
-use weir_wire::writers::{AttachmentId, ClientList, HostDigest, OpenClient, id_and_address_in, is_nvme_host};
+use weir_wire::types::writers::{
+    AttachmentId, ClientList, HostDigest, OpenClient, id_and_address_in, is_nvme_host,
+};
 
 use super::uses::RECONNECTED_WITHIN;
 use super::{Sessions, Volumes, Writers};

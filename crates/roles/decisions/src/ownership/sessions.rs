@@ -11,11 +11,10 @@ use std::time::Duration;
 use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::Warning;
-use weir_wire::admin::Portal;
-use weir_wire::control::{Join, LEASE, LeaseGrant, Refusal, Renew};
-use weir_wire::latency::Latencies;
-use weir_wire::status::Counters;
-use weir_wire::writers::ShutOuts;
+use weir_wire::control::{Join, LeaseGrant, Refusal, Renew};
+use weir_wire::types::latency::Latencies;
+use weir_wire::types::writers::ShutOuts;
+use weir_wire::types::{Counters, LEASE, Portal};
 
 use super::Volumes;
 use super::lease::Lease;

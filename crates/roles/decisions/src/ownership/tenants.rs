@@ -1,11 +1,11 @@
 //! Tenants' volumes and their quotas. A cell that has a directory only keeps a copy of the quotas, which the directory checks.
 
+use weir_commands::tenants::{Allocation, Allocations, Quotas, SetQuota};
 use weir_core::compat::Added;
 use weir_host::Instant;
 use weir_wire::AdminError;
-use weir_wire::control::VolumeInfo;
-use weir_wire::tenants::{Allocation, Allocations, Quotas, SetQuota};
-use weir_wire::usage::Caps;
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::usage::Caps;
 
 use super::Volumes;
 use crate::cell_info::CellInfo;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use weir_commands::status::ClientLoad;
 use weir_host::Instant;
-use weir_wire::latency::Latencies;
-use weir_wire::status::{ClientLoad, Counters};
+use weir_wire::types::Counters;
+use weir_wire::types::latency::Latencies;
 
 const WINDOW: Duration = Duration::from_secs(2);
 

@@ -11,14 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
 use std::time::Duration;
 
+use weir_commands::names::{DeletedVolume, UndeleteVolume};
+use weir_commands::status::DeletedReport;
+use weir_commands::tenants::Allocation;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::control::Notification;
-use weir_wire::names::{DeletedVolume, UndeleteVolume};
-use weir_wire::status::DeletedReport;
-use weir_wire::tenants::Allocation;
 
 use super::{Sessions, Tenants, Volumes};
 use crate::cell_info::CellInfo;

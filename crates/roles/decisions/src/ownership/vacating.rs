@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use weir_core::VolumeId;
 use weir_host::Instant;
-use weir_wire::control::{PollId, VolumeInfo};
+use weir_wire::control::PollId;
+use weir_wire::types::VolumeInfo;
 use weir_wire::{AdminError, refusal};
 
 use super::canvass::Canvass;

@@ -1,16 +1,15 @@
 //! The table of volumes and snapshots.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
-use std::ops::Index;
+use std::ops::{Bound, Index};
 
+use weir_commands::pages::Window;
+use weir_commands::seen::{Bearer, Seen, check_seen};
+use weir_commands::snapshots::{RollbackTarget, volume_name_of};
 use weir_core::{ExtentId, ExtentNumber, Policy, Root, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Notification, PollId};
-use weir_wire::pages::Window;
-use weir_wire::seen::{Bearer, Seen, check_seen};
-use weir_wire::snapshots::{RollbackTarget, volume_name_of};
-use weir_wire::usage::Usage;
+use weir_wire::types::usage::Usage;
 use weir_wire::{AdminError, refusal};
 
 use super::Sessions;

@@ -8,10 +8,10 @@
 mod hosts;
 
 use serde::{Deserialize, Serialize};
+use weir_commands::volumes::{AttachMode, AttachmentChange};
 use weir_core::FencingToken;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{AttachMode, AttachmentChange};
-use weir_wire::writers::{Attachment, AttachmentId, Attachments, ConnectionId, WriteRefusal};
+use weir_wire::types::writers::{Attachment, AttachmentId, Attachments, ConnectionId, WriteRefusal};
 
 /// Every lookup carries all of a volume's attachments.
 const MAX_SHARERS: usize = 64;

@@ -22,6 +22,9 @@ pub use last_release::{DOUBTS, check_readable_at};
 pub use restore::{SKIPPED_PIECES, Summary, restore};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use weir_commands::directory::Unsettled;
+use weir_commands::snapshots::volume_name_of;
+use weir_commands::tenants::Quotas;
 use weir_core::compat::{
     self, Added, ClusterVersion, DecodeError, Gate, Mismatch, Software, UnknownFormat, VERSION,
 };
@@ -29,17 +32,14 @@ use weir_core::{
     CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, MetadataVersion, NodeId, PieceId, SessionId,
     Term, VolumeId,
 };
-use weir_wire::control::{Extent, Garbage, NodeProfile, RunId, VolumeInfo};
-use weir_wire::directory::Unsettled;
-use weir_wire::disk::Mount;
-use weir_wire::snapshots::volume_name_of;
-use weir_wire::tenants::Quotas;
-use weir_wire::versions::Holding;
+use weir_wire::control::versions::Holding;
+use weir_wire::control::{Garbage, NodeProfile, RunId};
+use weir_wire::types::disk::Mount;
+use weir_wire::types::{Extent, VolumeInfo};
 
 use crate::FailureDomain;
 use crate::clock::ClockRecord;
 use crate::membership::{DiskErrors, DiskList, Standing, Trust};
-
 use crate::ownership::{CreditRecord, Writers};
 use crate::recording::RosterRecord;
 use crate::space::growth::Growth;

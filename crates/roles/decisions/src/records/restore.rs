@@ -7,10 +7,10 @@
 
 use std::collections::BTreeMap;
 
+use weir_commands::directory::Unsettled;
 use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, ExtentId, ExtentNumber, PieceId, TermNonce};
 use weir_metastore::{Backup, OlderLeaders};
-use weir_wire::directory::Unsettled;
 
 use super::{
     AcceptedLoss, CellRecord, DOUBTS, Key, MAX_NUMBER, RecordError, Records, VolumeRecord, delete, put,

@@ -1,7 +1,7 @@
 //! Takes the secrets out of a record, and puts them back. They are the keys of extents and of credits, and attachments' tokens and keys.
 
 use weir_core::compat;
-use weir_wire::control::Extent;
+use weir_wire::types::Extent;
 
 use super::{Key, VolumeRecord};
 use crate::ownership::CreditRecord;

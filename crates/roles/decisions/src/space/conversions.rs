@@ -2,7 +2,7 @@
 
 use weir_core::{ExtentId, Scheme, slot};
 use weir_placement::{Nodes, SpaceMap};
-use weir_wire::control::Extent;
+use weir_wire::types::Extent;
 
 use super::SpaceAccounts;
 use crate::extents::slots;

@@ -1,4 +1,4 @@
-//! Finds the room for [credit](weir_wire::credit), and watches that it is still there.
+//! Finds the room for [credit](weir_wire::types::credit), and watches that it is still there.
 //!
 //! Credit is in the space map only for the length of a call here. So it hides no free space, and changes no other placement.
 //! Instead it is given with a margin, and recalled when other writes have used up half of that.
@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use weir_core::{NodeId, Scheme, slot};
 use weir_host::Instant;
 use weir_placement::Request;
-use weir_wire::credit::{Group, LEAST_BYTES_PER_NOTE};
+use weir_wire::types::credit::{Group, LEAST_BYTES_PER_NOTE};
 
 use super::SpaceAccounts;
 use super::level::Level;

@@ -41,32 +41,32 @@ mod withdrawals;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use admission::{Backlog, Growth};
+pub use conversions::Conversion;
+pub use credit::{Cover, LEAST_CREDIT_BYTES};
 use drain_trial::LongTrial;
+pub use drain_trial::{BeforeDrain, DrainOutcome};
 use garbage::GarbagePlan;
+pub use garbage::WriteHistory;
 use level::Level;
+pub use moves::{Move, planned_node};
 use pending_frees::PendingFrees;
+pub use pending_frees::SealDeleteBatch;
+pub use piece_ids::PieceIds;
 use refusals::Waits;
+pub use reserve::Limits;
+pub use rewrites::{NotStarted, gain_bytes, min_striped_slots};
 use weir_core::compat::ClusterVersion;
 use weir_core::spindle::entries_on_equal_spindles;
 use weir_core::{NodeId, Piece, PieceId, Policy, Scheme, VolumeId};
 use weir_host::Instant;
 use weir_placement::{Movable, NoGain, NodeSpec, Nodes, PieceMove, ProtectedScheme, SpaceMap, Tables};
-use weir_wire::control::{Extent, Settings, Space, WriteAdmission};
+use weir_wire::control::{Settings, Space, WriteAdmission};
+use weir_wire::types::Extent;
 
 use crate::context::Context;
 use crate::extents::{piece_bytes, raw_bytes, slots};
 use crate::membership::Membership;
-
-pub use admission::{Backlog, Growth};
-pub use conversions::Conversion;
-pub use credit::{Cover, LEAST_CREDIT_BYTES};
-pub use drain_trial::{BeforeDrain, DrainOutcome};
-pub use garbage::WriteHistory;
-pub use moves::{Move, planned_node};
-pub use pending_frees::SealDeleteBatch;
-pub use piece_ids::PieceIds;
-pub use reserve::Limits;
-pub use rewrites::{NotStarted, gain_bytes, min_striped_slots};
 
 /// The account of the cell's space. Only these methods change the space map, and each notes by how much, so that the
 /// levels are read again in time.

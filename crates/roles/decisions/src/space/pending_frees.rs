@@ -18,7 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::{NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
 use weir_wire::node::Holding;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use super::SpaceAccounts;
 use crate::cell_info::CellInfo;

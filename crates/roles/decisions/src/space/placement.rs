@@ -4,10 +4,10 @@ use rand::seq::IndexedRandom;
 use weir_core::slot::SLOT_BYTES;
 use weir_core::{Layout, NodeId, Piece, Policy, Scheme, slot};
 use weir_placement::{Nodes, Request};
-use weir_wire::control::{Extent, ExtentState, Grade, Open, Origin, Purpose, WriteAdmission};
+use weir_wire::control::{Grade, Open, Purpose, WriteAdmission};
+use weir_wire::types::{Extent, ExtentState, Origin};
 
 use super::{Limits, SpaceAccounts};
-
 use crate::context::Context;
 use crate::extents::Extents;
 use crate::membership::Membership;

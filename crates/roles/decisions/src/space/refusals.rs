@@ -8,7 +8,7 @@ use std::time::Duration;
 use weir_core::Policy;
 use weir_host::Instant;
 use weir_wire::control::{Grade, Purpose};
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use super::admission::TIMEOUT_WHILE_RECOVERING;
 use super::{Backlog, SpaceAccounts};

@@ -3,10 +3,10 @@
 use weir_core::compat::Gate;
 use weir_core::{ExtentId, NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
+use weir_wire::control::refit::{NotRefitted, Refitted};
+use weir_wire::control::versions::{Squeeze, Squeezed};
 use weir_wire::control::{Examined, Refusal};
 use weir_wire::node::{Announce, JobError, Scrubbed};
-use weir_wire::refit::{NotRefitted, Refitted};
-use weir_wire::versions::{Squeeze, Squeezed};
 
 use super::ControllerState;
 use crate::background::{

@@ -4,21 +4,22 @@
 
 use std::collections::BTreeSet;
 
+use weir_commands::admin::{EvictClients, ExtentReport};
+use weir_commands::guarded::Revisions;
+use weir_commands::names::{DeletedVolume, UndeleteVolume};
+use weir_commands::snapshots::{CreateSnapshots, Creation, SnapshotReport};
+use weir_commands::tenants::SetQuota;
+use weir_commands::volumes::{CapVolume, ChangeAttachments, GrowVolume};
 use weir_core::compat::ClusterVersion;
 use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::AdminError;
-use weir_wire::admin::{CapVolume, ChangeAttachments, EvictClients, ExtentReport, GrowVolume};
+use weir_wire::control::versions::Meet;
 use weir_wire::control::{
     AdmitHost, AskForHandOver, Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients,
     ReportExpiries, ReportGuestGone, ReportShutdown, RivalHost,
 };
-use weir_wire::guarded::Revisions;
-use weir_wire::names::{DeletedVolume, UndeleteVolume};
-use weir_wire::snapshots::{CreateSnapshots, Creation, SnapshotReport};
-use weir_wire::tenants::SetQuota;
-use weir_wire::versions::Meet;
-use weir_wire::writers::{ClientList, HostDigest, Whom};
+use weir_wire::types::writers::{ClientList, HostDigest, Whom};
 
 use super::ControllerState;
 use crate::extents::Extents;

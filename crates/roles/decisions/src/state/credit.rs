@@ -1,13 +1,13 @@
-//! Shows a session its [credit](weir_wire::credit), turns its notes into extents, and ends it.
+//! Shows a session its [credit](weir_wire::types::credit), turns its notes into extents, and ends it.
 
 use std::collections::BTreeSet;
 
+use weir_commands::admin::Unready;
 use weir_core::log_end::Answer;
 use weir_core::{ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, Policy, SessionId, VolumeId, slot};
-use weir_wire::admin::Unready;
 use weir_wire::control::Refusal;
-use weir_wire::credit::{Credit, CreditNews, Group, HandIn, MAX_NOTES_PER_CALL, Note, ReadNotes};
 use weir_wire::node::{Fenced, NodeError};
+use weir_wire::types::credit::{Credit, CreditNews, Group, HandIn, MAX_NOTES_PER_CALL, Note, ReadNotes};
 use weir_wire::{Warning, warning};
 
 use super::ControllerState;

@@ -1,6 +1,6 @@
-//! Decides when a session is given [credit](weir_wire::credit), and when that must change.
+//! Decides when a session is given [credit](weir_wire::types::credit), and when that must change.
 //!
-//! A credit is [revised](weir_wire::credit_revision) wherever that can be done, since its gateway has none between the end of one
+//! A credit is [revised](weir_wire::control::credit_revision) wherever that can be done, since its gateway has none between the end of one
 //! and the next.
 
 use std::collections::BTreeMap;
@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use weir_core::compat::{Gate, Software};
 use weir_core::{Incarnation, NodeId, Panel, PieceId, Roster, SessionId, VolumeId};
-use weir_wire::credit::{Credit, Group};
-use weir_wire::credit_revision::{Editions, ReviseCredit};
+use weir_wire::control::credit_revision::{Editions, ReviseCredit};
+use weir_wire::types::credit::{Credit, Group};
 
 use super::ControllerState;
 use crate::membership::Node;

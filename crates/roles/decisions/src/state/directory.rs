@@ -4,17 +4,17 @@
 
 use std::collections::BTreeSet;
 
-use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, MetadataVersion, Policy, VolumeId};
-use weir_wire::admin::GrowVolume;
-use weir_wire::control::{Answer, NotActive};
-use weir_wire::directory::{
+use weir_commands::directory::{
     CellIdentity, ChangeVolumes, Checked, CosignDirectory, Declined, GetRoom, GetVolumeList, GrowAdmitted,
     Marking, Permit, QuotaCopy, Room, VolumeList, WatchCell,
 };
-use weir_wire::names::RenameVolume;
-use weir_wire::seen::Bearer;
-use weir_wire::tenants::SetTenant;
+use weir_commands::names::RenameVolume;
+use weir_commands::seen::Bearer;
+use weir_commands::tenants::SetTenant;
+use weir_commands::volumes::GrowVolume;
+use weir_core::compat::{Added, Gate};
+use weir_core::{CellId, MetadataVersion, Policy, VolumeId};
+use weir_wire::types::{Answer, NotActive};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;

@@ -1,10 +1,11 @@
 //! The calls about a node's disks.
 
+use weir_commands::admin::CommandDisk;
+use weir_commands::recovery::RejoinNode;
 use weir_core::NodeId;
 use weir_host::Instant;
 use weir_wire::AdminError;
-use weir_wire::admin::CommandDisk;
-use weir_wire::rejoin::{CannotRejoin, RecordedDisks, RejoinNode, WhichDisks};
+use weir_wire::control::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
 
 use super::ControllerState;
 use crate::membership::Rejoining;

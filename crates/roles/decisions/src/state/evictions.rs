@@ -1,10 +1,10 @@
 //! The changes that wait until a volume's old clients are gone: a new tenant, a forced deletion, an undeletion, and an attachment's end.
 
+use weir_commands::tenants::{Allocation, SetTenant};
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 use weir_wire::control::ReportPlainClient;
-use weir_wire::tenants::{Allocation, SetTenant};
-use weir_wire::writers::{Attachment, Attachments};
+use weir_wire::types::writers::{Attachment, Attachments};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;

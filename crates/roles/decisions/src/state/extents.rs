@@ -4,7 +4,7 @@
 //! the space map, the nodes' lists of pieces, the volumes' totals and the queues in step with the table.
 
 use weir_core::{ExtentId, Piece};
-use weir_wire::control::Extent;
+use weir_wire::types::Extent;
 
 use super::ControllerState;
 use crate::extents::{is_open, piece_bytes};

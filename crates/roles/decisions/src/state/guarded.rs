@@ -1,12 +1,12 @@
-//! The steps of [the calls that check and change at once](weir_wire::guarded). Each checks all before it changes anything.
+//! The steps of [the calls that check and change at once](weir_commands::guarded). Each checks all before it changes anything.
 
+use weir_commands::guarded::{DetachOthers, RemoveVolumes, Revisions};
+use weir_commands::snapshots::RollBack;
+use weir_commands::tenants::{AdjustQuota, Allocation, TenantQuota};
+use weir_commands::volumes::{AttachmentChange, ChangeAttachments, GrowVolume};
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
-use weir_wire::admin::{AttachmentChange, ChangeAttachments, GrowVolume};
 use weir_wire::control::PollId;
-use weir_wire::guarded::{DetachOthers, RemoveVolumes, Revisions};
-use weir_wire::snapshots::RollBack;
-use weir_wire::tenants::{AdjustQuota, Allocation, TenantQuota};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
@@ -106,7 +106,7 @@ impl ControllerState {
     /// Ends the poll of the volume's clients.
     pub fn detach_if_unused(&mut self, poll: PollId, call: &ChangeAttachments) -> Result<(), AdminError> {
         let checked = self.listed_record(call.volume).and_then(|record| {
-            let ended = record.writers.attachments.ended_by(&call.change);
+            let ended = call.change.ends(&record.writers.attachments);
             if !ended.is_empty() {
                 self.check_unchanged(
                     call.volume,

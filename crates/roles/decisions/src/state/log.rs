@@ -2,8 +2,9 @@
 
 use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentId, ExtentNumber, Layout, Piece, Scheme, VolumeId};
-use weir_wire::control::{Commit, Extent, ExtentState, Open, Opened, Origin, Purpose, Refusal, Seal};
-use weir_wire::loss::ReportLoss;
+use weir_wire::control::loss::ReportLoss;
+use weir_wire::control::{Commit, Open, Opened, Purpose, Refusal, Seal};
+use weir_wire::types::{Extent, ExtentState, Origin};
 
 use super::ControllerState;
 use crate::extents::{is_open, piece_bytes, raw_bytes, slots, spares};

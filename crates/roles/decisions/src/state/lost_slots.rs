@@ -1,9 +1,10 @@
-//! What an extent's [lost slots](weir_wire::lost_slots) mean for the rest of the state.
+//! What an extent's [lost slots](weir_wire::types::lost_slots) mean for the rest of the state.
 
 use weir_core::compat::Gate;
 use weir_core::{ExtentId, NodeId, Piece};
-use weir_wire::control::{Extent, Refusal};
-use weir_wire::lost_slots::{Losses, Surveyed};
+use weir_wire::control::Refusal;
+use weir_wire::types::Extent;
+use weir_wire::types::lost_slots::{Losses, Surveyed};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;

@@ -51,9 +51,9 @@ pub use validation::WriteTicket;
 use weir_core::{MetadataVersion, Restoration, Term, VolumeId};
 use weir_host::{Instant, Outage};
 use weir_wire::Warning;
-use weir_wire::latency::Latencies;
 use weir_wire::recorder::Remembered;
-use weir_wire::status::Counters;
+use weir_wire::types::Counters;
+use weir_wire::types::latency::Latencies;
 
 use crate::background::{Jobs, Rebalancing, Repairs, Rewrites, Scrubbing, Surveys};
 use crate::cell_info::{CellInfo, History};

@@ -4,9 +4,9 @@
 
 use std::collections::BTreeSet;
 
+use weir_commands::names::DeletedVolume;
 use weir_core::VolumeId;
 use weir_wire::AdminError;
-use weir_wire::names::DeletedVolume;
 
 use super::ControllerState;
 

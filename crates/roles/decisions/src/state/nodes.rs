@@ -3,18 +3,17 @@
 //! `Membership` decides what a node's state is, and returns what has changed. The steps here pass that on to the
 //! space accounts, the jobs and the repairs.
 
+use weir_commands::admin::MaintainNode;
 use weir_core::compat::{Added, Gate};
 use weir_core::{NodeId, Piece, PieceId};
-use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Heartbeat, HeartbeatReply, Notification, Refusal};
-use weir_wire::disk::{DiskReport, Tier};
 use weir_wire::node::PieceList;
+use weir_wire::types::disk::{DiskReport, Tier};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use crate::membership::{Comparison, Finding, GivenUp, Hidden, NodeChange, PieceFault, Registration};
-use crate::space::SealDeleteBatch;
-use crate::space::{BeforeDrain, DrainOutcome};
+use crate::space::{BeforeDrain, DrainOutcome, SealDeleteBatch};
 
 /// The dry run of a drain takes about 13 µs for each.
 const MAX_PIECES_TRIED_AT_ONCE: usize = 8192;

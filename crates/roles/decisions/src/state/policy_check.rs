@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use weir_commands::volumes::ChangePolicy;
 use weir_core::size::Size;
 use weir_core::{ExtentId, ExtentSpan, NodeId, Policy, VolumeId};
 use weir_host::Instant;
-use weir_wire::admin::ChangePolicy;
-use weir_wire::control::Extent;
+use weir_wire::types::Extent;
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;

@@ -7,9 +7,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use weir_commands::recovery::{RecoverMetadata, Recovery};
 use weir_core::{Hearing, MetadataVersion, PieceId, Restoration, Roster, StoreId};
 use weir_host::Instant;
-use weir_wire::recorder::{Label, RecoverMetadata, Recovery};
+use weir_wire::recorder::Label;
 
 use super::ControllerState;
 use crate::cell_info::History;

@@ -7,13 +7,13 @@
 //! That word covers a range of identifiers, and the store issues none in it afterwards. So it holds for a node that
 //! returns at any time, but not for what this store goes on to write and might forget in turn.
 
+use weir_commands::admin::FinishRestore;
+use weir_commands::recovery::AcceptLoss;
 use weir_core::compat::Added;
 use weir_core::{ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, VolumeId};
-use weir_wire::admin::FinishRestore;
-use weir_wire::control::{Extent, ExtentState};
-use weir_wire::disk::{stuck_drain, stuck_node_drain};
-use weir_wire::log_end::SPARE;
-use weir_wire::loss::AcceptLoss;
+use weir_wire::node::log_end::SPARE;
+use weir_wire::types::disk::{stuck_drain, stuck_node_drain};
+use weir_wire::types::{Extent, ExtentState};
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::ControllerState;

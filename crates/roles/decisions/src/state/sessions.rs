@@ -4,9 +4,10 @@ use weir_core::compat::Added;
 use weir_core::{ExtentNumber, MetadataVersion, PieceId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{
-    Claim, ClaimAhead, Claimed, ContinueGrant, Cursor, ExtentState, Grant, GrantPage, LeaseGrant,
-    Notification, Origin, PollId, Refusal, Renew, Renewal,
+    Claim, ClaimAhead, Claimed, ContinueGrant, Cursor, Grant, GrantPage, LeaseGrant, Notification, PollId,
+    Refusal, Renew, Renewal,
 };
+use weir_wire::types::{ExtentState, Origin};
 
 use super::ControllerState;
 use crate::ownership::{ClaimDecision, Writers};

@@ -1,14 +1,15 @@
 //! The steps of snapshots, clones and policies that delete extents, commit checkpoints or queue rewrites.
 
+use weir_commands::snapshots::{CloneSnapshot, RollBack, RollbackTarget};
+use weir_commands::tenants::Allocation;
+use weir_commands::volumes::ChangePolicy;
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 use weir_core::size::Size;
-use weir_wire::admin::ChangePolicy;
-use weir_wire::control::{Garbage, Refusal, VolumeInfo};
-use weir_wire::snapshots::{CloneSnapshot, RollBack, RollbackTarget};
-use weir_wire::tenants::Allocation;
-use weir_wire::usage::Caps;
-use weir_wire::versions::{CommitCut, CutCommitted, FinishFlatten, Review};
+use weir_wire::control::versions::{CommitCut, CutCommitted, FinishFlatten, Review};
+use weir_wire::control::{Garbage, Refusal};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::usage::Caps;
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;

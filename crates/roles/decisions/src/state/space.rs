@@ -1,10 +1,9 @@
 //! Gives the space accounts what they need of the other parts of the state.
 
-use weir_core::NodeId;
-use weir_core::VolumeId;
+use weir_commands::volumes::ReserveSpace;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
-use weir_wire::admin::ReserveSpace;
+use weir_core::{NodeId, VolumeId};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;

@@ -1,8 +1,9 @@
 //! Which releases may be part of the cell, and raising its version once all of them have the next.
 
+use weir_commands::upgrade::{ProcessReport, SwitchOn, UpgradeReport};
 use weir_core::compat::{Added, ClusterVersion, Gate, VERSION};
 use weir_wire::AdminError;
-use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn, UpgradeReport};
+use weir_wire::types::ProcessRole;
 
 use super::ControllerState;
 use crate::records::{RecordError, check_readable_at};

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use weir_commands::snapshots::volume_name_of;
 use weir_core::compat::Added;
 use weir_core::{Epoch, MetadataVersion, NodeId, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::control::{Claimed, Lookup, Notification, Purpose};
-use weir_wire::snapshots::volume_name_of;
 
 use super::ControllerState;
 use crate::Output;

@@ -3,13 +3,13 @@
 
 use std::slice;
 
+use weir_commands::names::RenameVolume;
+use weir_commands::tenants::Allocation;
+use weir_commands::volumes::CreateVolumes;
 use weir_core::{ExtentId, VolumeId};
-use weir_wire::admin::CreateVolumes;
-use weir_wire::control::{Garbage, VolumeInfo};
-use weir_wire::names::RenameVolume;
-use weir_wire::tenants::Allocation;
-use weir_wire::usage::Caps;
-use weir_wire::versions::Keeping;
+use weir_wire::control::Garbage;
+use weir_wire::types::usage::Caps;
+use weir_wire::types::{Keeping, VolumeInfo};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
@@ -19,7 +19,7 @@ use crate::records::VolumeRecord;
 impl ControllerState {
     pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), AdminError> {
         call.check()?;
-        weir_wire::admin::check_is_served(call.size_bytes, self.cell.cluster_version())?;
+        weir_commands::checks::check_is_served(call.size_bytes, self.cell.cluster_version())?;
         let CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell } = call;
         if let Some(other) = cell.filter(|&cell| cell != self.cell.id()) {
             return Err(refusal!(

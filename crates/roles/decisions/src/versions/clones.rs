@@ -2,7 +2,7 @@
 
 use weir_core::VolumeId;
 use weir_core::compat::Added;
-use weir_wire::control::VolumeInfo;
+use weir_wire::types::VolumeInfo;
 
 use super::Versions;
 use crate::context::Context;

@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
+use weir_commands::guarded::Revisions;
+use weir_commands::snapshots::{CreateSnapshots, Creation, volume_name_of};
 use weir_core::{Epoch, ExtentId, ExtentNumber, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{Garbage, Notification, Refusal, VolumeInfo};
-use weir_wire::guarded::Revisions;
-use weir_wire::snapshots::{CreateSnapshots, Creation, volume_name_of};
-use weir_wire::versions::{CutId, CutOrder, Meet, Met};
+use weir_wire::control::versions::{CutId, CutOrder, Meet, Met};
+use weir_wire::control::{Garbage, Notification, Refusal};
+use weir_wire::types::VolumeInfo;
 use weir_wire::{AdminError, refusal};
 
 use super::Versions;

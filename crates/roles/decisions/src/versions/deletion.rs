@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use weir_core::VolumeId;
-use weir_wire::control::{Garbage, VolumeInfo};
-use weir_wire::versions::Keeping;
+use weir_wire::control::Garbage;
+use weir_wire::types::{Keeping, VolumeInfo};
 
 use super::{Inheritance, Versions};
 use crate::context::Context;

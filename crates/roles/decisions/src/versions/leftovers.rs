@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use weir_commands::snapshots::is_passing;
 use weir_core::VolumeId;
 use weir_host::Instant;
-use weir_wire::snapshots::is_passing;
 
 use crate::ownership::{Sessions, Volumes};
 

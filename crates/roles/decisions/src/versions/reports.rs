@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use weir_commands::snapshots::{SnapshotReport, parse_snapshot_name, volume_name_of};
+use weir_commands::status::SnapshotsReport;
 use weir_core::VolumeId;
 use weir_core::slot::BLOCK_BYTES;
 use weir_wire::AdminError;
-use weir_wire::snapshots::{SnapshotReport, parse_snapshot_name, volume_name_of};
-use weir_wire::status::SnapshotsReport;
 
 use super::{VersionKind, Versions};
 use crate::extents::share_of;

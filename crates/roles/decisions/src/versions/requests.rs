@@ -4,12 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use weir_commands::guarded::Revisions;
+use weir_commands::snapshots::CreateSnapshots;
 use weir_core::{Epoch, VolumeId};
 use weir_host::Instant;
 use weir_wire::AdminError;
-use weir_wire::guarded::Revisions;
-use weir_wire::snapshots::CreateSnapshots;
-use weir_wire::versions::{CutId, CutStage, Meet, Met};
+use weir_wire::control::versions::{CutId, CutStage, Meet, Met};
 
 const REPEAT_ORDER_AFTER: Duration = Duration::from_millis(500);
 /// A request fails when none of its snapshots has been taken for this long. That outlasts the takeover of a volume.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use weir_core::VolumeId;
 use weir_host::Instant;
 use weir_wire::control::Notification;
-use weir_wire::versions::Holding;
+use weir_wire::control::versions::Holding;
 
 use super::Versions;
 use crate::context::Context;

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Lineage, VolumeId};
-use weir_wire::versions::Keeping;
+use weir_wire::types::Keeping;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VersionKind {

@@ -13,17 +13,18 @@ use std::time::Duration;
 
 use futures::future::{join_all, join3, select};
 use futures::lock::Mutex;
+use weir_commands::checks::check_is_served;
+use weir_commands::directory::{CheckClone, Room};
+use weir_commands::seen::{Bearer, Seen, check_seen};
+use weir_commands::snapshots::{CloneSnapshot, volume_name_of};
+use weir_commands::tenants::Allocation;
+use weir_commands::turns::{Turn, Turns};
+use weir_commands::volumes::{CreateVolumes, DeleteVolumes};
 use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{CellId, MetadataVersion};
 use weir_host::{Host, Signal};
 use weir_metastore::Leadership;
-use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome, check_is_served};
-use weir_wire::control::{Answer, NotActive};
-use weir_wire::directory::{CheckClone, Room};
-use weir_wire::seen::{Bearer, Seen, check_seen};
-use weir_wire::snapshots::{CloneSnapshot, volume_name_of};
-use weir_wire::tenants::Allocation;
-use weir_wire::turns::{Turn, Turns};
+use weir_wire::types::{Answer, NotActive, Outcome};
 use weir_wire::{AdminError, refusal};
 
 use crate::reconciler::{NoRoom, Reconciler};

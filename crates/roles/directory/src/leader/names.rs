@@ -2,14 +2,13 @@
 
 use std::slice;
 
-use weir_wire::admin::Outcome;
-use weir_wire::control::VolumeInfo;
-use weir_wire::directory::WATCH_EVERY;
-use weir_wire::guarded::IfUnchanged;
-use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
-use weir_wire::seen::Bearer;
-use weir_wire::tenants::Allocation;
-use weir_wire::turns::Turn;
+use weir_commands::directory::WATCH_EVERY;
+use weir_commands::guarded::IfUnchanged;
+use weir_commands::names::{ListDeleted, RenameVolume, UndeleteVolume};
+use weir_commands::seen::Bearer;
+use weir_commands::tenants::Allocation;
+use weir_commands::turns::Turn;
+use weir_wire::types::{Outcome, VolumeInfo};
 use weir_wire::{AdminError, refusal};
 
 use super::{CELL_TIMEOUT, Leader};

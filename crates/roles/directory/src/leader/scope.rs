@@ -2,13 +2,14 @@
 //!
 //! Each check also makes the call name the very volume that was checked, since its name may pass to another meanwhile.
 
+use weir_commands::admin::DescribeVolume;
+use weir_commands::scope::{Scope, unseen};
+use weir_commands::seen::{Bearer, Seen, check_seen};
+use weir_commands::snapshots::{CloneSnapshot, FindSnapshots, volume_name_of};
+use weir_commands::volumes::{DeleteVolumes, GrowVolume};
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 use weir_wire::AdminError;
-use weir_wire::admin::{DeleteVolumes, DescribeVolume, GrowVolume};
-use weir_wire::scope::{Scope, unseen};
-use weir_wire::seen::{Bearer, Seen, check_seen};
-use weir_wire::snapshots::{CloneSnapshot, FindSnapshots, volume_name_of};
 
 use super::{CELL_TIMEOUT, Leader};
 

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::lock::MutexGuard;
+use weir_commands::admin::DescribeVolume;
+use weir_commands::directory::Checked;
+use weir_commands::guarded::{IfUnchanged, Revisions, VolumeChange};
+use weir_commands::tenants::{Allocation, Quotas, SetQuota, SetTenant, TenantQuota};
+use weir_commands::turns::Turn;
+use weir_commands::volumes::{GrowVolume, VolumeReport};
 use weir_core::compat::ClusterVersion;
-use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome, VolumeReport};
-use weir_wire::control::{Answer, NotActive, VolumeInfo};
-use weir_wire::directory::Checked;
-use weir_wire::guarded::{IfUnchanged, Revisions, VolumeChange};
-use weir_wire::tenants::{Allocation, Quotas, SetQuota, SetTenant, TenantQuota};
-use weir_wire::turns::Turn;
+use weir_wire::types::{Answer, NotActive, Outcome, VolumeInfo};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::{CELL_TIMEOUT, Leader};

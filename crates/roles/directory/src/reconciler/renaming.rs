@@ -3,9 +3,9 @@
 //! The new name is only [held](VolumeIndex::hold_for_rename), and the cell is asked under one permit. The next volume list,
 //! of this term or a later one, voids that permit. It then shows the name, or frees it.
 
+use weir_commands::directory::{ChangeAdmitted, Checked};
+use weir_commands::guarded::IfUnchanged;
 use weir_wire::AdminError;
-use weir_wire::directory::{ChangeAdmitted, Checked};
-use weir_wire::guarded::IfUnchanged;
 
 use super::Reconciler;
 use crate::leader::Leader;

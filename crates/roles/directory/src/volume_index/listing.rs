@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use weir_commands::directory::{ListMark, VolumeList};
 use weir_core::CellId;
-use weir_wire::directory::{ListMark, VolumeList};
 
 use super::{Stage, VolumeIndex};
 

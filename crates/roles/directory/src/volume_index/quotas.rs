@@ -3,10 +3,10 @@
 //! The store may be empty or old, so a term takes the newest of the cells' copies once it has heard them all. Until then it
 //! changes no quota, and checks one only if the cells have vouched for the store.
 
+use weir_commands::directory::{ChangeVolumes, QuotaCopy, VolumeList};
+use weir_commands::tenants::{Quotas, TenantQuota};
 use weir_core::CellId;
 use weir_core::compat::{self, Added};
-use weir_wire::directory::{ChangeVolumes, QuotaCopy, VolumeList};
-use weir_wire::tenants::{Quotas, TenantQuota};
 
 use super::VolumeIndex;
 

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use weir_commands::directory::{ChangeVolumes, Declined, VolumeList};
+use weir_commands::names::{RenameVolume, UndeleteVolume};
+use weir_commands::seen::Seen;
+use weir_commands::snapshots::CloneSnapshot;
+use weir_commands::volumes::CreateVolumes;
 use weir_core::compat::{self};
 use weir_core::{CellId, VolumeId};
-use weir_wire::admin::CreateVolumes;
-use weir_wire::directory::{ChangeVolumes, Declined, VolumeList};
-use weir_wire::names::{RenameVolume, UndeleteVolume};
-use weir_wire::seen::Seen;
-use weir_wire::snapshots::CloneSnapshot;
 
 use super::{Entry, Stage, VolumeIndex};
 

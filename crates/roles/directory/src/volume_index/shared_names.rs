@@ -6,11 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use weir_commands::directory::{ChangeVolumes, Unsettled, VolumeList};
+use weir_commands::names::RenameVolume;
+use weir_commands::seen::Seen;
 use weir_core::CellId;
 use weir_core::compat::Added;
-use weir_wire::directory::{ChangeVolumes, Unsettled, VolumeList};
-use weir_wire::names::RenameVolume;
-use weir_wire::seen::Seen;
 
 use super::{Entry, Stage, VolumeIndex};
 

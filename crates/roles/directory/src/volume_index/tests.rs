@@ -1,5 +1,5 @@
-use weir_wire::directory::{Declined, Permit, VolumeList};
-use weir_wire::tenants::TenantQuota;
+use weir_commands::directory::{Declined, Permit, VolumeList};
+use weir_commands::tenants::TenantQuota;
 
 use super::*;
 

@@ -6,9 +6,9 @@
 use std::rc::Rc;
 
 use weir_host::Remote;
+use weir_rpc::Call;
 use weir_wire::Controllers;
-use weir_wire::control::Answer;
-use weir_wire::rpc::Call;
+use weir_wire::types::Answer;
 
 #[derive(Clone)]
 pub struct ControllerProxy(pub Remote<Controllers>);

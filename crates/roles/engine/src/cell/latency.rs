@@ -5,8 +5,8 @@ use std::cell::{Cell, RefCell};
 
 use weir_host::{Host, Instant};
 use weir_wire::forward::Operation;
-use weir_wire::latency::Latencies;
-use weir_wire::slow::SlowRequests;
+use weir_wire::types::latency::Latencies;
+use weir_wire::types::slow::SlowRequests;
 
 pub struct LatencyRecorder {
     host: Host,

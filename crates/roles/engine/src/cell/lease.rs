@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use weir_core::{Policy, SessionId};
 use weir_host::Instant;
-use weir_wire::control::{HEARTBEAT_INTERVAL, LeaseGrant, SHORT_LEASE};
+use weir_wire::control::{HEARTBEAT_INTERVAL, LeaseGrant};
+use weir_wire::types::SHORT_LEASE;
 
 /// A leader that takes longer over a renewal would hold a write up for longer than a dead one does.
 const USEFUL_WITHIN: Duration = Duration::from_secs(2);

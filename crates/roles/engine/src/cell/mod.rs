@@ -32,9 +32,9 @@ pub use wallet::{Account, Wish};
 use weir_core::compat::ClusterVersion;
 use weir_core::{ExtentId, Labels, MetadataVersion, Policy, SessionId, VolumeId};
 use weir_host::{Host, Instant, Signal};
-use weir_wire::control::{Answer, Settings, Space, WriteAdmission};
-use weir_wire::rpc::Call;
-use weir_wire::status::Counters;
+use weir_rpc::Call;
+use weir_wire::control::{Settings, Space, WriteAdmission};
+use weir_wire::types::{Answer, Counters};
 
 /// A leader answers renewals more often than this, even when it has to find out that its recorders cannot save.
 const CONTROLLERS_AWAY_AFTER: Duration = Duration::from_millis(1600);

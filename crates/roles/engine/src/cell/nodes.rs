@@ -13,10 +13,10 @@ use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use weir_core::{Labels, NodeId, StoreId};
 use weir_host::{Host, Signal};
+use weir_rpc::{Relays, Role};
 use weir_wire::control::NodeView;
 use weir_wire::node::Probe;
-use weir_wire::rpc::{Relays, Role};
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 use weir_wire::{Warning, warning};
 
 use super::Node;

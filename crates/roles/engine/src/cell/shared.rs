@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
-use weir_wire::latency::Latencies;
-use weir_wire::status::Counters;
-use weir_wire::usage::Tally;
+use weir_wire::types::Counters;
+use weir_wire::types::latency::Latencies;
+use weir_wire::types::usage::Tally;
 
 use super::ControllerProxy;
 use super::unsaved_grants::UnsavedGrants;

@@ -1,4 +1,4 @@
-//! The gateway's [credit](weir_wire::credit) in one cell, and the notes that it has made. All threads share it.
+//! The gateway's [credit](weir_wire::types::credit) in one cell, and the notes that it has made. All threads share it.
 //!
 //! A shard draws an extent here. The main thread then [sends its note](crate::discovery) to the holders and to the controller.
 
@@ -10,11 +10,11 @@ use weir_core::{
     ExtentNumber, Incarnation, MetadataVersion, NodeId, Piece, PieceId, Policy, SessionId, VolumeId, slot,
 };
 use weir_host::{Instant, SharedSignal};
-use weir_wire::control::Extent;
-use weir_wire::credit::{
+use weir_wire::control::credit_revision::{Editions, OfferId};
+use weir_wire::types::Extent;
+use weir_wire::types::credit::{
     Credit, CreditNews, HandIn, LEAST_BYTES_PER_NOTE, LEAST_SLOTS, MAX_NOTES_PER_CALL, Note,
 };
-use weir_wire::credit_revision::{Editions, OfferId};
 
 const UNPOISONED: &str = "nothing that holds the lock panics";
 /// Once the holders have saved nothing for this long, further notes would only use up the credit.

@@ -3,9 +3,8 @@
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentNumber, MetadataVersion, NodeId};
-use weir_wire::control::{
-    ContinueGrant, Extent, ExtentState, Grade, Open, Opened, Origin, Purpose, Refusal, WriteAdmission,
-};
+use weir_wire::control::{ContinueGrant, Grade, Open, Opened, Purpose, Refusal, WriteAdmission};
+use weir_wire::types::{Extent, ExtentState, Origin};
 
 use super::Extents;
 use super::descriptions::Description;

@@ -1,4 +1,4 @@
-//! Opens a log's extents on [credit](weir_wire::credit) while no controller answers.
+//! Opens a log's extents on [credit](weir_wire::types::credit) while no controller answers.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use weir_core::NodeId;
-use weir_wire::control::{Grade, LEASE, Purpose};
+use weir_wire::control::{Grade, Purpose};
+use weir_wire::types::LEASE;
 
 use super::control::Opening;
 use super::{Extents, OpenError, Placed};

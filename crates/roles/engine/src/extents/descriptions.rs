@@ -9,7 +9,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use weir_core::ExtentId;
 use weir_host::Instant;
-use weir_wire::control::{Describe, Extent};
+use weir_wire::control::Describe;
+use weir_wire::types::Extent;
 
 use crate::error::IoError;
 use crate::ownership::Ownership;

@@ -19,9 +19,9 @@ pub use table::{Entry, ExtentLayout, Stage};
 pub use weir_core::Location;
 use weir_core::{ExtentId, ExtentNumber, Layout, Lineage, VolumeId};
 use weir_host::{Instant, Signal};
-use weir_wire::control::{Extent, ExtentState, Garbage, Grant};
-use weir_wire::lost_slots::LostSlots;
-use weir_wire::refit::Repeats;
+use weir_wire::control::{Garbage, Grant};
+use weir_wire::types::lost_slots::LostSlots;
+use weir_wire::types::{Extent, ExtentState, Repeats};
 
 use crate::ownership::Ownership;
 

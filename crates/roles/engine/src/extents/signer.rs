@@ -13,8 +13,7 @@ use std::ops::Range;
 
 use weir_core::VolumeId;
 use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, SLOT_BYTES, TAG_BYTES, Tag};
-use weir_wire::control::{Extent, ExtentKey};
-use weir_wire::extent_key::ExpandedKey;
+use weir_wire::types::{ExpandedKey, Extent, ExtentKey};
 
 const SIGNED_BYTES: usize = BODY_BYTES - 4;
 /// These are places in a tag.
@@ -113,7 +112,7 @@ fn remove_signatures(tag: &mut [u8], creator: VolumeId) {
 mod tests {
     use bytes::BytesMut;
     use weir_core::compat::{Added, Gate};
-    use weir_wire::control::SigningMethod;
+    use weir_wire::types::SigningMethod;
 
     use super::*;
 

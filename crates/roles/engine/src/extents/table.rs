@@ -10,7 +10,7 @@ use std::time::Duration;
 use weir_core::compat::{Added, Gate};
 use weir_core::{BitmapShape, ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, SlotBitmap, Stripe};
 use weir_host::Instant;
-use weir_wire::control::{ExtentKey, Origin, SigningMethod};
+use weir_wire::types::{ExtentKey, Origin, SigningMethod};
 
 use crate::packed::{Row, Table};
 

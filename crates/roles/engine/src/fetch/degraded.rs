@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::{Either, select};
 use weir_core::{Heat, Scheme};
 use weir_wire::node::Class;
-use weir_wire::slow::Stage;
+use weir_wire::types::slow::Stage;
 
 use super::{ExtentReader, Failure, PieceRead};
 use crate::cell::Node;

@@ -15,8 +15,9 @@ use futures::future::join_all;
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{Geometry, Piece, Row, Scheme, SlotBitmap};
 use weir_host::Host;
-use weir_wire::control::{EXAMINED_WITHIN, Extent, ExtentState, Findings};
+use weir_wire::control::{EXAMINED_WITHIN, Findings};
 use weir_wire::node::{Class, NodeError, Read};
+use weir_wire::types::{Extent, ExtentState};
 
 use crate::cell::{Lane, Nodes};
 use crate::extents::Signer;

@@ -1,8 +1,8 @@
 //! Tells which slots are lost, and whether one has come back.
 
 use bytes::Bytes;
-use weir_wire::lost_slots::Harm;
 use weir_wire::node::Class;
+use weir_wire::types::lost_slots::Harm;
 
 use super::retry::REFRESH_WITHIN;
 use super::{ExtentReader, Failure, ReadOptions};

@@ -42,8 +42,8 @@ use squeezed::Numbering;
 use weir_core::slot::{self, are_intact};
 use weir_core::{BitmapShape, Geometry, Heat, Promotion, VolumeId};
 use weir_host::{Host, Instant};
+use weir_rpc::{Call, LinkError, Pending};
 use weir_wire::node::{Class, NodeError, Read, ReadTags};
-use weir_wire::rpc::{Call, LinkError, Pending};
 
 use crate::cell::{Lane, Node, Nodes};
 use crate::extents::{Extents, Location};

@@ -12,8 +12,8 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use weir_core::slot::{self, SLOT_BYTES, Tag};
 use weir_core::{ExtentNumber, Scheme};
-use weir_wire::control::ExtentKey;
 use weir_wire::node::Class;
+use weir_wire::types::ExtentKey;
 
 use super::{ExtentReader, Failure, PieceRead, ReadOptions};
 use crate::extents::{ExtentLayout, Location, Signer};

@@ -9,8 +9,9 @@ use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Scheme, Stripe};
 use weir_host::Instant;
+use weir_wire::control::versions::{Holding, Review};
 use weir_wire::control::{Garbage, Renew};
-use weir_wire::versions::{Holding, Keeping, Review};
+use weir_wire::types::Keeping;
 
 use super::page_victims::Overhead;
 use super::squeeze_plan::SnapshotExtent;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use weir_wire::versions::{CutId, CutStage, Meet, Met};
+use weir_wire::control::versions::{CutId, CutStage, Meet, Met};
 
 use crate::error::IoError;
 use crate::ownership::Ownership;

@@ -16,9 +16,9 @@ use weir_core::compat::Added;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{ExtentNumber, Heat, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::WriteAdmission;
-use weir_wire::control::{Commit, Origin};
-use weir_wire::versions::{Holding, Keeping};
+use weir_wire::control::versions::Holding;
+use weir_wire::control::{Commit, WriteAdmission};
+use weir_wire::types::{Keeping, Origin};
 
 use super::Accounting;
 use super::cut_priority::CutPriority;

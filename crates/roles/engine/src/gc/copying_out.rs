@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use weir_wire::versions::FinishFlatten;
+use weir_wire::control::versions::FinishFlatten;
 use weir_wire::warning;
 
 use super::victims::{Candidate, MAX_VICTIMS};

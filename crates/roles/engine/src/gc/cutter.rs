@@ -16,8 +16,8 @@ use futures::future::{Either, select};
 use tokio::sync::MutexGuard;
 use weir_core::ExtentNumber;
 use weir_host::Signal;
+use weir_wire::control::versions::{CommitCut, CutCommitted, CutId, CutOrder, CutStage};
 use weir_wire::control::{Commit, Garbage};
-use weir_wire::versions::{CommitCut, CutCommitted, CutId, CutOrder, CutStage};
 
 use super::barrier::CutBarrier;
 use super::checkpoint::{Begun, Checkpointer, Destination};

@@ -6,11 +6,10 @@ use bytes::{Bytes, BytesMut};
 use futures::future::try_join_all;
 use weir_core::compat::Added;
 use weir_core::{ExtentNumber, Geometry, Heat, Layout, PieceId, Scheme, Stripe};
-use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, Put};
+use weir_wire::types::{Extent, ExtentState};
 
-use crate::cell::Lane;
-use crate::cell::{Node, Nodes};
+use crate::cell::{Lane, Node, Nodes};
 use crate::extents::{Location, Signer};
 
 /// The cleaner reads and writes about this many slots at a time. That is 4 MiB of each piece of a 4+2 stripe, so a

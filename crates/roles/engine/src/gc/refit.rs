@@ -9,8 +9,8 @@ use bytes::BytesMut;
 use weir_core::slot::{SLOT_BYTES, is_lost};
 use weir_core::{Heat, SlotBitmap};
 use weir_host::Host;
-use weir_wire::control::ExtentState;
-use weir_wire::refit::{NotRefitted, Refit};
+use weir_wire::control::refit::{NotRefitted, Refit};
+use weir_wire::types::ExtentState;
 
 use super::output::Output;
 use crate::cell::Nodes;

@@ -15,7 +15,7 @@ use weir_core::size::MIB;
 use weir_core::{ExtentNumber, SlotBitmap};
 use weir_host::{Backoff, Signal};
 use weir_wire::control::Garbage;
-use weir_wire::versions::{Review, Squeeze, Squeezed};
+use weir_wire::control::versions::{Review, Squeeze, Squeezed};
 
 use super::squeeze_plan::{Plan, SnapshotExtent};
 use crate::blocks::BLOCK;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use weir_core::{Incarnation, PieceId};
-use weir_wire::control::{Extent, ExtentState};
+use weir_wire::types::{Extent, ExtentState};
 
 use crate::cell::{Node, Nodes};
 

@@ -8,7 +8,7 @@ use futures::lock::Mutex;
 use weir_core::ExtentNumber;
 use weir_core::compat::Gate;
 use weir_host::Instant;
-use weir_wire::loss::ReportLoss;
+use weir_wire::control::loss::ReportLoss;
 use weir_wire::warning;
 
 use crate::extents::Location;

@@ -43,7 +43,7 @@ pub use remainder::Remainder;
 pub use takeover::{Ended, end_extent};
 use weir_core::{ExtentNumber, Heat, slot};
 use weir_host::{Host, Instant, Signal};
-use weir_wire::slow::Stage;
+use weir_wire::types::slow::Stage;
 pub use writer::{Event, Writer};
 
 use crate::caller::Caller;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, MaybeDone, maybe_done};
 use weir_host::{Host, Instant, Sleep};
-use weir_wire::control::ExtentState;
+use weir_wire::types::ExtentState;
 
 use super::demand::Request;
 use crate::extents::{Extents, OpenError, Placed};

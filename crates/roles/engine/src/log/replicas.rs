@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 use weir_core::slot::SLOT_BYTES;
 use weir_core::{Heat, MetadataVersion, NodeId};
 use weir_host::{Host, Instant, MAX_INLINE_BYTES};
-use weir_wire::control::ExtentState;
 use weir_wire::node::{Append, Flow, Probe};
+use weir_wire::types::ExtentState;
 
 use super::OpenCopy;
 use super::open_extent::{Copies, OpenExtent};

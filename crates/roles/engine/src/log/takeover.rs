@@ -9,9 +9,10 @@ use futures::future::{Either, join_all, select};
 use weir_core::ExtentNumber;
 use weir_core::log_end::{Answer, Decision, End, decide};
 use weir_host::Instant;
-use weir_wire::control::{Describe, Extent};
-use weir_wire::log_end::{asked_for, has_waited_out};
+use weir_wire::control::Describe;
+use weir_wire::node::log_end::{asked_for, has_waited_out};
 use weir_wire::node::{CatchUp, Class, Fence, NodeError, Read};
+use weir_wire::types::Extent;
 use weir_wire::warning;
 
 use super::signed_tail::keep_signed_tail;

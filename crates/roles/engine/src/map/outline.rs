@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use weir_core::{ExtentId, ExtentNumber};
-use weir_wire::outline::{Level, Source};
+use weir_wire::forward::outline::{Level, Source};
 
 use super::page::FANOUT;
 use super::{BlockMap, Missing, PageKey, leaves_of};

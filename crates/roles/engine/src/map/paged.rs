@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Heat};
 use weir_host::Signal;
-use weir_wire::slow::Stage;
+use weir_wire::types::slow::Stage;
 
 use super::neighbours::stretch_of;
 use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, Part, SparePages, leaves_of, page};

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize, Serializer};
 use weir_core::ExtentNumber;
 use weir_core::compat::{self, Added};
 use weir_core::slot::BLOCK_BYTES;
-use weir_wire::versions::{Holding, Keeping};
+use weir_wire::control::versions::Holding;
+use weir_wire::types::Keeping;
 
 use super::lost_pages::MapLosses;
 use super::page::FANOUT;

@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use weir_core::Policy;
 use weir_host::{Host, Instant, Signal};
-use weir_wire::control::VolumeInfo;
-use weir_wire::usage::Caps;
-use weir_wire::versions::Keeping;
+use weir_wire::types::usage::Caps;
+use weir_wire::types::{Keeping, VolumeInfo};
 
 use super::bucket::Bucket;
 use crate::wait_queue::WaitQueue;

@@ -22,11 +22,12 @@ pub use limits::VolumeLimits;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
+use weir_rpc::Call;
 use weir_wire::Warning;
-use weir_wire::control::{Answer, Refusal, VolumeInfo, WriteAdmission};
+use weir_wire::control::{Refusal, WriteAdmission};
 use weir_wire::node::Flow;
-use weir_wire::rpc::Call;
-use weir_wire::slow::Stage;
+use weir_wire::types::slow::Stage;
+use weir_wire::types::{Answer, VolumeInfo};
 
 use crate::cell::{Account, CellClient, Lane};
 use crate::error::IoError;

@@ -14,8 +14,8 @@ use futures::future::{LocalBoxFuture, Shared, select, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{Geometry, VolumeId};
-use weir_wire::control::ExtentKey;
 use weir_wire::node::Gather;
+use weir_wire::types::ExtentKey;
 
 use super::harvest::{BrokenOff, Harvest};
 use super::{Caching, Reader, Run};

@@ -30,9 +30,8 @@ use template::StreamQuota;
 pub use template::TemplateReads;
 use weir_cache::volume::{Locality, ReadCounts, is_bulk};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
-
 use weir_wire::node::Class;
-use weir_wire::slow::Stage;
+use weir_wire::types::slow::Stage;
 
 use crate::blocks::{BLOCK, Parts, ZEROS, blocks_of};
 use crate::caller::Caller;

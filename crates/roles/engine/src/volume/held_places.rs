@@ -10,7 +10,7 @@ use std::time::Duration;
 use weir_core::FencingToken;
 use weir_host::Instant;
 use weir_wire::forward::Writer;
-use weir_wire::writers::AttachmentId;
+use weir_wire::types::writers::AttachmentId;
 
 /// Others wait this long for a client that does not come back.
 const HELD_FOR: Duration = Duration::from_secs(2);

@@ -38,12 +38,12 @@ use repeats::ReplayedWrites;
 pub use request::{ExecuteError, Reply, Request};
 use stats::IoStats;
 use weir_cache::volume::ReadCounts;
-use weir_core::CellId;
-use weir_core::{ExtentNumber, SessionId};
+use weir_core::{CellId, ExtentNumber, SessionId};
 use weir_host::{Host, Instant, Signal};
-use weir_wire::control::{Activity, ExtentState, Grant, LEASE, Origin, Renew};
-use weir_wire::lost_slots::Survey;
-use weir_wire::versions::CutOrder;
+use weir_wire::control::versions::CutOrder;
+use weir_wire::control::{Activity, Grant, Renew};
+use weir_wire::types::lost_slots::Survey;
+use weir_wire::types::{ExtentState, LEASE, Origin};
 pub use write_group::WriteGroup;
 use write_serializer::WriteSerializer;
 

@@ -1,8 +1,8 @@
-//! Answers requests for a snapshot's [outline](weir_wire::outline), which needs only the map.
+//! Answers requests for a snapshot's [outline](weir_wire::forward::outline), which needs only the map.
 
 use std::ops::Range;
 
-use weir_wire::outline::{Level, Source};
+use weir_wire::forward::outline::{Level, Source};
 
 use super::Volume;
 use crate::blocks::{BLOCK, blocks_of};

@@ -10,7 +10,8 @@ use bytes::BytesMut;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{join_all, select};
-use weir_wire::control::{ExtentState, Grant};
+use weir_wire::control::Grant;
+use weir_wire::types::ExtentState;
 use weir_wire::warning;
 
 use super::read_summary::read_summary;

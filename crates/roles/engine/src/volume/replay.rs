@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use weir_core::Heat;
 use weir_core::slot::{self, SLOT_BYTES, TAG_BYTES};
-use weir_wire::control::Origin;
+use weir_wire::types::Origin;
 
 use super::Volume;
 use super::recover::RecoveryError;

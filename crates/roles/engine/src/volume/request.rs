@@ -12,9 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{RwLockReadGuard, SemaphorePermit};
 use weir_host::Instant;
+use weir_wire::forward::outline::Source;
 use weir_wire::forward::{Operation, Span, Writer};
-use weir_wire::outline::Source;
-use weir_wire::slow::{SLOW, Stage};
+use weir_wire::types::slow::{SLOW, Stage};
 
 use super::Volume;
 use super::range_locks::RangeLock;

@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use weir_wire::latency::Histogram;
-use weir_wire::slow::{SLOW, SlowRequests};
-use weir_wire::usage::{Answered, Tally, Traffic, Usage};
+use weir_wire::types::latency::Histogram;
+use weir_wire::types::slow::{SLOW, SlowRequests};
+use weir_wire::types::usage::{Answered, Tally, Traffic, Usage};
 
 pub struct IoStats {
     window: RefCell<Option<Box<Window>>>,

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::ExtentNumber;
-use weir_wire::lost_slots::{Harm, Survey, Surveyed};
+use weir_wire::types::lost_slots::{Harm, Survey, Surveyed};
 
 use super::Volume;
 use crate::blocks::BLOCK;

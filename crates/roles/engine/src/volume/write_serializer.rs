@@ -15,7 +15,7 @@ use std::rc::Rc;
 use weir_core::FencingToken;
 use weir_host::{Instant, Signal};
 use weir_wire::forward::{HoldVolume, WriteSequence, Writer};
-use weir_wire::writers::AttachmentId;
+use weir_wire::types::writers::AttachmentId;
 
 use super::LastWriters;
 use super::held_places::HeldPlaces;

@@ -11,11 +11,11 @@ use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
 use futures::future::LocalBoxFuture;
 use weir_core::FencingToken;
+use weir_engine::volume::{Caller, IoError, Reply, Request};
 use weir_host::Signal;
-use weir_wire::writers::ConnectionId;
+use weir_wire::types::writers::ConnectionId;
 
 use crate::route::{Client, ClientSession, Resume, Route};
-use weir_engine::volume::{Caller, IoError, Reply, Request};
 
 type BaseRequest = (Request, oneshot::Sender<Result<Reply, IoError>>);
 

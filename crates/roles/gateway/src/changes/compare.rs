@@ -7,12 +7,11 @@ use std::ops::Range;
 
 use futures::future::try_join;
 use futures::{StreamExt, stream};
-use weir_wire::outline::{Level, Source};
-
 use weir_engine::blocks::cut_at_multiples;
 use weir_engine::error::IoError;
 use weir_engine::map::outline::{MAX_PARTS, blocks_per_part, parts_of};
 use weir_engine::map::page::FANOUT;
+use weir_wire::forward::outline::{Level, Source};
 
 /// Each level, with the number of its parts that one request asks for. A request for leaves covers one index page.
 const LEVELS: [(Level, u64); 3] =

@@ -13,13 +13,13 @@ use std::ops::Range;
 pub use base::Base;
 use bytes::Bytes;
 use compare::{Comparison, Outlined};
-use weir_wire::forward::Operation;
-use weir_wire::outline::{Level, Source};
-
-use crate::route::ClientSession;
 use weir_engine::blocks::BLOCK;
 use weir_engine::map::outline::parts_of;
 use weir_engine::volume::{IoError, Reply, Request};
+use weir_wire::forward::Operation;
+use weir_wire::forward::outline::{Level, Source};
+
+use crate::route::ClientSession;
 
 /// At most 1 GiB is compared at a time.
 const WINDOW_BLOCKS: u64 = 1 << 18;

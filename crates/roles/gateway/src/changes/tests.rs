@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::FutureExt;
 use proptest::prelude::*;
 use weir_core::{ExtentId, ExtentNumber, VolumeId};
+use weir_engine::map::outline::blocks_per_part;
 
 use super::*;
-use weir_engine::map::outline::blocks_per_part;
 
 /// A fake snapshot. It has the number of the last write to each block, and the source of a page is the last write
 /// under it.

@@ -11,9 +11,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use weir_core::{Roster, SessionId};
 use weir_host::Instant;
-use weir_wire::control::{HEARTBEAT_INTERVAL, LEASE, SHORT_LEASE};
+use weir_rpc::{Addressee, Link};
+use weir_wire::control::HEARTBEAT_INTERVAL;
 use weir_wire::recorder::Extend;
-use weir_wire::rpc::{Addressee, Link};
+use weir_wire::types::{LEASE, SHORT_LEASE};
 
 use super::membership::Membership;
 

@@ -11,21 +11,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use weir_core::compat::Added;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, Roster, SessionId, VolumeId};
+use weir_engine::cell::{ControllerProxy, Lease, SharedCell};
 use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::Controllers;
 use weir_wire::control::{
-    FindEndedAttachments, LEASE, Leave, ListSnapshotNames, LookedUp, Lookup, NodeView, WantsGateway,
+    FindEndedAttachments, Leave, ListSnapshotNames, LookedUp, Lookup, NodeView, WantsGateway,
 };
-use weir_wire::writers::AttachmentId;
+use weir_wire::types::LEASE;
+use weir_wire::types::writers::AttachmentId;
 
 use super::CellLocator;
 use super::renewal::keep_lease;
 use crate::dispatch::Dispatcher;
 use crate::shard::{CellState, Shard};
-use weir_engine::cell::{ControllerProxy, Lease, SharedCell};
 
 /// The gateway stays in an idle cell for this long, which is longer than a guest takes to restart.
 const LINGER: Duration = Duration::from_secs(120);

@@ -10,14 +10,14 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures::future::{join_all, join3, select};
 use weir_core::{Incarnation, NodeId, Piece};
+use weir_engine::cell::Account;
 use weir_host::{Backoff, Outage};
-use weir_wire::credit::{MAX_NOTES_PER_CALL, ReadNotes};
+use weir_rpc::{Addressee, Link};
 use weir_wire::node::{Append, NodeError};
-use weir_wire::rpc::{Addressee, Link};
+use weir_wire::types::credit::{MAX_NOTES_PER_CALL, ReadNotes};
 
 use super::membership::Membership;
 use super::revisions::follow_revisions;
-use weir_engine::cell::Account;
 
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), longest: Duration::from_millis(500) };
 

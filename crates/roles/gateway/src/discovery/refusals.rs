@@ -7,7 +7,7 @@ use std::time::Duration;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_host::{Instant, Signal};
-use weir_wire::usage::{REFUSAL_SHOWN_FOR, RecallRefusals, Tally};
+use weir_wire::types::usage::{REFUSAL_SHOWN_FOR, RecallRefusals, Tally};
 
 use super::membership::Membership;
 

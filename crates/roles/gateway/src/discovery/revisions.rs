@@ -1,13 +1,13 @@
-//! Follows the leader's [revisions](weir_wire::credit_revision) of one credit.
+//! Follows the leader's [revisions](weir_wire::control::credit_revision) of one credit.
 //!
 //! Only the replies to these calls change its editions, and one call is made at a time. So they never go back.
 
 use std::time::Duration;
 
-use weir_wire::credit_revision::ReviseCredit;
+use weir_engine::cell::Account;
+use weir_wire::control::credit_revision::ReviseCredit;
 
 use super::membership::Membership;
-use weir_engine::cell::Account;
 
 /// An offer may have to wait for the room of another gateway's credit.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);

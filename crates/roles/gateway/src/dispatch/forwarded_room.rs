@@ -6,10 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::{CellId, VolumeId};
+use weir_engine::budget::{ASSURED_BYTES_PER_CELL, SharedBudget, UNRESERVED_REPLY_BYTES, room_for};
 use weir_host::{Host, Outbox};
 use weir_wire::forward::{Forward, Operation};
-
-use weir_engine::budget::{ASSURED_BYTES_PER_CELL, SharedBudget, UNRESERVED_REPLY_BYTES, room_for};
 
 /// A link is closed if nothing has been read from it for this long, while others were turned away for lack of room.
 const TIMEOUT_WHEN_SHORT: Duration = Duration::from_secs(2);

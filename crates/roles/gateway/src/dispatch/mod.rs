@@ -26,14 +26,14 @@ pub use moves::keep_balanced;
 pub use peers::serve_peers;
 use remote_clients::RemoteClients;
 use weir_core::{CellId, VolumeId};
+use weir_engine::floods::FloodControl;
+use weir_engine::read::AheadBudget;
 use weir_host::{Host, Remote, Signal};
-use weir_wire::control::VolumeInfo;
+use weir_wire::types::VolumeInfo;
 
 use crate::config::Config;
 use crate::route::Route;
 use crate::shard::{CellState, MapCache, Shard};
-use weir_engine::floods::FloodControl;
-use weir_engine::read::AheadBudget;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct ShardId(usize);

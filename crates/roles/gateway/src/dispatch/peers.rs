@@ -5,8 +5,9 @@ use std::rc::Rc;
 
 use bytes::BytesMut;
 use weir_host::net::Listener;
+use weir_rpc as rpc;
+use weir_rpc::Addressee;
 use weir_wire::forward::{Cancel, ForwardError, GatewayCall, Rivalry, WithdrawOpening};
-use weir_wire::rpc::{self, Addressee};
 
 use super::Dispatcher;
 use super::forwarded_room::ForwardedRoom;

@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use weir_core::{FencingToken, VolumeId};
-use weir_wire::rpc::Presence;
-
 use weir_engine::volume::Caller;
+use weir_rpc::Presence;
 
 type Key = (VolumeId, FencingToken);
 

@@ -8,8 +8,9 @@ use futures::future::join_all;
 use weir_core::compat::Added;
 use weir_core::{CellId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{Notification, PollId, Renew, VolumeInfo};
-use weir_wire::writers::{OpenClient, ShutOuts, Whom};
+use weir_wire::control::{Notification, PollId, Renew};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::{OpenClient, ShutOuts, Whom};
 
 use super::Dispatcher;
 

@@ -8,12 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::select;
+use weir_commands::snapshots::parse_snapshot_name;
 use weir_core::compat::Gate;
 use weir_core::{CellId, Identity, Role, SessionId};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
-use weir_wire::control::{LookedUp, Lookup, ReportPlainClient, Standing, VolumeInfo};
-use weir_wire::snapshots::parse_snapshot_name;
-use weir_wire::writers::{
+use weir_wire::control::{LookedUp, Lookup, ReportPlainClient, Standing};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::{
     Attachment, AttachmentId, Attachments, ConnectionId, WriteRefusal, parse_export_name,
 };
 

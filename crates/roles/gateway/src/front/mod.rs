@@ -18,11 +18,11 @@ use std::time::Duration;
 
 use quota::Quotas;
 use session::Tenures;
+use weir_engine::budget::SharedBudget;
 use weir_host::net::{Listener, Stream};
 use weir_host::{HandshakeLimiter, Host};
 
 use crate::discovery::CellLocator;
-use weir_engine::budget::SharedBudget;
 
 /// A handshake may take this long. That outlasts the absence of a controller, which is needed to find a volume.
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);

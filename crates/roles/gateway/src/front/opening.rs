@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use weir_core::CellId;
-use weir_wire::control::VolumeInfo;
-use weir_wire::writers::{Attachment, AttachmentId};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::{Attachment, AttachmentId};
 
 use super::Front;
 use super::exports::Export;

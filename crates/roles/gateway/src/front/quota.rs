@@ -4,10 +4,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use weir_core::VolumeId;
+use weir_engine::budget::SharedBudget;
 use weir_host::{ConnectionPermit, ConnectionQuota, QuotaExceeded};
 
 use crate::discovery::Turns;
-use weir_engine::budget::SharedBudget;
 
 const MAX_CONNECTIONS: usize = 16_384;
 const MAX_CONNECTIONS_PER_PRINCIPAL: usize = 1024;

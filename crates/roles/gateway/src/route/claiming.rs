@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use weir_core::compat::Added;
 use weir_core::{Epoch, SessionId};
+use weir_engine::volume::{Caller, IoError, Volume};
 use weir_wire::control::{Claim, Claimed, Refusal};
-use weir_wire::writers::{ConnectionId, WriteRefusal};
+use weir_wire::types::writers::{ConnectionId, WriteRefusal};
 
 use super::claims::Claims;
 use super::permit::{Openings, WritePermit};
 use super::{Client, Owner, Route};
-use weir_engine::volume::{Caller, IoError, Volume};
 
 /// After the controller has said to wait, it is not asked again sooner, however many requests are waiting.
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);

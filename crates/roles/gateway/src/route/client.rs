@@ -5,11 +5,11 @@ use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
 use weir_core::FencingToken;
+use weir_engine::volume::Caller;
 use weir_host::Instant;
-use weir_wire::writers::{AttachmentId, ConnectionId};
+use weir_wire::types::writers::{AttachmentId, ConnectionId};
 
 use super::{NvmeHost, Route};
-use weir_engine::volume::Caller;
 
 /// Serves a client that has been taken off one thread, given its volume's route on another.
 pub type Resume = Box<dyn FnOnce(Rc<Route>) + Send>;

@@ -7,7 +7,7 @@ use weir_core::compat::{Added, Gate};
 use weir_core::{FencingToken, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{PollId, ReportGuestGone};
-use weir_wire::writers::{ConnectionId, OpenClient, ShutOuts, Whom};
+use weir_wire::types::writers::{ConnectionId, OpenClient, ShutOuts, Whom};
 
 use super::{Client, Route};
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use weir_wire::usage::Tally;
+use weir_engine::error::IoError;
+use weir_wire::types::usage::Tally;
 
 use super::Route;
-use weir_engine::error::IoError;
 
 /// A guest that is not paused by its first error may have thousands a second.
 const LOGGED_EVERY: Duration = Duration::from_secs(60);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use weir_core::compat::Gate;
 use weir_wire::forward::HoldVolume;
-use weir_wire::writers::AttachmentId;
+use weir_wire::types::writers::AttachmentId;
 
 use super::{Owner, Route};
 

@@ -5,13 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::{Epoch, ExtentId, ExtentNumber};
+use weir_engine::volume::IoError;
 use weir_host::Host;
+use weir_rpc::Link;
 use weir_wire::control::Describe;
-use weir_wire::rpc::Link;
-use weir_wire::writers::ConnectionId;
+use weir_wire::types::writers::ConnectionId;
 
 use super::{Owner, Route};
-use weir_engine::volume::IoError;
 
 /// While an owner elsewhere is silent, the controller is asked this often whether it still is the owner.
 const BETWEEN_INQUIRIES: Duration = Duration::from_millis(200);

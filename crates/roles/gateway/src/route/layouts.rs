@@ -1,7 +1,7 @@
 //! Keeps the layouts of a volume's extents true, although the news of a move may be lost or overtake a grant.
 
 use weir_core::VolumeId;
-use weir_wire::control::Extent;
+use weir_wire::types::Extent;
 
 use super::Route;
 

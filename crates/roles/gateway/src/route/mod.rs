@@ -47,15 +47,14 @@ use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
 use weir_core::compat::Added;
 use weir_core::{Epoch, FencingToken};
-use weir_host::{Backoff, Host, Instant, Outage, Signal};
-use weir_wire::control::VolumeInfo;
-use weir_wire::forward::{Operation, WriteSequence};
-use weir_wire::rpc::Link;
-use weir_wire::writers::{AttachmentId, ConnectionId};
-use writes_under_way::{AstrayWrites, WritesUnderWay};
-
 use weir_engine::cell::CellClient;
 use weir_engine::volume::{Caller, IoError, LastWriters, Request, Volume, VolumeLimits, WarmPages};
+use weir_host::{Backoff, Host, Instant, Outage, Signal};
+use weir_rpc::Link;
+use weir_wire::forward::{Operation, WriteSequence};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::{AttachmentId, ConnectionId};
+use writes_under_way::{AstrayWrites, WritesUnderWay};
 
 const BETWEEN_TRIES: Backoff =
     Backoff { first: Duration::from_millis(2), longest: Duration::from_millis(200) };

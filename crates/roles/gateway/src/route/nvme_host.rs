@@ -10,7 +10,7 @@ use weir_core::FencingToken;
 use weir_core::compat::Gate;
 use weir_nvme::target::Connect;
 use weir_wire::control::{AdmitHost, RivalHost, WantsGateway};
-use weir_wire::writers::{ConnectionId, WriteRefusal, name_of_nvme_host};
+use weir_wire::types::writers::{ConnectionId, WriteRefusal, name_of_nvme_host};
 
 use super::{Client, Route};
 

@@ -9,13 +9,13 @@ use std::pin::pin;
 use futures::future::{Either, select};
 use weir_core::compat::Gate;
 use weir_core::{Epoch, FencingToken};
+use weir_engine::volume::{Caller, IoError};
 use weir_wire::control::{AskForHandOver, Standing};
 use weir_wire::forward::{Operation, WithdrawOpening, WriteSequence, Writer};
-use weir_wire::writers::ConnectionId;
+use weir_wire::types::writers::ConnectionId;
 
 use super::forwarding::{self, ProbeError};
 use super::{Owner, Route};
-use weir_engine::volume::{Caller, IoError};
 
 /// An owner that cannot be called this many times is asked to hand over, if that is all that the connection needs.
 /// That may cost its writer the connection, so a gateway that reaches no node either takes the fault for its own.

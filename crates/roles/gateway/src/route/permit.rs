@@ -15,12 +15,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::{Epoch, FencingToken, SessionId};
+use weir_engine::volume::Caller;
 use weir_host::Host;
 use weir_wire::forward::Rivalry;
-use weir_wire::writers::AttachmentId;
+use weir_wire::types::writers::AttachmentId;
 
 use super::Client;
-use weir_engine::volume::Caller;
 
 /// An older opening cannot be withdrawn.
 const MOST_RIVALS: usize = 64;

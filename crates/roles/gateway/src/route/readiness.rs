@@ -12,7 +12,7 @@ use weir_core::compat::Gate;
 use weir_core::{Epoch, FencingToken};
 use weir_host::{Backoff, Instant};
 use weir_wire::control::ClaimAhead;
-use weir_wire::writers::ConnectionId;
+use weir_wire::types::writers::ConnectionId;
 
 use super::permit::{Openings, WritePermit};
 use super::{NvmeHost, Route};

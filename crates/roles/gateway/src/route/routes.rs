@@ -6,15 +6,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::{Epoch, StoreId, VolumeId};
-use weir_host::Host;
-use weir_wire::control::{Release, VolumeInfo};
-use weir_wire::rpc::{Addressee, Link};
-
-use super::Route;
-use super::busy_poll::BusyPoll;
 use weir_engine::cell::CellClient;
 use weir_engine::ownership::Phase;
 use weir_engine::volume::{Resources, Volume};
+use weir_host::Host;
+use weir_rpc::{Addressee, Link};
+use weir_wire::control::Release;
+use weir_wire::types::VolumeInfo;
+
+use super::Route;
+use super::busy_poll::BusyPoll;
 
 /// An idle snapshot is kept for this long, which outlasts the pauses between the connections of one backup.
 const SNAPSHOT_KEPT_FOR: Duration = Duration::from_secs(10);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_core::VolumeId;
 use weir_host::Instant;
-use weir_wire::writers::{AttachmentId, ShutOuts, WriteRefusal};
+use weir_wire::types::writers::{AttachmentId, ShutOuts, WriteRefusal};
 
 /// A count beyond this tells an operator nothing more.
 const MAX_COUNTED: usize = 100;

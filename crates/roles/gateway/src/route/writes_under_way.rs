@@ -10,9 +10,8 @@ use std::time::Duration;
 
 use slab::Slab;
 use weir_core::FencingToken;
-use weir_host::Instant;
-
 use weir_engine::volume::Caller;
+use weir_host::Instant;
 
 /// No socket goes on sending for this long after it has been closed.
 const ASTRAY_FOR: Duration = Duration::from_secs(1800);

@@ -7,14 +7,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use weir_core::{CellId, ExtentId, NodeId, VolumeId};
+use weir_engine::cell::{CellClient, Lease, SharedCell};
+use weir_engine::read::{Reader, rewarm, undo_rewarming};
+use weir_engine::scheduler::Class;
 use weir_host::Task;
 use weir_wire::control::{NodeView, Renew, Settings, Space};
 
 use super::Shard;
 use crate::route::Routes;
-use weir_engine::cell::{CellClient, Lease, SharedCell};
-use weir_engine::read::{Reader, rewarm, undo_rewarming};
-use weir_engine::scheduler::Class;
 
 /// For this long after a node has failed, its readers need all the time that the spindles can spare.
 const CLEANING_PUT_OFF_FOR: Duration = Duration::from_millis(1500);

@@ -4,13 +4,14 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_engine::map::{Memory, PAGE_MEMORY_BYTES, Part, STEPS_PER_ROUND};
+use weir_engine::scheduler::Class;
+use weir_engine::volume::Volume;
+
 use super::Shard;
 use super::cells::notice_returns;
 use super::map_cache::Usage;
 use super::traffic::Traffic;
-use weir_engine::map::{Memory, PAGE_MEMORY_BYTES, Part, STEPS_PER_ROUND};
-use weir_engine::scheduler::Class;
-use weir_engine::volume::Volume;
 
 const TICK: Duration = Duration::from_millis(250);
 const TICKS_PER_SECOND: u64 = 4;

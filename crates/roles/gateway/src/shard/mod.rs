@@ -20,13 +20,13 @@ use futures::future::join_all;
 pub use map_cache::MapCache;
 use map_cache::MapCacheShare;
 use weir_core::{CellId, Labels, VolumeId};
+use weir_engine::floods::{FloodControl, FloodControlShare};
+use weir_engine::read::AheadBudget;
+use weir_engine::volume::Resources;
 use weir_host::{Host, Instant};
 
 use crate::config::Config;
 use crate::route::{Routes, Transfer};
-use weir_engine::floods::{FloodControl, FloodControlShare};
-use weir_engine::read::AheadBudget;
-use weir_engine::volume::Resources;
 
 pub struct Shard {
     host: Host,

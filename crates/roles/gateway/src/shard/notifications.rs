@@ -1,12 +1,12 @@
 //! Acts on the controller's notifications about the shard's volumes.
 
 use weir_core::{CellId, ExtentId};
-use weir_wire::control::{Examined, Notification};
-use weir_wire::refit::Refitted;
-
-use super::Shard;
 use weir_engine::fetch::examine;
 use weir_engine::gc::refit;
+use weir_wire::control::refit::Refitted;
+use weir_wire::control::{Examined, Notification};
+
+use super::Shard;
 
 impl Shard {
     /// Acts on a notification that concerns none of the gateway's volumes. Returns once the controller has any answer.

@@ -8,10 +8,11 @@ use weir_core::compat::{Added, Gate};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_core::{Geometry, Heat, PieceId, Scheme, SlotBitmap};
 use weir_jobs::Jobs;
-use weir_wire::lost_slots::{LostSlots, Remnant, Salvage};
 use weir_wire::node::{
-    Build, CheckParity, Class, CrossCheck, Digest, DryRun, JobError, Selection, Source, Target,
+    Build, CheckParity, Class, CrossCheck, Digest, DryRun, JobError, Remnant, Salvage, Selection, Source,
+    Target,
 };
+use weir_wire::types::lost_slots::LostSlots;
 use weir_world::{Process, World};
 
 use crate::fake_node::FakeNode;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{Heat, PieceId};
 use weir_host::Host;
+use weir_rpc::serve;
 use weir_wire::node::{MAX_CALL_SLOTS, NodeCall, NodeError, Put, Read};
-use weir_wire::rpc::serve;
 
 #[derive(Default)]
 pub struct FakeNode {

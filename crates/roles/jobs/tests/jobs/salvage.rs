@@ -1,8 +1,8 @@
 use weir_core::SlotBitmap;
 use weir_core::compat::Gate;
 use weir_core::slot::{self, SLOT_BYTES};
-use weir_wire::lost_slots::LostSlots;
 use weir_wire::node::JobError;
+use weir_wire::types::lost_slots::LostSlots;
 
 use crate::cluster::Cluster;
 

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use weir_core::compat::{Added, Gate};
 use weir_core::{Incarnation, PieceId};
-use weir_wire::disk::Mount;
 use weir_wire::node::Provenance;
+use weir_wire::types::disk::Mount;
 
 use super::DeviceId;
 use super::frame::counter;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use weir_core::slot;
 use weir_device::DirectRequest;
+use weir_rpc::Responder;
 use weir_wire::node::{Class, NodeError, Read, Served};
-use weir_wire::rpc::Responder;
 
 use super::{Found, is_valid, slots_of};
 use crate::Node;

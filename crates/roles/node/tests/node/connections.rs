@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use weir_core::{Heat, PieceId};
+use weir_rpc::Link;
 use weir_wire::node::{Class, Read};
-use weir_wire::rpc::Link;
 
 use crate::rig::*;
 

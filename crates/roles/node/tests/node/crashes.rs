@@ -10,8 +10,8 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::compat::ClusterVersion;
 use weir_core::{Heat, Incarnation, PieceId, Promotion};
+use weir_rpc::{Call, Pending};
 use weir_wire::node::{Class, NodeError, Read};
-use weir_wire::rpc::{Call, Pending};
 use weir_world::{DiskFaults, Drive};
 
 use crate::rig::*;

@@ -1,8 +1,8 @@
 //! A disk fails alone, and is added, drained and replaced while its node runs.
 
 use weir_device::{DeviceConfig, Tier};
-use weir_wire::disk::{DiskAction, DiskCommand, DiskState};
 use weir_wire::node::{Fenced, InjectLatency, NodeError};
+use weir_wire::types::disk::{DiskAction, DiskCommand, DiskState};
 use weir_world::{DiskFaults, Drive};
 
 use crate::rig::*;

@@ -2,8 +2,8 @@
 
 use bytes::BytesMut;
 use weir_core::{Heat, PieceId, checksum, slot};
+use weir_rpc::Pending;
 use weir_wire::node::Append;
-use weir_wire::rpc::Pending;
 
 use crate::old_journal::{change_marks, identity, secret, take_secret_away};
 use crate::rig::*;

@@ -4,7 +4,7 @@ use weir_core::checksum;
 use weir_core::compat::{UnknownFormat, VERSION};
 use weir_device::LocalDisks;
 use weir_node::{DiskError, StartError};
-use weir_wire::disk::{DiskAction, DiskState, Tier};
+use weir_wire::types::disk::{DiskAction, DiskState, Tier};
 use weir_world::Drive;
 
 use crate::disks::{command, state_of};

@@ -2,9 +2,9 @@
 
 use weir_device::{DeviceConfig, LocalDisks, Tier};
 use weir_node::DiskError;
-use weir_wire::disk::{DiskAction, DiskState};
+use weir_wire::control::rejoin::Leave;
 use weir_wire::node::{NodeError, RecordMetadataVersion};
-use weir_wire::rejoin::Leave;
+use weir_wire::types::disk::{DiskAction, DiskState};
 use weir_world::{DiskFaults, Drive};
 
 use crate::disks::{

@@ -9,9 +9,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::{Heat, StoreId, TermNonce};
-use weir_wire::disk::DiskAction;
+use weir_rpc::Pending;
 use weir_wire::recorder::*;
-use weir_wire::rpc::Pending;
+use weir_wire::types::disk::DiskAction;
 use weir_world::DiskFaults;
 
 use crate::disks::{FLASH, OTHER_FLASH, command, with_two_flash_devices};

@@ -3,8 +3,8 @@
 use weir_core::PieceId;
 use weir_core::spindle::SpindleGeometry;
 use weir_device::Tier;
-use weir_wire::disk::{DiskAction, DiskState};
 use weir_wire::node::NodeError;
+use weir_wire::types::disk::{DiskAction, DiskState};
 use weir_world::{DiskFaults, DriveImage, Rot};
 
 use crate::disks::{FLASH, SPINDLE, command, state_of, whole_pieces};

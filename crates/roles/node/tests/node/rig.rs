@@ -10,10 +10,11 @@ use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, StoreId, TermNonce, slot};
 use weir_device::{LocalDisks, StandInModel};
 use weir_node::Config;
+use weir_rpc as rpc;
+use weir_rpc::{Call, Link, Pending};
+use weir_wire::control::rejoin::RecordedDisks;
 use weir_wire::control::{ControlCall, Heartbeat, HeartbeatReply, Refusal, Settings};
 use weir_wire::node::*;
-use weir_wire::rejoin::RecordedDisks;
-use weir_wire::rpc::{self, Call, Link, Pending};
 use weir_world::{DiskFaults, Drive, Drives, Process, World};
 
 pub const SECOND: Duration = Duration::from_secs(1);

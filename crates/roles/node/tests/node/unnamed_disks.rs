@@ -1,8 +1,8 @@
 //! A node uses only the paths that its flags name, and those that a command has added.
 
 use weir_device::Tier;
-use weir_wire::disk::{DiskAction, DiskState};
-use weir_wire::rejoin::{Leave, RecordedDisks};
+use weir_wire::control::rejoin::{Leave, RecordedDisks};
+use weir_wire::types::disk::{DiskAction, DiskState};
 use weir_world::DriveImage;
 
 use crate::disks::{FLASH, SPINDLE, add, command, state_of, whole_pieces};

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use weir_core::Stripe;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_engine::map::page::{self as map_page, StoredPage};
+use weir_rpc::Link;
 use weir_wire::node::{Class, Flow, Holding, Read};
-use weir_wire::rpc::Link;
 
 use super::losses::Ledger;
 use crate::{Cluster, Machine};

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
-use weir_wire::lost_slots::Surveyed;
+use weir_wire::types::lost_slots::Surveyed;
 use weir_wire::{Subject, WarningCode};
 use weir_world::Rot;
 

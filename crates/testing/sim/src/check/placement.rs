@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_wire::admin::ExtentReport;
+use weir_commands::admin::ExtentReport;
 
 use crate::Shape;
 

@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use weir_core::slot::{self, BLOCK_BYTES};
 use weir_metastore::Backup;
+use weir_rpc::Link;
 use weir_wire::node::{Holding, Inventory};
-use weir_wire::rpc::Link;
 
 use crate::check::placement::Placement;
 use crate::{Cluster, Outcome, Volume};

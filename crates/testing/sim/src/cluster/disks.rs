@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use weir_commands::admin::{CommandDisk, GetStatus};
+use weir_commands::recovery::RejoinNode;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{CommandDisk, GetStatus};
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
-use weir_wire::rejoin::RejoinNode;
+use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 use weir_wire::{AdminError, ErrorCode};
 use weir_world::Process;
 

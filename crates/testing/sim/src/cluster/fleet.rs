@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use weir_wire::admin::{DrainNode, MaintainNode, ResumeNode};
-use weir_wire::status::NodeReport;
+use weir_commands::admin::{DrainNode, MaintainNode, ResumeNode};
+use weir_commands::status::NodeReport;
 
 use super::{Cluster, Machine};
 

@@ -5,21 +5,21 @@ use std::fmt::Write;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::{
+    DismissObjection, ExtentReport, ForgetNode, GetStatus, ListExtents, ListVolumes, StartScrub,
+};
+use weir_commands::names::{ListDeleted, PurgeVolumes};
+use weir_commands::recovery::{RecoverMetadata, Recovery};
+use weir_commands::status::Status;
+use weir_commands::volumes::{CreateVolumes, DeleteVolumes, VolumeReport};
 use weir_core::Policy;
 use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Task;
 use weir_metastore::store::Image;
 use weir_metastore::{MemoryStore, Overwrite};
-use weir_wire::admin::{
-    CreateVolumes, DeleteVolumes, DismissObjection, ExtentReport, ForgetNode, GetStatus, ListExtents,
-    ListVolumes, StartScrub, VolumeReport,
-};
-use weir_wire::control::Answer;
-use weir_wire::names::{ListDeleted, PurgeVolumes};
-use weir_wire::recorder::{RecoverMetadata, Recovery};
-use weir_wire::rpc::Call;
-use weir_wire::status::{NodeState, Status};
+use weir_rpc::Call;
+use weir_wire::types::{Answer, NodeState};
 use weir_wire::{Controllers, ErrorCode, WarningCode};
 
 use super::{Cluster, Machine};

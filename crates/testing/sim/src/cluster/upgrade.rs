@@ -1,8 +1,8 @@
 //! A cluster whose processes all run this release, before and after `weir upgrade finish`.
 
+use weir_commands::upgrade::SwitchOn;
 use weir_core::CellId;
 use weir_core::compat::{ClusterVersion, VERSION};
-use weir_wire::upgrade::SwitchOn;
 
 use super::{Cluster, Shape};
 

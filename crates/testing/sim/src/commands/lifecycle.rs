@@ -11,14 +11,14 @@ use rand::seq::IndexedRandom;
 use weir_admin::snapshots::Found;
 use weir_admin::volumes::{self, Attach, Undelete, WantedClone};
 use weir_admin::{Client, Named};
+use weir_commands::guarded::Revisions;
+use weir_commands::volumes::AttachMode;
 use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{Policy, VolumeId};
 use weir_host::Task;
 use weir_wire::ErrorCode;
-use weir_wire::admin::AttachMode;
-use weir_wire::guarded::Revisions;
-use weir_wire::usage::Caps;
-use weir_wire::writers::MadeFor;
+use weir_wire::types::usage::Caps;
+use weir_wire::types::writers::MadeFor;
 
 use super::operator::creation_of;
 use super::tuner::random_caps;

@@ -11,7 +11,7 @@ use weir_admin::volumes::Create;
 use weir_admin::{Client, Named, Result};
 use weir_core::Policy;
 use weir_host::Host;
-use weir_wire::codes::Code;
+use weir_wire::types::codes::Code;
 use weir_wire::{AdminError, ErrorClass, ErrorCode};
 
 use crate::guest::Timeline;

@@ -3,11 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::{DescribeVolume, Fence};
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments};
 use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_host::Host;
 use weir_wire::Controllers;
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, DescribeVolume, Fence};
-use weir_wire::writers::{Attachment, AttachmentId, parse_export_name};
+use weir_wire::types::writers::{Attachment, AttachmentId, parse_export_name};
 
 use super::Volume;
 use crate::{Cluster, Machine};

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::volumes::AttachMode;
 use weir_nvme::host::{Controller, Options};
-use weir_wire::admin::AttachMode;
 
 use super::{Change, Connection, Lag, Outcome, Uri, Volume, registers};
 use crate::Cluster;

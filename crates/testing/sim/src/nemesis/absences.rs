@@ -9,10 +9,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::GetStatus;
+use weir_commands::status::{NodeReport, Status};
 use weir_host::{Instant, Task};
-use weir_wire::admin::GetStatus;
-use weir_wire::disk::DiskState;
-use weir_wire::status::{NodeReport, NodeState, Status};
+use weir_wire::types::NodeState;
+use weir_wire::types::disk::DiskState;
 use weir_wire::{Controllers, Subject, Warning, WarningCode};
 
 use super::Nemesis;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
-use weir_wire::admin::{StartScrub, ThrottleNode};
-use weir_wire::control::{LEASE, LEASE_MARGIN};
-use weir_wire::disk::DiskAction;
+use weir_commands::admin::{StartScrub, ThrottleNode};
+use weir_wire::types::disk::DiskAction;
+use weir_wire::types::{LEASE, LEASE_MARGIN};
 
 use super::disks::fill_up;
 use super::{Fault, Heal, Nemesis};

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use weir_commands::volumes::CapVolume;
 use weir_metastore::store::Image;
-use weir_wire::admin::CapVolume;
 
 use super::{Fault, Heal, Nemesis};
 use crate::random_choices::RandomChoices;

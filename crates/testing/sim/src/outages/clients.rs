@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::future::select;
 use rand::Rng;
 use rand::rngs::SmallRng;
+use weir_commands::volumes::AttachMode;
 use weir_host::{Host, Instant, Signal, Task};
-use weir_wire::admin::AttachMode;
 
 use crate::guest::{Connection, registers, requests};
 use crate::random_choices::RandomChoices;

@@ -11,11 +11,11 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_admin::Named;
+use weir_commands::admin::ExtentReport;
 use weir_core::size::MIB;
 use weir_gateway::Threads;
 use weir_host::{Instant, Task};
 use weir_wire::ErrorCode;
-use weir_wire::admin::ExtentReport;
 
 use self::clients::{Connected, Request};
 use self::limits::{Limit, Limits};

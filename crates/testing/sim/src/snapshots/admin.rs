@@ -4,18 +4,17 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::{Policy, VolumeId};
-use weir_host::{Host, Instant};
-use weir_wire::admin::{
-    ChangePolicy, DeleteVolumes, DescribeVolume, EvictClients, ListClients, VolumeReport,
-};
-use weir_wire::directory::FindCell;
-use weir_wire::names::{RenameVolume, UndeleteVolume};
-use weir_wire::snapshots::{
+use weir_commands::admin::{DescribeVolume, EvictClients, ListClients};
+use weir_commands::directory::FindCell;
+use weir_commands::names::{RenameVolume, UndeleteVolume};
+use weir_commands::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, RollBack,
     RollbackTarget, SnapshotReport,
 };
-use weir_wire::writers::Whom;
+use weir_commands::volumes::{ChangePolicy, DeleteVolumes, VolumeReport};
+use weir_core::{Policy, VolumeId};
+use weir_host::{Host, Instant};
+use weir_wire::types::writers::Whom;
 use weir_wire::{AdminError, Controllers, ErrorCode};
 
 use super::Snapshot;

@@ -7,9 +7,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use weir_commands::snapshots::{DeleteSnapshots, ListSnapshots};
+use weir_commands::volumes::DeleteVolumes;
 use weir_core::size::MIB;
-use weir_wire::admin::DeleteVolumes;
-use weir_wire::snapshots::{DeleteSnapshots, ListSnapshots};
 
 use super::{Snapshot, SnapshotLoad};
 use crate::random_choices::RandomChoices;

@@ -3,9 +3,8 @@
 use std::iter::once;
 use std::rc::Rc;
 
-use weir_wire::AdminError;
-use weir_wire::snapshots::SnapshotReport;
-use weir_wire::{Subject, WarningCode};
+use weir_commands::snapshots::SnapshotReport;
+use weir_wire::{AdminError, Subject, WarningCode};
 
 use super::Snapshot;
 use super::admin::Admin;

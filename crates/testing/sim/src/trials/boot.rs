@@ -10,10 +10,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::Rng;
 use rand::rngs::SmallRng;
+use weir_commands::snapshots::CloneSnapshot;
 use weir_core::Policy;
 use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
-use weir_wire::snapshots::CloneSnapshot;
 
 use super::plain_disk::{PlainDisk, take_snapshot};
 use crate::random_choices::RandomChoices;

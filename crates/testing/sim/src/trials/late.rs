@@ -12,11 +12,11 @@ use futures::stream::FuturesUnordered;
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
+use weir_commands::admin::ThrottleNode;
 use weir_core::Policy;
 use weir_core::size::MIB;
 use weir_host::Task;
-use weir_wire::admin::ThrottleNode;
-use weir_wire::slow::SLOW;
+use weir_wire::types::slow::SLOW;
 
 use super::plain_disk::PlainDisk;
 use crate::{Cluster, Machine, Shape};

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use weir_commands::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots};
+use weir_commands::volumes::GrowVolume;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::{Client, ClientError};
-use weir_wire::admin::GrowVolume;
-use weir_wire::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots};
 
 use crate::{Cluster, Machine};
 

@@ -7,12 +7,12 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use weir_commands::admin::GetStatus;
 use weir_core::Policy;
 use weir_core::size::MIB;
 use weir_wire::Controllers;
-use weir_wire::admin::GetStatus;
 use weir_wire::node::MAX_CALL_SLOTS;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::{Cluster, Guest, Machine, Outcome, Shape};
 

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use weir_admin::Client;
+use weir_commands::status::NodeReport;
 use weir_core::spindle::usable_on_equal_spindles;
 use weir_core::{NodeId, Policy, Scheme};
 use weir_placement::{Availability, NodeSpec, Nodes, SpaceMap};
-use weir_wire::status::{NodeReport, NodeState};
+use weir_wire::types::NodeState;
 
 use super::Node;
 

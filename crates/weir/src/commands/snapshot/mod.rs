@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use anyhow::Result;
 use create::Create;
 use weir_admin::Client;
-use weir_wire::snapshots::parse_snapshot_name;
+use weir_commands::snapshots::parse_snapshot_name;
 
 use super::volume::volume_name;
 use crate::terminal::phrase::{count, some_of};

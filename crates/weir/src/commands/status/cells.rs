@@ -2,7 +2,7 @@
 
 use weir_admin::status::CellStatus;
 use weir_core::size::Size;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::terminal::{BAD, BOLD, GOOD, Table, WARNING, paint};
 

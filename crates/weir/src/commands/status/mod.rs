@@ -7,9 +7,10 @@ mod space;
 use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::status::CellStatus;
+use weir_commands::admin::Unready;
+use weir_commands::status::Status;
 use weir_core::size::Size;
-use weir_wire::admin::Unready;
-use weir_wire::status::{NodeState, Status};
+use weir_wire::types::NodeState;
 
 use crate::terminal::phrase::{count, percent, share, within};
 use crate::terminal::{BAD, BOLD, DIM, GOOD, Output, WARNING, paint};
@@ -134,8 +135,9 @@ fn summary(status: &Status, cells: usize) -> String {
 
 #[cfg(test)]
 mod tests {
+    use weir_commands::status::{NodeReport, SpaceReport};
     use weir_core::size::TIB;
-    use weir_wire::status::{NodeLoad, NodeReport, SpaceReport};
+    use weir_wire::types::NodeLoad;
 
     use super::*;
 

@@ -3,9 +3,10 @@
 
 use std::cmp::Reverse;
 
+use weir_commands::status::NodeReport;
 use weir_core::size::Size;
-use weir_wire::disk::DiskState;
-use weir_wire::status::{NodeLoad, NodeReport, NodeState};
+use weir_wire::types::disk::DiskState;
+use weir_wire::types::{NodeLoad, NodeState};
 
 use crate::terminal::phrase::{count, percent, share};
 use crate::terminal::{BAD, DIM, GOOD, Table, USED_SPACE, WARNING, paint};

@@ -2,9 +2,9 @@
 
 use anstyle::Style;
 use weir_admin::phrase::some_of;
+use weir_commands::admin::Unready;
+use weir_commands::status::{SpaceReport, Status};
 use weir_core::size::Size;
-use weir_wire::admin::Unready;
-use weir_wire::status::{SpaceReport, Status};
 
 use crate::terminal::phrase::{percent, share};
 use crate::terminal::{BAD, BOLD, DIM, GOOD, PLAIN, Table, USED_SPACE, WARNING, paint};

@@ -3,9 +3,9 @@
 use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::volumes::{self, Ending};
+use weir_commands::volumes::AttachMode;
 use weir_core::compat::Added;
-use weir_wire::admin::AttachMode;
-use weir_wire::writers::{AttachmentId, MadeFor};
+use weir_wire::types::writers::{AttachmentId, MadeFor};
 
 use super::volume_name;
 use crate::terminal::{Output, print_error};

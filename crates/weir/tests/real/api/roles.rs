@@ -4,16 +4,15 @@ use std::fs;
 use std::io::Write;
 use std::process::Stdio;
 
+use weir_commands::admin::{DrainNode, ListVolumes};
+use weir_commands::guarded::{AttachWithSeed, GrowIfUnchanged, SnapshotIfUnchanged};
+use weir_commands::snapshots::{CloneSnapshot, CreateSnapshots, DeleteSnapshots, RollBack, RollbackTarget};
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, GrowVolume};
 use weir_core::compat::Gate;
 use weir_core::{CellId, Identity, Role, VolumeId};
 use weir_host::Host;
-use weir_wire::admin::{
-    AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, DrainNode, GrowVolume, ListVolumes,
-};
-use weir_wire::guarded::{AttachWithSeed, GrowIfUnchanged, SnapshotIfUnchanged};
-use weir_wire::rpc::{Call, Link, LinkError};
-use weir_wire::snapshots::{CloneSnapshot, CreateSnapshots, DeleteSnapshots, RollBack, RollbackTarget};
-use weir_wire::writers::Attachment;
+use weir_rpc::{Call, Link, LinkError};
+use weir_wire::types::writers::Attachment;
 
 use super::{User, export_of, start};
 use crate::support::{Cluster, eventually, holding, items, refuse, succeed};

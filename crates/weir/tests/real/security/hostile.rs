@@ -15,8 +15,8 @@ use weir_core::size::MIB;
 use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Outbox, Task};
 use weir_nbd::Client;
+use weir_rpc::Link;
 use weir_wire::node::Probe;
-use weir_wire::rpc::Link;
 
 use super::revocation::{hand_list_to, revoke};
 use super::{holding, on_host, secured};
@@ -130,7 +130,7 @@ fn a_member_that_sends_half_frames_pins_little_and_starves_nobody() {
     let address = cluster.at("n0", "address");
     on_host(async |host| {
         let rogue = holding(host, &cluster.issue("gateway", "rogue"));
-        let (version, bytes) = (weir_wire::rpc::frame::VERSION, (64u32 << 20).to_le_bytes());
+        let (version, bytes) = (weir_rpc::frame::VERSION, (64u32 << 20).to_le_bytes());
         let header = [&[0, 0, 0, 0, version, 1, 0, 0][..], &[0; 8], &bytes, &[0; 4]].concat();
         // Taken in, these would pin 4 GiB.
         let nearly_a_frame = [header.into(), vec![1; 63 << 20].into()];

@@ -5,13 +5,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
+use weir_commands::volumes::DeleteVolumes;
 use weir_core::PieceId;
 use weir_core::compat::Software;
-use weir_wire::admin::DeleteVolumes;
+use weir_rpc::{Link, LinkError};
 use weir_wire::control::{Claim, Claimed, Garbage, Join, Lookup, Refusal, Seal};
 use weir_wire::node::{Class, Read};
-use weir_wire::rpc::{Link, LinkError};
-use weir_wire::writers::ConnectionId;
+use weir_wire::types::writers::ConnectionId;
 
 use super::{holding, on_host, secured};
 use crate::support::{Cluster, eventually, refuse, spec, succeed};

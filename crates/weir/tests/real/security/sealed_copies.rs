@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use weir_core::NvmeKey;
 use weir_metastore::{Backup, Keyring};
-use weir_wire::control::Extent;
+use weir_wire::types::Extent;
 
 use crate::support::{Cluster, credentials_in, eventually, refuse, spec, succeed};
 

@@ -4,8 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::compat::NotSwitchedOn;
 
 use super::{Coded, codes};
-use crate::Unreachable;
-use crate::control::NotActive;
+use crate::types::NotActive;
 
 pub type AdminError = Coded<ErrorCode>;
 
@@ -221,11 +220,5 @@ impl From<NotSwitchedOn> for AdminError {
 impl From<NotActive> for AdminError {
     fn from(deposed: NotActive) -> Self {
         Self::new(ErrorCode::Busy, deposed)
-    }
-}
-
-impl From<Unreachable> for AdminError {
-    fn from(why: Unreachable) -> Self {
-        Self::new(ErrorCode::CellUnavailable, why)
     }
 }

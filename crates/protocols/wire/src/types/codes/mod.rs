@@ -50,7 +50,7 @@ macro_rules! codes {
             $($($(#[doc = $meaning])+ $code,)+)+
         }
 
-        impl $crate::codes::Code for $list {
+        impl $crate::types::codes::Code for $list {
             type Class = $class;
             const ALL: &[Self] = &[$($(Self::$code,)+)+];
             const UNKNOWN: Self = Self::Unknown;

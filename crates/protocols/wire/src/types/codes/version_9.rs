@@ -2,7 +2,7 @@
 //! its format: they get their codes here as they are decoded, and keep their wording while that version may call.
 
 use super::{AdminError, Code, Coded, ErrorCode, Warning, WarningCode};
-use crate::disk::{stuck_drain, stuck_node_drain};
+use crate::types::disk::{stuck_drain, stuck_node_drain};
 
 /// The message of [`ErrorCode::Unconfirmed`].
 pub const UNSAVED: &str = "the change has been made, but too few nodes have saved it, so a rollback of the metadata \

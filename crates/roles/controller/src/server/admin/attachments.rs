@@ -3,12 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::Fence;
+use weir_commands::guarded::DetachOthers;
+use weir_commands::turns::Turn;
+use weir_commands::volumes::ChangeAttachments;
 use weir_core::VolumeId;
 use weir_decisions::state::ControllerState;
 use weir_wire::AdminError;
-use weir_wire::admin::{ChangeAttachments, Fence, Outcome};
-use weir_wire::guarded::DetachOthers;
-use weir_wire::turns::Turn;
+use weir_wire::types::Outcome;
 
 use super::client_polls::change_after_client_poll;
 use crate::server::leader::Leader;

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select;
+use weir_commands::admin::{EvictClients, ListClients};
+use weir_commands::scope::Scope;
+use weir_commands::turns::Turn;
 use weir_core::VolumeId;
 use weir_decisions::state::ControllerState;
-use weir_wire::admin::{EvictClients, ListClients, Outcome};
-use weir_wire::control::{Answer, NotActive, PollId};
+use weir_wire::control::PollId;
 use weir_wire::refusal;
-use weir_wire::scope::Scope;
-use weir_wire::turns::Turn;
-use weir_wire::writers::ClientList;
+use weir_wire::types::writers::ClientList;
+use weir_wire::types::{Answer, NotActive, Outcome};
 
 use crate::server::leader::Leader;
 

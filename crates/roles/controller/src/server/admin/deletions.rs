@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use weir_commands::directory::{MarkForDeletion, Marking};
+use weir_commands::guarded::RemoveVolumes;
+use weir_commands::seen::no_longer_the_same;
+use weir_commands::turns::Turn;
 use weir_decisions::state::ControllerState;
-use weir_wire::admin::Outcome;
-use weir_wire::control::NotActive;
-use weir_wire::directory::{MarkForDeletion, Marking};
-use weir_wire::guarded::RemoveVolumes;
 use weir_wire::refusal;
-use weir_wire::seen::no_longer_the_same;
-use weir_wire::turns::Turn;
+use weir_wire::types::{NotActive, Outcome};
 
 use super::client_polls::{after_client_poll, change_after_client_poll};
 use crate::server::evictions::{hold_for_fences, once_vacated};

@@ -5,17 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::ListVolumes;
+use weir_commands::names::ListDeleted;
+use weir_commands::pages::PART_ITEMS;
+use weir_commands::scope::Scope;
+use weir_commands::snapshots::{ListSnapshots, volume_name_of};
+use weir_commands::turns::Preface;
 use weir_core::Identity;
 use weir_decisions::records::VolumeRecord;
 use weir_decisions::state::ControllerState;
-use weir_wire::admin::ListVolumes;
-use weir_wire::control::{Answer, NotActive};
-use weir_wire::names::ListDeleted;
-use weir_wire::pages::PART_ITEMS;
-use weir_wire::rpc::{Call, Responder};
-use weir_wire::scope::Scope;
-use weir_wire::snapshots::{ListSnapshots, volume_name_of};
-use weir_wire::turns::Preface;
+use weir_rpc::{Call, Responder};
+use weir_wire::types::{Answer, NotActive};
 
 use super::queries::if_sure_of_names;
 use crate::server::commands::{Commands, once_saved};

@@ -13,17 +13,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use weir_commands::admin::{AdminCall, SavedStatus};
+use weir_commands::directory::CellCall;
+use weir_commands::guarded::Revisions;
+use weir_commands::scope::Scope;
+use weir_commands::seen::Bearer;
+use weir_commands::upgrade::{ProcessReport, SwitchOn};
 use weir_decisions::Output;
 use weir_decisions::state::ControllerState;
+use weir_rpc::{Call, Responder};
 use weir_wire::AdminError;
-use weir_wire::admin::{AdminCall, Outcome, SavedStatus};
-use weir_wire::control::NotActive;
-use weir_wire::directory::CellCall;
-use weir_wire::guarded::Revisions;
-use weir_wire::rpc::{Call, Responder};
-use weir_wire::scope::Scope;
-use weir_wire::seen::Bearer;
-use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn};
+use weir_wire::types::{NotActive, Outcome, ProcessRole};
 
 use self::attachments::{change_attachments, detach_if_unused, detach_others};
 use self::client_polls::{announce, evict_clients, list_clients};

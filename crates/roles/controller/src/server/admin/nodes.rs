@@ -3,10 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::ThrottleNode;
 use weir_core::NodeId;
-use weir_wire::admin::{Outcome, ThrottleNode};
+use weir_rpc::Call;
 use weir_wire::node::InjectLatency;
-use weir_wire::rpc::Call;
+use weir_wire::types::Outcome;
 use weir_wire::{AdminError, refusal};
 
 use crate::server::leader::Leader;

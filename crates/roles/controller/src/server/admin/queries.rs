@@ -4,13 +4,12 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use weir_commands::scope::Scope;
 use weir_decisions::Output;
 use weir_decisions::state::ControllerState;
+use weir_rpc::{Call, Responder};
 use weir_wire::AdminError;
-use weir_wire::admin::Outcome;
-use weir_wire::control::{Answer, NotActive};
-use weir_wire::rpc::{Call, Responder};
-use weir_wire::scope::Scope;
+use weir_wire::types::{Answer, NotActive, Outcome};
 
 use crate::server::commands::{Commands, unless_denied_blindly};
 use crate::server::leader::Leader;

@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use weir_wire::admin::Outcome;
-use weir_wire::directory::{ChangeAdmitted, Marking};
-use weir_wire::guarded::{IfUnchanged, VolumeChange};
+use weir_commands::directory::{ChangeAdmitted, Marking};
+use weir_commands::guarded::{IfUnchanged, VolumeChange};
 use weir_wire::refusal;
+use weir_wire::types::Outcome;
 
 use crate::server::evictions::{change_tenant, set_tenant};
 use crate::server::leader::Leader;

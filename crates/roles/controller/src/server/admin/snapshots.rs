@@ -3,13 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::guarded::Revisions;
+use weir_commands::scope::Scope;
+use weir_commands::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, RollBack};
+use weir_commands::turns::Turn;
 use weir_core::VolumeId;
 use weir_decisions::state::ControllerState;
-use weir_wire::admin::Outcome;
-use weir_wire::guarded::Revisions;
-use weir_wire::scope::Scope;
-use weir_wire::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, RollBack};
-use weir_wire::turns::Turn;
+use weir_wire::types::Outcome;
 
 use super::client_polls::change_after_client_poll;
 use crate::server::evictions::once_vacated;

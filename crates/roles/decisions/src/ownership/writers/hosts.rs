@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use weir_core::compat::Added;
 use weir_core::{Epoch, FencingToken};
-use weir_wire::writers::{Attachment, AttachmentId, HostDigest};
+use weir_wire::types::writers::{Attachment, AttachmentId, HostDigest};
 
 use super::{LastClaim, Writers};
 
@@ -196,8 +196,8 @@ fn note_of_plain_clients_at(gateway: &str) -> LastClaim {
 
 #[cfg(test)]
 mod tests {
-    use weir_wire::admin::{AttachMode, AttachmentChange};
-    use weir_wire::writers::ConnectionId;
+    use weir_commands::volumes::{AttachMode, AttachmentChange};
+    use weir_wire::types::writers::ConnectionId;
 
     use super::*;
 

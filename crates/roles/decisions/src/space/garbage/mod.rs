@@ -13,17 +13,16 @@ use std::time::Duration;
 
 use allowance::{CellCondition, GarbageAllowance, SpareRoom};
 use shares::GarbageShares;
+pub use shares::WriteHistory;
 use smallvec::SmallVec;
 use weir_core::VolumeId;
 use weir_host::Instant;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::extents::Extents;
 use crate::membership::Membership;
 use crate::ownership::Volumes;
 use crate::space::{Backlog, SpaceAccounts};
-
-pub use shares::WriteHistory;
 
 /// How often the allowance is divided among the volumes anew.
 const DIVIDE_EVERY: Duration = Duration::from_secs(1);

@@ -1,7 +1,7 @@
 //! Warnings about single disks.
 
 use weir_core::NodeId;
-use weir_wire::disk::{DiskReport, DiskState, READ_ONLY, Tier};
+use weir_wire::types::disk::{DiskReport, DiskState, READ_ONLY, Tier};
 use weir_wire::{Warning, warning};
 
 use crate::membership::{GivenUp, Node};

@@ -3,7 +3,7 @@
 use weir_core::compat::Added;
 use weir_core::size::Size;
 use weir_core::slot;
-use weir_wire::lost_slots::Surveyed;
+use weir_wire::types::lost_slots::Surveyed;
 use weir_wire::{Warning, warning};
 
 use super::warnings::list;

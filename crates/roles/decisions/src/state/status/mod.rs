@@ -22,17 +22,17 @@ mod witnesses;
 
 use std::collections::BTreeMap;
 
-use weir_core::{Expiry, NodeId, Policy, Scheme};
-use weir_wire::status::{ClientLoad, NO_BOUND_SECONDS, NodeLoad, NodeReport, NodeSpace, SpaceReport, Status};
-
-use crate::extents::share_of;
-use crate::membership::Node;
-use crate::state::ControllerState;
-
 pub use expiries::Expiries;
 pub use slow_disks::SlowDisks;
 pub use spares::Spares;
 pub use usage::Ledger;
+use weir_commands::status::{ClientLoad, NO_BOUND_SECONDS, NodeReport, NodeSpace, SpaceReport, Status};
+use weir_core::{Expiry, NodeId, Policy, Scheme};
+use weir_wire::types::NodeLoad;
+
+use crate::extents::share_of;
+use crate::membership::Node;
+use crate::state::ControllerState;
 
 impl ControllerState {
     pub fn status(&mut self) -> Status {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use weir_commands::status::{NodeSpace, SpaceReport};
 use weir_core::{NodeId, Scheme};
 use weir_placement::{Breakdown, Share};
-use weir_wire::status::{NodeSpace, SpaceReport};
 
 use crate::membership::Node;
 use crate::state::ControllerState;

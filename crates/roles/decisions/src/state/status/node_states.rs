@@ -5,7 +5,7 @@
 //! been lost is shown as suspect until they have.
 
 use weir_core::Panel;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::membership::Node;
 use crate::state::ControllerState;

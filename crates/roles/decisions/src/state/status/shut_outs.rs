@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::VolumeId;
-use weir_wire::writers::{ShutOuts, WriteRefusal, is_nvme_host};
+use weir_wire::types::writers::{ShutOuts, WriteRefusal, is_nvme_host};
 use weir_wire::{Warning, warning};
 
 use crate::state::ControllerState;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use weir_core::NodeId;
 use weir_host::Instant;
-use weir_wire::disk::{DiskState, Tier};
+use weir_wire::types::disk::{DiskState, Tier};
 use weir_wire::{Subject, Warning, warning};
 
 use super::warnings::list;

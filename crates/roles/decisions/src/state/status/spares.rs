@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use weir_core::size::Size;
 use weir_host::Instant;
-use weir_wire::spares::{Finding, Probe, REPORT_EVERY, ReportSpares};
-use weir_wire::upgrade::ProcessRole;
+use weir_wire::control::spares::{Finding, Probe, REPORT_EVERY, ReportSpares};
+use weir_wire::types::ProcessRole;
 use weir_wire::{Subject, Warning, warning};
 
 use super::warnings::{Names, list};

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use weir_commands::health_report::{UsageReport, Use, VolumeUse};
 use weir_core::{Epoch, VolumeId};
 use weir_host::Instant;
-use weir_wire::health_report::{UsageReport, Use, VolumeUse};
-use weir_wire::usage::{REFUSAL_SHOWN_FOR, Tally};
+use weir_wire::types::usage::{REFUSAL_SHOWN_FOR, Tally};
 use weir_wire::{Subject, Warning, warning};
 
 use super::warnings::list;

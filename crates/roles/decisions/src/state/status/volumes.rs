@@ -1,10 +1,11 @@
 //! What operators are told about each volume.
 
+use weir_commands::admin::Provisioned;
+use weir_commands::pages::Window;
+use weir_commands::scope::Scope;
+use weir_commands::snapshots::{SnapshotReport, volume_name_of};
+use weir_commands::volumes::VolumeReport;
 use weir_core::VolumeId;
-use weir_wire::admin::{Provisioned, VolumeReport};
-use weir_wire::pages::Window;
-use weir_wire::scope::Scope;
-use weir_wire::snapshots::{SnapshotReport, volume_name_of};
 
 use crate::state::ControllerState;
 

@@ -3,7 +3,7 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use weir_wire::admin::ChangePolicy;
+use weir_commands::volumes::ChangePolicy;
 
 use super::rig::*;
 

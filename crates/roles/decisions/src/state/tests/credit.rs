@@ -3,7 +3,7 @@
 use weir_core::compat::Gate;
 use weir_core::{ExtentNumber, NodeId, Panel, PieceId, Roster, SessionId, VolumeId, slot};
 use weir_wire::control::{Garbage, Purpose, Refusal, Seal};
-use weir_wire::credit::{Credit, Group, HandIn, Note};
+use weir_wire::types::credit::{Credit, Group, HandIn, Note};
 
 use super::rig::*;
 use crate::ownership::CreditRecord;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use weir_commands::names::UndeleteVolume;
 use weir_core::{SessionId, VolumeId};
 use weir_wire::control::{Claimed, Lookup, Notification, Purpose, Release};
-use weir_wire::names::UndeleteVolume;
-use weir_wire::writers::ConnectionId;
+use weir_wire::types::writers::ConnectionId;
 use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::{Owned, Rig, copies};

@@ -1,14 +1,14 @@
-use weir_core::compat::Added;
-use weir_core::compat::Gate;
+use weir_commands::admin::CommandDisk;
+use weir_commands::recovery::RejoinNode;
+use weir_core::compat::{Added, Gate};
 use weir_core::size::MIB;
 use weir_core::{NodeId, PieceId};
 use weir_host::Instant;
 use weir_wire::ErrorCode;
-use weir_wire::admin::CommandDisk;
 use weir_wire::control::Purpose;
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, ErrorCounts, READ_ONLY, Tier};
-use weir_wire::rejoin::{RejoinNode, WhichDisks};
-use weir_wire::status::NodeState;
+use weir_wire::control::rejoin::WhichDisks;
+use weir_wire::types::NodeState;
+use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, ErrorCounts, READ_ONLY, Tier};
 
 use super::rig::*;
 

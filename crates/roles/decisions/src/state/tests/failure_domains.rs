@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use weir_commands::volumes::ChangePolicy;
 use weir_core::Policy;
-use weir_wire::admin::ChangePolicy;
 
 use super::rig::*;
 use crate::FailureDomain::{self, Node, Rack};

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use weir_commands::admin::MaintainNode;
+use weir_commands::volumes::{CapVolume, GrowVolume};
 use weir_core::compat::Added;
 use weir_core::size::{GIB, MIB};
 use weir_core::{NodeId, Scheme};
-use weir_wire::admin::{CapVolume, GrowVolume, MaintainNode};
 use weir_wire::control::{Activity, Notification, Renew};
-use weir_wire::status::NodeState;
-use weir_wire::usage::Caps;
+use weir_wire::types::NodeState;
+use weir_wire::types::usage::Caps;
 use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::*;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use weir_commands::admin::MaintainNode;
 use weir_core::{NodeId, SessionId};
-use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Claimed, Purpose};
 
 use super::rig::*;

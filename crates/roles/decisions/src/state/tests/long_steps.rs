@@ -4,11 +4,12 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use weir_commands::admin::MaintainNode;
+use weir_commands::snapshots::{Creation, RollBack, RollbackTarget};
+use weir_commands::volumes::ChangePolicy;
 use weir_core::{NodeId, slot};
-use weir_wire::admin::{ChangePolicy, MaintainNode};
 use weir_wire::control::{Claimed, Purpose, Refusal, Release};
-use weir_wire::snapshots::{Creation, RollBack, RollbackTarget};
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::*;

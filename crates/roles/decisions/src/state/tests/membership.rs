@@ -1,11 +1,12 @@
 use std::time::Duration;
 
+use weir_commands::admin::MaintainNode;
 use weir_core::{DiskId, ExtentId, Incarnation, NodeId, PieceId, StoreId};
 use weir_wire::ErrorCode;
-use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Claimed, Purpose, Refusal};
 use weir_wire::node::Holding;
-use weir_wire::status::NodeState::{self, Lost, Suspect, Up};
+use weir_wire::types::NodeState;
+use weir_wire::types::NodeState::{Lost, Suspect, Up};
 
 use super::rig::*;
 use crate::FailureDomain;

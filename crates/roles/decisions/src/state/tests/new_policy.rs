@@ -1,6 +1,6 @@
 //! When a change of policy counts as being in force.
 
-use weir_wire::admin::ChangePolicy;
+use weir_commands::volumes::ChangePolicy;
 use weir_wire::control::{Notification, Purpose, Release};
 
 use super::rig::*;

@@ -1,12 +1,12 @@
+use weir_commands::tenants::SetTenant;
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, CreateVolumes};
 use weir_core::SessionId;
 use weir_core::size::{GIB, TIB};
 use weir_wire::ErrorCode;
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, CreateVolumes};
 use weir_wire::control::{
     Claim, Claimed, Cursor, Lookup, Notification, Opened, Purpose, Refusal, Release, Renew,
 };
-use weir_wire::tenants::SetTenant;
-use weir_wire::writers::{Attachment, AttachmentId, ConnectionId};
+use weir_wire::types::writers::{Attachment, AttachmentId, ConnectionId};
 
 use super::rig::*;
 
@@ -100,7 +100,7 @@ fn a_controller_that_was_paused_for_longer_than_a_lease_listens_before_it_depose
     let mut rig = Rig::new(&[64; 3]);
     let (old, owned) = rig.attach(copies(2));
     let new = rig.join("g1");
-    rig.cell.advance(rig.cell.cx.now + 3 * weir_wire::control::LEASE, rig.store.metadata_version);
+    rig.cell.advance(rig.cell.cx.now + 3 * weir_wire::types::LEASE, rig.store.metadata_version);
     rig.cell.tick();
     assert!(matches!(rig.claim(new, owned.volume, None), Claimed::Elsewhere { .. }));
     assert_eq!(rig.renew(old), Ok(()));

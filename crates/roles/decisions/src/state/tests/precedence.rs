@@ -3,8 +3,8 @@
 use std::mem::take;
 
 use weir_core::{NodeId, PieceId};
-use weir_wire::control::Extent;
 use weir_wire::node::{Build, JobError};
+use weir_wire::types::Extent;
 
 use super::rig::*;
 

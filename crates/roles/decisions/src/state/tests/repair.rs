@@ -104,7 +104,7 @@ fn when_many_nodes_vanish_only_data_with_no_redundancy_left_is_repaired_for_a_ti
     let mut rig = Rig::new(&[256; 10]);
     let (_, owned) = rig.attach(copies(3));
     let extents = rig.write(owned, 100);
-    let lost = |extent: &&weir_wire::control::Extent| extent.layout.nodes().filter(|node| node.0 < 3).count();
+    let lost = |extent: &&weir_wire::types::Extent| extent.layout.nodes().filter(|node| node.0 < 3).count();
     rig.delete(
         owned,
         extents.iter().filter(|extent| lost(extent) == 3).map(|extent| extent.number).collect(),

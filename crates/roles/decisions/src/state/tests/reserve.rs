@@ -1,8 +1,8 @@
 use std::time::Duration;
 
+use weir_commands::admin::MaintainNode;
 use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentNumber, Policy, slot};
-use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Garbage, Grade, Notification, Open, Opened, Purpose, WriteAdmission};
 
 use super::rig::*;

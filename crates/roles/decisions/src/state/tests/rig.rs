@@ -8,20 +8,18 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use weir_core::compat::ClusterVersion;
-use weir_core::compat::{Gate, Software};
+use weir_core::compat::{ClusterVersion, Gate, Software};
 use weir_core::size::MIB;
 use weir_core::*;
 use weir_host::Instant;
 use weir_wire::control::*;
 use weir_wire::node::{Build, Digest, Fenced, Holding, JobError, NodeError, PieceList, Scrubbed};
-use weir_wire::status::{Counters, NodeLoad};
+use weir_wire::types::{Counters, Extent, NodeLoad};
 
 use crate::Config;
 use crate::background::{Evidence, JobId};
-use crate::extents::{is_open, piece_bytes};
-
 use crate::context::{Effects, NodeCommand, TICK};
+use crate::extents::{is_open, piece_bytes};
 use crate::records::Records;
 use crate::state::{ControllerState, TermStart};
 
@@ -238,7 +236,7 @@ impl Rig {
 
     pub fn accept_loss(&mut self, volume: VolumeId) {
         let gate = weir_core::compat::Gate::ALWAYS;
-        self.cell.accept_loss(weir_wire::loss::AcceptLoss { gate, request: 1, volume }).unwrap();
+        self.cell.accept_loss(weir_commands::recovery::AcceptLoss { gate, request: 1, volume }).unwrap();
     }
 
     /// This is for tests of what else a new term must wait for.

@@ -1,7 +1,7 @@
+use weir_commands::recovery::RecoverMetadata;
 use weir_core::compat::Gate;
 use weir_core::{NodeId, SessionId, VolumeId};
 use weir_wire::control::Claimed;
-use weir_wire::recorder::RecoverMetadata;
 
 use super::rig::*;
 use crate::recording::Unverified;

@@ -2,13 +2,14 @@
 
 use std::mem::take;
 
+use weir_commands::snapshots::*;
+use weir_commands::volumes::CapVolume;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, SessionId, VolumeId};
-use weir_wire::admin::CapVolume;
+use weir_wire::control::versions::*;
 use weir_wire::control::*;
-use weir_wire::snapshots::*;
-use weir_wire::usage::Caps;
-use weir_wire::versions::*;
+use weir_wire::types::Extent;
+use weir_wire::types::usage::Caps;
 use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::{Owned, Rig, SLOTS, copies, striped};
@@ -132,7 +133,7 @@ impl Rig {
     fn snapshot_names(&self) -> Vec<String> {
         let listed = self.cell.volumes.records_after(None).filter(|it| it.is_listed && it.info.is_snapshot);
         let mut names = Vec::from_iter(listed.map(|it| it.info.name.clone()));
-        names.sort_by_key(|name| weir_wire::snapshots::volume_name_of(name).to_owned());
+        names.sort_by_key(|name| weir_commands::snapshots::volume_name_of(name).to_owned());
         names
     }
 

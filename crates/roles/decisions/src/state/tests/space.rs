@@ -3,12 +3,12 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use weir_commands::admin::MaintainNode;
+use weir_commands::status::NodeSpace;
 use weir_core::size::MIB;
 use weir_core::{NodeId, Scheme};
 use weir_placement::bound_bytes;
-use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Garbage, Grade, Opened, Purpose, WriteAdmission};
-use weir_wire::status::NodeSpace;
 
 use super::rig::*;
 use crate::extents::slots;

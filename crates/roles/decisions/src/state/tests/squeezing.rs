@@ -3,8 +3,9 @@
 use weir_core::compat::Gate;
 use weir_core::{ExtentId, Policy, Scheme, SlotBitmap};
 use weir_wire::ErrorCode;
-use weir_wire::control::{Extent, ExtentState, Garbage, Purpose, Refusal};
-use weir_wire::versions::{Squeeze, Squeezed};
+use weir_wire::control::versions::{Squeeze, Squeezed};
+use weir_wire::control::{Garbage, Purpose, Refusal};
+use weir_wire::types::{Extent, ExtentState};
 
 use super::rig::{Owned, Rig, SLOTS, copies, striped};
 

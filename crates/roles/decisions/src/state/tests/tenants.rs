@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
+use weir_commands::names::{RenameVolume, UndeleteVolume};
+use weir_commands::tenants::{Allocation, SetQuota, SetTenant, TenantQuota};
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, CreateVolumes, GrowVolume};
 use weir_core::compat::{Added, Gate};
 use weir_core::size::GIB;
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, CreateVolumes, GrowVolume};
 use weir_wire::control::{Lookup, Release, Renew};
-use weir_wire::names::{RenameVolume, UndeleteVolume};
-use weir_wire::tenants::{Allocation, SetQuota, SetTenant, TenantQuota};
-use weir_wire::usage::{Answered, Tallies, Tally};
-use weir_wire::writers::{Attachment, AttachmentId};
+use weir_wire::types::usage::{Answered, Tallies, Tally};
+use weir_wire::types::writers::{Attachment, AttachmentId};
 use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::{Rig, copies};

@@ -1,7 +1,7 @@
 //! Who is let in, and who keeps the next version from being switched on. A real test switches it on.
 
+use weir_commands::upgrade::SwitchOn;
 use weir_core::compat::VERSION;
-use weir_wire::upgrade::SwitchOn;
 
 use super::rig::Rig;
 use crate::records::Records;

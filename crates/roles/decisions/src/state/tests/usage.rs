@@ -3,7 +3,7 @@ use std::time::Duration;
 use weir_core::compat::{Added, Gate};
 use weir_wire::WarningCode;
 use weir_wire::control::{Purpose, Renew};
-use weir_wire::usage::{Answered, Tallies, Tally};
+use weir_wire::types::usage::{Answered, Tallies, Tally};
 
 use super::rig::*;
 

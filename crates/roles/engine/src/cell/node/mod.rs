@@ -21,11 +21,11 @@ pub use invalidations::{HeatListener, Listening};
 use lag::LagAccounts;
 use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId, StoreId, slot};
 use weir_host::{Host, Instant, Signal};
+use weir_rpc::{Addressee, Call, Link, Pending, Relays};
 use weir_wire::control::NodeView;
-use weir_wire::log_end::Awaited;
+use weir_wire::node::log_end::Awaited;
 use weir_wire::node::{Append, JournalRoom};
-use weir_wire::rpc::{Addressee, Call, Link, Pending, Relays};
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use super::Nodes;
 use super::late_nodes::LateNodes;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, join, select};
+use weir_rpc::Pending;
 use weir_wire::node::Probe;
-use weir_wire::rpc::Pending;
 
 use super::Node;
 use super::health::{Event, PROBE_INTERVAL, ReadProbe, WHILE_SLOW};

@@ -3,12 +3,12 @@
 use std::pin::pin;
 
 use bytes::Bytes;
+use weir_engine::budget::MAX_SPANS;
+use weir_engine::volume::{Caller, IoError, Reply, Request};
 use weir_nbd::Context;
 use weir_wire::forward::Operation;
 
 use super::connection::Connection;
-use weir_engine::budget::MAX_SPANS;
-use weir_engine::volume::{Caller, IoError, Reply, Request};
 
 pub async fn answer(
     connection: &Connection,

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use bytes::BytesMut;
 use futures::future::LocalBoxFuture;
+use weir_engine::volume::{IoError, Reply};
 use weir_host::net::Detached;
 use weir_nbd::{Dialect, Errno, Replies};
 
@@ -12,7 +13,6 @@ use super::requests;
 use crate::changes::Changes;
 use crate::front::session::{Join, Queue, Session, Socket, Ticket};
 use crate::route::Client;
-use weir_engine::volume::{IoError, Reply};
 
 pub struct Connection {
     pub session: Rc<Session>,

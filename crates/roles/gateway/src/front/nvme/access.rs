@@ -12,7 +12,7 @@ use weir_core::NvmeKey;
 use weir_host::net::Stream;
 use weir_nvme::KeyIdentity;
 use weir_tls::psk::{FIRST_BYTE, Offer};
-use weir_wire::writers::AttachmentId;
+use weir_wire::types::writers::AttachmentId;
 
 use super::{Nvme, look_up};
 

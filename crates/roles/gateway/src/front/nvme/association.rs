@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
 use futures::future::{LocalBoxFuture, join4, ready, select};
+use weir_engine::volume::{IoError, Reply};
+use weir_engine::wait_queue::WaitQueue;
 use weir_nvme::Status;
 
 use super::ledger::Ledger;
 use crate::front::session::{Join, Queue, Rights, Session, Ticket};
 use crate::route::{Client, NvmeHost};
-use weir_engine::volume::{IoError, Reply};
-use weir_engine::wait_queue::WaitQueue;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A renewal that was sent before this wait no longer counts as prompt after it.

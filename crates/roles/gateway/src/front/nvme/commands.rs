@@ -15,6 +15,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
+use weir_engine::blocks::cut_at_multiples;
+use weir_engine::budget::{LEAST_REQUEST_BYTES, room_for};
+use weir_engine::volume::{IoError, Reply, Request};
 use weir_nvme::target::{Action, Io, Transfers};
 use weir_nvme::{Kind, MAX_TRANSFER_BYTES, Parsed, Status, Violation, id_of_capsule};
 use weir_wire::forward::Operation;
@@ -24,9 +27,6 @@ use super::ledger::{Effect, Owed, needs_reopening};
 use super::queue::{self, IoQueue, Unread};
 use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket, with_own_data};
 use crate::route::Client;
-use weir_engine::blocks::cut_at_multiples;
-use weir_engine::budget::{LEAST_REQUEST_BYTES, room_for};
-use weir_engine::volume::{IoError, Reply, Request};
 
 /// Data that is no larger is read before there is room for it, since the inbox reads that far ahead anyway.
 const UNRESERVED_DATA_BYTES: usize = 64 << 10;

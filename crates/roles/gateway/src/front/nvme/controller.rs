@@ -18,8 +18,8 @@ use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Signal};
 use weir_nvme::target::{Admin, Greeted, MAX_ADMIN_DATA_BYTES, Replies, Subsystem};
 use weir_nvme::{Broken, Command, Kind, Violation};
-use weir_wire::control::VolumeInfo;
-use weir_wire::writers::{Attachment, AttachmentId};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::{Attachment, AttachmentId};
 
 use super::association::{self, Event};
 use super::presence::Presence;

@@ -14,7 +14,7 @@ use weir_host::Instant;
 use weir_host::net::Stream;
 use weir_nvme::target::{Admin, Connect, Greeted, PathState, Replies, Subsystem};
 use weir_nvme::{Broken, Status};
-use weir_wire::writers::AttachmentId;
+use weir_wire::types::writers::AttachmentId;
 
 use super::access::Proof;
 

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_engine::volume::{IoError, Reply, Request};
 use weir_host::{Instant, Signal};
 use weir_nvme::target::Replies;
 use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status};
@@ -19,7 +20,6 @@ use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status};
 use super::window::Window;
 use crate::front::session::Session;
 use crate::route::Client;
-use weir_engine::volume::{IoError, Reply, Request};
 
 /// A host that keeps to its queues' sizes has no more commands outstanding.
 const MAX_HELD: usize = MAX_IO_QUEUES as usize * MAX_QUEUE_ENTRIES as usize;

@@ -31,7 +31,7 @@ use weir_host::net::{Listener, Stream};
 use weir_nvme::Broken;
 use weir_nvme::target::{self, Connect, Greeted, PathState, Replies};
 use weir_tls::Doorway;
-use weir_wire::writers::{Attachment, AttachmentId};
+use weir_wire::types::writers::{Attachment, AttachmentId};
 
 use super::exports::{self, Export, OpenError};
 use super::{Front, opening};

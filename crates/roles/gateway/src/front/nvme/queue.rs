@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::future::LocalBoxFuture;
+use weir_engine::volume::{IoError, Reply};
 use weir_host::Host;
 use weir_host::net::Detached;
 use weir_nvme::target::{Connect, Dialect, Io, Replies};
@@ -15,7 +16,6 @@ use super::association::Association;
 use super::commands;
 use crate::front::session::{Join, Queue, Session, Socket, Ticket};
 use crate::route::{Client, NvmeHost};
-use weir_engine::volume::{IoError, Reply};
 
 const TERMINATED_WITHIN: Duration = Duration::from_secs(1);
 

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use weir_core::{FencingToken, Identity};
+use weir_engine::budget::{CellBudgets, InboxRoom, SharedBudget};
 use weir_host::net::Stream;
 use weir_host::{ConnectionPermit, Instant};
-use weir_wire::writers::ConnectionId;
+use weir_wire::types::writers::ConnectionId;
 
 use super::tenure::Tenure;
 use super::{Join, Session};
@@ -21,7 +22,6 @@ use crate::front::Front;
 use crate::front::exports::{self, Destination, Export};
 use crate::front::quota::{Principal, Quota};
 use crate::route::Opened;
-use weir_engine::budget::{CellBudgets, InboxRoom, SharedBudget};
 
 const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_secs(1);
 

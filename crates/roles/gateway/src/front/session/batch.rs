@@ -8,12 +8,12 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use weir_engine::budget::{UNRESERVED_REPLY_BYTES, room_for};
+use weir_engine::volume::{IoError, Reply, Request, Volume};
 use weir_host::Instant;
 use weir_wire::forward::Operation;
 
 use super::{Queue, Reservation, Session, Ticket};
-use weir_engine::budget::{UNRESERVED_REPLY_BYTES, room_for};
-use weir_engine::volume::{IoError, Reply, Request, Volume};
 
 /// The data of a write that is no larger may be a part of a buffer that other requests share.
 const SHARING_WRITE_BYTES: usize = 64 << 10;

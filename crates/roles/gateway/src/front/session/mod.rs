@@ -24,11 +24,11 @@ pub use reservation::Reservation;
 pub use socket::{Halt, Intake, Socket};
 pub use tenure::Tenures;
 use weir_core::FencingToken;
+use weir_engine::volume::{IoError, Reply};
 use weir_host::Host;
 use write_groups::WriteGroups;
 
 use crate::route::{Client, ClientSession, Route};
-use weir_engine::volume::{IoError, Reply};
 
 /// Each reopening takes a lookup and a probe, so far fewer fit between an eviction's list and its order.
 const MAX_FORMER_TOKENS: usize = 4096;

@@ -5,14 +5,14 @@ use std::rc::{Rc, Weak};
 
 use futures::future::{LocalBoxFuture, join_all};
 use weir_core::{FencingToken, Role};
-use weir_host::{Instant, Signal};
-use weir_wire::writers::{AttachmentId, ConnectionId};
-
-use super::{Admission, Join, Queue, Rights, Session};
-use crate::route::{Client, NvmeHost, Resume};
 use weir_engine::budget::Budget;
 use weir_engine::volume::Caller;
 use weir_engine::wait_queue::WaitQueue;
+use weir_host::{Instant, Signal};
+use weir_wire::types::writers::{AttachmentId, ConnectionId};
+
+use super::{Admission, Join, Queue, Rights, Session};
+use crate::route::{Client, NvmeHost, Resume};
 
 pub struct Peer {
     pub admission: Admission,

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
+use weir_engine::budget::{SharedBudget, UNRESERVED_REPLY_BYTES};
 
 use super::{Peer, Queue, Session};
 use crate::route::Client;
-use weir_engine::budget::{SharedBudget, UNRESERVED_REPLY_BYTES};
 
 /// How long a client may take over one write or reply while others lack the room that it holds.
 const TIMEOUT_WHEN_SHORT: Duration = Duration::from_secs(15);

@@ -10,8 +10,8 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use weir_core::{CellId, FencingToken};
-use weir_wire::control::VolumeInfo;
-use weir_wire::writers::AttachmentId;
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::AttachmentId;
 
 use super::Session;
 use crate::discovery::{CellLocator, Membership};

@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use futures::future::select;
 use smallvec::SmallVec;
+use weir_engine::volume::{Reply, Request, Volume, WriteGroup};
 use weir_host::{Instant, Signal};
 
 use super::Session;
 use super::batch::Unanswered;
-use weir_engine::volume::{Reply, Request, Volume, WriteGroup};
 
 /// Groups are spaced so that about this many are in flight.
 const GROUPS_IN_FLIGHT: u32 = 2;

@@ -8,8 +8,8 @@ use weir_core::compat::{ClusterVersion, UnknownFormat};
 use weir_core::size::Size;
 use weir_device::{AtBadSector, Device, Tier};
 use weir_host::Host;
-use weir_wire::disk::OF_ANOTHER_NODE;
 use weir_wire::node::Class;
+use weir_wire::types::disk::OF_ANOTHER_NODE;
 
 use super::load::check_has_whole_page;
 use crate::format::{DeviceId, FlashGeometry, LABEL_BYTES, Label, LabelError, SpindleGeometry};

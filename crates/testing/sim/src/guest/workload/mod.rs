@@ -16,8 +16,8 @@ use futures::{FutureExt, StreamExt};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use weir_commands::volumes::AttachMode;
 use weir_host::{Host, Signal, Task};
-use weir_wire::admin::AttachMode;
 
 use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
 use super::{Change, Connection, Orchestrator, Outcome, Uri, Volume};

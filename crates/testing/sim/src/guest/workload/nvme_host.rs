@@ -10,9 +10,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
+use weir_commands::volumes::AttachMode;
 use weir_nvme::Digests;
 use weir_nvme::host::Options;
-use weir_wire::admin::AttachMode;
 
 use super::Vm;
 use crate::guest::{Connection, Lag, Orchestrator, Uri};

@@ -15,10 +15,10 @@ use disk::CheckedDisk;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use load::{Load, Second};
+use weir_commands::status::Status;
 use weir_core::Policy;
 use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
-use weir_wire::status::Status;
 
 use super::plain_disk::{PlainDisk, in_bulk};
 use crate::{Cluster, Machine, Shape};

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use weir_commands::tenants::ListQuotas;
 use weir_metastore::{MemoryStore, Overwrite};
 use weir_sim::Machine::{Controller, Directory};
 use weir_sim::{Cluster, Shape};
 use weir_wire::control::ListNames;
-use weir_wire::tenants::ListQuotas;
 
 use super::directory_stores::{
     assert_creation_waits_for_another_cell, client_of, create, create_at, opens, quota_of, start_directory,

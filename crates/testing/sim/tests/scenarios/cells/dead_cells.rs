@@ -1,10 +1,10 @@
 //! What waits at a gateway for a cell that is down holds up no volume of another cell.
 
+use weir_commands::volumes::CreateVolumes;
 use weir_core::CellId;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::CreateVolumes;
 
 use crate::{SECOND, copies, plain_client};
 

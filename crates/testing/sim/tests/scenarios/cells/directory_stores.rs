@@ -5,6 +5,12 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::{DismissObjection, GetStatus, ListVolumes};
+use weir_commands::directory::{ChangeVolumes, FindCell, GetVolumeList, MarkForDeletion, Marking};
+use weir_commands::names::{ListDeleted, RenameVolume, UndeleteVolume};
+use weir_commands::seen::FindBearers;
+use weir_commands::tenants::{ListQuotas, SetQuota, SetTenant, TenantQuota};
+use weir_commands::volumes::{AttachMode, CreateVolumes, DeleteVolumes, GrowVolume};
 use weir_core::CellId;
 use weir_core::compat::Gate;
 use weir_metastore::{MemoryStore, Overwrite, Replica};
@@ -12,16 +18,8 @@ use weir_nbd::Client;
 use weir_nvme::host::HostError;
 use weir_sim::Machine::{self, Controller, Directory, Gateway};
 use weir_sim::{Cluster, Shape};
-use weir_wire::Controllers;
-use weir_wire::ErrorCode;
-use weir_wire::admin::{
-    AttachMode, CreateVolumes, DeleteVolumes, DismissObjection, GetStatus, GrowVolume, ListVolumes,
-};
 use weir_wire::control::ListNames;
-use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList, MarkForDeletion, Marking};
-use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
-use weir_wire::seen::FindBearers;
-use weir_wire::tenants::{ListQuotas, SetQuota, SetTenant, TenantQuota};
+use weir_wire::{Controllers, ErrorCode};
 use weir_world::Process;
 
 use crate::metadata::recovery::label_on;

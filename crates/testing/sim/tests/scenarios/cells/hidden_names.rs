@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use weir_commands::admin::ListVolumes;
+use weir_commands::directory::FindCellFor;
+use weir_commands::tenants::SetTenant;
+use weir_commands::volumes::CreateVolumes;
 use weir_core::CellId;
 use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Directory};
 use weir_sim::{Cluster, Shape};
-use weir_wire::Controllers;
-use weir_wire::ErrorCode;
-use weir_wire::admin::{CreateVolumes, ListVolumes};
-use weir_wire::directory::FindCellFor;
-use weir_wire::tenants::SetTenant;
+use weir_wire::{Controllers, ErrorCode};
 
 use crate::{SECOND, copies};
 

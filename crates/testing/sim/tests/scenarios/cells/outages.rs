@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 
+use weir_commands::admin::{ExtentReport, GetStatus, ListVolumes};
+use weir_commands::directory::{ChangeVolumes, GetVolumeList};
+use weir_commands::volumes::{CreateVolumes, DeleteVolumes};
 use weir_core::{CellId, Policy};
 use weir_sim::Machine::{Controller, Directory, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::Controllers;
-use weir_wire::admin::{CreateVolumes, DeleteVolumes, ExtentReport, GetStatus, ListVolumes};
-use weir_wire::directory::{ChangeVolumes, GetVolumeList};
-use weir_wire::{AdminError, ErrorCode};
+use weir_wire::{AdminError, Controllers, ErrorCode};
 
 use crate::SECOND;
 

@@ -3,12 +3,13 @@
 use std::future::poll_fn;
 use std::io::IoSlice;
 
+use weir_commands::admin::{GetStatus, ListClients};
+use weir_commands::names::{ListDeleted, PurgeVolumes, UndeleteVolume};
+use weir_commands::volumes::AttachMode;
 use weir_core::{Policy, VolumeId};
 use weir_host::Inbox;
 use weir_sim::Machine::{Controller, Directory, Gateway};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::{AttachMode, GetStatus, ListClients};
-use weir_wire::names::{ListDeleted, PurgeVolumes, UndeleteVolume};
 
 use crate::{SECOND, replicated};
 

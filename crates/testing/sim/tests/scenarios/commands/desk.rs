@@ -7,13 +7,13 @@ use std::task::Poll;
 
 use weir_admin::volumes::{Attach, Create, WantedClone};
 use weir_admin::{Client, Named};
+use weir_commands::tenants::CapsChange;
+use weir_commands::volumes::AttachMode;
 use weir_core::CellId;
 use weir_core::compat::{Added, Gate};
 use weir_sim::{Cluster, Machine, Shape};
 use weir_wire::AdminError;
-use weir_wire::admin::AttachMode;
-use weir_wire::tenants::CapsChange;
-use weir_wire::writers::MadeFor;
+use weir_wire::types::writers::MadeFor;
 
 use crate::{MILLISECOND, SECOND, copies};
 

@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use weir_admin::Named;
-use weir_wire::guarded::Revisions;
+use weir_commands::guarded::Revisions;
 
 use super::desk::{Command, Desk};
 use crate::SECOND;

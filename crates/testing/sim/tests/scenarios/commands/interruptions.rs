@@ -5,11 +5,12 @@ use std::pin::pin;
 use futures::future::join;
 use weir_admin::volumes::{Create, Delete};
 use weir_admin::{Client, Named};
+use weir_commands::admin::DescribeVolume;
+use weir_commands::turns::{Preface, Stamp};
+use weir_commands::volumes::{AttachMode, DeleteVolumes};
 use weir_core::CellId;
+use weir_rpc::Link;
 use weir_sim::{Cluster, Machine, Shape};
-use weir_wire::admin::{AttachMode, DeleteVolumes, DescribeVolume};
-use weir_wire::rpc::Link;
-use weir_wire::turns::{Preface, Stamp};
 use weir_wire::{AdminError, ErrorCode};
 
 use super::desk::{COMMANDS, Command, Desk, MIB, attaching, creation};

@@ -6,10 +6,10 @@ use std::pin::pin;
 use futures::future::join_all;
 use weir_admin::Client;
 use weir_admin::volumes::Create;
+use weir_commands::admin::ListVolumes;
+use weir_commands::pages::PART_ITEMS;
+use weir_rpc::Link;
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::ListVolumes;
-use weir_wire::pages::PART_ITEMS;
-use weir_wire::rpc::Link;
 
 use crate::{MILLISECOND, copies};
 

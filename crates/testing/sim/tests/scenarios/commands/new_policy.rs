@@ -3,11 +3,12 @@
 
 use std::rc::Rc;
 
+use weir_commands::admin::{ExtentReport, MaintainNode};
+use weir_commands::snapshots::{CreateSnapshots, Creation, FindSnapshots};
+use weir_commands::volumes::ChangePolicy;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
-use weir_wire::admin::{ChangePolicy, ExtentReport, MaintainNode};
-use weir_wire::snapshots::{CreateSnapshots, Creation, FindSnapshots};
 
 use crate::{MILLISECOND, SECOND, copies, replicated};
 

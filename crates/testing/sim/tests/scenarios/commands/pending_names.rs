@@ -2,9 +2,9 @@
 
 use weir_admin::Named;
 use weir_admin::volumes::Delete;
+use weir_commands::volumes::AttachMode;
 use weir_core::CellId;
 use weir_wire::ErrorCode;
-use weir_wire::admin::AttachMode;
 
 use super::desk::{Command, Desk, attaching, creation};
 use crate::SECOND;

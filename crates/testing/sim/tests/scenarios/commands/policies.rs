@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use weir_commands::volumes::ChangePolicy;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Machine, Outcome, Shape, Volume};
-use weir_wire::admin::ChangePolicy;
 use weir_wire::{AdminError, ErrorCode};
 
 use crate::{MILLISECOND, SECOND, longest_wait};

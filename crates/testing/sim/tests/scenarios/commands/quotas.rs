@@ -3,8 +3,8 @@
 use futures::future::join_all;
 use weir_admin::Named;
 use weir_admin::volumes::Create;
+use weir_commands::tenants::QuotaChange;
 use weir_wire::ErrorCode;
-use weir_wire::tenants::QuotaChange;
 
 use super::desk::{Command, Desk, MIB, creation};
 use crate::MILLISECOND;

@@ -3,19 +3,19 @@
 use std::num::NonZeroU64;
 
 use futures::future::join;
-use weir_core::Policy;
-use weir_core::compat::{Added, Gate};
-use weir_sim::{Cluster, Machine, Shape};
-use weir_wire::admin::{CapVolume, ChangePolicy, DeleteVolumes, GrowVolume};
-use weir_wire::control::VolumeInfo;
-use weir_wire::names::RenameVolume;
-use weir_wire::rpc::Link;
-use weir_wire::seen::{Bearer, FindBearers, Seen};
-use weir_wire::snapshots::{
+use weir_commands::names::RenameVolume;
+use weir_commands::seen::{Bearer, FindBearers, Seen};
+use weir_commands::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, FindSnapshots, FlattenVolume, RollBack, RollbackTarget,
 };
-use weir_wire::tenants::SetTenant;
-use weir_wire::usage::Caps;
+use weir_commands::tenants::SetTenant;
+use weir_commands::volumes::{CapVolume, ChangePolicy, DeleteVolumes, GrowVolume};
+use weir_core::Policy;
+use weir_core::compat::{Added, Gate};
+use weir_rpc::Link;
+use weir_sim::{Cluster, Machine, Shape};
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::usage::Caps;
 use weir_wire::{AdminError, ErrorCode};
 
 use crate::replicated;

@@ -1,9 +1,9 @@
 //! Whole commands, while every request to a metadata store takes a second.
 
 use weir_admin::Client;
+use weir_commands::tenants::QuotaChange;
+use weir_commands::volumes::AttachMode;
 use weir_core::compat::Gate;
-use weir_wire::admin::AttachMode;
-use weir_wire::tenants::QuotaChange;
 
 use super::desk::{COMMANDS, Command, Desk, attaching};
 use crate::SECOND;

@@ -2,11 +2,11 @@
 
 use std::rc::Rc;
 
+use weir_commands::recovery::RejoinNode;
 use weir_core::compat::Gate;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::disk::{DiskAction, DiskState, Tier};
-use weir_wire::rejoin::RejoinNode;
+use weir_wire::types::disk::{DiskAction, DiskState, Tier};
 use weir_wire::{ErrorCode, WarningCode};
 use weir_world::Drive;
 

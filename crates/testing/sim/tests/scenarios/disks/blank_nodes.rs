@@ -2,12 +2,12 @@
 
 use std::rc::Rc;
 
+use weir_commands::admin::{MaintainNode, ResumeNode};
+use weir_commands::recovery::RejoinNode;
 use weir_core::compat::Gate;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::{MaintainNode, ResumeNode};
-use weir_wire::rejoin::RejoinNode;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 use weir_wire::{ErrorCode, WarningCode};
 use weir_world::Drive;
 

@@ -9,7 +9,7 @@ use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::Controllers;
 use weir_wire::control::ListNames;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::{SECOND, replicated};
 

@@ -2,7 +2,7 @@
 
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape};
-use weir_wire::disk::DiskState;
+use weir_wire::types::disk::DiskState;
 use weir_world::Drive;
 
 use crate::{SECOND, replicated};

@@ -2,12 +2,13 @@
 
 use std::rc::Rc;
 
+use weir_commands::admin::{MaintainNode, ResumeNode};
+use weir_commands::status::NodeReport;
 use weir_core::size::MIB;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::{MaintainNode, ResumeNode};
-use weir_wire::disk::{DiskAction, DiskReport, DiskState, Tier};
-use weir_wire::status::{NodeReport, NodeState};
+use weir_wire::types::NodeState;
+use weir_wire::types::disk::{DiskAction, DiskReport, DiskState, Tier};
 use weir_wire::{AdminError, ErrorCode};
 use weir_world::Drive;
 

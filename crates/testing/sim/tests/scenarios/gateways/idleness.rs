@@ -2,10 +2,11 @@
 
 use std::rc::Rc;
 
+use weir_commands::admin::GetStatus;
+use weir_commands::volumes::GrowVolume;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::admin::{GetStatus, GrowVolume};
 
 use crate::{SECOND, is_read_within, plain_client};
 

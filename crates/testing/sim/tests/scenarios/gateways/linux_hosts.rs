@@ -6,13 +6,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, join, join_all, select, try_join_all};
 use rand::Rng;
+use weir_commands::volumes::{AttachMode, CapVolume};
 use weir_nvme::Status;
 use weir_nvme::host::{Controller, HostError, Options};
 use weir_nvme::target::PathState;
 use weir_sim::Machine::{self, Gateway};
 use weir_sim::{Cluster, Uri};
-use weir_wire::admin::{AttachMode, CapVolume};
-use weir_wire::usage::Caps;
+use weir_wire::types::usage::Caps;
 
 use crate::SECOND;
 use crate::writers::nvme::{attach, attached, grow, unchecked};

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::{join_all, select, try_join_all};
+use weir_commands::volumes::{CapVolume, GrowVolume};
 use weir_core::Policy;
 use weir_core::size::MIB;
 use weir_gateway::Threads;
@@ -13,8 +14,7 @@ use weir_host::{Inbox, Outbox, Task};
 use weir_nbd::Client;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::{CapVolume, GrowVolume};
-use weir_wire::usage::Caps;
+use weir_wire::types::usage::Caps;
 
 use super::neighbours::open_filled;
 use crate::allocator::{held_bytes, held_in_large_blocks};

@@ -13,7 +13,7 @@ use weir_host::{Host, Task};
 use weir_nbd::Client;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape};
-use weir_wire::latency::Histogram;
+use weir_wire::types::latency::Histogram;
 
 use crate::{MILLISECOND, SECOND};
 

@@ -4,11 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use weir_commands::admin::ThrottleNode;
+use weir_commands::names::UndeleteVolume;
 use weir_core::Policy;
 use weir_gateway::Threads;
 use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
-use weir_wire::admin::ThrottleNode;
-use weir_wire::names::UndeleteVolume;
 
 use crate::{MILLISECOND, SECOND, longest_wait_in_streams};
 

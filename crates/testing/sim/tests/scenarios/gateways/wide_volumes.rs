@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use weir_core::{Policy, Stripe};
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Guest, Shape, Volume};
-use weir_wire::status::Counters;
+use weir_wire::types::Counters;
 
 use crate::{SECOND, plain_client};
 

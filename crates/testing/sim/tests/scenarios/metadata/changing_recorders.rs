@@ -1,10 +1,11 @@
 //! Nodes fail at the very moment when status first says that the cell is whole. The recorders must be whole too by then.
 
+use weir_commands::admin::{MaintainNode, ResumeNode};
+use weir_commands::volumes::GrowVolume;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Guest, Outcome, Shape};
 use weir_wire::WarningCode;
-use weir_wire::admin::{GrowVolume, MaintainNode, ResumeNode};
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::{MILLISECOND, SECOND, is_read_within, replicated};
 

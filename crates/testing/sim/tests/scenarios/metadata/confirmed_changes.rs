@@ -5,16 +5,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use weir_commands::admin::{EvictClients, ForgetNode};
+use weir_commands::snapshots::ListSnapshots;
+use weir_commands::volumes::{AttachMode, GrowVolume};
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_metastore::store::Image;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::admin::{AttachMode, EvictClients, ForgetNode, GrowVolume};
 use weir_wire::refusal;
-use weir_wire::snapshots::ListSnapshots;
-use weir_wire::writers::Whom;
+use weir_wire::types::writers::Whom;
 
 use crate::{SECOND, in_both_versions, recovering_if};
 
@@ -208,7 +209,7 @@ fn a_change_that_no_node_has_saved_is_neither_confirmed_nor_shown_to_clients() {
     assert!(cluster.try_attach(&volume, 0, 5 * SECOND).is_none());
     assert_eq!(
         cluster.ask(&ForgetNode { name: empty.to_string(), even_with_last_copies: Default::default() }),
-        Err(refusal!(Unconfirmed, "{}", weir_wire::codes::UNSAVED))
+        Err(refusal!(Unconfirmed, "{}", weir_wire::types::codes::UNSAVED))
     );
 
     cluster.heal();

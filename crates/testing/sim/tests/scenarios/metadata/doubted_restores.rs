@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use weir_commands::admin::DrainNode;
+use weir_commands::volumes::GrowVolume;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::{DrainNode, GrowVolume};
 use weir_wire::{Warning, WarningCode};
 
 use super::finished_restores::word;

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_core::{PieceId, Policy, slot};
+use weir_rpc::Link;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
-use weir_wire::control::LEASE;
 use weir_wire::node::{Class, Put};
-use weir_wire::rpc::Link;
+use weir_wire::types::LEASE;
 
 use crate::{MILLISECOND, SECOND, replicated};
 

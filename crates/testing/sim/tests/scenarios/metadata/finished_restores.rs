@@ -1,12 +1,13 @@
 //! No piece from before a restore goes until an operator says that the restore is final, and then the needless ones do.
 
+use weir_commands::admin::{DrainNode, FinishRestore};
+use weir_commands::volumes::DeleteVolumes;
 use weir_core::Policy;
 use weir_core::compat::Gate;
 use weir_metastore::Backup;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Outcome, Shape};
-use weir_wire::admin::{DeleteVolumes, DrainNode, FinishRestore};
-use weir_wire::disk::DiskAction;
+use weir_wire::types::disk::DiskAction;
 use weir_wire::{Warning, WarningCode};
 
 use super::restores::*;

@@ -1,13 +1,13 @@
 //! Stores are lost in cells that have a past of moves, restores and upgrades.
 
+use weir_commands::admin::FinishRestore;
+use weir_commands::recovery::Recovery;
+use weir_commands::upgrade::SwitchOn;
 use weir_controller::Summary;
 use weir_core::compat::{Gate, VERSION};
 use weir_metastore::{Backup, Records, Replica};
 use weir_sim::Cluster;
 use weir_sim::Machine::{Controller, Node};
-use weir_wire::admin::FinishRestore;
-use weir_wire::recorder::Recovery;
-use weir_wire::upgrade::SwitchOn;
 use weir_wire::{Warning, WarningCode};
 
 use super::caught_up_restores::restore_fresh_backup;

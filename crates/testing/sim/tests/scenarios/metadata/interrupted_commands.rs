@@ -2,14 +2,13 @@
 
 use weir_admin::volumes::Attach;
 use weir_admin::{Client, Named};
+use weir_commands::admin::{AnnounceVolume, FindGateway, FindPortal};
+use weir_commands::guarded::Revisions;
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments};
 use weir_core::compat::Gate;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::{
-    AnnounceVolume, AttachMode, AttachmentChange, ChangeAttachments, FindGateway, FindPortal,
-};
-use weir_wire::guarded::Revisions;
 
 use crate::{SECOND, replicated};
 

@@ -4,14 +4,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::{DrainNode, ExtentReport, MaintainNode, ResumeNode};
+use weir_commands::volumes::{ChangePolicy, CreateVolumes};
 use weir_core::Policy;
 use weir_metastore::store::Image;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::{ChangePolicy, CreateVolumes, DrainNode, ExtentReport, MaintainNode, ResumeNode};
-use weir_wire::control::{LEASE, LEASE_MARGIN};
-use weir_wire::disk::DiskAction;
+use weir_wire::types::disk::DiskAction;
+use weir_wire::types::{LEASE, LEASE_MARGIN};
 use weir_wire::{Subject, WarningCode};
 use weir_world::Drive;
 

@@ -3,13 +3,13 @@
 
 use std::collections::BTreeMap;
 
+use weir_commands::admin::ListVolumes;
+use weir_commands::recovery::{AcceptLoss, RecoverMetadata, Recovery};
 use weir_core::compat::Gate;
 use weir_nbd::Client;
 use weir_sim::Machine::{self, Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::ListVolumes;
-use weir_wire::loss::AcceptLoss;
-use weir_wire::recorder::{RecoverMetadata, Recovery, Remembered};
+use weir_wire::recorder::Remembered;
 
 use super::recovery::{erase_in_a_blackout, patient, recover};
 use crate::{SECOND, give_up, is_read_within, plain_client, replicated};

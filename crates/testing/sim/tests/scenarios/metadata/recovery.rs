@@ -2,21 +2,22 @@
 
 use std::rc::Rc;
 
+use weir_commands::admin::{DismissObjection, EvictClients, ListClients, ListVolumes};
+use weir_commands::names::PurgeVolumes;
+use weir_commands::recovery::{AcceptLoss, RecoverMetadata, Recovery};
+use weir_commands::snapshots::{DeleteSnapshots, FindSnapshots, ListSnapshots};
+use weir_commands::volumes::CreateVolumes;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_metastore::MemoryStore;
 use weir_metastore::store::Image;
+use weir_rpc::{Addressee, Link};
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
-use weir_wire::admin::{CreateVolumes, DismissObjection, EvictClients, ListClients, ListVolumes};
 use weir_wire::control::{FindAttachment, ListNames};
-use weir_wire::loss::AcceptLoss;
-use weir_wire::names::PurgeVolumes;
-use weir_wire::recorder::{Canvass, Label, RecorderError, RecoverMetadata, Recovery};
-use weir_wire::rpc::{Addressee, Link};
-use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots, ListSnapshots};
-use weir_wire::status::NodeState;
-use weir_wire::writers::{AttachmentId, Whom};
+use weir_wire::recorder::{Canvass, Label, RecorderError};
+use weir_wire::types::NodeState;
+use weir_wire::types::writers::{AttachmentId, Whom};
 
 use crate::{MILLISECOND, SECOND, copies, cut_off, give_up, is_read_within, plain_client, replicated};
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use weir_commands::recovery::AcceptLoss;
 use weir_core::Policy;
 use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
@@ -14,7 +15,6 @@ use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::Warning;
-use weir_wire::loss::AcceptLoss;
 
 use crate::SECOND;
 

@@ -4,13 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::Rng;
+use weir_commands::admin::MaintainNode;
 use weir_core::Policy;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
-use weir_wire::admin::MaintainNode;
-use weir_wire::control::LEASE;
-use weir_wire::status::NodeState;
+use weir_wire::types::{LEASE, NodeState};
 use weir_world::DiskFaults;
 
 use crate::{

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use weir_core::Policy;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape};
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::{SECOND, longest_wait, replicated};
 

@@ -2,15 +2,16 @@
 
 use std::rc::Rc;
 
+use weir_commands::admin::ListClients;
+use weir_commands::snapshots::DeleteSnapshots;
+use weir_commands::volumes::{AttachMode, CapVolume, DeleteVolumes, GrowVolume};
 use weir_core::Epoch;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
-use weir_wire::admin::{AttachMode, CapVolume, DeleteVolumes, GrowVolume, ListClients};
 use weir_wire::control::{Lookup, Standing};
-use weir_wire::snapshots::DeleteSnapshots;
-use weir_wire::usage::Caps;
+use weir_wire::types::usage::Caps;
 
 use crate::writers::nvme::{attach, patient};
 use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};

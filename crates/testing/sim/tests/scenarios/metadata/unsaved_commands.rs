@@ -1,14 +1,16 @@
 //! A command is carried out just as the leader loses its way to the recorders. Nobody may learn of its effect.
 
+use weir_commands::admin::{DescribeVolume, GetSavedStatus, ListVolumes};
+use weir_commands::snapshots::{CloneSnapshot, CreateSnapshots, RollBack, RollbackTarget};
+use weir_commands::status::Status;
+use weir_commands::volumes::{CreateVolumes, DeleteVolumes};
 use weir_core::compat::Gate;
 use weir_metastore::store::Image;
+use weir_rpc::Call;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::{CreateVolumes, DeleteVolumes, DescribeVolume, GetSavedStatus, ListVolumes};
-use weir_wire::control::{Answer, Lookup};
-use weir_wire::rpc::Call;
-use weir_wire::snapshots::{CloneSnapshot, CreateSnapshots, RollBack, RollbackTarget};
-use weir_wire::status::Status;
+use weir_wire::control::Lookup;
+use weir_wire::types::Answer;
 
 use crate::{SECOND, copies, cut_off, plain_client, replicated};
 

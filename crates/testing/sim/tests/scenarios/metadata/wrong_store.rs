@@ -1,15 +1,15 @@
 //! An old or empty store is put in by mistake. It gives out nothing, so putting the right one back is all that it takes.
 
+use weir_commands::admin::{DrainNode, ListVolumes};
+use weir_commands::recovery::AcceptLoss;
 use weir_core::compat::Gate;
 use weir_core::{Epoch, VolumeId};
 use weir_metastore::MemoryStore;
 use weir_metastore::store::Image;
+use weir_rpc::Link;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::{DrainNode, ListVolumes};
 use weir_wire::control::Release;
-use weir_wire::loss::AcceptLoss;
-use weir_wire::rpc::Link;
 
 use crate::{MILLISECOND, SECOND, cut_off, in_both_versions, is_read_within, recovering_if, replicated};
 

@@ -5,13 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join;
+use weir_commands::admin::MaintainNode;
+use weir_commands::recovery::AcceptLoss;
 use weir_core::compat::Gate;
 use weir_sim::Machine::{self, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
-use weir_wire::admin::MaintainNode;
-use weir_wire::disk::DiskAction;
-use weir_wire::loss::AcceptLoss;
+use weir_wire::types::disk::DiskAction;
 use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, copies, plain_client, replicated};

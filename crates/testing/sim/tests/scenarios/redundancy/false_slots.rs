@@ -8,10 +8,10 @@ use futures::FutureExt;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
+use weir_rpc as rpc;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::node::{Fenced, NodeCall};
-use weir_wire::rpc;
 
 use crate::{SECOND, copies, plain_client};
 

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
+use weir_commands::volumes::GrowVolume;
 use weir_core::ExtentId;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
-use weir_wire::admin::GrowVolume;
 
 use super::lost_slots::{NONE, until_whole, warns_of_loss};
 use crate::{SECOND, copies};

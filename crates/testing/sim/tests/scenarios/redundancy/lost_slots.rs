@@ -1,15 +1,16 @@
 //! Damage beyond the policy costs only the blocks that are really gone.
 
+use weir_commands::admin::{DismissObjection, ForgetNode};
+use weir_commands::names::UndeleteVolume;
+use weir_commands::snapshots::CloneSnapshot;
+use weir_commands::volumes::GrowVolume;
 use weir_core::Policy;
 use weir_core::compat::Gate;
+use weir_rpc::Link;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
-use weir_wire::admin::{DismissObjection, ForgetNode, GrowVolume};
-use weir_wire::names::UndeleteVolume;
 use weir_wire::node::InjectLatency;
-use weir_wire::rpc::Link;
-use weir_wire::snapshots::CloneSnapshot;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 use weir_wire::{ErrorCode, WarningCode};
 use weir_world::Drive;
 
@@ -480,7 +481,8 @@ fn a_stripe_with_too_few_pieces_holds_up_no_drain_no_maintenance_and_no_squeeze(
     guest.trim(1..48);
     cluster.snapshot(&other, "sparse");
     cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
-    let maintain = weir_wire::admin::MaintainNode { name: Node(nodes[3]).to_string(), period: 60 * SECOND };
+    let maintain =
+        weir_commands::admin::MaintainNode { name: Node(nodes[3]).to_string(), period: 60 * SECOND };
     cluster.ask(&maintain).unwrap();
 }
 

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
+use weir_commands::admin::{CommandDisk, DrainNode};
 use weir_core::Policy;
 use weir_core::compat::{Added, Gate};
+use weir_rpc::Link;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Ledger, Shape};
-use weir_wire::admin::{CommandDisk, DrainNode};
-use weir_wire::disk::{DiskAction, DiskCommand, Tier};
 use weir_wire::node::InjectLatency;
-use weir_wire::rpc::Link;
+use weir_wire::types::disk::{DiskAction, DiskCommand, Tier};
 use weir_world::Drive;
 
 use super::lost_slots::{cell, settled, shape, spare_bytes, until_whole};

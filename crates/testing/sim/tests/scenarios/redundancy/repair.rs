@@ -3,12 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::status::NO_BOUND_SECONDS;
 use weir_core::Policy;
+use weir_rpc::Link;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::node::InjectLatency;
-use weir_wire::rpc::Link;
-use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
+use weir_wire::types::NodeState;
 
 use crate::{MILLISECOND, SECOND};
 

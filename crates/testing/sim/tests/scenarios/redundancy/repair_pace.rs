@@ -1,14 +1,13 @@
 //! Repair keeps its bound however busy clients are, and leaves them most of the disks. A scrub ends too.
 
-use futures::future::join_all;
 use std::time::Duration;
-use weir_sim::{Cluster, Shape};
-use weir_wire::admin::StartScrub;
+
+use futures::future::join_all;
+use weir_commands::admin::StartScrub;
+use weir_core::Policy;
+use weir_sim::{Cluster, RebuildTrial, Shape};
 
 use crate::{SECOND, plain_client, replicated};
-
-use weir_core::Policy;
-use weir_sim::RebuildTrial;
 
 /// What status adds to every bound for noticing, planning and retrying.
 const SLACK: Duration = Duration::from_secs(5);

@@ -1,9 +1,9 @@
 //! A sector that gives read errors only for a while costs no block, even if its slot has been marked as lost meanwhile.
 
+use weir_commands::admin::DrainNode;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Ledger, Shape};
-use weir_wire::admin::DrainNode;
 use weir_world::{Drive, Rot};
 
 use super::lost_slots::{NONE, settled, spare_bytes, until_whole, with_each_policy};

@@ -1,9 +1,9 @@
 //! Requests that come together share their work, and none is the worse for that.
 
 use futures::future::join_all;
+use weir_commands::admin::ThrottleNode;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
-use weir_wire::admin::ThrottleNode;
 
 use crate::{MILLISECOND, SECOND, longest_wait_in_streams, replicated};
 

@@ -6,15 +6,16 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use weir_commands::admin::EvictClients;
+use weir_commands::volumes::{CapVolume, GrowVolume};
 use weir_core::compat::{Added, ClusterVersion};
 use weir_core::size::MIB;
 use weir_host::Host;
 use weir_nbd::Client;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::{CapVolume, EvictClients, GrowVolume};
-use weir_wire::usage::Caps;
-use weir_wire::writers::Whom;
+use weir_wire::types::usage::Caps;
+use weir_wire::types::writers::Whom;
 
 use crate::allocator::reallocations;
 use crate::gateways::neighbours::open_filled;

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use weir_commands::admin::ThrottleNode;
+use weir_commands::volumes::CapVolume;
 use weir_core::{Policy, Stripe};
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::{CapVolume, ThrottleNode};
-use weir_wire::slow::{SlowRequests, Stage};
-use weir_wire::usage::Caps;
+use weir_wire::types::slow::{SlowRequests, Stage};
+use weir_wire::types::usage::Caps;
 use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, replicated};

@@ -2,9 +2,9 @@
 
 use std::rc::Rc;
 
+use weir_commands::admin::{MaintainNode, ResumeNode};
 use weir_core::Policy;
 use weir_sim::{Cluster, Machine, Shape, Volume};
-use weir_wire::admin::{MaintainNode, ResumeNode};
 
 use crate::{MILLISECOND, SECOND, replicated};
 

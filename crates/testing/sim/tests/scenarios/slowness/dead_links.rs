@@ -5,7 +5,7 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_sim::Machine::{self, Controller, Gateway, Node};
 use weir_sim::{Cluster, DeadLink, Outcome, Shape, Volume};
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::{SECOND, longest_wait, replicated};
 

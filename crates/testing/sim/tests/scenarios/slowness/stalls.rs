@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use weir_core::Policy;
 use weir_sim::{Cluster, Guest, Machine, Outcome, Shape};
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 use weir_world::Process;
 
 use crate::{MILLISECOND, SECOND, longest_wait_in_streams, replicated};

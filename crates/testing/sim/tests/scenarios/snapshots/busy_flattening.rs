@@ -2,9 +2,9 @@
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use weir_commands::snapshots::FlattenVolume;
 use weir_sim::{Cluster, Machine, Shape, Volume};
 use weir_wire::WarningCode;
-use weir_wire::snapshots::FlattenVolume;
 
 use crate::{MILLISECOND, SECOND, replicated};
 

@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use futures::future::{join, select};
+use weir_commands::snapshots::DeleteSnapshots;
+use weir_commands::volumes::GrowVolume;
 use weir_gateway::Threads;
 use weir_nbd::{Client, ClientError};
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::GrowVolume;
 use weir_wire::control::Lookup;
-use weir_wire::snapshots::DeleteSnapshots;
 
 use crate::{MILLISECOND, SECOND, replicated};
 

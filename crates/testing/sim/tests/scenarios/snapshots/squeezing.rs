@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
+use weir_commands::snapshots::FlattenVolume;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Machine, Outcome, RetentionTrial, Shape, Snapshot, Volume};
-use weir_wire::snapshots::FlattenVolume;
 use weir_wire::{ErrorCode, Warning};
 
 use crate::redundancy::false_slots::forge_at;

@@ -6,7 +6,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Policy, Stripe};
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::{SECOND, copies, replicated};
 

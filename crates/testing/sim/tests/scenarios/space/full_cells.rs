@@ -1,21 +1,21 @@
 //! On a full cell, overwrites and trims go on, and no request waits for ever. Times are virtual.
 
 use std::rc::Rc;
-use std::slice;
-use std::thread;
 use std::time::Duration;
+use std::{slice, thread};
 
 use futures::future::{join_all, select};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use weir_commands::admin::{MaintainNode, ResumeNode};
+use weir_commands::names::UndeleteVolume;
+use weir_commands::volumes::GrowVolume;
 use weir_core::Policy;
 use weir_nbd::{Client, ClientError, Errno};
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Snapshot, Volume};
 use weir_wire::WarningCode;
-use weir_wire::admin::{GrowVolume, MaintainNode, ResumeNode};
-use weir_wire::names::UndeleteVolume;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::{SECOND, copies, plain_client};
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures::future::abortable;
 use futures::{FutureExt, StreamExt, stream};
+use weir_commands::volumes::GrowVolume;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Guest, Shape, Snapshot, Volume};
-use weir_wire::admin::GrowVolume;
 
 use crate::{MILLISECOND, SECOND, plain_client, replicated};
 

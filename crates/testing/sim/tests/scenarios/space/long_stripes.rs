@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
+use weir_commands::volumes::ChangePolicy;
 use weir_core::{Policy, slot};
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::admin::ChangePolicy;
 
 use crate::SECOND;
 

@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::rc::Rc;
 
+use weir_commands::volumes::ChangePolicy;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
-use weir_wire::admin::ChangePolicy;
-use weir_wire::status::NodeState;
+use weir_wire::types::NodeState;
 
 use crate::{SECOND, longest_wait};
 

@@ -2,12 +2,13 @@
 
 use std::rc::Rc;
 
+use weir_commands::admin::MaintainNode;
+use weir_commands::names::UndeleteVolume;
+use weir_commands::snapshots::FlattenVolume;
+use weir_commands::volumes::{ChangePolicy, GrowVolume};
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Guest, Shape, Volume};
-use weir_wire::admin::{ChangePolicy, GrowVolume, MaintainNode};
-use weir_wire::names::UndeleteVolume;
-use weir_wire::snapshots::FlattenVolume;
 use weir_wire::{AdminError, ErrorCode, WarningCode};
 
 use super::reservations::{cell, fill, reserve};

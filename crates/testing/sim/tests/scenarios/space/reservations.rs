@@ -3,11 +3,11 @@
 use std::rc::Rc;
 use std::slice;
 
+use weir_commands::volumes::ReserveSpace;
 use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Policy, Stripe};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::admin::ReserveSpace;
 use weir_wire::{AdminError, ErrorCode, WarningCode};
 
 use crate::{SECOND, copies};

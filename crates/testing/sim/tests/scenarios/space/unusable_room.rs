@@ -2,11 +2,11 @@
 
 use std::rc::Rc;
 
+use weir_commands::admin::MaintainNode;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::MaintainNode;
-use weir_wire::disk::DiskAction;
+use weir_wire::types::disk::DiskAction;
 
 use crate::{SECOND, replicated};
 

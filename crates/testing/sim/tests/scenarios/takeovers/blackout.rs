@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
-use weir_wire::disk::DiskAction;
+use weir_wire::types::disk::DiskAction;
 
 use crate::{MILLISECOND, SECOND, longest_wait, replicated};
 

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use weir_commands::recovery::AcceptLoss;
+use weir_commands::volumes::ChangePolicy;
 use weir_controller::FailureDomain;
 use weir_core::Policy;
 use weir_core::compat::Gate;
@@ -10,8 +12,6 @@ use weir_metastore::store::Image;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
-use weir_wire::admin::ChangePolicy;
-use weir_wire::loss::AcceptLoss;
 
 use crate::{MILLISECOND, SECOND, cut_off, give_up, plain_client, recovering_if, replicated};
 

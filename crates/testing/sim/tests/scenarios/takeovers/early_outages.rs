@@ -1,11 +1,12 @@
 //! The controllers are lost just after something that calls for new credit, a new roll or a new claim. Times are virtual.
 
+use weir_commands::admin::DrainNode;
+use weir_commands::volumes::ChangePolicy;
 use weir_core::Policy;
 use weir_gateway::Threads;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Shape, Volume};
-use weir_wire::admin::{ChangePolicy, DrainNode};
 
 use super::credit::{BLOCKS, credit_bytes, kill_controllers, rewrites, shape, writer};
 use crate::{MILLISECOND, replicated};

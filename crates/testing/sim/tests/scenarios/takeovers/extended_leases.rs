@@ -3,12 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::{EvictClients, MaintainNode};
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
-use weir_wire::admin::{EvictClients, MaintainNode};
-use weir_wire::control::LEASE;
-use weir_wire::writers::Whom;
+use weir_wire::types::LEASE;
+use weir_wire::types::writers::Whom;
 
 use crate::{MILLISECOND, SECOND, cut_off, is_read_within, recovering_if, replicated};
 

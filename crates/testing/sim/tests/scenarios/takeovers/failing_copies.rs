@@ -1,8 +1,8 @@
 //! After a blackout, a takeover goes on although the copy that it has chosen cannot be read.
 
+use weir_commands::admin::StartScrub;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
-use weir_wire::admin::StartScrub;
 use weir_world::{Drive, Rot};
 
 use crate::{MILLISECOND, SECOND, copies};

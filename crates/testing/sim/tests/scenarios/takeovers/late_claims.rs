@@ -6,7 +6,8 @@ use weir_core::compat::{Added, Software};
 use weir_core::{Policy, SessionId};
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::control::{Claim, Claimed, Join, LEASE};
+use weir_wire::control::{Claim, Claimed, Join};
+use weir_wire::types::LEASE;
 
 use crate::{SECOND, cut_off, is_read_within, plain_client, replicated};
 

@@ -2,14 +2,14 @@
 //! the bytes from before those writes.
 
 use bytes::Bytes;
+use weir_commands::admin::{ForgetNode, ResumeNode};
+use weir_commands::recovery::AcceptLoss;
 use weir_core::Policy;
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::{ForgetNode, ResumeNode};
-use weir_wire::loss::AcceptLoss;
 use weir_wire::{AdminError, ErrorCode, Warning};
 use weir_world::DrivesImage;
 

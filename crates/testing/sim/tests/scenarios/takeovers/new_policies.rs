@@ -1,9 +1,9 @@
 //! An owner is slow to seal what it has opened under an earlier policy. Times are virtual.
 
+use weir_commands::volumes::ChangePolicy;
 use weir_core::Epoch;
 use weir_core::compat::Gate;
 use weir_sim::{Cluster, Outcome, Volume};
-use weir_wire::admin::ChangePolicy;
 use weir_wire::control::AskForHandOver;
 
 use super::credit::{BLOCKS, shape, writer};

@@ -1,8 +1,9 @@
 //! What still waits for a controller, although it need not. Each test is expected to fail. Times are virtual.
 
+use weir_commands::admin::{ListUnready, Unready};
+use weir_commands::volumes::AttachMode;
 use weir_core::compat::Gate;
 use weir_sim::{Cluster, Guest};
-use weir_wire::admin::{AttachMode, ListUnready, Unready};
 
 use super::credit::{BLOCKS, kill_controllers, rewrites, shape};
 use crate::{SECOND, replicated};

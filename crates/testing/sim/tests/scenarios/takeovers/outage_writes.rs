@@ -1,8 +1,9 @@
 //! Connected guests go on writing without controllers, whatever came before. Times are virtual.
 
+use weir_commands::admin::{ListUnready, Unready};
+use weir_commands::volumes::AttachMode;
 use weir_core::compat::Gate;
 use weir_sim::{Cluster, Machine, Outcome, Shape};
-use weir_wire::admin::{AttachMode, ListUnready, Unready};
 
 use super::credit::{BLOCKS, credit_bytes, kill_controllers, rewrites, shape, writer};
 use crate::{MILLISECOND, SECOND, copies};

@@ -3,7 +3,7 @@
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::WarningCode;
-use weir_wire::control::{LEASE, LEASE_MARGIN};
+use weir_wire::types::{LEASE, LEASE_MARGIN};
 use weir_world::{Drive, Latency, Rot};
 
 use crate::{MILLISECOND, SECOND, replicated};

@@ -1,10 +1,10 @@
 //! A resting guest needs no controller for its next write, and nobody is disconnected for that. Times are virtual.
 
+use weir_commands::volumes::AttachMode;
 use weir_gateway::Threads;
 use weir_nvme::host::Options;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
-use weir_wire::admin::AttachMode;
 
 use super::credit::{BLOCKS, kill_controllers, rewrites, shape, writer};
 use crate::{MILLISECOND, SECOND, copies, replicated};

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use weir_commands::admin::{EvictClients, ListClients};
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Outcome, Shape};
-use weir_wire::admin::{EvictClients, ListClients};
-use weir_wire::control::{Join, LEASE, RunId, SHORT_LEASE, Succession};
-use weir_wire::writers::Whom;
+use weir_wire::control::{Join, RunId, Succession};
+use weir_wire::types::writers::Whom;
+use weir_wire::types::{LEASE, SHORT_LEASE};
 
 use crate::{MILLISECOND, SECOND, replicated};
 

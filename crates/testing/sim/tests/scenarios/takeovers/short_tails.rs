@@ -1,10 +1,10 @@
 //! What the next owner must replay stays short, whatever the last one was doing. Times are virtual.
 
 use futures::{StreamExt, stream};
+use weir_commands::volumes::GrowVolume;
 use weir_core::size::MIB;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::GrowVolume;
 
 use crate::{SECOND, plain_client, replicated};
 

@@ -7,7 +7,7 @@ use rand::Rng;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, MultipathClient, Shape, Volume};
-use weir_wire::control::LEASE;
+use weir_wire::types::LEASE;
 
 use crate::{MILLISECOND, SECOND, replicated};
 

@@ -6,20 +6,19 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use weir_commands::admin::{EvictClients, Fence, ListClients};
+use weir_commands::guarded::{DetachOthers, RemoveVolumes};
+use weir_commands::names::UndeleteVolume;
+use weir_commands::tenants::SetTenant;
+use weir_commands::volumes::{AttachMode, AttachmentChange, CapVolume, ChangeAttachments, DeleteVolumes};
 use weir_core::compat::Gate;
+use weir_rpc::Call;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Uri, Volume};
 use weir_wire::ErrorCode;
-use weir_wire::admin::{
-    AttachMode, AttachmentChange, CapVolume, ChangeAttachments, DeleteVolumes, EvictClients, Fence,
-    ListClients, Outcome,
-};
-use weir_wire::guarded::{DetachOthers, RemoveVolumes};
-use weir_wire::names::UndeleteVolume;
-use weir_wire::rpc::Call;
-use weir_wire::tenants::SetTenant;
-use weir_wire::usage::Caps;
-use weir_wire::writers::Whom;
+use weir_wire::types::Outcome;
+use weir_wire::types::usage::Caps;
+use weir_wire::types::writers::Whom;
 
 use super::nvme::{attach, patient, unchecked};
 use crate::{SECOND, copies, plain_client};

@@ -2,6 +2,14 @@
 
 use std::pin::pin;
 
+use weir_commands::admin::{AnnounceVolume, EvictClients, ListClients, ListExtents};
+use weir_commands::guarded::{RemoveVolumes, Revisions};
+use weir_commands::names::{RenameVolume, UndeleteVolume};
+use weir_commands::snapshots::{CreateSnapshots, DeleteSnapshots, FindSnapshots};
+use weir_commands::tenants::SetTenant;
+use weir_commands::volumes::{
+    AttachMode, AttachmentChange, ChangeAttachments, ChangePolicy, DeleteVolumes, GrowVolume,
+};
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_nvme::Status;
@@ -9,15 +17,7 @@ use weir_nvme::host::{Controller as Path, HostError};
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Machine, Shape, Uri};
 use weir_wire::ErrorCode;
-use weir_wire::admin::{
-    AnnounceVolume, AttachMode, AttachmentChange, ChangeAttachments, ChangePolicy, DeleteVolumes,
-    EvictClients, GrowVolume, ListClients, ListExtents,
-};
-use weir_wire::guarded::{RemoveVolumes, Revisions};
-use weir_wire::names::{RenameVolume, UndeleteVolume};
-use weir_wire::snapshots::{CreateSnapshots, DeleteSnapshots, FindSnapshots};
-use weir_wire::tenants::SetTenant;
-use weir_wire::writers::{Attachment, AttachmentId, Whom};
+use weir_wire::types::writers::{Attachment, AttachmentId, Whom};
 
 use super::nvme::{attach, attached, grow, patient, unchecked};
 use crate::{SECOND, copies, plain_client};

@@ -8,12 +8,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments};
 use weir_core::Policy;
 use weir_nbd::Client;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Guest, Outcome, Shape, Uri, Volume};
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments};
-use weir_wire::writers::{Attachment, AttachmentId};
+use weir_wire::types::writers::{Attachment, AttachmentId};
 use weir_world::{Conditions, Latency};
 
 use crate::{MILLISECOND, SECOND, plain_client, replicated};

@@ -5,15 +5,16 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
+use weir_commands::admin::EvictClients;
+use weir_commands::volumes::{AttachMode, CapVolume, GrowVolume};
 use weir_core::Policy;
 use weir_nvme::host::{Controller, HostError, Options};
 use weir_nvme::target::PathState;
 use weir_nvme::{Command, Digests, Status};
 use weir_sim::Machine::{self, Gateway};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Uri, Volume};
-use weir_wire::admin::{AttachMode, CapVolume, EvictClients, GrowVolume};
-use weir_wire::usage::Caps;
-use weir_wire::writers::Whom;
+use weir_wire::types::usage::Caps;
+use weir_wire::types::writers::Whom;
 
 use crate::{MILLISECOND, SECOND};
 
@@ -368,8 +369,9 @@ fn a_host_that_stops_sending_keep_alives_is_no_longer_a_client() {
     let (cluster, volume, uris) = attached(0, false);
     let path = cluster.connect_over_nvme(&volume, &uris[0], Options::default()).unwrap();
     let volumes =
-        vec![cluster.ask(&weir_wire::admin::DescribeVolume { name: "disk".into() }).unwrap().info.id];
-    let clients = || cluster.ask(&weir_wire::admin::ListClients { volumes: volumes.clone() }).clients.len();
+        vec![cluster.ask(&weir_commands::admin::DescribeVolume { name: "disk".into() }).unwrap().info.id];
+    let clients =
+        || cluster.ask(&weir_commands::admin::ListClients { volumes: volumes.clone() }).clients.len();
     cluster.world.run_for(60 * SECOND);
     assert_eq!(clients(), 1);
     path.lags().iter().for_each(|lag| lag.hold());

@@ -2,13 +2,15 @@
 
 use std::pin::pin;
 
+use weir_commands::volumes::AttachMode;
 use weir_nvme::host::Options;
+use weir_rpc as rpc;
+use weir_rpc::frame::FrameError;
+use weir_rpc::{Call, Replier, Role, Service};
 use weir_sim::Machine::Controller;
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::AttachMode;
-use weir_wire::control::{AdmitHost, ControlCall, NotActive};
-use weir_wire::rpc::frame::FrameError;
-use weir_wire::rpc::{self, Call, Replier, Role, Service};
+use weir_wire::control::{AdmitHost, ControlCall};
+use weir_wire::types::NotActive;
 
 use super::fences::{can_write, connect};
 use super::nvme::{attach, patient, unchecked};

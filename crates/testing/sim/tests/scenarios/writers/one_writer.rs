@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join;
+use weir_commands::admin::ListClients;
+use weir_commands::volumes::AttachMode::{Exclusive, Force, Migrate};
+use weir_commands::volumes::{AttachMode, DeleteVolumes};
 use weir_core::Policy;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Uri, Volume};
 use weir_wire::Controllers;
-use weir_wire::admin::AttachMode::{self, Exclusive, Force, Migrate};
-use weir_wire::admin::{DeleteVolumes, ListClients};
-use weir_wire::control::LEASE;
+use weir_wire::types::LEASE;
 use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, replicated};

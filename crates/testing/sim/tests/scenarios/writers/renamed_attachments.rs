@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use weir_commands::names::RenameVolume;
+use weir_commands::volumes::AttachMode;
 use weir_core::Policy;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Directory, Gateway};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::AttachMode;
-use weir_wire::names::RenameVolume;
 
 use crate::SECOND;
 use crate::cells::directory_stores::create;

@@ -2,11 +2,11 @@
 
 use std::pin::pin;
 
+use weir_commands::volumes::AttachMode;
 use weir_nvme::Status;
 use weir_nvme::host::{Controller as Path, HostError, Options};
 use weir_sim::Cluster;
 use weir_sim::Machine::{Controller, Gateway};
-use weir_wire::admin::AttachMode;
 
 use super::fences::{can_write, connect};
 use super::nvme::{attach, attached, give_up_absent_hosts, patient, shut_down, unchecked};

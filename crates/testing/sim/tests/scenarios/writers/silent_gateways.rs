@@ -4,15 +4,16 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_commands::admin::{EvictClients, ListClients};
+use weir_commands::names::{PurgeVolumes, UndeleteVolume};
+use weir_commands::snapshots::{DeleteSnapshots, RollBack, RollbackTarget};
+use weir_commands::tenants::SetTenant;
+use weir_commands::volumes::{AttachMode, DeleteVolumes};
 use weir_core::Policy;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Snapshot, Volume};
-use weir_wire::admin::{AttachMode, DeleteVolumes, EvictClients, ListClients};
-use weir_wire::names::{PurgeVolumes, UndeleteVolume};
-use weir_wire::snapshots::{DeleteSnapshots, RollBack, RollbackTarget};
-use weir_wire::tenants::SetTenant;
-use weir_wire::writers::Whom;
+use weir_wire::types::writers::Whom;
 use weir_wire::{ErrorCode, Subject};
 use weir_world::{Conditions, Latency};
 

@@ -2,13 +2,14 @@
 
 use std::pin::pin;
 
+use weir_commands::admin::EvictClients;
+use weir_commands::guarded::DetachIfUnused;
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes};
 use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Volume};
 use weir_wire::ErrorCode;
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes, EvictClients};
-use weir_wire::guarded::DetachIfUnused;
-use weir_wire::writers::Whom;
+use weir_wire::types::writers::Whom;
 
 use super::fences::can_write;
 use super::nvme::{attach, attached, give_up_absent_hosts, patient, shut_down, unchecked};

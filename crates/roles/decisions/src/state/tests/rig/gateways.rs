@@ -1,18 +1,17 @@
 //! The calls that the rig's gateways make.
 
+use weir_commands::volumes::CreateVolumes;
 use weir_core::compat::Software;
 use weir_core::size::GIB;
 use weir_core::*;
 use weir_wire::AdminError;
-use weir_wire::admin::CreateVolumes;
 use weir_wire::control::*;
 use weir_wire::node::Holding;
-use weir_wire::status::Counters;
-use weir_wire::writers::ConnectionId;
-
-use crate::extents::slots;
+use weir_wire::types::writers::ConnectionId;
+use weir_wire::types::{Counters, Extent};
 
 use super::{Owned, Rig, SLOTS};
+use crate::extents::slots;
 
 impl Rig {
     pub fn join(&mut self, name: &str) -> SessionId {

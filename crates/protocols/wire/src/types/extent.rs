@@ -1,0 +1,80 @@
+//! The controller's record of one extent, as gateways get it.
+
+use std::num::NonZeroU64;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use weir_core::compat::Added;
+use weir_core::{ExtentNumber, Incarnation, Layout};
+
+use crate::types::ExtentKey;
+use crate::types::lost_slots::Losses;
+
+/// The controller's record of one extent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub number: ExtentNumber,
+    pub origin: Origin,
+    pub state: ExtentState,
+    /// This rises with each change of layout.
+    pub version: u32,
+    pub layout: Layout,
+    /// The length that it had, with any repeats, if it has been squeezed since. Its pieces then begin with a
+    /// [`SlotBitmap`](weir_core::SlotBitmap), and the length in its state is what they hold now, with that bitmap.
+    pub squeezed_from: Option<u32>,
+    /// Gateways sign its slots with this. One that was opened without credentials, or before version 9, has none
+    /// until it has been [rewritten](Refit).
+    pub key: Added<9, ExtentKey>,
+    /// A node writes the bitmap of a squeezed extent, so its [signature](ExtentKey::sign_bitmap) is kept here.
+    pub bitmap_signature: Added<9, NonZeroU64>,
+    pub losses: Added<10, Box<Losses>>,
+    /// When it was sealed, in seconds of the cell's own clock.
+    pub sealed_at: Added<10, u32>,
+    /// This is set if it has a bitmap, and ends with that again.
+    pub has_twin: Added<10, ()>,
+    pub repeats: Added<10, Box<Repeats>>,
+}
+
+/// Which part of a gateway wrote an extent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// The extent is appended to, and is replayed after a crash.
+    Log,
+    /// The extent is written in one go, and is never replayed.
+    Cleaner,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExtentState {
+    Open {
+        capacity_slots: u32,
+        /// The incarnation of each node of the layout, when the extent was placed.
+        incarnations: Vec<Incarnation>,
+    },
+    Sealed {
+        slots: u32,
+    },
+}
+
+/// Slots of a checkpoint's summary that a refit has stored again, under new numbers at the extent's end. They are live for
+/// as long as the slots that they repeat, so no checkpoint has to name them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repeats {
+    /// These are in rising order.
+    pub slots: Vec<u32>,
+    /// They follow from this number on, so many times.
+    pub from: u32,
+    pub times: u8,
+}
+
+impl Repeats {
+    pub fn numbers(&self) -> Range<u32> {
+        self.from..self.from + self.slots.len() as u32 * u32::from(self.times)
+    }
+
+    /// Returns the numbers under which a slot is repeated.
+    pub fn of(&self, slot: u32) -> impl Iterator<Item = u32> {
+        let nth = self.slots.binary_search(&slot).into_iter();
+        nth.flat_map(|nth| self.numbers().skip(nth).step_by(self.slots.len()))
+    }
+}

@@ -1,0 +1,26 @@
+//! What the messages of several services are made of. Nothing here names a service.
+
+mod answer;
+pub mod codes;
+mod counters;
+pub mod credit;
+pub mod disk;
+mod extent;
+mod extent_key;
+pub mod latency;
+mod lease;
+pub mod lost_slots;
+mod migration;
+mod process;
+pub mod slow;
+pub mod usage;
+mod volume;
+pub mod writers;
+
+pub use answer::{Answer, NotActive, Outcome};
+pub use counters::Counters;
+pub use extent::{Extent, ExtentState, Origin, Repeats};
+pub use extent_key::{ExpandedKey, ExtentKey, SigningMethod};
+pub use lease::{LEASE, LEASE_MARGIN, SHORT_LEASE};
+pub use process::{NodeLoad, NodeState, Portal, ProcessRole};
+pub use volume::{Keeping, VolumeInfo};

@@ -1,0 +1,54 @@
+//! The controller's record of one volume or snapshot, as others get it.
+
+use serde::{Deserialize, Serialize};
+use weir_core::compat::Added;
+use weir_core::{ExtentNumber, Policy, VolumeId};
+
+use crate::types::usage::Caps;
+
+/// What the controller records about a volume or a snapshot, apart from its owner, its extents and its checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeInfo {
+    pub id: VolumeId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub policy: Policy,
+    pub shared: bool,
+    pub caps: Caps,
+    /// A copy of its tenant's default caps, which the controller keeps up to date.
+    pub default_caps: Added<10, Caps>,
+    /// Room is kept for it to hold this much besides what snapshots keep. A snapshot's means nothing.
+    pub reserved_bytes: Added<10, u64>,
+    /// This rises with each change of any other field.
+    pub revision: u64,
+    /// Over TLS, only this tenant and operators can see and open it.
+    pub tenant: Option<String>,
+    /// A snapshot is named `VOLUME@NAME`, and is never written.
+    pub is_snapshot: bool,
+    pub keeping: Keeping,
+    /// Its owner is to copy all that it does not keep, and then to call [`FinishFlatten`].
+    pub is_flattening: bool,
+    /// It has been deleted, and is only kept in case it is wanted back, or for its clones. Its owner must serve no client.
+    pub is_deleted: bool,
+}
+
+impl VolumeInfo {
+    pub fn caps_in_force(&self) -> Caps {
+        self.caps.or(self.default_caps.get().copied().unwrap_or_default())
+    }
+
+    /// Returns `volume 'NAME'` or `snapshot 'NAME'`, for messages.
+    pub fn title(&self) -> String {
+        format!("{} '{}'", if self.is_snapshot { "snapshot" } else { "volume" }, self.name)
+    }
+}
+
+/// Which extents a version keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Keeping {
+    /// The version keeps the extents with this number or a higher one. This rises only by the owner's own
+    /// [`CommitCut`], and falls when an ancestor is deleted.
+    pub from: ExtentNumber,
+    /// Its parent keeps the extents from this number up to `from`. This serves only to measure a [`Holding`].
+    pub parent_from: ExtentNumber,
+}
