@@ -5,18 +5,11 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
 use weir_host::Instant;
 
 use crate::context::Context;
-use crate::records::Key;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClockRecord {
-    pub gate: Gate<10>,
-    pub reading: Duration,
-}
+use crate::records::{ClockRecord, Key};
 
 pub struct CellClock {
     /// Its reading at the start of the term, and when that was.

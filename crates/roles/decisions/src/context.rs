@@ -11,18 +11,30 @@ use weir_host::Instant;
 use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Ping, Scrub};
 use weir_wire::types::credit::ReadNotes;
 use weir_wire::types::disk::DiskCommand;
-use weir_wire::types::{ExtentKey, SigningMethod};
+use weir_wire::types::{ExtentKey, LEASE, LEASE_MARGIN, SigningMethod};
 
-use crate::background::JobId;
-use crate::membership::SaveTicket;
 use crate::records::{Change, Key};
-use crate::space::SealDeleteBatch;
 use crate::{Config, FailureDomain, records};
 
 /// How often the server calls the state machine's `tick`.
 pub const TICK: Duration = Duration::from_millis(100);
+/// This is the length of a lease as the controller counts it, with the margin.
+pub const LONGEST_LEASE: Duration = LEASE.saturating_add(LEASE_MARGIN);
 /// A longer gap between two events means that this process was not running, and heard nobody.
 pub const OWN_PAUSE: Duration = Duration::from_millis(400);
+
+/// Stands for all that had been decided when it was taken. Tickets rise within a term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SaveTicket(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JobId(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct SealDeleteBatch {
+    pub seal: Vec<(PieceId, u32)>,
+    pub delete: Vec<PieceId>,
+}
 
 /// A call to make to a node. The server adds the metadata version, and reports the outcome.
 #[derive(Clone, Debug)]

@@ -8,8 +8,6 @@ use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Incarnation, NodeId, Scheme,
 use weir_wire::node::log_end::SPARE;
 use weir_wire::types::{Extent, ExtentState};
 
-use crate::membership::Membership;
-
 /// The table of extents, to which it dereferences for reading. The sums are kept in step with every change.
 #[derive(Default)]
 pub struct Extents {
@@ -141,11 +139,15 @@ impl Extents {
         }
     }
 
-    pub fn list_extents(&self, nodes: &Membership, after: Option<ExtentId>) -> Vec<ExtentReport> {
+    pub fn list_extents(
+        &self,
+        after: Option<ExtentId>,
+        name_of: impl Fn(NodeId) -> String,
+    ) -> Vec<ExtentReport> {
         let report = |(&id, extent): (&ExtentId, &Extent)| ExtentReport {
             id,
             piece_bytes: piece_bytes(extent),
-            nodes: extent.layout.nodes().map(|node| nodes[node].name().into()).collect(),
+            nodes: extent.layout.nodes().map(&name_of).collect(),
         };
         self.after(after).take(ListExtents::PER_PAGE).map(report).collect()
     }

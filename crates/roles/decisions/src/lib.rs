@@ -1,20 +1,31 @@
 //! What a cell's leader decides: who is in the cell, who owns each volume, and where each extent lives.
 //!
-//! One controller is the leader, and the others are standbys. All that the leader decides is decided by a state machine
-//! that does no I/O. Each part of its state belongs to one module, which alone can change it:
+//! It is a state machine that may touch only memory. It does no I/O and reads no clock: the crate `controller` gives it
+//! calls and the time, and carries out the [`Effects`](context::Effects) that it queues. Each part of the state belongs to
+//! one module, which alone can change it, and which takes what it needs of the others as arguments.
 //!
-//! - `cell_info`: the cell's own record, and whether the store can be trusted.
-//! - `membership`: nodes, their health and their inventories.
-//! - `recording`: the nodes that keep a copy of the metadata, and what they have saved.
-//! - `ownership`: volumes, sessions, leases and claims.
-//! - `versions`: snapshots and clones, and which of them keeps each extent.
-//! - `extents`: the table of extents.
-//! - `space`: what is used on each node, which writes are admitted, and where new pieces go.
-//! - `background`: jobs, repair, rewrites, rebalancing and scrub.
+//! | Folder | Holds |
+//! |---|---|
+//! | `state` | All the parts below, the steps that involve several of them, and status |
+//! | `standby_state` | The records, which a standby keeps ready for its term |
+//! | `background` | Jobs, repair, rewrites, rebalancing and scrub |
+//! | `space` | What is used on each node, which writes are admitted, and where new pieces go |
+//! | `versions` | Snapshots and clones, and which of them keeps each extent |
+//! | `ownership` | Volumes, sessions, leases and claims |
+//! | `membership` | Nodes, their health and their inventories |
+//! | `recording` | The nodes that keep a copy of the metadata, and what they have saved |
+//! | `extents` | The table of extents |
+//! | `cell_info` | The cell's own record, and whether the store can be trusted |
+//! | `clock` | The cell's own clock |
+//! | `context` | What every part is given: the settings, the time, random numbers and the queue of effects |
+//! | `verdict` | The choice between a store, a backup and the nodes' copy |
+//! | `failure_domain` | Which failure domain holds for a term |
+//! | `records` | All that is durable, and the rules that need nothing else |
+//! | `counters` | Sums of what nodes and gateways report |
+//! | `running_ahead` | What may leave a leader before it is saved |
+//! | `config` | What a controller is told when it starts |
 //!
-//! A module takes what it needs of the others as arguments, and queues its effects in a `context`. `state` holds them
-//! all, and has the steps that involve several. The crate `controller` connects that to the store and the network. `records` says
-//! what is durable, and `standby_state` keeps it ready on a standby.
+//! Each imports only those below it, and a test keeps it so.
 
 pub mod background;
 pub mod cell_info;

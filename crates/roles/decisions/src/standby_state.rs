@@ -9,8 +9,7 @@ use weir_placement::{Availability, NodeSpec, SpaceMap};
 use weir_wire::types::Extent;
 
 use crate::extents::piece_bytes;
-use crate::membership::MAX_NODES;
-use crate::records::{Key, RecordError, Records};
+use crate::records::{Key, MAX_NODES, RecordError, Records};
 use crate::{FailureDomain, failure_domain};
 
 pub struct StandbyState {

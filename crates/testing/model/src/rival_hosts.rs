@@ -13,7 +13,8 @@ use stateright::{Model, Property};
 use weir_commands::volumes::{AttachMode, AttachmentChange};
 use weir_core::compat::{self, Added, Gate};
 use weir_core::{FencingToken, VolumeId};
-use weir_decisions::ownership::{HostSighting, Writers};
+use weir_decisions::ownership::HostSighting;
+use weir_decisions::records::Writers;
 use weir_wire::control::{AdmitHost, RivalHost};
 use weir_wire::types::writers::{
     Attachment, AttachmentId, ConnectionId, HostDigest, OpenClient, name_of_nvme_host,

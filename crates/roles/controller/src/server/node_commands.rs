@@ -9,9 +9,8 @@ use weir_core::NodeId;
 use weir_core::compat::Added;
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_decisions::Output;
-use weir_decisions::background::{Evidence, JobId};
-use weir_decisions::context::NodeCommand;
-use weir_decisions::space::SealDeleteBatch;
+use weir_decisions::background::Evidence;
+use weir_decisions::context::{JobId, NodeCommand, SealDeleteBatch};
 use weir_rpc::Call;
 use weir_wire::node::{Announce, Inventory, JobError, RecordMetadataVersion, SealAndDelete};
 

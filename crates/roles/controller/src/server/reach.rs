@@ -7,8 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_decisions::membership::MAX_NODES;
-use weir_decisions::records::Reach;
+use weir_decisions::records::{MAX_NODES, Reach};
 use weir_host::Instant;
 use weir_metastore::Fitness;
 use weir_wire::control::HEARTBEAT_INTERVAL;

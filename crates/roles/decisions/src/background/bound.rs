@@ -10,10 +10,9 @@ use weir_wire::types::{Extent, NodeState};
 
 use super::obstacle::{Deadline, obstacle_after_losses};
 use super::{Repairs, Resources};
-use crate::context::Context;
+use crate::context::{Context, LONGEST_LEASE};
 use crate::extents::{Extents, is_open, piece_bytes, slots};
 use crate::membership::{Membership, Node};
-use crate::ownership::LONGEST_LEASE;
 use crate::space::SpaceAccounts;
 
 /// This allows for a heartbeat's delay in showing a second failure of the same moment, planning, and one round of retries.

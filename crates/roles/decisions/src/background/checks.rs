@@ -22,8 +22,8 @@ use weir_wire::node::{Announce, Build, Digest, DigestPiece, DryRun, JobError, No
 use weir_wire::types::Extent;
 use weir_wire::{Warning, warning};
 
-use super::{FailureCause, Job, JobId};
-use crate::context::{Context, NodeCommand};
+use super::{FailureCause, Job};
+use crate::context::{Context, JobId, NodeCommand};
 use crate::extents::is_open;
 use crate::membership::Membership;
 

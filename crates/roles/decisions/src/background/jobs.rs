@@ -25,7 +25,7 @@ use weir_wire::types::{Extent, ExtentKey, ExtentState, Repeats};
 use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
 use super::salvage::Salvages;
-use crate::context::{Context, NodeCommand};
+use crate::context::{Context, JobId, NodeCommand};
 use crate::extents::{is_open, original_slots, slots};
 use crate::membership::Membership;
 use crate::ownership::Sessions;
@@ -34,9 +34,6 @@ use crate::space::SpaceAccounts;
 /// Replaced pieces are kept this long, for reads that are under way and for the owner to carry their heat over.
 const LINGER: Duration = Duration::from_millis(200);
 const MAX_RELAYS: usize = 8;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct JobId(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {

@@ -49,7 +49,7 @@ pub use checks::Evidence;
 pub use conversion::scheme_under;
 pub use examinations::Examinations;
 pub use former_moves::has_nowhere_to_go;
-pub use jobs::{FailureCause, Job, JobId, Jobs, Kind};
+pub use jobs::{FailureCause, Job, Jobs, Kind};
 pub use narrowing::NarrowedSizes;
 pub use pending::{RepairEffect, Repairs};
 pub use rebalance::Rebalancing;

@@ -61,7 +61,7 @@ impl Repairs {
         let narrowing = self.wide.failing.iter().filter(|_| env.space.keeps_room_to_narrow());
         let mut failing = self.failing.iter().filter(|(id, _)| is_degraded(id)).chain(narrowing);
         if let Some((id, failure)) = failing.find(|(_, failure)| now - failure.since >= FAILING_FOR) {
-            let volume = &volumes.keeper_record(versions, *id).info.name;
+            let volume = &volumes[versions.keeper_of(*id)].record.info.name;
             return Some(format!(
                 "the repair of an extent of {volume} keeps failing {}",
                 failure.description
@@ -72,7 +72,7 @@ impl Repairs {
         }
         let mut open = self.open.iter().filter(|(id, _)| is_degraded(id));
         let (id, _) = open.find(|&(&id, &since)| now - since > SEALING && !self.rescues.will_seal(id))?;
-        let volume = &volumes.keeper_record(versions, *id).info.name;
+        let volume = &volumes[versions.keeper_of(*id)].record.info.name;
         Some(match self.rescues.awaited_by(*id) {
             Some(nodes) => format!("the end of an open extent of {volume} cannot be told without {nodes}"),
             None => {

@@ -18,9 +18,9 @@ use weir_wire::types::{Extent, ExtentState, Repeats};
 use weir_wire::{Warning, warning};
 
 use super::fragility::{lacking_repeats, may_lose_both_bitmaps, may_lose_summary, root_for, sturdy};
-use super::{JobId, Repairs, Resources, Rewrites, formers_of};
+use super::{Repairs, Resources, Rewrites, formers_of};
 use crate::cell_info::CellInfo;
-use crate::context::Context;
+use crate::context::{Context, JobId};
 use crate::extents::{Extents, is_open, slots};
 use crate::ownership::{Sessions, Volumes};
 use crate::space::SpaceAccounts;

@@ -15,7 +15,8 @@ use weir_wire::types::lost_slots::{Harm, Survey, Surveyed};
 use super::{Repairs, Resources, formers_of};
 use crate::context::Context;
 use crate::ownership::{Sessions, Volumes};
-use crate::versions::{VersionKind, Versions};
+use crate::records::VersionKind;
+use crate::versions::Versions;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// Each gateway in turn is asked to adopt a version for this long. Status speaks of one that has not answered by then.

@@ -9,10 +9,10 @@ use weir_host::Instant;
 use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, Tier};
 use weir_wire::{AdminError, refusal};
 
-use super::disk_list::Service;
 use super::{GivenUp, Membership, Node, Withdrawal};
 use crate::context::Context;
 use crate::extents::Extents;
+use crate::records::Service;
 
 /// A command waits this long for the facts that its check needs, which outlasts the silence that makes a node suspect
 /// after a failover. Then it is checked against the worst that they could be.

@@ -3,54 +3,18 @@
 //! A drain counts from when it is ordered, and the order is repeated until a heartbeat shows it. So no other decision
 //! has to wait for a node that may or may not have heard it.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir_core::NodeId;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_core::size::usable_bytes;
-use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Disks, Tier};
+use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 
 use super::{Membership, Node};
 use crate::context::{Context, NodeCommand};
+use crate::records::{DiskList, ListedDisk, Service};
 
 const ORDER_REPEATED_EVERY: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskList {
-    /// How often commands have changed it, as the node counts.
-    pub changes: u64,
-    pub disks: Vec<ListedDisk>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ListedDisk {
-    pub identity: u64,
-    pub path: String,
-    pub tier: Tier,
-    pub size_bytes: u64,
-    pub service: Service,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Service {
-    Active,
-    /// It is to be drained, and its node has not reported that yet.
-    DrainOrdered,
-    Draining,
-    /// It has failed, or is missing.
-    Lost,
-}
-
-impl DiskList {
-    /// Whether a node has this list, or one that commands have made of it. An old image of its disks has neither.
-    pub(super) fn allows(&self, reported: &Disks) -> bool {
-        let members = reported.each.iter().filter(|disk| disk.is_member()).map(|disk| disk.identity);
-        reported.list_changes.get().is_some_and(|&changes| changes > self.changes)
-            || BTreeSet::from_iter(members) == self.disks.iter().map(|disk| disk.identity).collect()
-    }
-}
 
 impl Node {
     pub(super) fn listed(&self, tier: Tier, service: Service) -> impl Iterator<Item = &ListedDisk> {

@@ -8,17 +8,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
 use weir_core::compat::ClusterVersion;
 use weir_core::{DiskId, ExtentId, NodeId, PieceId};
 use weir_host::Instant;
 use weir_wire::control::NodeProfile;
-use weir_wire::types::disk::{DiskReport, DiskState, Disks, ErrorCounts, Tier};
+use weir_wire::types::disk::{DiskReport, DiskState, Disks, Tier};
 
-use super::disk_list::ListedDisk;
 use super::{Membership, Node, Registration};
 use crate::context::Context;
-use crate::records::NodeRecord;
+use crate::records::{DiskErrors, ListedDisk, NodeRecord};
 
 /// A disk that fails every request must not cause a write to the metadata store for each.
 const ERRORS_SAVED_EVERY: Duration = Duration::from_secs(10);
@@ -61,31 +59,6 @@ pub struct DiskChange {
     pub extents: Vec<ExtentId>,
     /// Whether the node may have lost pieces, or has begun or ceased to refuse new data.
     pub affects_node: bool,
-}
-
-/// The errors of one disk that has had any.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskErrors {
-    identity: u64,
-    /// The errors from before the disk was last opened.
-    earlier: ErrorCounts,
-    opening: u64,
-    latest: ErrorCounts,
-}
-
-impl DiskErrors {
-    fn total(&self) -> ErrorCounts {
-        self.earlier.combine(self.latest, u64::saturating_add)
-    }
-
-    /// Hearing the same report twice counts nothing twice, even across a failover.
-    fn after(&self, report: &DiskReport) -> Self {
-        let (earlier, latest) = match report.opening == self.opening {
-            true => (self.earlier, self.latest.combine(report.errors, u64::max)),
-            false => (self.total(), report.errors),
-        };
-        Self { identity: report.identity, earlier, opening: report.opening, latest }
-    }
 }
 
 impl Node {

@@ -2,23 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-use weir_core::DiskId;
 use weir_core::compat::Added;
 use weir_wire::control::Heartbeat;
 use weir_wire::types::disk::DiskReport;
 
-use crate::records::{KnownMounts, NodeRecord};
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Trust {
-    /// The node has left these disks, and its new ones have taken no data.
-    pub asked_since: Option<DiskId>,
-    pub left: Option<DiskId>,
-    pub given_up: BTreeMap<String, u64>,
-    /// It has put a file to use in the place of a missing one, and has taken no data since.
-    pub is_asked_for_a_file: bool,
-}
+use crate::records::{KnownMounts, NodeRecord, Trust};
 
 impl NodeRecord {
     /// Has the record of a node in doubt name its own disks again, so that it is turned away like any node on others.

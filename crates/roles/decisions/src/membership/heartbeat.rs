@@ -12,10 +12,8 @@ use super::{Membership, NodeChange};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::counters::add_reported;
-use crate::records::NodeRecord;
+use crate::records::{MAX_NODES, NodeRecord};
 
-/// This is far more than a cell should have. It bounds what a stream of made-up names can cost.
-pub const MAX_NODES: usize = 2048;
 const MAX_NODE_BYTES: u64 = 4096 * TIB;
 const MAX_SPINDLES: u32 = 4096;
 pub const MAX_TEXT_BYTES: usize = 255;

@@ -14,7 +14,6 @@ use weir_wire::{AdminError, refusal};
 use super::{Membership, Node, NodeChange};
 use crate::context::Context;
 use crate::extents::Extents;
-use crate::ownership::Volumes;
 
 const LONGEST: Duration = Duration::from_secs(24 * 3600);
 /// Controllers share no clock, so the time left is recorded this often. A failover adds at most this much.
@@ -22,11 +21,15 @@ const RECORDED_EVERY_SECONDS: u64 = 10;
 
 impl Membership {
     /// Fails if new extents would find too few domains once this node takes no pieces.
-    pub fn check_others_take_writes(&self, volumes: &Volumes, id: NodeId) -> Result<(), AdminError> {
+    pub fn check_others_take_writes(
+        &self,
+        mut copies_in_use: impl Iterator<Item = u8>,
+        id: NodeId,
+    ) -> Result<(), AdminError> {
         let others =
             self.iter().filter(|&(other, node)| other != id && node.takes_pieces() && !node.is_unchecked());
         let domains = others.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
-        if let Some(copies) = volumes.copies_in_use().find(|&copies| domains < copies.into()) {
+        if let Some(copies) = copies_in_use.find(|&copies| domains < copies.into()) {
             return Err(refusal!(
                 TooFewFailureDomains,
                 "{copies} copies need {copies} failure domains, and {domains} would be left"
@@ -37,8 +40,13 @@ impl Membership {
 
     /// Fails if the cell could not do without the node. The other nodes in maintenance are taken to be down, and so
     /// are those that a new leader has yet to check.
-    fn can_do_without(&self, volumes: &Volumes, extents: &Extents, id: NodeId) -> Result<(), AdminError> {
-        self.check_others_take_writes(volumes, id)?;
+    fn can_do_without(
+        &self,
+        copies_in_use: impl Iterator<Item = u8>,
+        extents: &Extents,
+        id: NodeId,
+    ) -> Result<(), AdminError> {
+        self.check_others_take_writes(copies_in_use, id)?;
         let is_away = |node: &Node| !node.is_up() || node.is_unchecked() || node.record.maintenance.is_some();
         let name = self[id].name();
         if self.could_save(|node| !is_away(node))
@@ -86,7 +94,7 @@ impl Membership {
     pub fn start_maintenance(
         &mut self,
         cx: &mut Context,
-        volumes: &Volumes,
+        copies_in_use: impl Iterator<Item = u8>,
         extents: &Extents,
         MaintainNode { name, period }: MaintainNode,
     ) -> Result<NodeId, AdminError> {
@@ -104,7 +112,7 @@ impl Membership {
                 );
             }
             NodeState::Up => {
-                self.can_do_without(volumes, extents, id).map_err(|why| {
+                self.can_do_without(copies_in_use, extents, id).map_err(|why| {
                     why.reworded(|why| format!("{name} cannot be spared just now: {why}")).node(name)
                 })?;
             }

@@ -27,10 +27,7 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 use std::time::Duration;
 
-pub use disk_list::DiskList;
-pub use disks::DiskErrors;
-pub use former_doubts::Trust;
-pub use heartbeat::{MAX_NODES, MAX_TEXT_BYTES, Registration};
+pub use heartbeat::{MAX_TEXT_BYTES, Registration};
 pub use inventory::{Comparison, Finding, slots_taken};
 pub use isolation::Hidden;
 pub use last_copies::GivenUp;
@@ -46,10 +43,9 @@ use weir_wire::control::{HEARTBEAT_INTERVAL, NodeProfile, NodeView};
 use weir_wire::types::{Counters, Extent, NodeLoad, NodeState};
 use weir_wire::{AdminError, refusal};
 use witnesses::SavesForWrites;
-pub use witnesses::{SaveTicket, Standing};
 
 use crate::FailureDomain;
-use crate::context::Context;
+use crate::context::{Context, SaveTicket};
 use crate::extents::piece_bytes;
 use crate::recording::Recording;
 use crate::records::{Key, NodeRecord};

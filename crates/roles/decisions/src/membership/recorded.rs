@@ -3,8 +3,8 @@
 use weir_core::compat::Added;
 
 use super::witnesses::{Seat, count_domains};
-use super::{Membership, Node, SaveTicket};
-use crate::context::Context;
+use super::{Membership, Node};
+use crate::context::{Context, SaveTicket};
 
 impl Membership {
     pub fn has_recorders(&self) -> bool {

@@ -4,9 +4,10 @@ use weir_core::NodeId;
 use weir_wire::types::NodeState;
 use weir_wire::{AdminError, refusal};
 
-use super::witnesses::{Seat, Standing};
+use super::witnesses::Seat;
 use super::{Membership, NodeChange};
 use crate::context::Context;
+use crate::records::Standing;
 
 /// What a drain would take out of use.
 #[derive(Clone, Copy)]

@@ -25,8 +25,7 @@ use weir_wire::control::Heartbeat;
 
 use super::{Membership, Node};
 use crate::cell_info::CellInfo;
-use crate::context::{Context, NodeCommand};
-use crate::ownership::LONGEST_LEASE;
+use crate::context::{Context, LONGEST_LEASE, NodeCommand};
 use crate::records::Key;
 
 /// With a quorum of three, the two machines that a policy may lose do not prolong the grace period.

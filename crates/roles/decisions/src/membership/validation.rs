@@ -16,11 +16,11 @@ use weir_host::Instant;
 use weir_wire::control::Heartbeat;
 use weir_wire::types::disk::Tier;
 
-use super::witnesses::{SaveTicket, Seat, Standing, count_domains, savers_among};
+use super::witnesses::{Seat, count_domains, savers_among};
 use super::{Membership, Node};
 use crate::cell_info::CellInfo;
-use crate::context::Context;
-use crate::ownership::Volumes;
+use crate::context::{Context, SaveTicket};
+use crate::records::Standing;
 
 impl Node {
     pub fn has_acknowledged_term(&self) -> bool {
@@ -167,14 +167,19 @@ impl Membership {
     }
 
     /// Call this when a node has been heard or forgotten, or has become suspect.
-    pub fn review_validation(&mut self, cx: &mut Context, cell: &CellInfo, volumes: &Volumes) {
+    pub fn review_validation(
+        &mut self,
+        cx: &mut Context,
+        cell: &CellInfo,
+        copies_in_use: impl Iterator<Item = u8>,
+    ) {
         let is_over = self.validated_with.is_some() && (self.has_recorders() || !self.awaits_witnesses());
         if is_over || cell.stale_store(cx.now).is_some() {
             return;
         }
         let suffices = match self.has_recorders() {
             true => self.recording.is_validated(),
-            false => self.review_witnesses(cx, volumes),
+            false => self.review_witnesses(cx, copies_in_use),
         };
         if self.validated_with.is_none() && suffices {
             (self.validated_with, self.was_validated) = (Some(SaveTicket::default()), true);
@@ -188,10 +193,10 @@ impl Membership {
     }
 
     /// Returns whether the witnesses that have been heard suffice for any volumes.
-    fn review_witnesses(&mut self, cx: &mut Context, volumes: &Volumes) -> bool {
+    fn review_witnesses(&mut self, cx: &mut Context, copies_in_use: impl Iterator<Item = u8>) -> bool {
         let (unheard, quorum) = (count_domains(self.unheard_nodes()), self.witness_quorum());
         let (served, waiting): (Vec<u8>, Vec<u8>) =
-            volumes.copies_in_use().partition(|&copies| !self.may_hide_writes(copies));
+            copies_in_use.partition(|&copies| !self.may_hide_writes(copies));
         let suffices_for_all = unheard == 0 || unheard < quorum && waiting.is_empty();
         // Volumes with 3 copies must outlive two nodes. But those get the time to call that any node gets.
         let suffices_for_some = unheard < quorum

@@ -13,39 +13,20 @@
 //! ones first. Until then a node that is new, or back after it was lost, counts for nothing, and no extent is
 //! opened that it might get.
 
-use serde::{Deserialize, Serialize};
 use weir_core::compat::Added;
-use weir_core::{DiskId, NodeId, Policy};
+use weir_core::{NodeId, Policy};
 use weir_host::Instant;
 
 use super::domain_set::DomainSet;
 use super::{Membership, Node, SUSPECT_AFTER};
 use crate::cell_info::CellInfo;
-use crate::context::{Context, NodeCommand};
-use crate::ownership::Volumes;
-use crate::records::NodeRecord;
+use crate::context::{Context, NodeCommand, SaveTicket};
+use crate::records::{NodeRecord, Standing};
 
 /// With a quorum of three, a new term need not wait for the two machines that a policy may lose.
 const LARGEST_QUORUM: usize = 3;
 /// This many nodes are asked at once beyond a quorum, in case some have just died. The others are asked a tick later.
 const SPARE_WITNESSES: usize = 3;
-
-/// What the store says of whether a new term waits for a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
-    Witness,
-    /// It was lost or drained, and has witnessed nothing since.
-    Excused,
-    /// It came back without these disks before it had been heard, so what they knew of the store is unknown. If they
-    /// are the ones that its record names, it lacks only their flash.
-    Emptied(DiskId),
-    /// It restarted before it had been heard, so its disks may have gone back with the store.
-    Restarted,
-}
-
-/// Stands for all that had been decided when it was taken. Tickets rise within a term.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SaveTicket(u64);
 
 /// The last ticket that writes have waited for, and the last that enough witnesses have saved for them.
 #[derive(Clone, Copy, Default)]
@@ -394,7 +375,7 @@ impl Membership {
 
     /// Nodes leave one at a time, and only while a quorum is at hand. If most are cut off they all stay witnesses, so
     /// that whichever return can go on.
-    pub fn excuse_a_node(&mut self, cx: &mut Context, cell: &CellInfo, volumes: &Volumes) {
+    pub fn excuse_a_node(&mut self, cx: &mut Context, cell: &CellInfo, copies_in_use: &[u8]) {
         if self.has_recorders() {
             return;
         }
@@ -412,14 +393,14 @@ impl Membership {
             has_left(node)
                 && node.is_witness()
                 && !node.is_awaited
-                && volumes.copies_in_use().all(|copies| may_leave(node, copies))
+                && copies_in_use.iter().copied().all(|copies| may_leave(node, copies))
         };
         let Some((id, _)) = self.iter().find(|(_, node)| is_due(node)) else { return };
         let is_one_leaving = self.witnesses().any(|node| !node.is_seated());
         // A smaller quorum would make a new term wait for nodes whose loss the volumes survive.
         let staying = self.iter().filter(|&(other, node)| other != id && node.is_witness());
         let quorum = quorum_of(count_domains(staying.map(|(_, node)| node)));
-        let can_spare = volumes.copies_in_use().all(|copies| quorum >= copies.into());
+        let can_spare = copies_in_use.iter().copied().all(|copies| quorum >= copies.into());
         if can_spare
             && !is_one_leaving
             && self.is_store_validated(cx.now, cell)

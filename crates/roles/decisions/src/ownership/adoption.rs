@@ -7,12 +7,10 @@ use std::time::Duration;
 
 use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::Notification;
+use weir_wire::control::{Notification, Space};
 
 use super::{Sessions, Volumes};
-use crate::background::Repairs;
 use crate::context::Context;
-use crate::space::SpaceAccounts;
 
 /// A client that is about to come back through some gateway gets the first chance.
 const FIRST_OFFER_AFTER: Duration = Duration::from_secs(1);
@@ -53,8 +51,8 @@ impl Volumes {
         &mut self,
         cx: &mut Context,
         sessions: &mut Sessions,
-        space: &SpaceAccounts,
-        repairs: &Repairs,
+        space: Space,
+        is_repairing: bool,
     ) {
         let now = cx.now;
         let is_due = |volumes: &Volumes| volumes.offers.first().is_some_and(|&(at, _)| at <= now);
@@ -82,7 +80,7 @@ impl Volumes {
                 continue;
             }
             self.schedule_offer(id, now + OFFER_AGAIN_AFTER);
-            if self.needs_owner(cx.now, space, repairs, id) {
+            if self.needs_owner(cx.now, space, is_repairing, id) {
                 let volume = self.volume_mut(id);
                 volume.last_offered = Some(now);
                 // One gateway is asked for a while before the next is, so that a slow claim does not race another's.
@@ -118,13 +116,8 @@ impl Volumes {
 
     /// A claim that the network held up may have been granted without its gateway hearing of it. Nobody would clean
     /// that volume, while other volumes' writes waited for its garbage.
-    pub fn remind_owners_of_garbage(
-        &mut self,
-        cx: &mut Context,
-        sessions: &mut Sessions,
-        space: &SpaceAccounts,
-    ) {
-        if !space.summary().under_pressure || cx.now < self.next_reminder {
+    pub fn remind_owners_of_garbage(&mut self, cx: &mut Context, sessions: &mut Sessions, space: Space) {
+        if !space.under_pressure || cx.now < self.next_reminder {
             return;
         }
         self.next_reminder = cx.now + GARBAGE_OFFER_AGAIN_AFTER;
@@ -135,14 +128,14 @@ impl Volumes {
         }
     }
 
-    fn needs_owner(&self, now: Instant, space: &SpaceAccounts, repairs: &Repairs, id: VolumeId) -> bool {
-        let (volume, space) = (&self[id], space.summary());
+    fn needs_owner(&self, now: Instant, space: Space, is_repairing: bool, id: VolumeId) -> bool {
+        let volume = &self[id];
         let garbage_bytes = volume.record.garbage.0;
         let live_bytes = volume.live_raw_bytes();
         let is_rested = volume.last_offered.is_none_or(|at| now - at >= GARBAGE_OFFER_AGAIN_AFTER);
         if volume.record.info.is_snapshot {
             // It reports only garbage that is worth a squeeze, but that can wait for a repair.
-            return space.under_pressure || (is_rested && !repairs.is_repairing());
+            return space.under_pressure || (is_rested && !is_repairing);
         }
         // With no writer, no more garbage will come to make cleaning cheaper, so an idle volume is allowed less than a
         // busy one.

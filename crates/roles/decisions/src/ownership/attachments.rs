@@ -3,10 +3,10 @@
 use weir_commands::volumes::{AttachmentChange, ChangeAttachments};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
-use super::writers::ChangeRefusal;
 use super::{Sessions, Volumes};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
+use crate::records::ChangeRefusal;
 
 impl Volumes {
     pub fn change_attachments(

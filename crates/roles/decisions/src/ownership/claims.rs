@@ -10,9 +10,9 @@ use weir_wire::control::{
 };
 
 use super::fences::FORMER_OWNERS;
-use super::{Sessions, Volumes, Writers};
+use super::{Sessions, Volumes};
 use crate::context::Context;
-use crate::records::{Tenure, VolumeRecord};
+use crate::records::{Tenure, VolumeRecord, Writers};
 
 /// A released volume is kept this long for the writer that asked for it, or readers could take it back for ever.
 const KEPT_FOR_WRITER: Duration = Duration::from_secs(1);

@@ -10,8 +10,9 @@ use weir_wire::control::{ClaimAhead, PollId};
 use weir_wire::types::writers::{AttachmentId, ConnectionId, HostDigest, OpenClient, name_of_nvme_host};
 
 use super::rival_hosts::origin_among;
-use super::{Sessions, Volumes, Writers};
+use super::{Sessions, Volumes};
 use crate::context::Context;
+use crate::records::Writers;
 
 /// A gateway that has looked a volume up without a session has joined by then, and can be asked for its clients.
 const JOINED_WITHIN: Duration = Duration::from_secs(1);

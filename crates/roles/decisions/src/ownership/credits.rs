@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir_core::log_end::{Answer, FencedCopy, Trust};
 use weir_core::{NodeId, PieceId, SessionId};
 use weir_host::Instant;
@@ -17,23 +16,13 @@ use weir_wire::types::Extent;
 use weir_wire::types::credit::{Credit, Group, MAX_NOTES_PER_CALL, Note, ReadNotes, are_all_notes_taken};
 
 use super::Sessions;
-use crate::context::{Context, NodeCommand};
-use crate::membership::{Membership, SaveTicket};
-use crate::records::Key;
+use crate::context::{Context, NodeCommand, SaveTicket};
+use crate::membership::Membership;
+use crate::records::{CreditRecord, Key};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(80);
 /// A store is prompt while it confirms renewals this soon, and this often.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CreditRecord {
-    pub credit: Credit,
-    /// The session's share of the spare room when the credit was given. Not all of that may have found a place.
-    pub share_bytes: u64,
-    pub is_ending: bool,
-    /// The holders that are not waited for.
-    pub given_up: Vec<NodeId>,
-}
 
 pub struct OpenCredit {
     pub record: CreditRecord,

@@ -20,8 +20,8 @@ use std::time::Duration;
 use weir_host::Instant;
 use weir_wire::types::{LEASE, LEASE_MARGIN, SHORT_LEASE};
 
-/// This is the length of a lease as the controller counts it, with the margin.
-pub const LONGEST_LEASE: Duration = LEASE.saturating_add(LEASE_MARGIN);
+use crate::context::LONGEST_LEASE;
+
 /// Two renewals are overdue by then.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 /// A failover adds up to this much to the lease of a session that is known to be silent.

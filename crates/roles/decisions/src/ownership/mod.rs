@@ -30,11 +30,9 @@ mod trash;
 mod uses;
 mod vacating;
 mod volumes;
-mod writers;
 
 pub use claims::ClaimDecision;
-pub use credits::{CreditRecord, Credits, OpenCredit};
-pub use lease::LONGEST_LEASE;
+pub use credits::{Credits, OpenCredit};
 pub use notifications::{Priority, Provisions};
 pub use reservations::resize;
 pub use rival_hosts::HostSighting;
@@ -42,4 +40,3 @@ pub use sessions::Sessions;
 pub use tenants::Tenants;
 pub use trash::Trash;
 pub use volumes::{Volume, Volumes};
-pub use writers::Writers;

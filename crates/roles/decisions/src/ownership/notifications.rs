@@ -9,7 +9,6 @@ use weir_wire::control::{Cursor, LeaseGrant, Notification, Space, WriteAdmission
 use super::{Sessions, Volumes};
 use crate::context::Context;
 use crate::membership::Membership;
-use crate::space::SpaceAccounts;
 
 /// Notifications are only hints, so a gateway that is this far behind loses the oldest.
 const MAX_QUEUED: usize = 16_384;
@@ -114,7 +113,7 @@ impl Sessions {
         &self,
         cx: &Context,
         nodes: &Membership,
-        space: &SpaceAccounts,
+        space: Space,
         id: SessionId,
         cursor: Option<Cursor>,
         provisions: Provisions,
@@ -123,7 +122,7 @@ impl Sessions {
         let (Some(session), Some(cursor)) = (self.get(&id), cursor) else {
             return Priority::Now;
         };
-        let (notifications, space) = (&session.notifications, space.summary());
+        let notifications = &session.notifications;
         let is_held_back = session.lease.awaits_renewal() || self.may_lift_limit(nodes, id);
         if !notifications.has_confirmed(notifications.urgent_end)
             || notifications.has_better_lease

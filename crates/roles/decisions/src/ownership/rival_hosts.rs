@@ -15,8 +15,9 @@ use weir_wire::types::writers::{
 };
 
 use super::uses::RECONNECTED_WITHIN;
-use super::{Sessions, Volumes, Writers};
+use super::{Sessions, Volumes};
 use crate::context::Context;
+use crate::records::Writers;
 
 /// A host may have come and gone between two looks that are further apart. Claims ahead are tried more often.
 const LOOKED_FOR_EVERY: Duration = Duration::from_secs(19);

@@ -6,7 +6,7 @@ use std::ops::{Bound, Index};
 use weir_commands::pages::Window;
 use weir_commands::seen::{Bearer, Seen, check_seen};
 use weir_commands::snapshots::{RollbackTarget, volume_name_of};
-use weir_core::{ExtentId, ExtentNumber, Policy, Root, SessionId, VolumeId};
+use weir_core::{ExtentNumber, Policy, Root, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Notification, PollId};
 use weir_wire::types::usage::Usage;
@@ -24,8 +24,6 @@ use super::vacating::Vacating;
 use crate::context::Context;
 use crate::extents::{ExtentTotals, share_of};
 use crate::records::{Key, VolumeRecord};
-use crate::space::WriteHistory;
-use crate::versions::Versions;
 
 pub struct Volume {
     /// Its garbage and next extent run ahead of the store, and are saved along with other changes.
@@ -92,14 +90,6 @@ impl Volume {
     /// Returns the same, or what it would be after a rollback.
     pub fn most_shared_summary_slots(&self) -> u64 {
         self.shared_summary_slots().max(self.longest_snapshot_summary_slots)
-    }
-
-    pub fn write_history(&self) -> WriteHistory {
-        WriteHistory {
-            live_bytes: self.live_raw_bytes(),
-            garbage_bytes: self.record.garbage.0,
-            recently_written_bytes: self.recently_written_bytes,
-        }
     }
 }
 
@@ -498,10 +488,6 @@ impl Volumes {
                     .volume(name))
             }
         })
-    }
-
-    pub fn keeper_record(&self, versions: &Versions, extent: ExtentId) -> &VolumeRecord {
-        &self[versions.keeper_of(extent)].record
     }
 
     /// Checks the targets of a rollback, and returns whether it has been carried out already.

@@ -20,14 +20,13 @@ pub use candidates::{Candidate, Fitness, choose_panel, reopen_cramped_seats};
 use delegation::Delegation;
 pub use delegation::DueRoll;
 pub use reports::{Reports, Unverified};
-use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
 use weir_core::{Hearing, MetadataVersion, Panel, Roster};
 use weir_host::Instant;
 use weir_wire::recorder::{Ballot, Pace};
 
 use crate::context::Context;
-use crate::records::Key;
+use crate::records::{Key, RosterRecord};
 
 /// Saving has stalled once a revision has waited for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
@@ -37,15 +36,6 @@ pub const IN_TOUCH_FOR: Duration = Duration::from_secs(3);
 const REPLACED_AFTER: Duration = Duration::from_secs(10);
 /// Each term has room for so many ballots below those of the next. A restore leaps the term, and so outvotes lost copies.
 const BALLOTS_PER_TERM: u64 = 1 << 16;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RosterRecord {
-    pub gate: Gate<10>,
-    /// This is None until the cell has recorders.
-    pub roster: Option<Roster<String>>,
-    /// An operator has chosen the backup that was last restored over every copy from before that.
-    pub supersedes_copies: bool,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {

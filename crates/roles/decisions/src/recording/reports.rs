@@ -8,8 +8,8 @@ use weir_host::Instant;
 use weir_wire::recorder::{Ballot, Label, Standing};
 
 use super::{Errand, IN_TOUCH_FOR};
-use crate::membership::MAX_NODES;
-use crate::ownership::LONGEST_LEASE;
+use crate::context::LONGEST_LEASE;
+use crate::records::MAX_NODES;
 
 /// A node that has stopped calling is no longer asked for its copy, unless it is a recorder.
 const CALLER_COUNTS_FOR: Duration = Duration::from_secs(5);

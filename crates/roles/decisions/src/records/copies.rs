@@ -3,8 +3,7 @@
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::{CellId, NodeId, PieceId, Roster};
 
-use super::{CellRecord, Key, MAX_NUMBER, RecordError, Records, put};
-use crate::recording::RosterRecord;
+use super::{CellRecord, Key, MAX_NUMBER, RecordError, Records, RosterRecord, put};
 
 /// This covers the runs of eight terms or more.
 pub const UNSAVED_PIECES: u64 = 1 << 43;

@@ -4,12 +4,16 @@
 //! gateways say.
 
 mod copies;
+mod disks;
+pub mod growth;
 mod key;
 mod last_release;
 mod restore;
 #[cfg(test)]
 mod samples;
 pub mod secrets;
+mod version_tree;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,11 +21,14 @@ use std::time::Duration;
 pub use copies::{
     CopySummary, UNSAVED_PIECES, give_up_copies, record_objections, skip_unsaved_ids, supersede_copies,
 };
+pub use disks::{DiskErrors, DiskList, ListedDisk, Service};
+use growth::Growth;
 pub use key::Key;
 pub use last_release::{DOUBTS, check_readable_at};
 pub use restore::{SKIPPED_PIECES, Summary, restore};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
 use weir_commands::directory::Unsettled;
 use weir_commands::snapshots::volume_name_of;
 use weir_commands::tenants::Quotas;
@@ -29,22 +36,20 @@ use weir_core::compat::{
     self, Added, ClusterVersion, DecodeError, Gate, Mismatch, Software, UnknownFormat, VERSION,
 };
 use weir_core::{
-    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, MetadataVersion, NodeId, PieceId, SessionId,
-    Term, VolumeId,
+    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, MetadataVersion, NodeId, PieceId, Roster,
+    SessionId, Term, VolumeId,
 };
 use weir_wire::control::versions::Holding;
 use weir_wire::control::{Garbage, NodeProfile, RunId};
+use weir_wire::types::credit::Credit;
 use weir_wire::types::disk::Mount;
 use weir_wire::types::{Extent, VolumeInfo};
+pub use writers::{ChangeRefusal, Writers};
 
 use crate::FailureDomain;
-use crate::clock::ClockRecord;
-use crate::membership::{DiskErrors, DiskList, Standing, Trust};
-use crate::ownership::{CreditRecord, Writers};
-use crate::recording::RosterRecord;
-use crate::space::growth::Growth;
-use crate::versions::{Misfit, Version, VersionKind, VersionTree};
 
+/// This is far more than a cell should have. It bounds what a stream of made-up names can cost.
+pub const MAX_NODES: usize = 2048;
 /// No stored counter is higher, which leaves every term room to count on.
 pub const MAX_NUMBER: u64 = u64::MAX - (1 << 48);
 
@@ -99,6 +104,29 @@ pub struct NodeRecord {
     pub trust: Added<9, Trust>,
     pub drained_disks: Added<9, DiskId>,
     pub disk_list: Added<10, DiskList>,
+}
+
+/// What the store says of whether a new term waits for a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Witness,
+    /// It was lost or drained, and has witnessed nothing since.
+    Excused,
+    /// It came back without these disks before it had been heard, so what they knew of the store is unknown. If they
+    /// are the ones that its record names, it lacks only their flash.
+    Emptied(DiskId),
+    /// It restarted before it had been heard, so its disks may have gone back with the store.
+    Restarted,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trust {
+    /// The node has left these disks, and its new ones have taken no data.
+    pub asked_since: Option<DiskId>,
+    pub left: Option<DiskId>,
+    pub given_up: BTreeMap<String, u64>,
+    /// It has put a file to use in the place of a missing one, and has taken no data since.
+    pub is_asked_for_a_file: bool,
 }
 
 /// Where a node's files were last found, before version 10. Only release 0.2.0 records their mounts.
@@ -266,6 +294,31 @@ impl VolumeRecord {
         let (checkpoint, origin) = (self.checkpoint.clone(), self.origin.clone());
         Self { checkpoint, stored_bytes: self.stored_bytes, origin, ..Self::new(info, request) }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockRecord {
+    pub gate: Gate<10>,
+    pub reading: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterRecord {
+    pub gate: Gate<10>,
+    /// This is None until the cell has recorders.
+    pub roster: Option<Roster<String>>,
+    /// An operator has chosen the backup that was last restored over every copy from before that.
+    pub supersedes_copies: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreditRecord {
+    pub credit: Credit,
+    /// The session's share of the spare room when the credit was given. Not all of that may have found a place.
+    pub share_bytes: u64,
+    pub is_ending: bool,
+    /// The holders that are not waited for.
+    pub given_up: Vec<NodeId>,
 }
 
 /// How many nodes reach a controller.

@@ -13,10 +13,9 @@ use weir_core::{CellId, ExtentId, ExtentNumber, PieceId, TermNonce};
 use weir_metastore::{Backup, OlderLeaders};
 
 use super::{
-    AcceptedLoss, CellRecord, DOUBTS, Key, MAX_NUMBER, RecordError, Records, VolumeRecord, delete, put,
+    AcceptedLoss, CellRecord, DOUBTS, Key, MAX_NUMBER, RecordError, Records, RosterRecord, VolumeRecord,
+    Writers, delete, put,
 };
-use crate::ownership::Writers;
-use crate::recording::RosterRecord;
 
 pub const SKIPPED_PIECES: u64 = 1 << 52;
 const SKIPPED_VOLUMES: u32 = 1 << 24;

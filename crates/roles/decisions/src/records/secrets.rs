@@ -3,8 +3,7 @@
 use weir_core::compat;
 use weir_wire::types::Extent;
 
-use super::{Key, VolumeRecord};
-use crate::ownership::CreditRecord;
+use super::{CreditRecord, Key, VolumeRecord};
 
 /// Returns the record after `change` has been shown each of its secrets, in a fixed order. It is None if there are none.
 fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u8])) -> Option<Vec<u8>> {

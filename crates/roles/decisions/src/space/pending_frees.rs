@@ -22,7 +22,7 @@ use weir_wire::types::NodeState;
 
 use super::SpaceAccounts;
 use crate::cell_info::CellInfo;
-use crate::context::{Context, NodeCommand};
+use crate::context::{Context, NodeCommand, SealDeleteBatch};
 use crate::membership::{Membership, slots_taken};
 use crate::records::UNSAVED_PIECES;
 
@@ -30,12 +30,6 @@ const MAX_BATCH_PIECES: usize = 4096;
 /// Each batch may cost its node a sync, so they are spaced out unless room is tight.
 const PACE: Duration = Duration::from_millis(80);
 const RETRY: Duration = Duration::from_millis(200);
-
-#[derive(Clone, Debug)]
-pub struct SealDeleteBatch {
-    pub seal: Vec<(PieceId, u32)>,
-    pub delete: Vec<PieceId>,
-}
 
 /// What one node has yet to confirm.
 #[derive(Default)]

@@ -62,7 +62,7 @@ impl SpaceAccounts {
             ));
         }
         if nodes[id].takes_pieces() {
-            nodes.check_others_take_writes(volumes, id)?;
+            nodes.check_others_take_writes(volumes.copies_in_use(), id)?;
         }
         self.check_can_drain(now, volumes, id)
     }

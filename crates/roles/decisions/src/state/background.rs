@@ -9,9 +9,8 @@ use weir_wire::control::{Examined, Refusal};
 use weir_wire::node::{Announce, JobError, Scrubbed};
 
 use super::ControllerState;
-use crate::background::{
-    Evidence, Job, JobId, Kind, Rebalancing, RepairEffect, Repairs, Resources, Rewrites,
-};
+use crate::background::{Evidence, Job, Kind, Rebalancing, RepairEffect, Repairs, Resources, Rewrites};
+use crate::context::JobId;
 use crate::extents::{is_open, piece_bytes};
 use crate::membership::PieceFault;
 use crate::space::Backlog;
@@ -22,7 +21,7 @@ impl ControllerState {
     /// Every tick calls it. The steps that usually make more work possible call it too, so that it need not wait.
     pub(super) fn dispatch(&mut self) {
         // This is in the step that empties a drained node, since it may be wiped as soon as it is seen to be empty.
-        self.nodes.excuse_a_node(&mut self.cx, &self.cell, &self.volumes);
+        self.nodes.excuse_a_node(&mut self.cx, &self.cell, &Vec::from_iter(self.volumes.copies_in_use()));
         self.with_repairs(|repairs, env| repairs.plan_repairs(env));
         self.update_admission();
         self.nodes.start_inventories(&mut self.cx, &self.cell);

@@ -24,8 +24,8 @@ use weir_wire::types::writers::{ClientList, HostDigest, Whom};
 use super::ControllerState;
 use crate::extents::Extents;
 use crate::membership::Membership;
-use crate::ownership::{Priority, Sessions, Tenants, Volumes, Writers};
-use crate::records::{Key, Reach};
+use crate::ownership::{Priority, Sessions, Tenants, Volumes};
+use crate::records::{Key, Reach, Writers};
 use crate::versions::Versions;
 
 impl ControllerState {
@@ -86,7 +86,7 @@ impl ControllerState {
     }
 
     pub fn list_extents(&self, after: Option<ExtentId>) -> Vec<ExtentReport> {
-        self.extents.list_extents(&self.nodes, after)
+        self.extents.list_extents(after, |node| self.nodes[node].name().into())
     }
 
     pub fn note_path_of_node(&mut self, name: &str, is_relayed: bool) {
@@ -271,7 +271,14 @@ impl ControllerState {
     }
 
     pub fn priority(&self, id: SessionId, cursor: Option<Cursor>) -> Priority {
-        self.sessions.priority(&self.cx, &self.nodes, &self.space, id, cursor, self.provisions_for(id))
+        self.sessions.priority(
+            &self.cx,
+            &self.nodes,
+            self.space.summary(),
+            id,
+            cursor,
+            self.provisions_for(id),
+        )
     }
 
     pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {
@@ -333,8 +340,12 @@ impl ControllerState {
             &mut self.cell,
             &mut self.sessions,
             &mut self.volumes,
-            &self.space,
             (call, revisions),
+            |volumes, heads| {
+                heads.iter().try_for_each(|&head| self.space.check_has_room_to_share(volumes, head))?;
+                self.space.check_can_spare_garbage_of(volumes, heads)?;
+                self.space.check_can_renew_reservations(volumes, heads)
+            },
         )
     }
 

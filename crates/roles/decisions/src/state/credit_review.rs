@@ -13,7 +13,8 @@ use weir_wire::types::credit::{Credit, Group};
 
 use super::ControllerState;
 use crate::membership::Node;
-use crate::ownership::{CreditRecord, OpenCredit};
+use crate::ownership::OpenCredit;
+use crate::records::CreditRecord;
 use crate::space::{Cover, LEAST_CREDIT_BYTES};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);

@@ -12,8 +12,9 @@ use weir_wire::types::disk::{DiskReport, Tier};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
+use crate::context::SealDeleteBatch;
 use crate::membership::{Comparison, Finding, GivenUp, Hidden, NodeChange, PieceFault, Registration};
-use crate::space::{BeforeDrain, DrainOutcome, SealDeleteBatch};
+use crate::space::{BeforeDrain, DrainOutcome};
 
 /// The dry run of a drain takes about 13 µs for each.
 const MAX_PIECES_TRIED_AT_ONCE: usize = 8192;
@@ -248,7 +249,8 @@ impl ControllerState {
     }
 
     pub fn maintain_node(&mut self, call: MaintainNode) -> Result<(), AdminError> {
-        let id = self.nodes.start_maintenance(&mut self.cx, &self.volumes, &self.extents, call)?;
+        let id =
+            self.nodes.start_maintenance(&mut self.cx, self.volumes.copies_in_use(), &self.extents, call)?;
         self.describe_node(id);
         self.with_repairs(|repairs, env| repairs.forget_plans_for(env, id));
         self.follow_cordon(id);

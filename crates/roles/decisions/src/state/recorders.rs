@@ -10,7 +10,8 @@ use weir_wire::recorder::{Ballot, Delegated, Label, Standing};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
-use crate::membership::{MAX_TEXT_BYTES, SaveTicket};
+use crate::context::SaveTicket;
+use crate::membership::MAX_TEXT_BYTES;
 use crate::recording::{
     Candidate, Errand, Fitness, Recording, Unverified, choose_panel, reopen_cramped_seats,
 };

@@ -10,7 +10,8 @@ use weir_wire::control::{
 use weir_wire::types::{ExtentState, Origin};
 
 use super::ControllerState;
-use crate::ownership::{ClaimDecision, Writers};
+use crate::ownership::ClaimDecision;
+use crate::records::Writers;
 
 impl ControllerState {
     /// Takes in a renewal as it arrives. The term must be confirmed after this, and before [`Self::renewal`] goes out.

@@ -10,7 +10,7 @@ use weir_wire::control::{Claimed, Lookup, Notification, Purpose};
 
 use super::ControllerState;
 use crate::Output;
-use crate::membership::SaveTicket;
+use crate::context::SaveTicket;
 
 /// Stands for a change that a volume's writes wait for, with the copies that they have.
 #[derive(Clone, Copy)]
@@ -209,7 +209,7 @@ impl ControllerState {
         let was_validated = self.is_validated();
         self.review_recorders();
         if was_validated || !self.awaits_copies_of_a_later_version() {
-            self.nodes.review_validation(&mut self.cx, &self.cell, &self.volumes);
+            self.nodes.review_validation(&mut self.cx, &self.cell, self.volumes.copies_in_use());
         }
         if !was_validated && self.is_validated() {
             self.hide_inherited_growth();

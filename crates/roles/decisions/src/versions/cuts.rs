@@ -22,7 +22,6 @@ use crate::context::Context;
 use crate::extents::{Extents, is_open};
 use crate::ownership::{Sessions, Volumes};
 use crate::records::VolumeRecord;
-use crate::space::SpaceAccounts;
 
 /// Writes to all of a group wait for its slowest owner, so a large group would seldom succeed.
 const MAX_TOGETHER: usize = 64;
@@ -51,8 +50,8 @@ impl Versions {
         cell: &mut CellInfo,
         sessions: &mut Sessions,
         volumes: &mut Volumes,
-        space: &SpaceAccounts,
         (call, revisions): (&CreateSnapshots, Revisions),
+        check_room: impl FnOnce(&Volumes, &BTreeSet<VolumeId>) -> Result<(), AdminError>,
     ) -> Result<Creation, AdminError> {
         if self.is_taking_snapshots(call.request) {
             self.requests.note_repeat(call.request, cx.now);
@@ -67,15 +66,11 @@ impl Versions {
         }
         cell.check_store(cx.now)?;
         volumes.check_seen(&call.seen, call.names.iter().map(|name| volume_name_of(name)))?;
-        let heads = call
-            .names
-            .iter()
-            .map(|name| self.head_to_cut(volumes, space, name))
-            .collect::<Result<Vec<_>, _>>()?;
+        let heads =
+            call.names.iter().map(|name| self.head_to_cut(volumes, name)).collect::<Result<Vec<_>, _>>()?;
         let distinct = BTreeSet::from_iter(heads.iter().copied());
         distinct.iter().try_for_each(|&head| check_revisions(volumes, head, revisions))?;
-        space.check_can_spare_garbage_of(volumes, &distinct)?;
-        space.check_can_renew_reservations(volumes, &distinct)?;
+        check_room(volumes, &distinct)?;
         if call.together && distinct.len() > MAX_TOGETHER {
             return Err(refusal!(InvalidRequest, "at most {MAX_TOGETHER} volumes can be taken together"));
         }
@@ -104,12 +99,7 @@ impl Versions {
         self.requests.failure(request).is_some()
     }
 
-    fn head_to_cut(
-        &self,
-        volumes: &Volumes,
-        space: &SpaceAccounts,
-        snapshot: &str,
-    ) -> Result<VolumeId, AdminError> {
+    fn head_to_cut(&self, volumes: &Volumes, snapshot: &str) -> Result<VolumeId, AdminError> {
         let head = volumes.find(volume_name_of(snapshot))?;
         volumes.check_is_staying(head)?;
         // The snapshot would keep all that has been copied, so regular snapshots would have it copied again without end.
@@ -126,7 +116,7 @@ impl Versions {
                 refusal!(Busy, "snapshot '{snapshot}' is being taken by another call").volume(snapshot)
             );
         }
-        space.check_has_room_to_share(volumes, head).map(|()| head)
+        Ok(head)
     }
 
     pub fn watch_snapshot_requests(

@@ -7,10 +7,10 @@ use weir_core::VolumeId;
 use weir_wire::control::Garbage;
 use weir_wire::types::{Keeping, VolumeInfo};
 
-use super::{Inheritance, Versions};
+use super::Versions;
 use crate::context::Context;
 use crate::ownership::{Sessions, Volumes};
-use crate::records::{Key, VolumeRecord};
+use crate::records::{Inheritance, Key, VolumeRecord};
 
 impl Versions {
     /// Does what follows when a version has left its `parent`.

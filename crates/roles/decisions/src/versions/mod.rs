@@ -1,6 +1,6 @@
 //! Snapshots and clones. `journal/snapshots.md` has the design.
 //!
-//! Every version, whether it is a head or a snapshot, has a volume's record and a place in the `tree`.
+//! Every version, whether it is a head or a snapshot, has a volume's record and a place in the [`VersionTree`].
 //!
 //! - `requests` follows the snapshots that operators are waiting for, and `cuts` has owners take them.
 //! - `clones` starts heads from snapshots, for clones and rollbacks, and detaches them when they have been flattened.
@@ -17,7 +17,6 @@ mod readers;
 mod reports;
 mod requests;
 mod reviews;
-mod tree;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -29,11 +28,10 @@ use weir_host::Instant;
 
 use crate::context::Context;
 use crate::ownership::{Sessions, Volumes};
-use crate::records::{Key, VolumeRecord};
+use crate::records::{Key, Version, VersionKind, VersionTree, VolumeRecord};
 
 pub use clones::Branch;
 pub use cuts::{MAX_SNAPSHOTS, TakenCut};
-pub use tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
 
 /// The tree of versions, and the work that is pending on it. Only the tree is durable.
 pub struct Versions {

@@ -9,9 +9,10 @@ use weir_core::{ExtentId, Policy, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::control::Notification;
 
-use super::{VersionKind, VersionTree, Versions};
+use super::Versions;
 use crate::context::Context;
 use crate::ownership::{Sessions, Volumes};
+use crate::records::{VersionKind, VersionTree};
 
 /// The policy for the extents that each version keeps, where that is not its own.
 #[derive(Default)]

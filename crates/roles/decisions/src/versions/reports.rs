@@ -11,9 +11,10 @@ use weir_core::VolumeId;
 use weir_core::slot::BLOCK_BYTES;
 use weir_wire::AdminError;
 
-use super::{VersionKind, Versions};
+use super::Versions;
 use crate::extents::share_of;
 use crate::ownership::Volumes;
+use crate::records::VersionKind;
 
 #[derive(Clone, Copy, Default)]
 struct Freed {

@@ -1,7 +1,7 @@
 //! Every order in which snapshots, clones, rollbacks and deletions can meet writes, cleaning and takeovers.
 //!
 //! Who keeps an extent, and what a deletion frees, is decided by the production
-//! [`VersionTree`](weir_decisions::versions::VersionTree).
+//! [`VersionTree`](weir_decisions::records::VersionTree).
 //!
 //! A volume has two blocks, and a map of one page. Extents have no size: one ends when its owner chooses. An extent
 //! is as good as its slots, since copies and stripes are the business of [`Takeover`](crate::Takeover). A deposed owner's

@@ -1,7 +1,7 @@
 //! Wraps the controller's own [`VersionTree`], so that the model can use its small numbers.
 
 use weir_core::{ExtentNumber, ExtentSpan, VolumeId};
-use weir_decisions::versions::{Outcome, VersionKind, VersionTree};
+use weir_decisions::records::{Outcome, VersionKind, VersionTree};
 
 /// A snapshot or a head.
 pub type VersionId = u8;

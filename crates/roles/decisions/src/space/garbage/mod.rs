@@ -12,8 +12,7 @@ mod shares;
 use std::time::Duration;
 
 use allowance::{CellCondition, GarbageAllowance, SpareRoom};
-use shares::GarbageShares;
-pub use shares::WriteHistory;
+use shares::{GarbageShares, WriteHistory};
 use smallvec::SmallVec;
 use weir_core::VolumeId;
 use weir_host::Instant;
@@ -48,7 +47,7 @@ impl SpaceAccounts {
         if now >= plan.divide_at {
             plan.divide_at = now + DIVIDE_EVERY;
             volumes.age_write_histories();
-            let histories: Vec<_> = volumes.iter().map(|(_, volume)| volume.write_history()).collect();
+            let histories: Vec<_> = volumes.iter().map(|(_, volume)| WriteHistory::of(volume)).collect();
             plan.shares = GarbageShares::among(&histories, self.summary.garbage_allowance.into());
         }
     }
@@ -59,7 +58,7 @@ impl SpaceAccounts {
 
     /// Returns the factor by which the volume's owner multiplies the cell's allowance.
     pub fn garbage_weight(&self, volumes: &Volumes, volume: VolumeId) -> f32 {
-        self.garbage.shares.weight_of(volumes[volume].write_history())
+        self.garbage.shares.weight_of(WriteHistory::of(&volumes[volume]))
     }
 
     /// Returns how far the free room has fallen from where it is tight, which is 0, to where writes wait, which is 1. It is

@@ -1,5 +1,7 @@
 //! Divides the cell's garbage allowance among its volumes, so that all together clean the least. It is pure.
 
+use crate::ownership::Volume;
+
 /// Every volume is treated as if it had rewritten this share of its data lately, so that none is allowed nothing.
 const LEAST_REWRITTEN_SHARE: f64 = 1.0 / 16.0;
 /// Room is kept for a volume's garbage to grow by this share of its recent writes. The division is made anew long
@@ -18,6 +20,14 @@ pub struct WriteHistory {
 }
 
 impl WriteHistory {
+    pub fn of(volume: &Volume) -> Self {
+        Self {
+            live_bytes: volume.live_raw_bytes(),
+            garbage_bytes: volume.record.garbage.0,
+            recently_written_bytes: volume.recently_written_bytes,
+        }
+    }
+
     /// Cleaning a volume costs about its write rate times its live bytes over its garbage. For a given total of
     /// garbage, the sum of those costs is least when each volume's allowance follows this root.
     fn need(self) -> f64 {

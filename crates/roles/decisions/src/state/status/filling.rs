@@ -7,7 +7,7 @@ use weir_core::size::Size;
 use weir_wire::{Warning, warning};
 
 use crate::records::Key;
-use crate::space::growth::Growth;
+use crate::records::growth::Growth;
 use crate::state::ControllerState;
 
 /// A failover adds about this share to the wait for encoding, within these bounds.

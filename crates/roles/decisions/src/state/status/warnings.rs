@@ -367,7 +367,7 @@ impl ControllerState {
             extents
                 .into_iter()
                 .take(MAX_EXAMPLES)
-                .map(|id| self.volumes.keeper_record(&self.versions, *id).info.name.as_str()),
+                .map(|id| self.volumes[self.versions.keeper_of(*id)].record.info.name.as_str()),
         )
     }
 }

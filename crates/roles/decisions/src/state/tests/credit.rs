@@ -6,7 +6,7 @@ use weir_wire::control::{Garbage, Purpose, Refusal, Seal};
 use weir_wire::types::credit::{Credit, Group, HandIn, Note};
 
 use super::rig::*;
-use crate::ownership::CreditRecord;
+use crate::records::CreditRecord;
 
 const CREDIT: PieceId = PieceId(1 << 50);
 

@@ -465,7 +465,7 @@ fn a_detach_waits_through_a_failover_until_its_gateway_has_disconnected_the_host
 
 #[test]
 fn a_detach_that_was_decided_on_attachments_which_the_store_has_lost_is_refused() {
-    let writers = crate::ownership::Writers::default();
+    let writers = crate::records::Writers::default();
     for (revision, is_done) in [(0, true), (1, false)] {
         assert_eq!(writers.changed(&AttachmentChange::Detach, revision, Default::default()).is_ok(), is_done);
         assert_eq!(writers.changed_while_shared(&AttachmentChange::Detach, revision).is_ok(), is_done);

@@ -17,8 +17,8 @@ use weir_wire::node::{Build, Digest, Fenced, Holding, JobError, NodeError, Piece
 use weir_wire::types::{Counters, Extent, NodeLoad};
 
 use crate::Config;
-use crate::background::{Evidence, JobId};
-use crate::context::{Effects, NodeCommand, TICK};
+use crate::background::Evidence;
+use crate::context::{Effects, JobId, NodeCommand, TICK};
 use crate::extents::{is_open, piece_bytes};
 use crate::records::Records;
 use crate::state::{ControllerState, TermStart};
