@@ -1,5 +1,7 @@
 //! The one binary. It reads configuration and connects parts.
 //!
+//! It may touch anything, and no crate imports it.
+//!
 //! [`roles`] runs a node, gateway, controller or directory. [`local`] launches a whole cluster of those on one machine.
 //! [`install`] puts a real machine into a cluster. [`commands`] parse what an operator asks of a running cluster,
 //! have [`weir_admin`] do it, and print the result.
@@ -13,6 +15,7 @@ mod files;
 mod install;
 mod local;
 mod log;
+mod misuse;
 mod roles;
 mod signals;
 mod store;
@@ -23,19 +26,17 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 use weir_core::compat::VERSION;
-use weir_core::is_plain_name;
 use weir_host::Host;
 use weir_wire::{AdminError, refusal};
 
 use crate::credentials::KeptLists;
+use crate::misuse::{message_of, parse_cluster_name};
 use crate::target::Target;
 use crate::terminal::Output;
-
-const MAX_CLUSTER_NAME_BYTES: usize = 128;
 
 /// A block store for VM disks on nodes of unequal size.
 #[derive(Parser)]
@@ -175,16 +176,6 @@ enum NodeAction {
     Any(commands::node::Command),
 }
 
-fn parse_cluster_name(name: &str) -> Result<String> {
-    ensure!(is_plain_name(name, MAX_CLUSTER_NAME_BYTES), "use letters, digits, '-', '_' and '.'");
-    Ok(name.into())
-}
-
-/// Returns what was wrong, without the hints on usage.
-fn message_of(misuse: &clap::Error) -> String {
-    misuse.to_string().split("\n\n").next().unwrap_or_default().trim_start_matches("error: ").into()
-}
-
 fn long_version() -> &'static str {
     static TEXT: LazyLock<String> =
         LazyLock::new(|| format!("{} (version {VERSION})", env!("CARGO_PKG_VERSION")));
@@ -268,7 +259,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Directory(role) => role.run(host, output).await,
         Command::Etcd(etcd) => etcd.run(cli.credentials, cli.keep_revocations_in, output),
         Command::Api(role) => role.run(host, output).await,
-        Command::Ca(command) => command.run(output),
+        Command::Ca(command) => command.run(&Cli::command(), output),
         Command::Join(join) => join.run(output),
         Command::Metadata(command) => command.run(&host, target(), output).await,
         Command::Plan(args) => args.run(client, output).await,

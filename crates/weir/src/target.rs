@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use weir_admin::{Client, LocalCluster};
+use weir_admin::Client;
 use weir_host::Host;
 use weir_wire::refusal;
 
@@ -38,16 +38,9 @@ impl Target {
     }
 
     pub fn client(self, host: &Host) -> Result<Client> {
-        let manifest = match self {
-            Self::Controllers(addresses) => return Ok(Client::at(host, &addresses)),
-            Self::Directory(directory) => Manifest::load(&directory)?,
-        };
-        let host = manifest.as_operator(host)?.in_cluster(manifest.name()?);
-        let cluster = LocalCluster {
-            cells: manifest.controllers_by_cell(),
-            directory: manifest.directory_addresses(),
-            gateways: manifest.nbd_addresses(),
-        };
-        Ok(Client::of_local(&host, cluster))
+        match self {
+            Self::Controllers(addresses) => Ok(Client::at(host, &addresses)),
+            Self::Directory(directory) => Manifest::load(&directory)?.client(host),
+        }
     }
 }

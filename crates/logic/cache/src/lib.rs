@@ -1,13 +1,18 @@
-//! What is kept on flash. This crate decides, and does no I/O.
+//! What is kept on flash.
+//!
+//! It may touch memory only, and is told the time.
 //!
 //! | Module | Holds |
 //! |---|---|
+//! | `volume` | A gateway's side: recent reads, how much to prefetch, and sequential streams |
+//! | `saved` | The pages by which a node's cache survives a restart |
 //! | `cache` | A node's [`Cache`]: lookups, promotions and invalidations |
 //! | `admission`, `victims` | Which candidates may evict, and what |
-//! | `priority` | The one number that combines how often and how lately a run was read |
 //! | `probes` | The measurement of whether candidates are read more than what they would evict |
-//! | `index`, `run`, `saved` | Where each cached slot is, in memory and in the pages that survive a restart |
-//! | `volume` | A gateway's side: recent reads, how much to prefetch, and sequential streams |
+//! | `index`, `run` | Where each cached slot is |
+//! | `priority` | The one number that combines how often and how lately a run was read |
+//!
+//! Each imports only those below it, and a test keeps it so.
 //!
 //! `examples/model` runs all of it on traces and on synthetic loads, beside other policies.
 

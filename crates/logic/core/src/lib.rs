@@ -1,4 +1,6 @@
-//! The types that every other crate shares. This crate does no I/O, and uses neither time nor randomness.
+//! The types that every other crate shares.
+//!
+//! It may touch memory only, and uses neither time nor randomness.
 
 mod bitmap;
 pub mod compat;
@@ -36,7 +38,7 @@ pub use policy::{Policy, PolicyError, Scheme, StripedPolicies};
 pub use prefetch::prefetch;
 pub use root::{Root, StoredRoot};
 pub use roster::{Hearing, MAX_RECORDER_DOMAINS, Panel, Roster};
-pub use stripe::{Codec, Geometry, PieceRun, Row, Stripe};
+pub use stripe::{Codec, Geometry, MalformedStripe, PieceRun, Row, Stripe};
 pub use urgency::Urgency;
 
 /// The checksum of everything that Weir stores or sends: CRC-32C.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Geometry, Stripe};
+use crate::{Geometry, MalformedStripe, Stripe};
 
 /// New data gets `copies` copies. Once it is write-cold it becomes a `stripe`, if there is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -18,8 +18,8 @@ pub struct Policy {
 pub enum PolicyError {
     #[error("a volume has 2 or 3 copies, not {0}")]
     Copies(u8),
-    #[error("a stripe is written like 4+2, with 2 to 16 data and 1 to 4 parity pieces, not '{0}'")]
-    Stripe(String),
+    #[error(transparent)]
+    Stripe(#[from] MalformedStripe),
     #[error("{copies} copies survive {} failures, but a {stripe} stripe survives only {}", copies - 1, stripe.parity())]
     WeakStripe { copies: u8, stripe: Stripe },
 }

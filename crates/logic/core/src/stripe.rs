@@ -10,8 +10,6 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::PolicyError;
-
 /// The arithmetic that makes parity. It is part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Codec {
@@ -27,12 +25,16 @@ pub struct Stripe {
     parity: u8,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a stripe is written like 4+2, with 2 to 16 data and 1 to 4 parity pieces, not '{0}'")]
+pub struct MalformedStripe(String);
+
 impl Stripe {
     const MAX_DATA: u8 = 16;
     pub(crate) const MAX_PARITY: u8 = 4;
     pub const MAX_WIDTH: usize = (Self::MAX_DATA + Self::MAX_PARITY) as usize;
 
-    pub fn new(data: u8, parity: u8) -> Result<Self, PolicyError> {
+    pub fn new(data: u8, parity: u8) -> Result<Self, MalformedStripe> {
         Self::try_from((Codec::ReedSolomon8, data, parity))
     }
 
@@ -59,13 +61,13 @@ impl Stripe {
 }
 
 impl TryFrom<(Codec, u8, u8)> for Stripe {
-    type Error = PolicyError;
+    type Error = MalformedStripe;
 
-    fn try_from((codec, data, parity): (Codec, u8, u8)) -> Result<Self, PolicyError> {
+    fn try_from((codec, data, parity): (Codec, u8, u8)) -> Result<Self, MalformedStripe> {
         if (2..=Self::MAX_DATA).contains(&data) && (1..=Self::MAX_PARITY).contains(&parity) {
             Ok(Self { codec, data, parity })
         } else {
-            Err(PolicyError::Stripe(format!("{data}+{parity}")))
+            Err(MalformedStripe(format!("{data}+{parity}")))
         }
     }
 }
@@ -77,11 +79,11 @@ impl From<Stripe> for (Codec, u8, u8) {
 }
 
 impl FromStr for Stripe {
-    type Err = PolicyError;
+    type Err = MalformedStripe;
 
-    fn from_str(text: &str) -> Result<Self, PolicyError> {
+    fn from_str(text: &str) -> Result<Self, MalformedStripe> {
         let parts = text.split_once('+').and_then(|(k, m)| Some((k.parse().ok()?, m.parse().ok()?)));
-        let (data, parity) = parts.ok_or_else(|| PolicyError::Stripe(text.into()))?;
+        let (data, parity) = parts.ok_or_else(|| MalformedStripe(text.into()))?;
         Self::new(data, parity)
     }
 }

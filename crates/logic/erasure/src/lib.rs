@@ -1,4 +1,6 @@
-//! Reed-Solomon coding over slots. This crate has no I/O, threads or state.
+//! Reed-Solomon coding over slots.
+//!
+//! It may touch only the bytes that it is given, and has no threads or state.
 //!
 //! Parity covers the body of each slot, and every slot made here gets a checksum of its own, so a node keeps
 //! and scrubs parity exactly as it does data.

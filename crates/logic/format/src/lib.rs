@@ -1,3 +1,5 @@
-//! What a volume stores in its slots. This crate knows bytes and keys, and does no I/O.
+//! What a volume stores in its slots.
+//!
+//! It may touch bytes and keys, and does no I/O.
 
 pub mod extent;

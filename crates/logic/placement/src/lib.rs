@@ -1,5 +1,6 @@
-//! Decides where pieces go, and works out how much room is really left. This crate does no I/O, and uses no
-//! clock.
+//! Decides where pieces go, and works out how much room is really left.
+//!
+//! It may touch memory only, and uses no clock.
 //!
 //! An extent is `width` equal pieces on distinct failure domains. The [`SpaceMap`] counts them, and admits a
 //! new one only if any single domain could still be lost and rebuilt. The controller uses it like this:
@@ -24,19 +25,20 @@ mod narrowing;
 mod plan;
 mod rebalance;
 mod repair;
+mod request;
 mod reserves;
 mod shares;
 mod space;
 mod space_map;
 
-pub use admission::{Mode, ProtectedScheme, Refusal, Request};
+pub use admission::Refusal;
 pub use bound::{NoGain, bound_bytes, bound_without_headroom_bytes, stripe_gain};
 pub use cells::{AssignError, Candidate, assign_cells};
-pub use narrowing::Narrowing;
 pub use plan::{Plan, SchemePlan};
 pub use rebalance::{Movable, PieceMove};
 pub use repair::{Damage, Leave, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
+pub use request::{Mode, ProtectedScheme, Request};
 pub use reserves::{OWN_MAP_BYTES, Reserves, less_block_maps, less_copied_leaves, shared_trim_bytes};
 pub use shares::Share;
 pub use space::Breakdown;
-pub use space_map::{Availability, NodeSpec, Nodes, SpaceMap, Tables};
+pub use space_map::{Availability, Narrowing, NodeSpec, Nodes, SpaceMap, Tables};

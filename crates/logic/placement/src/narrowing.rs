@@ -5,28 +5,8 @@
 
 use weir_core::{NodeId, Scheme};
 
-use crate::SpaceMap;
 use crate::headroom::{Headroom, WhatIf};
-
-/// The extents that are to be rewritten with fewer pieces. Until then they take room, but need none for a rebuild.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Narrowing {
-    /// They are all those with at least this many pieces.
-    pub from_width: usize,
-    /// The raw bytes that are kept for them, and are not free for anything else.
-    pub growth_bytes: u64,
-}
-
-impl Narrowing {
-    /// Describes the narrowing of all that is too wide for so many `domains`, if the new pieces take `new_raw_bytes`, and
-    /// one old piece of each extent takes `old_piece_bytes`.
-    ///
-    /// Every domain gets an old piece's room back. That of one domain is not counted on, since any may be lost.
-    pub fn new(domains: usize, new_raw_bytes: u64, old_piece_bytes: u64) -> Self {
-        let freed_bytes = domains.saturating_sub(1) as u64 * old_piece_bytes;
-        Self { from_width: domains, growth_bytes: new_raw_bytes.saturating_sub(freed_bytes) }
-    }
-}
+use crate::{Narrowing, SpaceMap};
 
 impl SpaceMap {
     /// Has all figures and placements allow for this narrowing. Returns the one that it replaces.

@@ -2,13 +2,11 @@
 //!
 //! A sector is bad if it keeps failing while the device answers other reads in between.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use weir_host::Instant;
 use weir_host::device::covering;
 use weir_wire::node::Class;
 
@@ -20,36 +18,9 @@ const ATTEMPTS: u32 = 8;
 const LONG_ENOUGH: Duration = Duration::from_secs(5);
 /// A range that fails is cut into this many. Halving would take more reads that fail, and each of those may take seconds.
 const PARTS: u64 = 16;
-const MAX_REMEMBERED: usize = 4096;
 /// A sector that takes this long to fail is left alone for a while. Otherwise every read of it might outlast its caller.
 const SLOW_FAILURE: Duration = Duration::from_secs(1);
 const SPARED_FOR: Duration = Duration::from_secs(600);
-
-/// The offsets of the sectors that were bad when they were last read. They need not be searched for again.
-#[derive(Default)]
-pub struct BadSectors(BTreeMap<u64, BadSector>);
-
-#[derive(Clone, Copy, Default)]
-struct BadSector {
-    writes: u64,
-    spared_until: Instant,
-}
-
-impl BadSectors {
-    /// Call this when a write has ended, or the disk may have become another.
-    pub fn note_change(&mut self, range: Range<u64>) {
-        for (_, sector) in self.0.range_mut(range) {
-            *sector = BadSector { writes: sector.writes + 1, spared_until: Instant::default() };
-        }
-    }
-
-    fn remember(&mut self, offset: u64) -> &mut BadSector {
-        if self.0.len() >= MAX_REMEMBERED && !self.0.contains_key(&offset) {
-            self.0.pop_first();
-        }
-        self.0.entry(offset).or_default()
-    }
-}
 
 /// What a read does when it has met a bad sector.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -7,8 +7,8 @@ use std::ops::Range;
 use weir_host::Signal;
 
 use crate::ErrorCounts;
-use crate::bad_sectors::BadSectors;
-use crate::label_guard::LabelGuard;
+use crate::known_bad::BadSectors;
+use crate::label_trust::LabelGuard;
 
 #[derive(Default)]
 pub struct Health {

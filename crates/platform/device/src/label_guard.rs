@@ -1,44 +1,16 @@
 //! Keeps writes from a disk that has taken the place of another with no error, by reading its label first.
 
-use std::cell::{Cell, RefCell};
 use std::io;
 use std::time::Duration;
 
-use weir_host::Instant;
 use weir_host::device::PAGE_BYTES;
 use weir_wire::node::Class;
 
+use crate::label_trust::LabelGuard;
 use crate::{Device, Tier};
 
 pub const NO_LABEL: &str = "it no longer has its label, so it has been erased or is another disk";
 const TRUSTED_FOR: Duration = Duration::from_secs(1);
-/// A look costs a spindle a seek. So it is spared while the spindle answers with no pause that an exchange could fit into.
-const SHORTEST_EXCHANGE: Duration = Duration::from_millis(250);
-
-type IsLabel = Box<dyn Fn(&[u8]) -> bool>;
-
-#[derive(Default)]
-pub struct LabelGuard {
-    is_label: RefCell<Option<IsLabel>>,
-    trusted_until: Cell<Instant>,
-    answered_at: Cell<Instant>,
-    has_paused: Cell<bool>,
-    is_looking: Cell<bool>,
-    /// Which of the first two pages last had the label. The other may be a bad sector that takes seconds to fail.
-    good_page: Cell<u64>,
-}
-
-impl LabelGuard {
-    pub fn note_answer(&self, now: Instant) {
-        self.has_paused.set(self.has_paused_by(now));
-        self.answered_at.set(now);
-    }
-
-    fn has_paused_by(&self, now: Instant) -> bool {
-        self.has_paused.get() || now >= self.answered_at.get() + SHORTEST_EXCHANGE
-    }
-}
-
 /// Lets the other writes go on, also if the one that looks is given up halfway.
 struct Look<'a>(&'a Device);
 

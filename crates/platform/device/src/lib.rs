@@ -1,5 +1,7 @@
 //! A node's devices, as its store sees them.
 //!
+//! It may touch the host's block devices and clock, but no network.
+//!
 //! ```text
 //! store --> Device --> scheduler --> stand-in --> the host's block device
 //! ```
@@ -7,10 +9,13 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `device` | The calls that the store makes |
-//! | `scheduler` | Which request goes to the device next. Pure |
+//! | `watchdog` | How it is noticed that the device has stopped answering |
 //! | `dispatch` | The I/O around the scheduler |
-//! | `health`, `watchdog` | Whether the device has failed, and how that is noticed |
+//! | `scheduler` | Which request goes to the device next. Pure |
+//! | `health` | Whether the device has failed |
 //! | `stand_in` | A device that makes the one below it as slow as a data sheet says, or faulty on order |
+//!
+//! Each imports only those below it, and a test keeps it so.
 
 mod alarm;
 mod bad_sectors;
@@ -19,7 +24,9 @@ mod device;
 mod dispatch;
 mod health;
 mod job;
+mod known_bad;
 mod label_guard;
+mod label_trust;
 mod scheduler;
 mod stand_in;
 mod watchdog;

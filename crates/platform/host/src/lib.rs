@@ -1,5 +1,7 @@
 //! Everything that a role needs from its machine: clock, randomness, tasks, network and disk.
 //!
+//! It may touch nothing itself: it only declares what a platform must give, apart from writing [private files](private_file).
+//!
 //! `weir-linux` provides the real thing and `weir-world` a simulated one. A role reaches the outside, and
 //! its own other threads, only through here. That is what lets a seed replay a whole cluster.
 
@@ -9,6 +11,7 @@ mod connection_quota;
 pub mod device;
 mod handshake_limiter;
 mod inbox;
+mod instant;
 pub mod net;
 mod outage;
 mod outbox;
@@ -32,18 +35,22 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, LocalBoxFuture, abortable};
 pub use handshake_limiter::HandshakeLimiter;
 pub use inbox::Inbox;
+pub use instant::Instant;
 pub use outage::Outage;
 pub use outbox::Outbox;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 pub use signal::{SharedSignal, Signal};
-pub use thread::{Remote, ThreadEnded, ThreadMain};
-pub use time::{Instant, Sleep, TimedOut};
+pub use thread::{Remote, ThreadEnded};
+pub use time::{Sleep, TimedOut};
 use weir_core::Identity;
 
 /// Copying or checking more than this many bytes delays the other tasks for longer than handing the work to another
 /// thread takes.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
+
+/// The first task of a new thread. When it ends, so do the thread and all its other tasks.
+pub type ThreadMain = Box<dyn FnOnce(Host) -> LocalBoxFuture<'static, ()> + Send>;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Streams {
@@ -241,14 +248,6 @@ impl Host {
 
     pub fn rng(&self) -> SmallRng {
         SmallRng::seed_from_u64(self.random())
-    }
-
-    pub fn sleep(&self, duration: Duration) -> Sleep {
-        self.sleep_until(self.now() + duration)
-    }
-
-    pub fn sleep_until(&self, at: Instant) -> Sleep {
-        Sleep::new(self.clone(), at)
     }
 }
 

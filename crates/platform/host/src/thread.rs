@@ -8,12 +8,9 @@ use std::rc::Rc;
 
 use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
-use futures::future::{Either, LocalBoxFuture, select};
+use futures::future::{Either, select};
 
-use crate::Host;
-
-/// The first task of a new thread. When it ends, so do the thread and all its other tasks.
-pub type ThreadMain = Box<dyn FnOnce(Host) -> LocalBoxFuture<'static, ()> + Send>;
+use crate::{Host, ThreadMain};
 
 type Job<T> = Box<dyn FnOnce(&Host, &Rc<T>) + Send>;
 

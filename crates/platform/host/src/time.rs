@@ -1,40 +1,12 @@
 //! Instants, sleeping and timeouts.
 
-use std::ops::{Add, AddAssign, Sub};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::future::{Either, select};
 
-use crate::{AlarmId, Host};
-
-/// Nanoseconds on this process's clock, which never goes back and runs on through a pause or a suspend.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Instant(pub u64);
-
-impl Add<Duration> for Instant {
-    type Output = Instant;
-
-    fn add(self, duration: Duration) -> Instant {
-        Instant(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
-    }
-}
-
-impl AddAssign<Duration> for Instant {
-    fn add_assign(&mut self, duration: Duration) {
-        *self = *self + duration;
-    }
-}
-
-/// The difference is zero if `earlier` is in fact later.
-impl Sub for Instant {
-    type Output = Duration;
-
-    fn sub(self, earlier: Instant) -> Duration {
-        Duration::from_nanos(self.0.saturating_sub(earlier.0))
-    }
-}
+use crate::{AlarmId, Host, Instant};
 
 #[must_use]
 pub struct Sleep {
@@ -84,6 +56,14 @@ pub struct TimedOut;
 const OVERSLEPT: Duration = Duration::from_millis(5);
 
 impl Host {
+    pub fn sleep(&self, duration: Duration) -> Sleep {
+        self.sleep_until(self.now() + duration)
+    }
+
+    pub fn sleep_until(&self, at: Instant) -> Sleep {
+        Sleep::new(self.clone(), at)
+    }
+
     /// If this process was itself held up when `deadline` passed, an answer may be waiting unread. Returns a
     /// later deadline in that case, so that a peer is not blamed for our own pause.
     pub fn grace_after(&self, deadline: Instant) -> Option<Instant> {

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use tokio::sync::oneshot;
 
 use crate::poller::Watched;
-use crate::socket::receive_into_room;
+use crate::socket_calls::receive_into_room;
 
 /// The free end of a reader's buffer, while another thread receives into it.
 #[derive(Default)]

@@ -17,7 +17,7 @@ use weir_host::net::slices_of;
 
 use crate::crew::lock;
 use crate::relief;
-use crate::socket::{Sent, send};
+use crate::socket_calls::{Sent, send};
 
 /// A large send is cut into chunks of this size. TCP processes no acknowledgement while a send holds the socket, so the
 /// reader would sit idle through a longer one.

@@ -12,7 +12,7 @@ use weir_host::net::{Helper, HelperJob, Transfers};
 
 use crate::poller::Watched;
 use crate::relief;
-use crate::socket::{receive_into_room, send};
+use crate::socket_calls::{receive_into_room, send};
 
 impl Helper for Watched {
     fn run(&self, bytes: usize, job: HelperJob) {

@@ -2,14 +2,13 @@
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
 use std::sync::mpsc;
-
-use weir_host::ThreadMain;
 
 use crate::event_loop::EventLoop;
 
 /// Returns once the new loop has what it needs from the kernel, which takes some tens of microseconds.
-pub fn spawn(name: &str, main: ThreadMain) -> io::Result<()> {
+pub fn spawn(name: &str, main: impl FnOnce(Rc<EventLoop>) + Send + 'static) -> io::Result<()> {
     let (runtime, (started, outcome)) = (tokio::runtime::Handle::current(), mpsc::sync_channel(1));
     std::thread::Builder::new().name(name.into()).spawn(move || {
         let events = match EventLoop::new() {
@@ -19,7 +18,7 @@ pub fn spawn(name: &str, main: ThreadMain) -> io::Result<()> {
         drop(started.send(Ok(())));
         let _entered = runtime.enter();
         // In a debug build too, a broken invariant must stop the process, and not leave it serving without a thread.
-        if catch_unwind(AssertUnwindSafe(|| crate::run_on(events, async |host| main(host).await))).is_err() {
+        if catch_unwind(AssertUnwindSafe(|| main(events))).is_err() {
             std::process::abort();
         }
     })?;

@@ -5,10 +5,8 @@
 
 use bytes::Bytes;
 
-use crate::history::ReadError;
+use crate::history::{CLUSTER_NAME, ReadError};
 use crate::store::{RetryingStore, Transaction};
-
-pub const KEY: &str = "which-cluster";
 
 /// Fails if the store has a name, and this process has another or none. Returns whether only the process has one.
 pub async fn check(store: &RetryingStore) -> Result<bool, ReadError> {
@@ -16,7 +14,7 @@ pub async fn check(store: &RetryingStore) -> Result<bool, ReadError> {
         return Ok(false);
     }
     let own = store.host.cluster_name();
-    match store.get(KEY).await? {
+    match store.get(CLUSTER_NAME).await? {
         Some(found) if Some(&*found) != own.map(str::as_bytes) => {
             Err(ReadError::OtherCluster { found: String::from_utf8_lossy(&found).into() })
         }
@@ -27,7 +25,9 @@ pub async fn check(store: &RetryingStore) -> Result<bool, ReadError> {
 /// Makes a takeover give its name to a store that has none.
 pub async fn claim(store: &RetryingStore, takeover: Transaction) -> Result<Transaction, ReadError> {
     Ok(match (check(store).await?, store.host.cluster_name()) {
-        (true, Some(own)) => takeover.when(KEY, None).put(KEY, Bytes::copy_from_slice(own.as_bytes())),
+        (true, Some(own)) => {
+            takeover.when(CLUSTER_NAME, None).put(CLUSTER_NAME, Bytes::copy_from_slice(own.as_bytes()))
+        }
         _ => takeover,
     })
 }

@@ -1,5 +1,7 @@
 //! What a process shows over HTTP: its health, its metrics and, on a controller or directory, the dashboard.
 //!
+//! It may touch sockets and the figures that a role reports, but no role itself.
+//!
 //! HTTP has a thread of its own, which sleeps until somebody connects. The role's thread is only asked to copy
 //! out its figures, and however many clients there are, only twice a second. A process with a
 //! dashboard also notes the status every few seconds, for its history. Nothing here changes anything.
@@ -10,6 +12,7 @@ mod history;
 mod metrics;
 mod routes;
 mod server;
+mod subject;
 mod volumes;
 
 use std::io;
@@ -26,18 +29,11 @@ pub use crate::dashboard::Dashboard;
 use crate::dashboard::Source;
 use crate::history::History;
 use crate::routes::{AppState, DashboardState};
+pub use crate::subject::Subject;
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
 /// A list of all volumes costs a controller more than a status does.
 const VOLUMES_FRESH_FOR: Duration = Duration::from_millis(1900);
-
-/// Which process this is.
-#[derive(Clone, Debug)]
-pub struct Subject {
-    pub role: &'static str,
-    pub name: String,
-    pub dashboard: Dashboard,
-}
 
 /// Serves until the process ends. Returns the address that it listens on.
 pub fn start(host: &Host, address: &str, subject: Subject, monitor: &Monitor) -> io::Result<SocketAddr> {

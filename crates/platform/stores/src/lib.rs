@@ -1,5 +1,7 @@
 //! The real stores under a controller. They are apart from `weir-metastore` so that the simulator links
 //! neither.
+//!
+//! It may touch etcd and one file, and does not know what a record means.
 
 mod embedded;
 mod etcd;

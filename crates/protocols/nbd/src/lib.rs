@@ -1,5 +1,7 @@
 //! Both ends of the Network Block Device protocol.
 //!
+//! It may touch a client's stream, and knows nothing of how volumes are stored.
+//!
 //! A server calls [`negotiate`], and then runs its own loop around the [`Dialect`] that it returns, and its
 //! [`Replies`], which do no I/O. The [`Client`] is for the simulator and the benchmark.
 

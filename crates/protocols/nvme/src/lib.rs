@@ -1,5 +1,7 @@
 //! Both ends of NVMe over TCP, for a subsystem with one namespace.
 //!
+//! It may touch a host's streams, and knows nothing of how volumes are stored.
+//!
 //! A host opens a connection for each queue. The first is the admin queue, which makes a **controller**, and the others
 //! join that. A [`target`] greets each connection, and then runs its own loop around parts that do no I/O. The [`host`] is
 //! for the simulator and the benchmark.

@@ -3,20 +3,8 @@
 
 use weir_core::Identity;
 
-use super::Call;
 use super::frame::{self, FrameError};
-
-#[derive(Debug, thiserror::Error)]
-pub enum Forbidden {
-    #[error("{0} may make no call here")]
-    Stranger(Identity),
-    #[error("{0} may not call {1}")]
-    Call(Identity, &'static str),
-    #[error("{0} may not act as {1:?}")]
-    Name(Identity, String),
-    #[error("{0} may not act for that principal")]
-    Principal(Identity),
-}
+use super::{Call, Forbidden};
 
 /// Decodes a call if `caller` may make it. Without TLS nobody is known, and everybody may.
 pub fn admit<C: Call>(caller: Option<&Identity>, message: &[u8]) -> Result<C, FrameError> {

@@ -9,8 +9,6 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use weir_core::StoreId;
 
-use super::frame::{Head, Kind};
-
 /// The server that a caller means.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Addressee {
@@ -21,9 +19,6 @@ pub struct Addressee {
 }
 
 impl Addressee {
-    /// The head of a ping whose message is an addressee. It holds for all the calls that follow.
-    pub(super) const HEAD: Head = Head { kind: Kind::Ping, method: 1, call: 0 };
-
     pub fn node(store: StoreId, name: &str) -> Self {
         Self { store, node: Some(name.into()) }
     }

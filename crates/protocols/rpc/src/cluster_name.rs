@@ -9,7 +9,6 @@
 
 use weir_host::Host;
 
-use super::Service;
 use super::frame::{self, FrameError, Head, Kind};
 
 /// The head of a ping whose message is the name of the caller's cluster.
@@ -27,9 +26,12 @@ pub(super) fn check(host: &Host, message: &[u8]) -> Result<(), FrameError> {
 }
 
 /// Checks a call from somebody who has not said which cluster is meant.
-pub(super) fn check_nameless<S: Service>(host: &Host, method: u16, message: &[u8]) -> Result<(), FrameError> {
+pub(super) fn check_nameless(
+    host: &Host,
+    is_exempt: impl FnOnce() -> Result<bool, FrameError>,
+) -> Result<(), FrameError> {
     let Some(own) = host.cluster_name() else { return Ok(()) };
-    match S::takes_nameless(method, message)? {
+    match is_exempt()? {
         true => Ok(()),
         false => Err(FrameError::OtherCluster(format!(
             "this process belongs to cluster '{own}'. If that is the one that you mean, give --cluster-name"

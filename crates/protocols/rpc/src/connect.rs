@@ -183,3 +183,12 @@ async fn tls_handshake(
 fn unreachable(error: impl ToString) -> LinkError {
     LinkError::Unreachable(error.to_string().into())
 }
+
+/// Makes the relay's connection to the far end. The error does not say what else may be listening there.
+pub(super) async fn connect_onward(host: &Host, to: Destination) -> Result<Rc<dyn Stream>, FrameError> {
+    let onward = async {
+        let stream = directly(host, &to.address, to.role.parse().ok()?).await.ok()?;
+        relay::ask(&stream, Head::bare(Kind::Relayed), &()).await.ok().map(|()| stream)
+    };
+    host.timeout(HANDSHAKE_TIMEOUT, onward).await.ok().flatten().ok_or(FrameError::CannotRelay)
+}

@@ -103,6 +103,11 @@ impl Head {
     }
 }
 
+impl Addressee {
+    /// The head of a ping whose message is an addressee. It holds for all the calls that follow.
+    pub(super) const HEAD: Head = Head { kind: Kind::Ping, method: 1, call: 0 };
+}
+
 pub struct Frame {
     pub head: Head,
     /// The version of the sender's release.

@@ -5,7 +5,6 @@
 //! answers on another, so a server that is merely slow or paused loses no call.
 
 use std::cell::{Cell, RefCell};
-use std::io;
 use std::marker::PhantomData;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
@@ -21,7 +20,7 @@ use weir_host::{Host, Inbox, Outbox, Signal, Task};
 use super::connect::{Connector, Path, Relays};
 use super::frame::{self, Frame, FrameError, Head, Kind, Parsed};
 use super::unsent::Unsent;
-use super::{Addressee, Call, Role, cluster_name};
+use super::{Addressee, Call, LinkError, Role, cluster_name};
 
 const PING_AFTER: Duration = Duration::from_secs(1);
 /// A peer that leaves this many pings unanswered is given up on.
@@ -40,57 +39,6 @@ const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// Those who wait for room go on once no more than this is [`Unsent`]. It keeps a fast link busy, and leaves room for the
 /// largest payload.
 const ROOM_BELOW_BYTES: usize = 15 << 20;
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum LinkError {
-    #[error("cannot connect: {0}")]
-    Unreachable(Rc<str>),
-    /// Something listens, but it is paused or overwhelmed. As with an unreachable peer, the call was not sent.
-    #[error("the peer does not answer the handshake")]
-    NoHandshake,
-    #[error("the connection broke: {0}")]
-    Broken(Rc<str>),
-    #[error("the peer rejected us: {0}")]
-    Rejected(Rc<str>),
-    /// One end does not accept the other's credentials.
-    #[error("{0}")]
-    Untrusted(Rc<str>),
-    /// The peer's release, or the format of its reply, is too far from this one.
-    #[error("{0}")]
-    Incompatible(Rc<str>),
-    #[error("the cluster refuses this release: {0}")]
-    Misfit(Rc<str>),
-    #[error("the peer is not reading what it is sent")]
-    Congested,
-    /// The next call goes by that other path.
-    #[error("the peer is silent on this path, and answers on another")]
-    Rerouted,
-}
-
-impl LinkError {
-    pub(super) fn rejection(message: &[u8]) -> Self {
-        Self::Rejected(frame::decode::<String>(message).unwrap_or_default().into())
-    }
-
-    /// Whether the peer's release lacks the call. Every release says so in the same words.
-    pub fn shows_lack_of<C: Call>(&self) -> bool {
-        matches!(self, Self::Rejected(why) if **why == FrameError::UnknownMethod(C::METHOD).to_string())
-    }
-}
-
-impl From<FrameError> for LinkError {
-    fn from(error: FrameError) -> Self {
-        match error {
-            FrameError::Io(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                LinkError::Untrusted(error.to_string().into())
-            }
-            FrameError::Version(_) | FrameError::Format(_) => {
-                LinkError::Incompatible(error.to_string().into())
-            }
-            _ => LinkError::Broken(error.to_string().into()),
-        }
-    }
-}
 
 /// A connection to one server, which is remade as needed. Dropping the link fails its pending calls.
 pub struct Link {

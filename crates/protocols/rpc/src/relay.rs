@@ -19,9 +19,8 @@ use bytes::{Bytes, BytesMut};
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 use weir_host::net::Stream;
-use weir_host::{Host, Inbox, Outbox};
+use weir_host::{Inbox, Outbox};
 
-use super::connect;
 use super::frame::{self, FrameError, Head, Kind};
 use super::{LinkError, Role};
 
@@ -56,15 +55,6 @@ pub(super) async fn ask(
         Kind::Rejection => Err(LinkError::rejection(&answer.message)),
         other => Err(FrameError::UnknownKind(other as u8).into()),
     }
-}
-
-/// Makes the relay's connection to the far end. The error does not say what else may be listening there.
-pub(super) async fn connect_onward(host: &Host, to: Destination) -> Result<Rc<dyn Stream>, FrameError> {
-    let onward = async {
-        let stream = connect::directly(host, &to.address, to.role.parse().ok()?).await.ok()?;
-        ask(&stream, Head::bare(Kind::Relayed), &()).await.ok().map(|()| stream)
-    };
-    host.timeout(connect::HANDSHAKE_TIMEOUT, onward).await.ok().flatten().ok_or(FrameError::CannotRelay)
 }
 
 /// Copies both ways until either end hangs up.

@@ -18,7 +18,7 @@ use weir_host::net::{Listener, Stream};
 use weir_host::{ConnectionPermit, ConnectionQuota, HandshakeLimiter, Host, Inbox, Outbox};
 
 use super::frame::{self, Frame, FrameError, Head, Kind, Parsed};
-use super::{Addressee, Call, Forbidden, cluster_name, principal, relay};
+use super::{Addressee, Call, Forbidden, cluster_name, connect, principal, relay};
 
 /// No more calls are taken from a peer that has left this much of its replies unread.
 const MAX_UNREAD_BYTES: usize = 32 << 20;
@@ -415,13 +415,15 @@ impl<F> Server<F> {
             let may_be_tunnel = !has_called && !connection.is_relayed && inbox.buffer.is_empty();
             match head.kind {
                 Kind::Relay if may_be_tunnel => {
-                    let onward = Box::pin(relay::connect_onward(&self.host, frame::decode(&message)?));
+                    let onward = Box::pin(connect::connect_onward(&self.host, frame::decode(&message)?));
                     return Ok(Tunnel::To(onward.await?, permit));
                 }
                 Kind::Relayed if may_be_tunnel && is_relay => return Ok(Tunnel::FromRelay),
                 Kind::Call => {
                     if S::SERVER == Role::Controller && !has_named_cluster && addressee.is_none() {
-                        cluster_name::check_nameless::<S>(&self.host, head.method, &message)?;
+                        cluster_name::check_nameless(&self.host, || {
+                            S::takes_nameless(head.method, &message)
+                        })?;
                     }
                     has_called = true;
                     let replier =

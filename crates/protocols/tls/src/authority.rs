@@ -12,8 +12,8 @@ use time::OffsetDateTime;
 use weir_core::{Identity, Role};
 use weir_host::tls::{Credentials, DOMAIN};
 
+use crate::CredentialsError;
 use crate::certificate::{self, Issued};
-use crate::credentials::CredentialsError;
 use crate::endpoint::Endpoint;
 
 /// A certificate is backdated by this much, so that it is valid at once even on a machine whose clock is behind.

@@ -15,7 +15,7 @@ use weir_core::{Identity, Role};
 use weir_host::tls::host_name;
 use x509_parser::extensions::GeneralName;
 
-use crate::credentials::CredentialsError;
+use crate::CredentialsError;
 use crate::validity::Validity;
 
 /// The name to give to etcd's `--client-cert-allowed-hostname`.

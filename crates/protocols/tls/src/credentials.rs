@@ -5,43 +5,17 @@ use std::sync::Arc;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{self, cipher_suite};
-use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::{NoServerSessionStorage, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use weir_core::{Expiry, Identity};
 use weir_host::tls::Credentials;
 
-use crate::certificate;
 use crate::revocation::Revocations;
 use crate::validity::Validity;
-
-#[derive(Debug, thiserror::Error)]
-pub enum CredentialsError {
-    #[error("the {0} is not in PEM: {1}")]
-    Pem(&'static str, pem::Error),
-    #[error("there is no authority to trust: {0}")]
-    NoAuthority(#[from] VerifierBuilderError),
-    #[error("the certificate names no role: it was not issued by Weir")]
-    Nameless,
-    #[error("a certificate is malformed")]
-    Malformed,
-    #[error("the certificate is that of {0}, and not this process's")]
-    WrongIdentity(Identity),
-    #[error("the revocation list is empty or damaged")]
-    RevocationList,
-    #[error(
-        "the revocation list is older than the one in force: put the newest back before this process restarts"
-    )]
-    OlderRevocationList,
-    #[error("the revocation list is damaged, or is from an authority that is not trusted")]
-    ForeignRevocationList,
-    #[error("the certificate has been revoked")]
-    Revoked,
-    #[error(transparent)]
-    Invalid(#[from] rustls::Error),
-}
+use crate::{CredentialsError, certificate};
 
 /// Credentials that are valid now, by their own authority.
 pub struct Parsed {

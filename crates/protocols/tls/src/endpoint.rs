@@ -15,7 +15,8 @@ use weir_host::Host;
 use weir_host::net::Stream;
 use weir_host::tls::{Credentials, Revoked, Tls, host_name};
 
-use crate::credentials::{CredentialsError, HandshakeConfigs, Parsed};
+use crate::CredentialsError;
+use crate::credentials::{HandshakeConfigs, Parsed};
 use crate::doorway::Doorway;
 use crate::handshake::{Handshake, Side};
 use crate::refusal::{PEER_IS_REVOKED, denied};

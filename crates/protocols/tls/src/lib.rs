@@ -1,5 +1,7 @@
 //! Mutual TLS around the host's streams, and the authority that issues its credentials.
 //!
+//! It may touch streams, certificates and keys, and names no call.
+//!
 //! [`secure`] gives a host credentials. The roles do not change: calls and NBD ask their host whether it has
 //! any, and a host without them runs none of this code. `docs/guide/security.md` says what is protected.
 
@@ -9,6 +11,7 @@ mod certificate;
 mod credentials;
 mod doorway;
 mod endpoint;
+mod error;
 mod handshake;
 mod incoming;
 mod lendable;
@@ -25,8 +28,8 @@ mod validity;
 
 pub use authority::{Authority, AuthorityError};
 pub use certificate::{Issued, STORE_CLIENT, is_among};
-pub use credentials::CredentialsError;
 pub use doorway::Doorway;
+pub use error::CredentialsError;
 pub use metadata_secrets::metadata_secrets;
 pub use revocation::Revocations;
 pub use secured::secure;

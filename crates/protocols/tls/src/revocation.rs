@@ -4,7 +4,8 @@
 //! other names, and a process keeps in force all that any of its lists has named.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use futures::task::AtomicWaker;
 use rustls::crypto::aws_lc_rs;
@@ -14,9 +15,8 @@ use webpki::{EndEntityCert, OwnedCertRevocationList};
 use weir_core::Identity;
 use weir_host::tls::Revoked;
 
-use crate::certificate;
-use crate::credentials::CredentialsError;
 use crate::validity::Validity;
+use crate::{CredentialsError, certificate};
 
 #[derive(Clone, Default)]
 pub struct Revocations {

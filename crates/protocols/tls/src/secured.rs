@@ -10,7 +10,7 @@ use weir_host::net::{Listener, Network, Stream};
 use weir_host::tls::{Credentials, Tls};
 use weir_host::{AlarmId, Host, Instant, Platform, Streams, ThreadMain};
 
-use crate::credentials::CredentialsError;
+use crate::CredentialsError;
 use crate::endpoint::Endpoint;
 
 /// Returns a host that uses these credentials. It fails if the credentials are malformed, out of date, or not from

@@ -8,7 +8,7 @@ use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tie
 use weir_wire::{ErrorCode, Subject, WarningCode, refusal};
 
 use crate::extents::Extent;
-use crate::nodes::{find_node, is_led_by_this_release};
+use crate::lookup::{find_node, is_led_by_this_release};
 use crate::{Client, Progress, Result};
 
 /// Status is asked this often for what a node should report with its next heartbeat.

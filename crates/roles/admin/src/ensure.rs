@@ -18,22 +18,15 @@ use weir_wire::types::VolumeInfo;
 use weir_wire::types::codes::Code;
 use weir_wire::{AdminError, ErrorClass, ErrorCode, Subject, refusal};
 
-use super::{Create, MakeClones, Volume};
 use crate::phrase::some_of;
 use crate::request::is_number_of_clone_from;
 use crate::snapshots::{Snapshot, Take};
-use crate::{Client, Named, RequestId, Result};
+use crate::volumes::{Create, MakeClones, Volume};
+use crate::{Client, Ensured, Named, RequestId, Result};
 
 /// This outlasts the lease of a gateway that has died.
 const ANNOUNCED_WITHIN: Duration = Duration::from_secs(10);
 const BETWEEN_TRIES: Duration = Duration::from_millis(50);
-
-#[derive(Debug)]
-pub struct Ensured<T> {
-    pub it: T,
-    /// This is false if it was there already.
-    pub is_new: bool,
-}
 
 #[derive(Clone, Debug)]
 pub struct WantedClone {

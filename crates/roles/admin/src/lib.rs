@@ -1,6 +1,8 @@
 //! The operator's commands, as methods of [`Client`]. They neither print nor prompt. Their results serialise to what
 //! `weir --json` prints, and their errors have [codes](weir_wire::types::codes).
 //!
+//! It may touch controllers and the directory, but no node, slot or key.
+//!
 //! **Every change can be repeated,** by another process too, when its caller does not know how it ended:
 //!
 //! - A change that makes something takes a [`RequestId`]. A repeat finds its own work, and succeeds.
@@ -13,7 +15,9 @@ pub mod capacity;
 pub mod caps;
 mod client;
 pub mod disks;
+pub mod ensure;
 pub mod extents;
+pub mod lookup;
 pub mod metadata;
 pub mod nodes;
 mod page;
@@ -72,3 +76,10 @@ impl Progress {
 /// A command that starts a long job waits for its end only if it is given somebody to tell of the progress. The job
 /// goes on if the command is dropped.
 pub type Wait<'a> = Option<&'a dyn Fn(Progress)>;
+
+#[derive(Debug)]
+pub struct Ensured<T> {
+    pub it: T,
+    /// This is false if it was there already.
+    pub is_new: bool,
+}

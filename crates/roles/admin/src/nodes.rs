@@ -3,15 +3,16 @@
 use serde::Serialize;
 use weir_commands::admin::{CommandDisk, DrainNode, GetSavedStatus, SavedStatus};
 use weir_commands::recovery::RejoinNode;
-use weir_commands::status::{NodeReport, Status};
+use weir_commands::status::NodeReport;
 use weir_core::compat::Gate;
+use weir_wire::types::NodeState;
 use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport};
-use weir_wire::types::{NodeState, ProcessRole};
 use weir_wire::{AdminError, ErrorCode, Subject, WarningCode, refusal};
 
 use crate::client::STATUS_POLL_INTERVAL;
 use crate::disks::{Permissions, check_is_rebuilt, check_others_are_whole};
 use crate::extents::in_cell;
+use crate::lookup::{find_node, is_led_by_this_release};
 use crate::{Client, Progress, Result};
 
 #[derive(Debug, Serialize)]
@@ -113,46 +114,5 @@ impl Client {
                 tell(progress.note_left(left_bytes));
             }
         }
-    }
-}
-
-/// Whether the active controller understands version 10, even if that has not been switched on.
-pub(crate) fn is_led_by_this_release(status: &Status) -> bool {
-    status.upgrade.processes.iter().any(|it| it.role == ProcessRole::Controller && it.software.version >= 10)
-}
-
-pub fn find_node<'a>(status: &'a Status, name: &str) -> Result<&'a NodeReport> {
-    let found = status.nodes.iter().find(|node| node.name == name);
-    found.ok_or_else(|| unknown_node([status], name))
-}
-
-/// A store that is not trusted may have lost the node, and a recovery may bring back one whose forgetting is not saved.
-pub(crate) fn unknown_node<'a>(statuses: impl IntoIterator<Item = &'a Status>, name: &str) -> AdminError {
-    let doubts = [
-        WarningCode::StoreRecovering,
-        WarningCode::StoreRolledBack,
-        WarningCode::WrongStore,
-        WarningCode::StoreUnvalidated,
-        WarningCode::ChangesUnsaved,
-    ];
-    match statuses.into_iter().flat_map(|status| &status.warnings).find(|it| doubts.contains(&it.code)) {
-        Some(why) => refusal!(StoreRefused, "{why}"),
-        None => refusal!(NoSuchNode, "there is no node '{name}'").node(name),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use weir_wire::warning;
-
-    use super::*;
-
-    #[test]
-    fn a_status_that_is_not_saved_denies_no_node() {
-        let unsaved =
-            Status { warnings: vec![warning!(ChangesUnsaved, "Nothing is saved.")], ..Status::default() };
-        let code_in = |status: &Status| find_node(status, "n0").unwrap_err().code;
-        assert_eq!(code_in(&Status::default()), ErrorCode::NoSuchNode);
-        assert_eq!(code_in(&unsaved), ErrorCode::StoreRefused);
     }
 }

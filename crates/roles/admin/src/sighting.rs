@@ -9,9 +9,10 @@ use weir_commands::volumes::VolumeReport;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_rpc::Call;
+use weir_wire::AdminError;
 use weir_wire::types::Outcome;
-use weir_wire::{AdminError, refusal};
 
+use crate::lookup::no_such_volume;
 use crate::request::names_of;
 use crate::{Client, Named, Result};
 
@@ -110,10 +111,6 @@ impl Client {
         }
         self.ask(call).await?.map_err(|why| if why.class.is_worth_retrying() { why } else { missed })
     }
-}
-
-pub fn no_such_volume(name: &str) -> AdminError {
-    refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name)
 }
 
 async fn identify_all(cell: &Client, names: &[String]) -> Result<Identifiers> {

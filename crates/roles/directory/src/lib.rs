@@ -1,15 +1,15 @@
 //! The directory of a cluster of several cells. It is asked only to find a volume, to give or take a name, or to keep a quota.
 //!
+//! It may touch its own store and the cells' controllers, but no node, slot or key.
+//!
 //! One process is active and the others stand by, as controllers do. A volume is created or deleted once the
 //! directory has recorded that. Its cell is then made to match, however often either of them crashes.
 //!
 //! - `volume_index`: the records, and what each cell must do to match them. No I/O.
 //! - `spread`: which cell a new volume goes to. No I/O.
-//! - `reconciler`: keeps one cell in line with the records.
-//! - `leader`: one term, and the calls that it answers.
+//! - `leader`: one term, the calls that it answers, and a `reconciler` for each cell, which keeps that in line with the records.
 
 mod leader;
-mod reconciler;
 mod spread;
 mod volume_index;
 

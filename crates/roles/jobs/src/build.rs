@@ -10,11 +10,12 @@ use weir_core::{Geometry, Row, Scheme, Stripe};
 use weir_wire::node::{Build, Digest, DryRun, JobError, MAX_CALL_SLOTS, Put};
 
 use crate::compute::Compute;
-use crate::contents::Contents;
+use crate::contents::{Contents, is_repair};
 use crate::digest::Hasher;
 use crate::heat::CarriedHeat;
+use crate::shared::Shared;
 use crate::source::Reader;
-use crate::{Shared, target};
+use crate::target;
 
 /// How many rows an encoding reads at once. With a second read waiting, the source's disk goes from one row
 /// to the next without a seek.
@@ -61,11 +62,6 @@ pub async fn dry_run(shared: &Shared, call: &DryRun) -> Result<Vec<Digest>, JobE
 
 fn reader_for<'a>(shared: &'a Shared, build: &'a Build) -> Reader<'a> {
     Reader::new(shared, &build.source, build.class).with_cross_check(build.cross_check.get().copied())
-}
-
-/// Whether the new pieces are the same as old ones, so that the job replaces only its targets.
-pub fn is_repair(build: &Build) -> bool {
-    build.scheme == build.source.scheme && build.selection.is_none() && build.salvage.get().is_none()
 }
 
 fn is_encoding(build: &Build) -> bool {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use weir_core::{Geometry, PieceId, Scheme};
 use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, Source};
 
-use crate::Shared;
+use crate::shared::Shared;
 use crate::source::Reader;
 
 pub async fn run(shared: &Shared, source: &Source) -> Result<Vec<PieceId>, JobError> {

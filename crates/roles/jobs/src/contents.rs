@@ -7,9 +7,9 @@ use bytes::Bytes;
 use weir_core::{SlotBitmap, slot};
 use weir_wire::node::{Build, JobError, MAX_CALL_SLOTS, Selection};
 
-use crate::Shared;
 use crate::compute::Compute;
 use crate::salvage::Salvager;
+use crate::shared::Shared;
 use crate::source::Reader;
 
 /// A spindle passes over this many dead slots in about the time of a seek, so a longer gap ends a read.
@@ -120,4 +120,9 @@ impl<'a> Contents<'a> {
         parts.push(slot::slice(twin, of_twin.start, of_twin.len() as u32));
         Ok(compute.concat(parts).await)
     }
+}
+
+/// Whether the new pieces are the same as old ones, so that the job replaces only its targets.
+pub fn is_repair(build: &Build) -> bool {
+    build.scheme == build.source.scheme && build.selection.is_none() && build.salvage.get().is_none()
 }

@@ -8,9 +8,8 @@ use futures::future::join_all;
 use weir_core::{Geometry, Heat, Scheme};
 use weir_wire::node::{Build, TakeHeat};
 
-use crate::Shared;
-use crate::build::is_repair;
-use crate::contents::Contents;
+use crate::contents::{Contents, is_repair};
+use crate::shared::Shared;
 use crate::source::Reader;
 
 /// Heat only saves time, so it is not waited for long, and a failure to get it is ignored.

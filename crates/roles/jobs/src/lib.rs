@@ -1,6 +1,8 @@
 //! The jobs that a node runs for the controller: building pieces (for repair, encoding and squeezing) and
 //! checking parity. This crate also reads parts of other nodes' pieces, for the flash cache.
 //!
+//! It may touch nodes' pieces, as they are stored, but no key and no operator's command.
+//!
 //! A job reaches every node, its own too, by ordinary calls, and keeps nothing durable. It works through an
 //! extent a row at a time, so its memory does not grow with the extent. Dropping its future ends it, and what
 //! it had written is unreferenced, for the controller to delete. The node bounds how many run at once.
@@ -13,6 +15,7 @@ mod digest;
 mod heat;
 mod peers;
 mod salvage;
+mod shared;
 mod source;
 mod spans;
 mod target;
@@ -29,16 +32,11 @@ use weir_wire::node::{Build, CheckParity, Digest, DryRun, JobError, Read, Source
 use crate::compute::Compute;
 pub use crate::digest::Hasher;
 use crate::peers::Peers;
+use crate::shared::Shared;
 
 /// A cheap handle to what the jobs of one node share.
 #[derive(Clone)]
 pub struct Jobs(Rc<Shared>);
-
-struct Shared {
-    host: Host,
-    peers: Peers,
-    compute: Compute,
-}
 
 impl Jobs {
     pub fn new(host: &Host) -> Self {

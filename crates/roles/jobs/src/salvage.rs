@@ -10,7 +10,7 @@ use weir_core::slot::{self, SLOT_BYTES};
 use weir_wire::node::{Build, JobError, Remnant, Salvage, Source};
 use weir_wire::types::lost_slots::LostSlots;
 
-use crate::Shared;
+use crate::shared::Shared;
 use crate::source::Reader;
 
 pub struct Salvager<'a> {

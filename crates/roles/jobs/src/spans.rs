@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use weir_core::Scheme;
 use weir_wire::node::{Flow, JobError, Read, Source};
 
-use crate::Shared;
+use crate::shared::Shared;
 use crate::source::Reader;
 
 /// Just after a node has died, some spindles' queues grow far longer than others. So a read that has lacked only one

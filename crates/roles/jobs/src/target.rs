@@ -6,8 +6,8 @@ use bytes::Bytes;
 use weir_host::Backoff;
 use weir_wire::node::{JobError, NodeError, Put, Target};
 
-use crate::Shared;
 use crate::peers::Contact;
+use crate::shared::Shared;
 
 /// This timeout is for a node that answers pings while its disk hangs. A frozen node breaks its link much
 /// sooner.

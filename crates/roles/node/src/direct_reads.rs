@@ -13,25 +13,8 @@ use weir_device::DirectRequest;
 use weir_rpc::Responder;
 use weir_wire::node::{Class, NodeError, Read, Served};
 
-use super::{Found, is_valid, slots_of};
-use crate::Node;
-use crate::cache::Shard;
-use crate::format::Salt;
-
-pub struct DirectRead {
-    read: Read,
-    source: Source,
-    responder: Responder<Read>,
-}
-
-enum Source {
-    Cache(Rc<Shard>),
-    /// A miss is served like this only from a slow tier of SSDs, when nothing is promoted.
-    Store {
-        salt: Salt,
-        is_miss: bool,
-    },
-}
+use crate::node::Node;
+use crate::reads::{DirectRead, Found, Source, is_valid, slots_of};
 
 impl Node {
     pub fn serve_read(self: &Rc<Self>, read: Read, responder: Responder<Read>) {

@@ -15,9 +15,10 @@ use weir_wire::Controllers;
 use weir_wire::control::{HEARTBEAT_INTERVAL, Heartbeat, Hello, NodeProfile, Refusal};
 use weir_wire::types::NodeLoad;
 
+use crate::Config;
 use crate::load::{CounterSample, counters};
+use crate::node::{LastHeartbeat, Node};
 use crate::store::{Capacity, Store};
-use crate::{Config, Node};
 
 /// If a controller takes longer to answer, the next one is tried.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -30,15 +31,6 @@ const MAX_DAMAGED: usize = 4096;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 /// A node counts as ready for this long after a reply, so that it stays ready through a controller failover.
 const READY_AFTER_REPLY_FOR: Duration = Duration::from_secs(10);
-
-#[derive(Default)]
-pub struct LastHeartbeat {
-    load: NodeLoad,
-    answered_at: Option<Instant>,
-    refusal: Option<Refusal>,
-    /// Why no controller has answered.
-    error: Option<String>,
-}
 
 /// A new node asks a controller before it takes any disks.
 pub fn report_while_starting(error: Option<&str>) -> HealthReport {

@@ -7,8 +7,8 @@ use weir_device::{Device, Tier};
 use weir_host::Instant;
 use weir_wire::types::{Counters, NodeLoad};
 
-use crate::Node;
 use crate::cache::FlashCache;
+use crate::node::Node;
 use crate::store::Store;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);

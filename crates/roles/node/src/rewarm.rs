@@ -11,7 +11,7 @@ use weir_cache::{Cache, Run, Wanted};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_wire::node::{Class, HotRun, JobError, NodeError, Rewarm};
 
-use crate::Node;
+use crate::node::Node;
 
 /// This bounds the memory of the calls under way. Background calls may have only half of it.
 const MAX_REWARMING_SLOTS: u32 = 8192;

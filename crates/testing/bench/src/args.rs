@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_core::size::Size;
 use weir_host::tls::Credentials;
 
-use crate::workload::SizeMix;
+use crate::size_mix::SizeMix;
 
 /// More threads than this would take processors from a cluster on the same machine.
 const MAX_DEFAULT_THREADS: usize = 4;

@@ -1,60 +1,33 @@
 //! Load over NBD or NVMe/TCP, with every read checked against the writes that were acknowledged.
 //!
+//! It may touch gateways, as any client does, and nothing behind them.
+//!
 //! The load is divided into **lanes**. A lane is one connection and a range of one volume that no other lane
 //! touches, so it keeps the history of its blocks alone, and threads share nothing but counters.
 
 mod args;
 mod client;
+mod error;
 mod history;
 mod lane;
 mod pattern;
 mod progress;
 mod report;
 mod route;
+mod size_mix;
 mod target;
 mod worker;
 mod workload;
 
 use std::sync::atomic::AtomicBool;
-use std::{io, thread};
+use std::thread;
 
 pub use args::Args;
+pub use error::BenchError;
 pub use report::{Faults, Report, Summary};
-use weir_core::size::Size;
-use weir_nbd::ClientError;
 
 use crate::progress::Progress;
 use crate::report::Tally;
-
-#[derive(Debug, thiserror::Error)]
-pub enum BenchError {
-    #[error(
-        "'{0}' is not a volume's name, nbd://HOST[:PORT]/NAME, nbd+unix:///NAME?socket=PATH or nvme://HOST[:PORT]/NQN[?key-file=PATH]"
-    )]
-    BadTarget(String),
-    #[error("cannot take a key from {file}: {why}")]
-    BadKey { file: String, why: String },
-    #[error("{0} is listed twice: for more connections to one volume, use --connections")]
-    Repeated(String),
-    #[error("no gateway is known for {0}: give its NBD URI, or --via")]
-    NoGateway(String),
-    #[error("{volume}: {error}")]
-    Volume { volume: String, error: ClientError },
-    #[error("{0} holds data, which the benchmark would destroy: use an empty volume, or pass --overwrite")]
-    HoldsData(String),
-    #[error("{volume} leaves each connection {room}, too little for a request of {request}")]
-    TooSmall { volume: String, room: Size, request: Size },
-    #[error("{count} blocks were read back wrong; the first: {first}")]
-    WrongReads { count: u64, first: String },
-    #[error("{count} requests failed; the first: {first}")]
-    FailedRequests { count: u64, first: String },
-    #[error("{0} needs TLS: give --credentials")]
-    NoCredentials(String),
-    #[error(transparent)]
-    Credentials(#[from] weir_tls::CredentialsError),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
 
 /// Blocks until the run is over, and shows its progress if stderr is a terminal. Failed requests and wrong reads
 /// do not end it: see [`Report::verdict`].

@@ -1,5 +1,7 @@
 //! Every interleaving of one open extent's owner, its successors and the faults of its nodes.
 //!
+//! It may touch the pure rules of any crate, but no host.
+//!
 //! The successor's decision is the production [`decide`](weir_core::log_end::decide), whose wait for a silent copy may
 //! end at any moment. The rest follows
 //! the contracts of `Append`, `Fence`, `CatchUp` and `Seal` in `weir-wire`, with these simplifications:
@@ -29,7 +31,6 @@ mod cut;
 pub mod fences;
 pub mod grants;
 pub mod leases;
-mod promise;
 pub mod recorders;
 pub mod rival_hosts;
 pub mod running_ahead;
@@ -38,5 +39,5 @@ pub mod versions;
 pub mod writers;
 
 pub use cut::{Cut, KEEPS_BLOCKS, KEEPS_CHECKPOINT, Spares};
-pub use promise::{KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE};
+pub use takeover::promise::{KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE};
 pub use takeover::{Bug, Takeover};

@@ -1,5 +1,7 @@
 //! Holds messages and stored formats to the files in `samples/`, of which each version has a folder.
 //!
+//! It may touch those files, and knows no message or record itself.
+//!
 //! A crate lists its outermost types. Their samples are made up from the types themselves, with every field filled in
 //! and every variant taken, so nothing inside can be left out. They are made once in each version's format, and must
 //! come out as they did when that version was released. Then this release reads what that one wrote, and the reverse.

@@ -11,17 +11,12 @@ use weir_commands::admin::ListExtents;
 use weir_core::size::MIB;
 use weir_core::{ExtentId, Policy, slot};
 
-use crate::nemesis::Fault;
 use crate::random_choices::RandomChoices;
 use crate::{Cluster, Shape, Volume};
 
 const EXTENT_SLOTS: u32 = 1024;
 /// The first journal is always short of room. The second has the 4,000 slots from which a node waits for cleaners.
 const FLASH_BYTES: [u64; 2] = [4 * MIB, 160 * MIB];
-
-/// Every seed has these, since they are the faults that cut a cleaner's round short.
-pub const INTERRUPTIONS: [Fault; 5] =
-    [Fault::Crash, Fault::PowerLoss, Fault::TornLog, Fault::LeaseLapse, Fault::Blackout];
 
 /// Keeps what `random` says about gateways and controllers.
 pub fn shape(random: Shape, rng: &mut SmallRng) -> Shape {

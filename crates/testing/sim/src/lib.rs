@@ -1,5 +1,7 @@
 //! Whole clusters in the simulated world: the production code of all three roles, on one thread, from a seed.
 //!
+//! It may touch every role, but only in the simulated world.
+//!
 //! [`run`] makes up a cluster, its load and its faults from a seed. A test can also tell a scenario of its own
 //! with a [`Cluster`] and a [`Guest`]. Either way, a broken promise is a panic.
 //!
@@ -7,8 +9,8 @@
 //! |---|---|
 //! | An acknowledged write is durable on the full count of nodes | `nemesis`: a blackout just after an acknowledgement, which all copies but one do not survive |
 //! | No acknowledged write is lost | `nemesis` destroys as much as the policy tolerates, and everything is read back |
-//! | Every read returns the latest acknowledged write | `check::history` |
-//! | A write that an NVMe host gave up on never lands on a later one | `check::history`, in [`run_with_nvme_hosts`] |
+//! | Every read returns the latest acknowledged write | `history` |
+//! | A write that an NVMe host gave up on never lands on a later one | `history`, in [`run_with_nvme_hosts`] |
 //! | Writes are refused, not co-located | `check::placement`, and `guest::connection` for the form of a refusal |
 //! | With several cells, a name is in one at most, and a call creates all of its volumes or none | [`run_cells`] |
 //! | A snapshot is its volume at one instant, and never changes. A clone or a rollback starts as it | `check::cut`, in [`run_with_snapshots`] |
@@ -30,6 +32,7 @@ mod crowded;
 mod dead_links;
 mod full;
 mod guest;
+mod history;
 mod lifelike;
 mod nemesis;
 mod outages;
@@ -37,6 +40,7 @@ mod promised_room;
 mod random_choices;
 mod run;
 mod snapshots;
+mod timeline;
 mod trials;
 
 pub use beyond::run_beyond_tolerance;

@@ -17,8 +17,7 @@ use weir_wire::types::codes::Code;
 
 use crate::commands::{Operator, change_policy};
 use crate::guest::registers::bytes_of_blocks;
-use crate::random_choices::RandomChoices;
-use crate::run::random_policy;
+use crate::random_choices::{RandomChoices, random_policy};
 use crate::{Cluster, Machine, Outcome, Shape, Snapshot, Volume};
 
 #[derive(Clone, Copy, Debug)]

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use rand::Rng;
+use rand::rngs::SmallRng;
+use weir_core::{Policy, Stripe};
 
 pub trait RandomChoices: Rng {
     fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
@@ -17,3 +19,9 @@ pub trait RandomChoices: Rng {
 }
 
 impl<R: Rng> RandomChoices for R {}
+
+pub(crate) fn random_policy(copies: u8, domains: usize, rng: &mut SmallRng) -> Policy {
+    let stripe = Stripe::new(rng.one_of([2, 2, 3, 4]), copies - 1).ok();
+    let stripe = stripe.filter(|stripe| stripe.width() < domains && rng.random_bool(0.8));
+    Policy::new(copies, stripe).expect("the stripe is as strong as the copies")
+}

@@ -9,19 +9,21 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{Policy, Stripe};
 use weir_wire::types::Counters;
 use weir_world::{Conditions, Latency};
 
 use crate::commands::CommandLoad;
 use crate::guest::{Workload, WorkloadProfile};
 use crate::nemesis::{Fault, Nemesis};
-use crate::random_choices::RandomChoices;
+use crate::random_choices::{RandomChoices, random_policy};
 use crate::snapshots::{SnapshotLoad, SnapshotTally};
 use crate::{Cluster, Shape, Tally, Volume, crowded, lifelike};
 
 /// No volume of a tight cluster is larger, to keep a seed cheap.
 const MAX_VOLUME_BLOCKS: u32 = 3000;
+/// Every crowded seed has these, since they are the faults that cut a cleaner's round short.
+const INTERRUPTIONS: [Fault; 5] =
+    [Fault::Crash, Fault::PowerLoss, Fault::TornLog, Fault::LeaseLapse, Fault::Blackout];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
@@ -146,7 +148,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     let fault_share = rng.one_of([0.15, 0.4, 1.0]);
     let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(fault_share)).collect();
     if is_crowded {
-        faults.extend(crowded::INTERRUPTIONS);
+        faults.extend(INTERRUPTIONS);
     }
     if twist == Some(Twist::BadSectors) {
         faults.extend(Fault::OF_WORN_DISKS.repeat(faults.len() / 3 + 1));
@@ -331,12 +333,6 @@ pub(crate) fn random_conditions(rng: &mut SmallRng) -> Conditions {
         cores: rng.one_of([4, 8]),
         poll_cost: micros(rng.one_of([0, 500])),
     }
-}
-
-pub(crate) fn random_policy(copies: u8, domains: usize, rng: &mut SmallRng) -> Policy {
-    let stripe = Stripe::new(rng.one_of([2, 2, 3, 4]), copies - 1).ok();
-    let stripe = stripe.filter(|stripe| stripe.width() < domains && rng.random_bool(0.8));
-    Policy::new(copies, stripe).expect("the stripe is as strong as the copies")
 }
 
 /// Their clients use what they gain, unless they have snapshots, whose checks need a size that stays.

@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use weir_host::{Host, Instant, Signal};
 use weir_nbd::{ClientError, Errno};
 
-use crate::check::history::Moment;
+use crate::history::Moment;
 
 pub struct IoError {
     pub at: Instant,
@@ -65,11 +65,11 @@ impl Timeline {
         self.asked.until(|| self.commands_asked.get() > before).await;
     }
 
-    pub(super) fn note_change(&self, blocks: u32) {
+    pub(crate) fn note_change(&self, blocks: u32) {
         self.safe_blocks.update(|safe| safe.saturating_sub(blocks.into()));
     }
 
-    pub(super) fn may_have_lost_room(&self) -> bool {
+    pub(crate) fn may_have_lost_room(&self) -> bool {
         self.safe_blocks.get() == 0 && self.has_faults.get()
     }
 
@@ -84,7 +84,7 @@ impl Timeline {
     }
 
     /// Returns whether somebody will judge the refusal.
-    pub(super) fn keep_refused_trim(&self, name: &str, copies: u8) -> bool {
+    pub(crate) fn keep_refused_trim(&self, name: &str, copies: u8) -> bool {
         let refused = RefusedTrim { at: self.host.now(), name: name.into(), copies };
         self.refused_trims.borrow_mut().as_mut().map(|all| all.push(refused)).is_some()
     }

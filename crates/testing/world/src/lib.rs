@@ -1,6 +1,8 @@
 //! A simulated world of processes, sockets and disks. It runs on one thread in virtual time, and one seed
 //! decides all that is left to chance, so a run can be replayed.
 //!
+//! It may touch nothing real but memory, and knows no role.
+//!
 //! ```
 //! use std::time::Duration;
 //!
@@ -40,12 +42,10 @@ pub use process::Process;
 use weir_host::{Host, Instant};
 
 use crate::kernel::Kernel;
-use crate::net::Net;
+use crate::net::{Net, OBSERVER};
 
 /// A test that has waited this long in virtual time is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(24 * 3600);
-
-const OBSERVER: &str = "test";
 
 /// Dropping the world ends every process in it.
 pub struct World {

@@ -82,7 +82,7 @@ pub struct Revoke {
 }
 
 impl Command {
-    pub fn run(self, output: Output) -> Result<()> {
+    pub fn run(self, program: &clap::Command, output: Output) -> Result<()> {
         match self {
             Self::Create { directory, valid_for, succeeds: Some(old) } => {
                 let list = AuthorityDirectory::open(&old)?.create_successor(&directory, valid_for)?;
@@ -102,7 +102,7 @@ impl Command {
                 })
             }
             Self::Issue(issue) => issue.run(output),
-            Self::Bundle(bundle) => bundle.run(output),
+            Self::Bundle(bundle) => bundle.run(program, output),
             Self::List { ca } => list(&AuthorityDirectory::open(&ca)?, output),
             Self::Revoke(revoke) => revoke.run(output),
         }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde_json::json;
 use weir_admin::Client;
 use weir_admin::disks::{NodeDisk, Permissions};
-use weir_admin::nodes::find_node;
+use weir_admin::lookup::find_node;
 use weir_commands::status::Status;
 use weir_core::size::Size;
 use weir_wire::types::disk::{DiskAction, DiskState, Tier};

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::json;
 use weir_admin::Client;
 use weir_admin::disks::{NodeDisk, Permissions};
-use weir_admin::nodes::find_node;
+use weir_admin::lookup::find_node;
 use weir_commands::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
 use weir_core::compat::Added;
 use weir_core::size::Size;

@@ -134,12 +134,12 @@ pub struct MakeBundle {
 }
 
 impl MakeBundle {
-    pub fn run(self, output: Output) -> Result<()> {
+    pub fn run(self, program: &clap::Command, output: Output) -> Result<()> {
         let Self { machine, services, ca, settings: path, rack, hosts, valid_for, out } = self;
         check_labels(&machine, rack.as_deref())?;
         let saved = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut known = Settings::parse(&saved).with_context(|| path.display().to_string())?;
-        checks::check(&mut known).with_context(|| path.display().to_string())?;
+        checks::check(&mut known, program).with_context(|| path.display().to_string())?;
         for service in &services {
             for name in service.needs() {
                 ensure!(

@@ -1,44 +1,55 @@
 //! Checks each of a cluster's settings as the role that reads it would, before a typo reaches every machine.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use clap::Parser;
 
 use super::settings::Settings;
-use crate::{Cli, address, message_of, parse_cluster_name};
+use crate::address;
+use crate::misuse::{message_of, parse_cluster_name};
 
 type Check = fn(&str) -> Result<String>;
 
+enum Kind {
+    Value(Check),
+    /// The flags follow these words on the command line.
+    Flags(&'static str),
+}
+
 /// Each check returns the value as its unit should get it.
-const KNOWN: &[(&str, Check)] = &[
-    ("WEIR_CLUSTER_NAME", parse_cluster_name),
-    ("WEIR_LISTEN_HOST", address::host),
-    ("WEIR_HTTP_HOST", address::host),
-    ("WEIR_INSECURE_HTTP", |value| one_of(value, ["true", "false"])),
-    ("CONTROLLERS", |value| each(value, address::to_connect_to)),
-    ("STORE", |value| each(value, address::of_etcd)),
-    ("DIRECTORY_STORE", |value| each(value, address::of_etcd)),
-    ("STORE_PEERS", |value| each(value, peer)),
-    ("STORE_STATE", |value| one_of(value, ["new", "existing"])),
-    ("CONTROLLER_FLAGS", |value| flags("controller --etcd s:1", value)),
-    ("DIRECTORY_FLAGS", |value| flags("directory --etcd s:1", value)),
-    ("NODE_FLAGS", |value| flags("node --controllers s:1 --slow-disk /a --flash-disk /b", value)),
-    ("GATEWAY_FLAGS", |value| flags("gateway", value)),
-    ("API_FLAGS", |value| flags("api", value)),
+const KNOWN: &[(&str, Kind)] = &[
+    ("WEIR_CLUSTER_NAME", Kind::Value(parse_cluster_name)),
+    ("WEIR_LISTEN_HOST", Kind::Value(address::host)),
+    ("WEIR_HTTP_HOST", Kind::Value(address::host)),
+    ("WEIR_INSECURE_HTTP", Kind::Value(|value| one_of(value, ["true", "false"]))),
+    ("CONTROLLERS", Kind::Value(|value| each(value, address::to_connect_to))),
+    ("STORE", Kind::Value(|value| each(value, address::of_etcd))),
+    ("DIRECTORY_STORE", Kind::Value(|value| each(value, address::of_etcd))),
+    ("STORE_PEERS", Kind::Value(|value| each(value, peer))),
+    ("STORE_STATE", Kind::Value(|value| one_of(value, ["new", "existing"]))),
+    ("CONTROLLER_FLAGS", Kind::Flags("controller --etcd s:1")),
+    ("DIRECTORY_FLAGS", Kind::Flags("directory --etcd s:1")),
+    ("NODE_FLAGS", Kind::Flags("node --controllers s:1 --slow-disk /a --flash-disk /b")),
+    ("GATEWAY_FLAGS", Kind::Flags("gateway")),
+    ("API_FLAGS", Kind::Flags("api")),
 ];
 /// A name that differs from a known one by no more letters than this is taken for a typo.
 const TYPO_LETTERS: usize = 2;
 
-pub fn check(settings: &mut Settings) -> Result<()> {
+/// `program` describes the whole command line.
+pub fn check(settings: &mut Settings, program: &clap::Command) -> Result<()> {
     let given: Vec<(String, String)> =
         settings.all().map(|(name, value)| (name.into(), value.into())).collect();
     for (name, value) in given {
         let distance = |known| strsim::damerau_levenshtein(known, &name.to_uppercase());
         let nearest = KNOWN.iter().min_by_key(|(known, _)| distance(known));
-        let Some((known, check)) = nearest.filter(|(known, _)| distance(known) <= TYPO_LETTERS) else {
+        let Some((known, kind)) = nearest.filter(|(known, _)| distance(known) <= TYPO_LETTERS) else {
             continue;
         };
         ensure!(name == *known, "no unit reads {name}: is it meant to be {known}?");
-        let checked = check(&value).context(*known)?;
+        let checked = match kind {
+            Kind::Value(check) => check(&value),
+            Kind::Flags(role) => flags(program, role, &value),
+        };
+        let checked = checked.context(*known)?;
         if checked != value && settings.get(known) == Some(&value) {
             settings.set(known, &checked);
         }
@@ -82,12 +93,15 @@ fn peer(text: &str) -> Result<String> {
 }
 
 /// Parses the flags after those that the role's unit gives.
-fn flags(role: &str, value: &str) -> Result<String> {
+fn flags(program: &clap::Command, role: &str, value: &str) -> Result<String> {
     // The unit splits the value at each space, and so also at one after a comma.
     let value = value.split(',').map(str::trim).collect::<Vec<_>>().join(",");
     let addresses = if role == "api" { "" } else { "--advertise m:1 --http m:1" };
     let line = format!("weir {role} --name m --credentials c --listen m:1 {addresses} {value}");
-    Cli::try_parse_from(line.split_whitespace()).map_err(|misuse| anyhow!(message_of(&misuse)))?;
+    program
+        .clone()
+        .try_get_matches_from(line.split_whitespace())
+        .map_err(|misuse| anyhow!(message_of(&misuse)))?;
     Ok(value)
 }
 
@@ -97,7 +111,7 @@ mod tests {
 
     fn checked(text: &str) -> Result<String> {
         let mut settings = Settings::parse(text.as_bytes())?;
-        check(&mut settings).map(|()| settings.text())
+        check(&mut settings, &<crate::Cli as clap::CommandFactory>::command()).map(|()| settings.text())
     }
 
     #[test]

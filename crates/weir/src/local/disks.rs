@@ -19,7 +19,6 @@ use super::process_table::ProcessTable;
 use super::spec::{Bytes, NodeGroup};
 use super::{down, launch, rejoin};
 use crate::signals;
-use crate::target::Target;
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Consent, Output, ProgressUpdate, progress_bar};
 
@@ -78,7 +77,7 @@ pub struct Replace {
 
 impl Command {
     pub async fn run(self, host: &Host, root: &Path, output: Output) -> Result<()> {
-        let client = Target::Directory(root.into()).client(host)?;
+        let client = Manifest::load(root)?.client(host)?;
         match self {
             Self::Add(add) => add.run(&client, root, output).await,
             Self::Replace(replace) => replace.run(&client, root, output).await,

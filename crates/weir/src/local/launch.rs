@@ -19,7 +19,6 @@ use super::member::{Member, Role};
 use super::process::Process;
 use super::process_table::ProcessTable;
 use super::start_barrier::{self, StartBarrier};
-use crate::target::Target;
 use crate::terminal::phrase::some_of;
 use crate::{files, terminal};
 
@@ -122,7 +121,7 @@ impl<'a> Launch<'a> {
     }
 
     pub async fn until_joined(&mut self, members: &[Member]) -> Result<()> {
-        let client = Target::Directory(self.manifest.root().into()).client(self.host)?;
+        let client = Manifest::load(self.manifest.root())?.client(self.host)?;
         self.until_none_is_missing(&client, |status| not_joined(members, status)).await
     }
 

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use weir_admin::{Client, LocalCluster};
 use weir_core::CellId;
+use weir_host::Host;
 
 use super::addresses::{Allocator, loopback_address};
 use super::member::{Member, Role};
@@ -54,6 +56,17 @@ impl Addresses {
 }
 
 impl Manifest {
+    /// Returns a client that has the rights of the operator.
+    pub fn client(&self, host: &Host) -> Result<Client> {
+        let host = self.as_operator(host)?.in_cluster(self.name()?);
+        let cluster = LocalCluster {
+            cells: self.controllers_by_cell(),
+            directory: self.directory_addresses(),
+            gateways: self.nbd_addresses(),
+        };
+        Ok(Client::of_local(&host, cluster))
+    }
+
     pub fn exists(root: &Path) -> bool {
         root.join(FILE).exists()
     }

@@ -14,9 +14,9 @@ use weir_admin::disks::Permissions;
 use weir_host::Host;
 use weir_wire::ErrorCode;
 
+use super::Manifest;
 use super::job::Job;
 use super::process::{Liveness, Process};
-use crate::target::Target;
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// Each command asks for a status first, which is large in a large cluster.
@@ -32,7 +32,7 @@ pub fn start_worker(host: &Host, root: &Path, nodes: &[(String, &Process)]) -> R
 
 pub async fn work(host: &Host, root: &Path) -> Result<()> {
     let (job, nodes) = Job::of_this_worker::<Vec<(String, Process)>>(root)?;
-    let client = Target::Directory(root.into()).client(host)?;
+    let client = Manifest::load(root)?.client(host)?;
     let turns = tokio::sync::Semaphore::new(MOST_AT_ONCE);
     let ask = async |name: &str| {
         let _turn = turns.acquire().await?;

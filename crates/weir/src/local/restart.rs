@@ -26,7 +26,6 @@ use super::process_table::ProcessTable;
 use super::{down, launch};
 use crate::signals;
 use crate::store::Location;
-use crate::target::Target;
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Output, ProgressUpdate, Unit};
 
@@ -80,7 +79,8 @@ impl Restart {
     async fn work(&self, host: &Host, root: &Path) -> Result<Summary> {
         // A cancellation takes effect between steps, so it leaves no process down.
         let mut cancelled = pin!(signals::stop_request()?);
-        let (manifest, client) = (Manifest::load(root)?, Target::Directory(root.into()).client(host)?);
+        let manifest = Manifest::load(root)?;
+        let client = manifest.client(host)?;
         let processes = ProcessTable::lock(root)?;
         let running =
             manifest.spec.members().filter(|&member| processes.life(member) == Liveness::Alive).collect();

@@ -13,14 +13,15 @@ mod widths;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
+use demand::{Domain, DomainSet, covers};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use weir_core::NodeId;
-
-use crate::{Mode, Narrowing};
-use demand::{Domain, DomainSet, covers};
 use widths::OfWidth;
+
+pub use self::widths::Narrowing;
+use crate::Mode;
 
 /// The nodes of one extent's pieces.
 pub type Nodes = SmallVec<[NodeId; 6]>;

@@ -13,7 +13,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::{Either, LocalBoxFuture, select};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::net::{AddressFamily, RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
+use rustix::net::{AddressFamily, RecvFlags, Shutdown, sockopt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use weir_host::MAX_INLINE_BYTES;
 use weir_host::net::{Detached, Helper, Listener, Network, Stream, slices_of, sole_owner};
@@ -21,48 +21,46 @@ use weir_host::net::{Detached, Helper, Listener, Network, Stream, slices_of, sol
 use crate::bulk_receive::BulkReceive;
 use crate::bulk_send::BulkSend;
 use crate::event_loop::EventLoop;
-use crate::inherited;
 use crate::poller::Watched;
 use crate::read_budget::{READ_BUDGET_BYTES, ReadBudget};
-use crate::{Linux, crew, local_transport, names, relief, tcp};
+use crate::socket_calls::{Sent, receive_into_room, send};
+use crate::{crew, inherited, local_transport, names, relief, tcp};
 
 const UNIX_BUFFER_BYTES: usize = 2 << 20;
 const BOUNCE_BUFFER_BYTES: usize = 64 << 10;
 
-impl Network for Linux {
-    fn look_up(&self, address: &str) -> LocalBoxFuture<'static, io::Result<()>> {
-        let address = address.to_owned();
-        Box::pin(async move { if address.contains('/') { Ok(()) } else { names::learn(&address).await } })
-    }
+pub fn look_up(address: &str) -> LocalBoxFuture<'static, io::Result<()>> {
+    let address = address.to_owned();
+    Box::pin(async move { if address.contains('/') { Ok(()) } else { names::learn(&address).await } })
+}
 
-    fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
-        let (events, address) = (self.events.clone(), address.to_owned());
-        Box::pin(async move {
-            if address.contains('/') {
-                Socket::unix(&events, UnixStream::connect(address).await?)
-            } else if let Some(local) = local_transport::connect(&address).await {
-                Socket::unix(&events, local)
-            } else {
-                Socket::tcp(&events, tcp::connect(&address).await?)
-            }
-        })
-    }
-
-    fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        let events = self.events.clone();
+pub fn connect(events: &Rc<EventLoop>, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
+    let (events, address) = (events.clone(), address.to_owned());
+    Box::pin(async move {
         if address.contains('/') {
-            let listener = inherited::unix_listener(address).map_or_else(|| bind_unix(address), Ok)?;
-            listener.set_nonblocking(true)?;
-            return Ok(Box::new(Listening {
-                events,
-                listeners: Listeners::Unix(UnixListener::from_std(listener)?),
-            }));
+            Socket::unix(&events, UnixStream::connect(address).await?)
+        } else if let Some(local) = local_transport::connect(&address).await {
+            Socket::unix(&events, local)
+        } else {
+            Socket::tcp(&events, tcp::connect(&address).await?)
         }
-        let listener = tcp::listen(address)?;
+    })
+}
+
+pub fn listen(events: &Rc<EventLoop>, address: &str) -> io::Result<Box<dyn Listener>> {
+    let events = events.clone();
+    if address.contains('/') {
+        let listener = inherited::unix_listener(address).map_or_else(|| bind_unix(address), Ok)?;
         listener.set_nonblocking(true)?;
-        let local = local_transport::listen(listener.local_addr()?)?;
-        Ok(Box::new(Listening { events, listeners: Listeners::Tcp(TcpListener::from_std(listener)?, local) }))
+        return Ok(Box::new(Listening {
+            events,
+            listeners: Listeners::Unix(UnixListener::from_std(listener)?),
+        }));
     }
+    let listener = tcp::listen(address)?;
+    listener.set_nonblocking(true)?;
+    let local = local_transport::listen(listener.local_addr()?)?;
+    Ok(Box::new(Listening { events, listeners: Listeners::Tcp(TcpListener::from_std(listener)?, local) }))
 }
 
 /// Binds a Unix socket, and replaces an old one at that path if nobody listens on it any more.
@@ -103,8 +101,6 @@ impl Listener for Listening {
         })
     }
 }
-
-pub type Sent = Result<usize, Errno>;
 
 struct Socket {
     watched: Watched,
@@ -183,22 +179,6 @@ fn receive(
     }
     into.reserve(wanted_bytes);
     receive_into_room(fd, into, most_bytes)
-}
-
-pub fn receive_into_room(
-    fd: &OwnedFd,
-    into: &mut BytesMut,
-    most_bytes: usize,
-) -> Result<(usize, usize), Errno> {
-    let room = most_bytes.min(into.capacity() - into.len());
-    let (_, received) = rustix::net::recv(fd, &mut into.spare_capacity_mut()[..room], RecvFlags::empty())?;
-    // SAFETY: the kernel has written `received` bytes to the start of the spare capacity.
-    unsafe { into.set_len(into.len() + received) };
-    Ok((received, room))
-}
-
-pub fn send(fd: &OwnedFd, parts: &[IoSlice<'_>]) -> Sent {
-    rustix::net::sendmsg(fd, parts, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)
 }
 
 impl Stream for Socket {

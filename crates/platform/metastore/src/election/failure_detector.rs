@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use weir_host::Instant;
 
+use crate::Fitness;
 use crate::history::Head;
 
 /// A leader that answers no ping for this long is replaced.
@@ -34,16 +35,6 @@ const STALLS_REMEMBERED: Duration = Duration::from_secs(6);
 /// A standby takes over once it has been better placed than the leader for this long. A node that starts or stops is
 /// noticed by all the controllers sooner.
 const FITTER_FOR: Duration = Duration::from_millis(1500);
-
-/// How well a standby would serve, compared with the leader. Two controllers must not each be better than the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fitness {
-    /// The standby is worse placed. It takes over only from a leader that has stopped, and not from one that it merely
-    /// cannot reach.
-    Worse,
-    Equal,
-    Better,
-}
 
 /// What came of a ping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

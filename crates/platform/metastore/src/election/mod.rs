@@ -14,9 +14,7 @@ use weir_wire::control::Ping;
 use weir_wire::control::spares::Duty;
 use weir_wire::types::NotActive;
 
-pub use self::failure_detector::Fitness;
 use self::failure_detector::{FailureDetector, PingResult};
-use crate::cluster_name;
 use crate::history::snapshot::Manifest;
 use crate::history::{
     self, COMPACTION_LOCK, CompactionLock, Damage, Follower, HEAD, Head, ReadError, Reader, SNAPSHOT,
@@ -24,6 +22,7 @@ use crate::history::{
 };
 use crate::leadership::{Leadership, TakeoverState};
 use crate::store::{RetryingStore, Store};
+use crate::{Fitness, cluster_name};
 
 /// How often a standby reads the head and pings the leader.
 const POLL: Duration = Duration::from_millis(100);

@@ -36,6 +36,8 @@ pub const TERM_HISTORY: &str = "lineage";
 pub const SNAPSHOT: &str = "snapshot";
 /// This key sorts after every other of the history.
 pub const COMPACTION_LOCK: &str = "turn";
+/// This lies beyond the keys of the history.
+pub const CLUSTER_NAME: &str = "which-cluster";
 
 /// Returns a key that sorts among those of a history, and is none of them.
 pub async fn find_foreign_key(store: &RetryingStore) -> Result<Option<String>, StoreError> {
@@ -88,7 +90,7 @@ pub enum ReadError {
     #[error(
         "the metadata store belongs to cluster '{found}'. If that is the one that you mean, give it as --cluster-name. \
          If the cluster has been renamed, delete the key `{}` below the store's prefix",
-        crate::cluster_name::KEY
+        CLUSTER_NAME
     )]
     OtherCluster { found: String },
 }

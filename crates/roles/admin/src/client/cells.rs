@@ -18,8 +18,7 @@ use weir_wire::{AdminError, ErrorCode, Warning, refusal, warning};
 
 use super::{Client, Peer};
 use crate::Result;
-use crate::nodes::unknown_node;
-use crate::sighting::no_such_volume;
+use crate::lookup::{no_such_volume, unknown_node};
 
 const LOOKUPS_AT_ONCE: usize = 64;
 /// A command that needs no directory goes on without one after this long.

@@ -61,7 +61,7 @@ impl Client {
 
 impl MakeClones {
     /// `id` is what the snapshot has been found to have.
-    pub(super) fn call(&self, request: &RequestId, id: VolumeId) -> CloneSnapshot {
+    pub(crate) fn call(&self, request: &RequestId, id: VolumeId) -> CloneSnapshot {
         let Self { snapshot: Named { name: snapshot, .. }, names, shared, tenant } = self.clone();
         let request = request.number_of_clone(&snapshot, (&snapshot, &names, shared, &tenant));
         CloneSnapshot { request, snapshot, names, shared, tenant, seen: seen([id]) }

@@ -8,8 +8,8 @@ use weir_wire::types::writers::{AttachmentId, Attachments};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::attach::{change, end, until_fenced};
-use super::{Attach, Attachment, Ensured, MAX_TRIES};
-use crate::{Client, Named, Result};
+use super::{Attach, Attachment, MAX_TRIES};
+use crate::{Client, Ensured, Named, Result};
 
 impl Client {
     /// Makes an attachment, unless there is one under its key.

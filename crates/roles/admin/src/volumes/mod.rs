@@ -5,7 +5,6 @@ mod clients;
 mod create;
 mod delete;
 mod deleted;
-mod ensure;
 mod keyed;
 mod migration;
 mod namesakes;
@@ -21,7 +20,6 @@ pub use clients::{Clients, Connection, Evicted};
 pub use create::{Cloned, Create, Created, MakeClones};
 pub use delete::{Delete, Deleted, Deletion};
 pub use deleted::{Kept, Purged, Undelete, Undeleted};
-pub use ensure::{Ensured, WantedClone};
 use futures::future::join;
 pub use paths::NvmeTarget;
 pub use report::{Attachment, Volume, VolumeInUse};
@@ -33,7 +31,7 @@ use weir_commands::seen::no_longer_the_same;
 use weir_commands::volumes::VolumeReport;
 use weir_wire::types::VolumeInfo;
 
-use crate::sighting::no_such_volume;
+use crate::lookup::no_such_volume;
 use crate::{Client, Named, Result};
 
 /// A change is tried this often while others keep changing the volume.

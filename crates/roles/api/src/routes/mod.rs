@@ -11,7 +11,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use weir_admin::volumes::Ensured;
+use weir_admin::Ensured;
 
 use crate::failure::Failure;
 

@@ -4,7 +4,9 @@ use axum::Json;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use weir_admin::volumes::{self, Create, WantedClone, policy_of};
+use weir_admin::ensure::WantedClone;
+use weir_admin::volumes;
+use weir_admin::volumes::{Create, policy_of};
 use weir_core::CellId;
 use weir_wire::refusal;
 

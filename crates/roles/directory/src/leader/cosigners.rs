@@ -7,7 +7,7 @@ use weir_core::CellId;
 use weir_wire::AdminError;
 
 use super::Leader;
-use crate::reconciler::Reconciler;
+use crate::leader::reconciler::Reconciler;
 
 const NEXT_COSIGNER_AFTER: Duration = Duration::from_millis(200);
 

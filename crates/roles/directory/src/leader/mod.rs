@@ -2,6 +2,7 @@
 
 mod cosigners;
 mod names;
+mod reconciler;
 mod scope;
 mod tenants;
 
@@ -27,7 +28,7 @@ use weir_metastore::Leadership;
 use weir_wire::types::{Answer, NotActive, Outcome};
 use weir_wire::{AdminError, refusal};
 
-use crate::reconciler::{NoRoom, Reconciler};
+use crate::leader::reconciler::{NoRoom, Reconciler};
 use crate::spread::spread;
 use crate::volume_index::VolumeIndex;
 

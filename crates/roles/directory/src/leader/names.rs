@@ -12,7 +12,7 @@ use weir_wire::types::{Outcome, VolumeInfo};
 use weir_wire::{AdminError, refusal};
 
 use super::{CELL_TIMEOUT, Leader};
-use crate::reconciler::Reconciler;
+use crate::leader::reconciler::Reconciler;
 use crate::volume_index::VolumeIndex;
 
 impl Leader {

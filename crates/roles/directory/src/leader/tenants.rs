@@ -15,7 +15,7 @@ use weir_wire::types::{Answer, NotActive, Outcome, VolumeInfo};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::{CELL_TIMEOUT, Leader};
-use crate::reconciler::Reconciler;
+use crate::leader::reconciler::Reconciler;
 use crate::volume_index::VolumeIndex;
 
 /// A change of tenant may wait out the lease of a gateway. This outlasts that, and is within a command's time-out.

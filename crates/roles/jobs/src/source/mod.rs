@@ -12,15 +12,14 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
-use weir_core::slot;
-use weir_core::{Geometry, PieceId, Scheme};
+use weir_core::{Geometry, PieceId, Scheme, slot};
 use weir_host::Backoff;
 use weir_wire::node::{Class, CrossCheck, Flow, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
 
 use self::choice::{Candidate, PieceState, ReadError};
 use self::compared::ComparedRow;
-use crate::Shared;
 use crate::peers::{Contact, PeerError};
+use crate::shared::Shared;
 
 /// The timeout of a first read, after which another piece is tried.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);

@@ -15,7 +15,7 @@ use weir_host::{Host, Signal};
 use weir_wire::node::Class;
 
 use super::layout::Layout;
-use crate::reads::first_damaged;
+use crate::checking::first_damaged;
 use crate::store::{CacheRegion, Store};
 
 /// This bounds the memory of reads under way.

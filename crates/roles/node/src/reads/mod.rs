@@ -3,7 +3,6 @@
 //! Reads take no locks. A cached slot that is evicted while it is being read fails its checksum, and the read goes to
 //! the store instead.
 
-mod direct;
 mod gather;
 
 use std::ops::Range;
@@ -11,14 +10,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use direct::DirectRead;
 use weir_cache::{Reserved, Runs, Wanted};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_device::Priority;
 use weir_host::{Host, Instant};
+use weir_rpc::Responder;
 use weir_wire::node::{Class, Flow, MAX_CALL_SLOTS, NodeError, Prefetch, Read, Served};
 
 use crate::cache::{FlashCache, Shard};
+use crate::format::Salt;
 use crate::store::Store;
 
 /// How long a client waits for slots that another read is promoting. That is longer than a client's read usually
@@ -28,9 +28,6 @@ const FILL_TIMEOUT: Duration = Duration::from_millis(25);
 /// one before without a seek.
 const SLOTS_PER_WHOLE_SECTORS: u32 = 32;
 
-/// Checking this many takes about 50 µs, which is less than handing them to another thread and back.
-const MAX_SLOTS_CHECKED_INLINE: u32 = 256;
-
 pub struct Reader<'a> {
     pub host: &'a Host,
     pub store: Rc<Store>,
@@ -38,49 +35,56 @@ pub struct Reader<'a> {
 }
 
 #[derive(Default)]
-struct Found {
-    shard: Option<Rc<Shard>>,
-    runs: Runs,
+pub struct Found {
+    pub shard: Option<Rc<Shard>>,
+    pub runs: Runs,
     /// Whether the read waited for another read's promotion, in which case it counts as a miss.
     has_waited: bool,
 }
 
 /// Where one read's slots come from: the first few from the cache, and the rest from the store. The seek is what
 /// costs, so once the store is needed, whatever the cache has further on is ignored.
-struct Plan {
+pub struct Plan {
     read: Read,
-    shard: Option<Rc<Shard>>,
+    pub shard: Option<Rc<Shard>>,
     cached: Runs,
     stored: Range<u32>,
-    is_miss: bool,
+    pub is_miss: bool,
     /// What the store is asked for, which is `stored` and whatever is promoted with it.
     fetched: Range<u32>,
     /// The reserved runs that are filled from `fetched`.
-    promoted: Reserved,
+    pub promoted: Reserved,
     /// The reserved runs that are filled from a second read. It continues the first, so that the client need
     /// not wait for it.
-    prefetched: Reserved,
+    pub prefetched: Reserved,
 }
 
-fn slots_of(read: &Read) -> Range<u32> {
+/// A read that is under way [without a task](crate::direct_reads).
+pub struct DirectRead {
+    pub read: Read,
+    pub source: Source,
+    pub responder: Responder<Read>,
+}
+
+pub enum Source {
+    Cache(Rc<Shard>),
+    /// A miss is served like this only from a slow tier of SSDs, when nothing is promoted.
+    Store {
+        salt: Salt,
+        is_miss: bool,
+    },
+}
+
+pub fn slots_of(read: &Read) -> Range<u32> {
     read.at..read.at + read.count
 }
 
-fn is_valid(read: &Read) -> bool {
+pub fn is_valid(read: &Read) -> bool {
     read.count <= MAX_CALL_SLOTS && read.at <= MAX_EXTENT_SLOTS
 }
 
 fn priority_of(read: &Read) -> Priority {
     Priority { class: read.class, flow: read.flow }
-}
-
-/// Returns the position of the first slot that fails its checksum.
-pub async fn first_damaged(host: &Host, slots: &Bytes) -> Option<usize> {
-    if slot::count(slots) <= MAX_SLOTS_CHECKED_INLINE {
-        return slot::first_damaged(slots);
-    }
-    let slots = slots.clone();
-    Box::pin(host.offload_if_large(slots.len(), move || slot::first_damaged(&slots))).await
 }
 
 impl Reader<'_> {
@@ -91,7 +95,7 @@ impl Reader<'_> {
         self.read_found(read, self.find(&read)).await
     }
 
-    async fn read_found(&self, read: Read, found: Found) -> Result<(Bytes, Served), NodeError> {
+    pub async fn read_found(&self, read: Read, found: Found) -> Result<(Bytes, Served), NodeError> {
         let arrived = self.host.now();
         let found = self.wait_for_fills(&read, found).await;
         // If a read that has waited still needs the spindle, its slots are so hot that more clients ask for
@@ -101,7 +105,7 @@ impl Reader<'_> {
         self.read_planned(&self.plan(Read { flow, ..read }, found), arrived).await
     }
 
-    async fn read_planned(&self, plan: &Plan, arrived: Instant) -> Result<(Bytes, Served), NodeError> {
+    pub async fn read_planned(&self, plan: &Plan, arrived: Instant) -> Result<(Bytes, Served), NodeError> {
         let read = plan.read;
         let fetched = if plan.stored.is_empty() && read.count > 0 {
             Ok(Bytes::new())
@@ -115,14 +119,14 @@ impl Reader<'_> {
         Ok((slots, self.served(&read, plan.is_miss, self.host.now() - arrived)))
     }
 
-    fn served(&self, read: &Read, is_miss: bool, took: Duration) -> Served {
+    pub fn served(&self, read: &Read, is_miss: bool, took: Duration) -> Served {
         if read.class == Class::Client {
             self.cache.benefit.borrow_mut().note_read(read.count, is_miss, took);
         }
         Served { used_spindle: is_miss, took }
     }
 
-    fn count(&self, read: &Read, is_miss: bool) {
+    pub fn count(&self, read: &Read, is_miss: bool) {
         if read.class == Class::Client {
             if is_miss { &self.cache.misses } else { &self.cache.hits }.update(|count| count + 1);
         }
@@ -146,7 +150,7 @@ impl Reader<'_> {
     }
 
     /// Finds what the cache has of a read's slots, and tells it of the read.
-    fn find(&self, read: &Read) -> Found {
+    pub fn find(&self, read: &Read) -> Found {
         let Some(shard) = self.cache.shard_for(read.piece) else { return Found::default() };
         let runs = match (&read.promotion, read.class) {
             (Some(promotion), Class::Client) => {
@@ -186,7 +190,7 @@ impl Reader<'_> {
     }
 
     /// Plans a read. The plan must be passed to [`Reader::promote`], unless it has nothing `stored`.
-    fn plan(&self, read: Read, Found { shard, runs, has_waited }: Found) -> Plan {
+    pub fn plan(&self, read: Read, Found { shard, runs, has_waited }: Found) -> Plan {
         let (mut stored, mut cached) = (slots_of(&read), Runs::new());
         for run in runs {
             if run.is_filling || run.first > stored.start {

@@ -6,66 +6,24 @@
 mod copy;
 mod home;
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::future::select;
 use home::Home;
 use weir_core::StoreId;
-use weir_host::{Host, Instant, Signal};
 use weir_wire::recorder::{
-    Canvass, Delegate, Delegated, FetchCopy, Holder, HolderRun, Kept, Mandate, Record, Recorder,
-    RecorderCall, RecorderError, Standing,
+    Canvass, Delegate, Delegated, FetchCopy, Kept, Mandate, Record, Recorder, RecorderCall, RecorderError,
+    Standing,
 };
 
-use crate::Node;
+use crate::node::Node;
+use crate::recorder_queue::refuse;
 
-/// A leader waits for its replies, so the queue is this long only while a device hangs.
-const MAX_QUEUED_CALLS: usize = 32;
 /// One slice of the copy is read back this often. A full cell's copy is thus checked about twice an hour.
 const CHECK_EVERY: Duration = Duration::from_secs(10);
-
-pub struct RecorderQueue {
-    calls: RefCell<VecDeque<(RecorderCall, BytesMut)>>,
-    more: Signal,
-    holder: RefCell<Holder>,
-}
-
-impl RecorderQueue {
-    pub fn new(host: &Host) -> Self {
-        let holder = Holder::new(HolderRun(host.random()), host.now()).into();
-        Self { calls: RefCell::default(), more: Signal::default(), holder }
-    }
-
-    pub fn push(&self, now: Instant, has_disks: bool, call: RecorderCall, payload: BytesMut) {
-        match call {
-            // A lease waits for no disk.
-            RecorderCall::Extend(call, responder) => {
-                responder.reply(self.holder.borrow_mut().extend(now, &call))
-            }
-            call if has_disks && self.calls.borrow().len() < MAX_QUEUED_CALLS => {
-                self.calls.borrow_mut().push_back((call, payload));
-                self.more.raise();
-            }
-            call => refuse(call),
-        }
-    }
-}
-
-fn refuse(call: RecorderCall) {
-    match call {
-        RecorderCall::Canvass(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
-        RecorderCall::Record(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
-        RecorderCall::FetchCopy(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
-        RecorderCall::RecallAll(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
-        RecorderCall::Delegate(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
-        RecorderCall::Extend(..) => unreachable!("it is answered at once"),
-    }
-}
 
 /// Serves the queue from the node's present store, and returns once that has stopped.
 pub async fn serve(node: Rc<Node>) {

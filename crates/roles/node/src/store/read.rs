@@ -18,8 +18,8 @@ use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 
 use super::Store;
 use super::disk::Disk;
+use crate::checking::first_damaged;
 use crate::format::{Address, Salt};
-use crate::reads::first_damaged;
 
 /// Slots that have been read from a device, with the salt removed.
 pub(super) struct Fetched {

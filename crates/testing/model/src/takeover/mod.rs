@@ -1,10 +1,11 @@
 //! The states of the extent, and the steps between them.
 
+pub mod promise;
+
 use stateright::{Model, Property};
 use weir_core::log_end::{Answer, Decision, Trust, decide};
 
 use crate::copy::{Copy, Response};
-use crate::promise;
 
 /// Two successors are enough for one to interrupt the other.
 pub(crate) const LAST_EPOCH: u8 = 2;

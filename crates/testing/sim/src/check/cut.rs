@@ -8,9 +8,9 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use super::history::{Moment, Value};
 use crate::Volume;
 use crate::guest::registers::{REGISTERS_PER_BLOCK, Registers};
+use crate::history::{Moment, Value};
 
 pub struct Cut {
     not_before: Cell<Moment>,

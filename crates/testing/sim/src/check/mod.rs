@@ -3,7 +3,6 @@
 mod credit;
 pub mod cut;
 pub mod damage;
-pub mod history;
 pub(crate) mod liveness;
 pub mod losses;
 pub mod placement;

@@ -13,7 +13,6 @@ mod upgrade;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -24,7 +23,7 @@ use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
 use weir_world::{DiskFaults, Drive, Drives, DrivesImage, Process, World};
 
-use crate::guest::Timeline;
+use crate::timeline::Timeline;
 
 /// Whatever should happen in a cluster that is being left alone happens within this time.
 const STUCK_AFTER: Duration = Duration::from_secs(120);

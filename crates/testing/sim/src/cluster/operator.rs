@@ -11,10 +11,8 @@ use weir_commands::admin::{
 use weir_commands::names::{ListDeleted, PurgeVolumes};
 use weir_commands::recovery::{RecoverMetadata, Recovery};
 use weir_commands::status::Status;
-use weir_commands::volumes::{CreateVolumes, DeleteVolumes, VolumeReport};
-use weir_core::Policy;
+use weir_commands::volumes::VolumeReport;
 use weir_core::compat::Gate;
-use weir_core::slot::BLOCK_BYTES;
 use weir_host::Task;
 use weir_metastore::store::Image;
 use weir_metastore::{MemoryStore, Overwrite};
@@ -23,7 +21,6 @@ use weir_wire::types::{Answer, NodeState};
 use weir_wire::{Controllers, ErrorCode, WarningCode};
 
 use super::{Cluster, Machine};
-use crate::Volume;
 
 const TRY_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -68,45 +65,12 @@ impl Cluster {
         self.world.host().spawn(async move { drop(controllers.call(&call).await) });
     }
 
-    pub fn create_volume(&self, name: &str, blocks: u32, policy: Policy, shared: bool) -> Rc<Volume> {
-        let host = self.world.host();
-        let size_bytes = u64::from(blocks) * BLOCK_BYTES as u64;
-        let create = CreateVolumes {
-            request: host.random(),
-            names: vec![name.into()],
-            size_bytes,
-            policy,
-            shared,
-            tenant: None,
-            cell: None,
-        };
-        self.ask_front(&create).expect("a volume that the cluster can hold");
-        Rc::new(Volume::new(&self.timeline, name, blocks, policy, shared))
-    }
-
-    pub fn delete_volume(&self, volume: &Volume) {
-        // A repeat finds it gone, so only the list tells whether it worked.
-        let outcome = self.ask_front(&DeleteVolumes {
-            names: vec![volume.name.clone()],
-            force: true,
-            seen: Default::default(),
-        });
-        assert!(self.volumes().iter().all(|left| left.info.name != volume.name), "{outcome:?}");
-    }
-
     /// Frees all the deleted volumes that the cells keep.
     pub(crate) fn purge_deleted(&self) {
         for cell in (0..self.shape.cells).filter(|_| !self.shape.keep_deleted.is_zero()) {
             let volumes = self.ask_cell(cell, &ListDeleted).iter().map(|deleted| deleted.info.id).collect();
             self.ask_cell(cell, &PurgeVolumes { volumes }).expect("none of them has come back");
         }
-    }
-
-    pub fn report_on(&self, volume: &Volume) -> VolumeReport {
-        self.volumes()
-            .into_iter()
-            .find(|report| report.info.name == volume.name)
-            .expect("a volume that exists")
     }
 
     /// Has the controller forget a node. It first waits until the node has been missed, since one that is up cannot be

@@ -8,9 +8,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use weir_admin::ensure::WantedClone;
 use weir_admin::snapshots::Found;
-use weir_admin::volumes::{self, Attach, Undelete, WantedClone};
-use weir_admin::{Client, Named};
+use weir_admin::volumes::{Attach, Undelete};
+use weir_admin::{Client, Named, volumes};
 use weir_commands::guarded::Revisions;
 use weir_commands::volumes::AttachMode;
 use weir_core::compat::{Added, ClusterVersion, Gate};
@@ -23,10 +24,10 @@ use weir_wire::types::writers::MadeFor;
 use super::operator::creation_of;
 use super::tuner::random_caps;
 use super::{Operator, change_policy};
-use crate::check::history::Value;
 use crate::guest::registers::{self, REGISTERS_PER_BLOCK, bytes_of_blocks};
 use crate::guest::{Change, Connection};
-use crate::run::random_policy;
+use crate::history::Value;
+use crate::random_choices::random_policy;
 use crate::{Machine, Outcome, Uri, Volume};
 
 const PREFIX: &str = "disk-";
@@ -149,7 +150,7 @@ impl Disk {
         operator: &Operator,
         volume: Volume,
         blocks: u32,
-        make: impl AsyncFn(&Client) -> weir_admin::Result<volumes::Ensured<volumes::Volume>>,
+        make: impl AsyncFn(&Client) -> weir_admin::Result<weir_admin::Ensured<volumes::Volume>>,
     ) -> Self {
         let onlookers = vec![operator.look_on(&volume, FIRST_BLOCKS)];
         let seen = operator.insist(&format!("make {}", volume.name), make).await.it;

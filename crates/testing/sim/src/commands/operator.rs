@@ -14,9 +14,9 @@ use weir_host::Host;
 use weir_wire::types::codes::Code;
 use weir_wire::{AdminError, ErrorClass, ErrorCode};
 
-use crate::guest::Timeline;
 use crate::guest::registers::bytes_of_blocks;
 use crate::random_choices::RandomChoices;
+use crate::timeline::Timeline;
 use crate::{Cluster, Volume};
 
 #[derive(Clone)]

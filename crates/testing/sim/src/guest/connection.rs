@@ -20,7 +20,7 @@ use super::registers::{self, Registers};
 use super::volume::{Lifetime, Volume};
 use super::{Lag, Uri};
 use crate::Machine;
-use crate::check::history::{Moment, NEVER};
+use crate::history::{Moment, NEVER};
 
 /// No read is sent back to an NVMe host until one has waited this long.
 const OVERDUE_AFTER: Duration = Duration::from_secs(12);

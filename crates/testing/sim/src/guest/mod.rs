@@ -4,10 +4,10 @@ mod client;
 mod connection;
 mod lag;
 mod multipath;
+mod operator;
 mod orchestrator;
 pub mod registers;
 mod scenario;
-mod timeline;
 mod volume;
 mod workload;
 
@@ -16,6 +16,5 @@ pub use lag::Lag;
 pub use multipath::MultipathClient;
 pub use orchestrator::{Orchestrator, Uri};
 pub use scenario::{Guest, requests};
-pub use timeline::{IoError, Timeline};
 pub use volume::{Tally, Volume};
 pub use workload::{Workload, WorkloadProfile};

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use weir_core::slot::BLOCK_BYTES;
 
-use crate::check::history::{Value, WriteId};
+use crate::history::{Value, WriteId};
 
 const CUTS: [u64; 3] = [0, 517, 2051];
 pub const REGISTERS_PER_BLOCK: u32 = CUTS.len() as u32;

@@ -7,9 +7,10 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_host::Signal;
 
+use super::Uri;
 use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
-use super::{Timeline, Uri};
-use crate::check::history::{Anomaly, History, Moment, NEVER, Value, WriteId};
+use crate::history::{Anomaly, History, Moment, NEVER, Value, WriteId};
+use crate::timeline::Timeline;
 
 pub struct Volume {
     pub name: String,

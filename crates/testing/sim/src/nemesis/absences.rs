@@ -18,7 +18,7 @@ use weir_wire::{Controllers, Subject, Warning, WarningCode};
 
 use super::Nemesis;
 use crate::Machine;
-use crate::guest::IoError;
+use crate::timeline::IoError;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A gateway may meet a loss before the controller has heard of it, and hears of its end a moment late.

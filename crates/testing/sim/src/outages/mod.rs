@@ -21,8 +21,8 @@ use self::clients::{Connected, Request};
 use self::limits::{Limit, Limits};
 use crate::commands::{Operator, change_policy};
 use crate::guest::registers::bytes_of_blocks;
-use crate::random_choices::RandomChoices;
-use crate::run::{random_conditions, random_policy};
+use crate::random_choices::{RandomChoices, random_policy};
+use crate::run::random_conditions;
 use crate::{Cluster, Machine, Shape, Volume, lifelike};
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -19,7 +19,7 @@ use weir_wire::{AdminError, Controllers, ErrorCode};
 
 use super::Snapshot;
 use crate::check::cut::Cut;
-use crate::guest::Timeline;
+use crate::timeline::Timeline;
 use crate::{Cluster, Volume};
 
 const BETWEEN_POLLS: Duration = Duration::from_millis(20);

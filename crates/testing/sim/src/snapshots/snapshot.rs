@@ -10,8 +10,8 @@ use weir_host::Host;
 use weir_nbd::{Client, ClientError};
 
 use crate::check::cut::Cut;
-use crate::check::history::Value;
 use crate::guest::{registers, requests};
+use crate::history::Value;
 use crate::{Machine, Volume};
 
 const READS_AT_ONCE: usize = 4;

@@ -14,8 +14,11 @@ use weir_host::net::{Listener, Stream};
 use weir_host::{Backoff, Instant, Signal};
 
 use self::socket::{Connection, Side};
+use crate::Latency;
 use crate::kernel::{Group, Kernel};
-use crate::{Latency, OBSERVER};
+
+/// The process from which a test acts.
+pub const OBSERVER: &str = "test";
 
 /// How long a sender takes to try again once a path has opened.
 const RETRANSMISSION: Latency = Latency::between(Duration::ZERO, Duration::from_millis(200));

@@ -5,7 +5,8 @@ use std::num::NonZeroU64;
 use std::pin::pin;
 use std::task::Poll;
 
-use weir_admin::volumes::{Attach, Create, WantedClone};
+use weir_admin::ensure::WantedClone;
+use weir_admin::volumes::{Attach, Create};
 use weir_admin::{Client, Named};
 use weir_commands::tenants::CapsChange;
 use weir_commands::volumes::AttachMode;

@@ -1,0 +1,12 @@
+//! What the jobs of one node share.
+
+use weir_host::Host;
+
+use crate::compute::Compute;
+use crate::peers::Peers;
+
+pub struct Shared {
+    pub host: Host,
+    pub peers: Peers,
+    pub compute: Compute,
+}
