@@ -78,6 +78,14 @@ class DriverTest(DriverCase):
             socket.create_connection((address, int(port))).close()
         self.assertEqual(weir("volume", "show", volume.name)["attachment"]["gateway"], "g1")
 
+    def test_an_attachment_is_for_its_hosts_identity_and_one_that_is_installed_anew_gets_another(self) -> None:
+        volume, host_id = self.create(), str(uuid.uuid4())
+        connectors = [{"host": "h1", "nqn": nqn, "nvme_hostid": host_id.upper()} for nqn in ("nqn.a", "nqn.a", "nqn.b")]
+        first, same, other = (self.driver.initialize_connection(volume, it)["data"]["target_nqn"] for it in connectors)
+        self.assertEqual((first == same, first == other), (True, False))
+        target = weir("volume", "show", volume.name)["attachment"]["nvme"]
+        self.assertEqual([target[it] for it in ("nqn", "host_nqn", "host_id")], [other, "nqn.b", host_id])
+
     def test_a_live_migration_leaves_the_host_on_which_the_guest_runs_and_no_other(self) -> None:
         volume = self.create()
         source, failed = self.attach(volume, "h1"), self.attach(volume, "h2")

@@ -33,8 +33,8 @@ class Attachments:
         self._api = api
         self._gateways = gateways
 
-    def attach(self, name: str, host: str, records: ReadRecords) -> Json:
-        """Returns what os-brick's `nvmeof` connector needs.
+    def attach(self, name: str, host: str, identity: Json, records: ReadRecords) -> Json:
+        """Returns what os-brick's `nvmeof` connector needs. The `identity` has the host's `nqn` and `id`, or None.
 
         A volume that is not shared gets a second host only to move its guest there. So the first host goes on writing
         until the second does, and then can write no more.
@@ -45,9 +45,13 @@ class Attachments:
         def step() -> Json:
             if _find(volume, key) and volume.seen["attachments_revision"] == first_revision:
                 volume.call_off_earlier_requests()
+            if (old := _find(volume, key)) and _is_for_another(old, identity):
+                # The host has been installed anew, or another has its name.
+                volume.detach(key, if_unused=True)
+                volume.look()
             if volume.attachments and not volume.seen["shared"]:
                 _prepare_move(volume, host, records())
-            return _find(volume, key) or self._make(volume, host)
+            return _find(volume, key) or self._make(volume, host, identity)
 
         attachment = volume.decide(step)
         target = attachment["nvme"]
@@ -119,12 +123,16 @@ class Attachments:
                 raise WeirError(f"'{volume.name}' is still attached, and {why}. {advice}", "volume_in_use")
             time.sleep(POLL_SECONDS)
 
-    def _make(self, volume: Volume, host: str) -> Json:
+    def _make(self, volume: Volume, host: str, identity: Json) -> Json:
         key = plain_name(host)
         mode = "migrate" if volume.attachments and not volume.seen["shared"] else "exclusive"
 
         def choose_and_attach() -> Json:
-            return volume.attach(key, {"gateways": self._choose(volume.name, host), "hypervisor": key, "mode": mode})
+            new = {"gateways": self._choose(volume.name, host), "hypervisor": key, "mode": mode}
+            # Until an upgrade has been finished, Weir learns the host only when it connects.
+            with unless("needs_upgrade"):
+                return volume.attach(key, new | {"host": identity})
+            return volume.attach(key, new)
 
         # A gateway may stop just after it has been chosen.
         for _ in range(MAX_CHOICES - 1):
@@ -158,6 +166,11 @@ class Attachments:
 
 def _find(volume: Volume, key: str) -> Json | None:
     return next((it for it in volume.attachments if it["key"] == key), None)
+
+
+def _is_for_another(attachment: Json, identity: Json) -> bool:
+    known = attachment["nvme"]["host"] if attachment["nvme"] else {}
+    return any(known.get(part) and own and known[part].lower() != own.lower() for part, own in identity.items())
 
 
 def _prepare_move(volume: Volume, host: str, records: Sequence[Record]) -> None:

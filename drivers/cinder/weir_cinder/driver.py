@@ -241,7 +241,9 @@ class WeirDriver(driver.VolumeDriver):
         connector.update({TAG: str(uuid.uuid4()), HAS_LEFT: False})
         self._leftovers.forget(volume.name, host)
         try:
-            return {"driver_volume_type": "nvmeof", "data": self._attachments.attach(volume.name, host, records)}
+            identity = {"nqn": connector.get("nqn") or None, "id": connector.get("nvme_hostid") or None}
+            data = self._attachments.attach(volume.name, host, identity, records)
+            return {"driver_volume_type": "nvmeof", "data": data}
         except WeirError:
             self._leftovers.suspect(volume.name, host, records)
             raise

@@ -53,6 +53,13 @@ sub connect_to($name, $uuid) {
 
 sub vanish($nth) { remove_tree("/sys/class/nvme/nvme$nth", "/sys/block/nvme${nth}n1", "/dev/nvme${nth}n1") }
 
+subtest 'a node that has no identity gets one that lasts' => sub {
+    put('/proc/sys/kernel/random/uuid', "e5\n");
+    my $first = Host::identity();
+    put('/proc/sys/kernel/random/uuid', "f6\n");
+    is_deeply([$first, Host::identity()], [({ id => 'e5', nqn => 'nqn.2014-08.org.nvmexpress:uuid:e5' }) x 2]);
+};
+
 subtest "a path never leads to the disk that has taken its disk's name" => sub {
     connect_to('mine', 'a1');
     is(contents(Host::path_of('mine')), 'a1');

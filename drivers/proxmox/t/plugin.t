@@ -41,6 +41,8 @@ package PVE::Storage::Plugin {
     }
 }
 
+my $installation = 1;
+
 package PVE::Storage::Custom::Weir::Host {
     sub path_of($name) { return "/dev/weir/$name" }
     sub take_turn($name) { my $held = \$name; Scalar::Util::weaken($turn = $held); return $held }
@@ -51,6 +53,7 @@ package PVE::Storage::Custom::Weir::Host {
     sub drop_claim($name) { in_turn($name) }
     sub is_claimed($name) { return $is_claimed }
     sub is_in_use($target) { return $in_use{$node}{ $target->{nqn} } }
+    sub identity() { return { nqn => "nqn.2027-01.example:$node.$installation", id => '6F1C2F0E-93B1-4C55-8A52-0D3C9E7B1A44' } }
     sub await_size(@) { }
     sub begin_adding_missing_paths() { }
 }

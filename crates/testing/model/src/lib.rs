@@ -19,7 +19,7 @@
 //! [`leases`] has the leases that those nodes hold.
 //! [`credit`] has the extents that a gateway opens without a controller, and [`credit_revision`] how their room is changed.
 //! [`writers`] has which of a volume's connections may write.
-//! [`fences`] has how a client's right to write is ended, and [`rival_hosts`] which of two NVMe hosts may write.
+//! [`fences`] has how a client's right to write is ended, and [`nvme_hosts`] which NVMe host an attachment belongs to.
 //! [`grants`] has a grant that comes in pages.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
@@ -31,8 +31,8 @@ mod cut;
 pub mod fences;
 pub mod grants;
 pub mod leases;
+pub mod nvme_hosts;
 pub mod recorders;
-pub mod rival_hosts;
 pub mod running_ahead;
 mod takeover;
 pub mod versions;

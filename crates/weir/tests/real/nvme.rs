@@ -45,6 +45,27 @@ fn the_benchmark_moves_to_another_path_and_finds_every_read_right_and_no_garbage
     assert!(refuse(&mut cluster.command(&line)).contains("no such subsystem"));
 }
 
+#[test]
+fn an_attachment_serves_only_the_host_that_it_names_and_shows_the_one_that_it_has_learned() {
+    let cluster = Cluster::start(&spec("nvme = true", &[256; 4]));
+    cluster.run("volume create disk --size 16MiB");
+    let attach = |flags: &str| format!("volume attach disk --force --gateway g0 {flags}");
+    let bench = |flags| {
+        let target = &cluster.json(&attach(flags))["nvme"];
+        let (portal, nqn) = (target["portals"][0].as_str().unwrap(), target["nqn"].as_str().unwrap());
+        cluster.command(&format!("bench nvme://{portal}/{nqn} --warm-up 0s --duration 100ms"))
+    };
+    for flags in
+        ["--host-nqn nqn.h1", "--host-id 6f1c2f0e-93b1-4c55-8a52-0d3c9e7b1a44", "--host-address 10.1.0.5"]
+    {
+        refuse(&mut bench(flags));
+        assert!(cluster.run("volume show disk").contains(flags.split_once(' ').unwrap().1));
+    }
+    assert!(refuse(&mut cluster.command(&attach("--host-id 7"))).contains("is a UUID"));
+    succeed(&mut bench(""));
+    assert_eq!(cluster.json("volume show disk")["attachment"]["nvme"]["host_nqn"], "nqn.2027-01.weir:host");
+}
+
 /// Starts a gateway `h` by hand, and returns its portal and what stops it.
 fn add_gateway(cluster: &Cluster, flags: &str) -> (SocketAddr, impl Drop + use<>) {
     let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();

@@ -39,6 +39,7 @@ use crate::control::versions::{
 use crate::recorder::{Remind, Reminded};
 use crate::types::credit::HandIn;
 use crate::types::lost_slots::Surveyed;
+use crate::types::nvme_hosts::OtherHost;
 use crate::types::usage::RecallRefusals;
 use crate::types::writers::AttachmentId;
 use crate::types::{Answer, Extent, VolumeInfo};
@@ -63,6 +64,7 @@ weir_rpc::service! {
         316: FindAttachment by Gateway => Answer<Option<String>>,
         1024: FindEndedAttachments by Gateway => Answer<Vec<AttachmentId>>,
         1700: AdmitHost by Gateway => Answer<Option<RivalHost>>,
+        2100: BindHost by Gateway as seen.gateway => Answer<Result<(), OtherHost>>,
         1701: ReportGuestGone by Gateway => Answer<()>,
         1920: ReportPlainClient by Gateway => Answer<()>,
         1921: ReportShutdown by Gateway => Answer<bool>,

@@ -9,6 +9,7 @@ use weir_core::{
 };
 
 use super::Refusal;
+use crate::types::nvme_hosts::Sighting;
 use crate::types::writers::{AttachmentId, Attachments, ConnectionId, WriteRefusal};
 use crate::types::{Extent, VolumeInfo};
 
@@ -80,7 +81,16 @@ pub struct FindEndedAttachments {
     pub among: Vec<(VolumeId, AttachmentId)>,
 }
 
-/// Records an NVMe host as the one that writes through an attachment, unless the reply names another.
+/// Asks whether the NVMe host of a Connect is its attachment's, and records what is new about it. The reply has been saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BindHost {
+    pub gate: Gate<11>,
+    pub volume: VolumeId,
+    pub attachment: AttachmentId,
+    pub seen: Sighting,
+}
+
+/// Release 0.3.1 has this in place of [`BindHost`]. The host may write unless the reply names another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AdmitHost {
     pub gate: Gate<10>,

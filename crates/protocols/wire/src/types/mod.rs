@@ -11,6 +11,7 @@ pub mod latency;
 mod lease;
 pub mod lost_slots;
 mod migration;
+pub mod nvme_hosts;
 mod process;
 pub mod slow;
 pub mod usage;

@@ -12,6 +12,7 @@ use uuid::Uuid;
 use weir_core::compat::{Added, Gate};
 use weir_core::{FencingToken, Identity, NvmeKey, Role, VolumeId, is_plain_name};
 
+use crate::types::nvme_hosts::{NvmeHost, is_nvme_host};
 use crate::{AdminError, refusal};
 
 /// Identifies an attachment. It is drawn at random, so that none is used twice, even by a store that was restored.
@@ -81,6 +82,8 @@ pub struct Attachment {
     pub made_for: Added<10, MadeFor>,
     /// With this, NVMe/TCP serves it only over TLS.
     pub nvme_key: Added<10, NvmeKey>,
+    /// NVMe/TCP serves it to no other. This is the only field that changes once it has been made.
+    pub host: Added<11, NvmeHost>,
 }
 
 /// What the maker of an attachment has said of its user.
@@ -97,7 +100,7 @@ impl Attachment {
     const MAX_TEXT_BYTES: usize = 300;
 
     pub fn at(id: AttachmentId, gateway: String, address: String, accepts_late_writes: bool) -> Self {
-        let (standbys, portals, made_for, nvme_key) = Default::default();
+        let (standbys, portals, made_for, nvme_key, host) = Default::default();
         Self {
             id,
             gateway,
@@ -107,7 +110,17 @@ impl Attachment {
             portals,
             made_for,
             nvme_key,
+            host,
         }
+    }
+
+    /// Whether it is that `new` one, whatever has been learned of its host since.
+    pub fn was_made_as(&self, new: &Self) -> bool {
+        Self { host: new.host.clone(), ..self.clone() } == *new
+    }
+
+    pub fn serves_nvme(&self) -> bool {
+        self.portals.get().is_some()
     }
 
     pub fn key(&self) -> Option<&str> {
@@ -128,7 +141,7 @@ impl Attachment {
     /// Whether it has been made for an NVMe host or a hypervisor, which is never asked whose tenant it is.
     /// In a cluster with credentials, the hypervisor of its gateway may open one that names nobody.
     pub fn is_right_by_itself(&self, has_credentials: bool) -> bool {
-        has_credentials || self.portals.get().is_some() || self.made_for.get().is_some()
+        has_credentials || self.serves_nvme() || self.made_for.get().is_some()
     }
 
     /// The preferred one comes first.
@@ -161,6 +174,7 @@ impl Attachment {
                 ));
             }
         }
+        self.host.get().map_or(Ok(()), NvmeHost::check)?;
         if self.nvme_key.get() == Some(&NvmeKey::HIDDEN) {
             return Err(refusal!(InvalidRequest, "a key for NVMe/TCP cannot be all zeros"));
         }
@@ -237,8 +251,12 @@ impl Attachments {
         self.sharers.get().map_or(&[], Vec::as_slice)
     }
 
+    pub fn get(&self, id: AttachmentId) -> Option<&Attachment> {
+        self.all().find(|attachment| attachment.id == id)
+    }
+
     pub fn has(&self, id: AttachmentId) -> bool {
-        self.all().any(|attachment| attachment.id == id)
+        self.get(id).is_some()
     }
 
     /// Checks whether a client of `gateway` may write with `attachment`, or with none.
@@ -287,9 +305,6 @@ pub enum WriteRefusal {
 }
 
 impl WriteRefusal {
-    /// An NVMe host is reported with this only if another host is writing through its attachment.
-    pub const OF_SECOND_HOST: Self = Self::Overwrites(Gate::ALWAYS);
-
     /// The reason of [`Self::Overwrites`], which also has to be given before that variant can be sent.
     pub const OVERWRITES: &str = "another connection may have written the same bytes since this one was opened. If clients \
         are meant to overwrite each other's blocks, give each a `reconnect-delay`, and a URI of its own with `weir volume attach`";
@@ -330,13 +345,6 @@ pub struct OpenClient {
     pub attachment: Added<10, Option<AttachmentId>>,
 }
 
-const NVME_HOST: &str = "the NVMe host ";
-
-/// The name of a client that is an NVMe host begins with this.
-pub fn name_of_nvme_host(nqn: &str) -> String {
-    format!("{NVME_HOST}{nqn:?}")
-}
-
 /// Stands for a client's host in a volume's record. For an NVMe host it depends only on the NQN.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HostDigest(pub u64);
@@ -354,16 +362,6 @@ fn host_in(client_name: &str) -> &str {
         Some(end_of_nqn) => &client_name[..=end_of_nqn],
         None => client_name,
     }
-}
-
-/// Returns what the name of an NVMe host says of its identifier, and its address unless it is local.
-pub fn id_and_address_in(client_name: &str) -> (&str, Option<&str>) {
-    let rest = &client_name[host_in(client_name).len()..];
-    rest.split_once(" from ").map_or((rest, None), |(id, address)| (id, Some(address)))
-}
-
-pub fn is_nvme_host(client_name: &str) -> bool {
-    client_name.starts_with(NVME_HOST)
 }
 
 /// Which clients are to be disconnected.

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use serde::Serialize;
 use weir_commands::admin::Fence;
+use weir_commands::admin::GetClusterVersion;
 use weir_commands::guarded::{AttachWithSeed, DetachIfUnused};
 use weir_commands::scope::Scope;
 use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, VolumeReport};
 use weir_core::compat::{Added, Gate};
 use weir_rpc::Call;
 use weir_wire::types::Outcome;
+use weir_wire::types::nvme_hosts::NvmeHost;
 use weir_wire::types::writers::{Attachment, AttachmentId, MadeFor};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -33,6 +35,8 @@ pub struct Attach {
     pub accepts_late_writes: bool,
     /// Whether it gets a key for NVMe/TCP even if its gateways would serve it without.
     pub nvme_tls: bool,
+    /// Whatever this leaves open is taken from the first NVMe host that connects. Anything else needs version 11.
+    pub host: NvmeHost,
     pub made_for: Added<10, MadeFor>,
     /// The volume's `attachments_revision`, as the caller has seen it. With it, a late repeat ends no attachment that has
     /// been made since, and does not attach again after a detach.
@@ -90,14 +94,17 @@ impl Client {
         request: &RequestId,
         attach: Attach,
     ) -> Result<Attached> {
-        let Attach { gateways, address, mode, accepts_late_writes, nvme_tls, made_for, revision, .. } =
-            attach;
+        let Attach {
+            gateways, address, mode, accepts_late_writes, nvme_tls, host, made_for, revision, ..
+        } = attach;
         let gateway =
             gateways.first().ok_or_else(|| refusal!(InvalidRequest, "an attachment needs a gateway"))?;
         // An attachment's identifier comes from this and the revision at which it is made. So a repeat finds its own, and once
         // that has ended, gets another: the URI of an attachment that has ended must never write again.
-        let seed = request
-            .number("attach", (volume.info.id, &gateways, &address, mode, accepts_late_writes, nvme_tls));
+        let seed = request.number(
+            "attach",
+            (volume.info.id, &gateways, &address, mode, accepts_late_writes, nvme_tls, &host),
+        );
         let id = volume.info.id;
         let token_at = |revision| AttachmentId::derived(seed, id, revision);
         let own = (0..=volume.attachments.revision).rev().take(REVISIONS_SEARCHED).find_map(|made_at| {
@@ -122,6 +129,10 @@ impl Client {
                     Attachment::at(AttachmentId::HIDDEN, gateway.clone(), address, accepts_late_writes);
                 new.made_for = made_for;
                 self.add_paths(cell, &mut new, &gateways[1..], nvme_tls, must_run).await?;
+                if host != NvmeHost::default() && new.serves_nvme() {
+                    let version = cell.ask(&GetClusterVersion { gate: Gate::ALWAYS }).await?;
+                    new.host = Added::new(Gate::open(version)?, host);
+                }
                 if mode == AttachMode::Migrate
                     && is_current
                     && let Some(old) = migration::in_the_way(cell, &volume).await?

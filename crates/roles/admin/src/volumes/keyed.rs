@@ -28,10 +28,11 @@ impl Client {
                 if !found.gateways().eq(&attach.gateways)
                     || hypervisor.is_none_or(|it| it != found.hypervisor())
                     || (attach.nvme_tls && found.nvme_key.get().is_none())
+                    || found.host.get().is_some_and(|it| !it.may_be(&attach.host))
                 {
                     let why = refusal!(
                         AttachmentConflict,
-                        "'{name}' has an attachment '{key}' with other gateways, another hypervisor or no TLS"
+                        "'{name}' has an attachment '{key}' with other gateways, another hypervisor, another host or no TLS"
                     );
                     return Err(why.volume(name));
                 }

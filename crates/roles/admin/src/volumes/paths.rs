@@ -1,6 +1,7 @@
 //! Finds the ways by which a host reaches an attachment: its gateways, and where they serve NVMe/TCP.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -11,6 +12,7 @@ use weir_commands::admin::{FindGateway, FindPortal, ListGateways};
 use weir_core::NvmeKey;
 use weir_core::compat::{Added, Gate};
 use weir_rpc::Call;
+use weir_wire::types::nvme_hosts::NvmeHost;
 use weir_wire::types::writers::Attachment;
 use weir_wire::types::{Answer, Portal};
 use weir_wire::{ErrorCode, refusal};
@@ -36,6 +38,10 @@ pub struct NvmeTarget {
     /// If there is one, a host must use TLS with it.
     #[serde(serialize_with = "revealed")]
     pub tls_key: Option<NvmeKey>,
+    /// These three describe the one host that may connect, as far as it is known yet.
+    pub host_nqn: Option<String>,
+    pub host_id: Option<String>,
+    pub host_addresses: Vec<IpAddr>,
 }
 
 fn revealed<S: serde::Serializer>(key: &Option<NvmeKey>, to: S) -> std::result::Result<S::Ok, S::Error> {
@@ -47,7 +53,10 @@ impl NvmeTarget {
     pub(super) fn of(attachment: &Attachment) -> Option<Self> {
         let (id, portals) = (attachment.id, attachment.portals.get()?.clone());
         let tls_key = attachment.nvme_key.get().copied();
-        Some(Self { nqn: id.nqn(), uuid: id.namespace_uuid().to_string(), portals, tls_key })
+        let NvmeHost { nqn: host_nqn, id: host_id, addresses: host_addresses, .. } =
+            attachment.host.get().cloned().unwrap_or_default();
+        let (nqn, uuid) = (id.nqn(), id.namespace_uuid().to_string());
+        Some(Self { nqn, uuid, portals, tls_key, host_nqn, host_id, host_addresses })
     }
 }
 

@@ -1,5 +1,7 @@
 //! Gives a volume to a host, and takes it back.
 
+use std::net::IpAddr;
+
 use axum::Json;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
@@ -8,6 +10,7 @@ use weir_admin::volumes::{self, Attach, Detach, Ending};
 use weir_admin::{Client, Named};
 use weir_commands::volumes::AttachMode;
 use weir_core::compat::Added;
+use weir_wire::types::nvme_hosts;
 use weir_wire::types::writers::MadeFor;
 use weir_wire::{ErrorCode, refusal};
 
@@ -50,6 +53,21 @@ pub struct NvmeTarget {
     /// If this secret is not null, a host must use TLS with it. It is in the format that `nvme check-tls-key` takes.
     #[schema(required)]
     tls_key: Option<String>,
+    /// The one host that may connect. What is not known of it yet is taken from the first that does.
+    host: NvmeHost,
+}
+
+/// An NVMe host. No two have the same NQN, identifier and address.
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct NvmeHost {
+    /// Linux has it in `/etc/nvme/hostnqn`.
+    nqn: Option<String>,
+    /// Its host identifier, which is a UUID. Linux has it in `/etc/nvme/hostid`.
+    id: Option<String>,
+    /// The IP addresses from which it connects. If any are given at the attach, it can use no other.
+    #[schema(value_type = Vec<String>, max_items = 8)]
+    addresses: Vec<IpAddr>,
 }
 
 impl From<volumes::Attachment> for Attachment {
@@ -60,6 +78,7 @@ impl From<volumes::Attachment> for Attachment {
             uuid: it.uuid,
             portals: it.portals,
             tls_key: it.tls_key.map(|key| key.reveal()),
+            host: NvmeHost { nqn: it.host_nqn, id: it.host_id, addresses: it.host_addresses },
         });
         let nbd = export.map(|export| NbdTarget { uri, export });
         Self { key, hypervisor, gateways: [vec![gateway], standbys].concat(), nbd, nvme }
@@ -105,6 +124,9 @@ pub struct NewAttachment {
     /// Whether NVMe/TCP is to serve it only over TLS, with a key of its own. That is so anyway if one of the gateways trusts no network.
     #[serde(default)]
     nvme_tls: bool,
+    /// The NVMe host that it is for. That needs version 11. Whatever is left out is taken from the first host that connects.
+    #[serde(default)]
+    host: NvmeHost,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -144,6 +166,7 @@ pub async fn attach(
             mode,
             accepts_late_writes: false,
             nvme_tls: new.nvme_tls,
+            host: nvme_hosts::NvmeHost::named(new.host.nqn, new.host.id.as_deref(), &new.host.addresses)?,
             made_for: Added::new(client.gate().await?, made_for),
             revision,
         };

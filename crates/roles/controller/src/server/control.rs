@@ -20,7 +20,7 @@ use weir_wire::control::{
 use weir_wire::types::{Answer, NotActive};
 
 use super::leader::Leader;
-use super::rival_hosts::{admit_host, await_gateways, note_shutdown};
+use super::nvme_hosts::{admit_host, await_gateways, bind_host, stop_other_host};
 use super::{Dispatcher, authorization};
 
 /// Notifications gather for this long, so a gateway renews 50 times a second at most.
@@ -135,7 +135,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             leader.decide(|state| state.examined(call));
             ready(Ok(()))
         }),
-        ControlCall::Claim(call, to) => dispatcher.answer(to, |leader| claim(leader, call)),
+        ControlCall::Claim(call, to) => dispatcher.answer(to, |leader| claim_for_judged_host(leader, call)),
         ControlCall::ClaimAhead(call, to) => dispatcher.answer(to, |leader| claim_ahead(leader, call)),
         ControlCall::ContinueGrant(call, to) => dispatcher.answer(to, |leader| {
             let is_ready = move |state: &ControllerState| state.answers_owner(call.volume, call.epoch);
@@ -206,6 +206,9 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
                 move |state| state.answers_owner(call.volume, call.epoch),
                 move |leader| meet(leader, call),
             )
+        }),
+        ControlCall::BindHost(call, to) => dispatcher.answer(to, |leader| {
+            once(leader, ControllerState::is_validated, |leader| bind_host(leader, call))
         }),
         ControlCall::AdmitHost(call, to) => dispatcher.answer(to, |leader| {
             once(leader, ControllerState::is_validated, |leader| admit_host(leader, call))
@@ -412,6 +415,30 @@ fn renew(
             Renewal { lease, metadata_version, ..renewal }
         }))
     }
+}
+
+fn claim_for_judged_host(
+    leader: Rc<Leader>,
+    call: Claim,
+) -> impl Future<Output = Answer<Result<Claimed, Refusal>>> {
+    let Some(id) = leader.look(|state| state.volumes().unjudged_attachment_of(state.sessions(), &call))
+    else {
+        return claim(leader, call).left_future();
+    };
+    async move {
+        match stop_other_host(&leader, &call, id).await? {
+            Some(answer) => Ok(Ok(answer)),
+            None => claim(leader, call).await,
+        }
+    }
+    .boxed_local()
+    .right_future()
+}
+
+async fn note_shutdown(leader: Rc<Leader>, call: weir_wire::control::ReportShutdown) -> Answer<bool> {
+    let poll = leader.decide(|state| state.begin_poll_of_users(call.volume));
+    await_gateways(&leader, poll).await;
+    leader.durable(leader.decide(|state| state.note_shutdown(&call, poll))).await
 }
 
 fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result<Claimed, Refusal>>> {

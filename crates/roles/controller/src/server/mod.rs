@@ -11,12 +11,12 @@ mod evictions;
 mod isolation;
 mod leader;
 mod node_commands;
+mod nvme_hosts;
 mod policies;
 mod reach;
 mod recorders;
 mod recovery;
 mod reminders;
-mod rival_hosts;
 mod scope;
 
 use std::cell::RefCell;

@@ -1,6 +1,7 @@
 //! Attaching and detaching a volume. An attachment that has ended is [fenced](super::fences).
 
 use weir_commands::volumes::{AttachmentChange, ChangeAttachments};
+use weir_core::compat::Added;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::{Sessions, Volumes};
@@ -20,6 +21,9 @@ impl Volumes {
         self.check_is_staying(call.volume)?;
         if let AttachmentChange::Attach(new, _) = &call.change {
             new.check()?;
+            if self.get(call.volume).is_some_and(|it| !it.record.writers.attachments.has(new.id)) {
+                sessions.check_tell_hosts_apart(cx.now, new)?;
+            }
             // An NVMe host names only the token, so it would reach whichever of the volumes was found first.
             let mut others = self.listed_heads().map(|it| &it.record).filter(|it| it.info.id != call.volume);
             if others.any(|other| other.writers.attachments.has(new.id)) {
@@ -45,14 +49,22 @@ impl Volumes {
         }
         if let AttachmentChange::Attach(new, _) = &call.change
             && let Some(key) = new.key()
-            && record.writers.attachments.all().any(|old| old.key() == Some(key) && old != new)
+            && record.writers.attachments.all().any(|old| old.key() == Some(key) && !old.was_made_as(new))
         {
             return Err(refusal!(AttachmentsChanged, "volume '{name}' has an attachment '{key}' already")
                 .volume(name));
         }
+        let mut change = call.change.clone();
+        // This tells it from an older attachment, whose host may have connected unseen.
+        if let AttachmentChange::Attach(new, _) = &mut change
+            && new.serves_nvme()
+        {
+            new.host =
+                Added::if_switched_on(cell.cluster_version(), new.host.get().cloned().unwrap_or_default());
+        }
         let writers = match record.info.shared {
-            true => record.writers.changed_while_shared(&call.change, call.revision),
-            false => record.writers.changed(&call.change, call.revision, next_fencing_token),
+            true => record.writers.changed_while_shared(&change, call.revision),
+            false => record.writers.changed(&change, call.revision, next_fencing_token),
         };
         let writers = writers.map_err(|refusal| {
             let code = match refusal {

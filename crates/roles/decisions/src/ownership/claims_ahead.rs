@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use weir_core::{FencingToken, VolumeId};
+use weir_core::compat::ClusterVersion;
 use weir_wire::control::{ClaimAhead, PollId};
-use weir_wire::types::writers::{AttachmentId, ConnectionId, HostDigest, OpenClient, name_of_nvme_host};
+use weir_wire::types::nvme_hosts::{Sighting, is_nvme_host};
+use weir_wire::types::writers::{ConnectionId, OpenClient};
 
-use super::rival_hosts::origin_among;
 use super::{Sessions, Volumes};
 use crate::context::Context;
 use crate::records::Writers;
@@ -34,6 +34,7 @@ impl Volumes {
     pub fn allow_claim_ahead(
         &mut self,
         cx: &mut Context,
+        version: ClusterVersion,
         sessions: &Sessions,
         call: &ClaimAhead,
         poll: PollId,
@@ -42,15 +43,6 @@ impl Volumes {
         let Some((clients, after)) = clients.zip(self.writers_after(cx, sessions, call)) else {
             return false;
         };
-        let mut recorded = None;
-        if let Some((attachment, own)) = call.writer.attachment.zip(host_of(call)) {
-            self.forget_host_if_gone(cx, sessions, call.volume, attachment, &clients);
-            recorded = self[call.volume].record.writers.host_of(attachment);
-            if recorded.is_some_and(|host| host != own) {
-                return false;
-            }
-        }
-        let own_host = call.host_nqn.as_deref().map(name_of_nvme_host);
         let is_unharmed = |(gateway, client): &(String, OpenClient)| {
             let (Some(fencing_token), Some(&attachment)) = (client.fencing_token, client.attachment.get())
             else {
@@ -62,40 +54,17 @@ impl Volumes {
             let is_own_path = attachment == call.writer.attachment
                 && !client.is_writer
                 && !self[call.volume].record.info.shared
-                && own_host.as_ref().is_some_and(|name| client.name.starts_with(name));
+                && call.host_nqn.is_some()
+                && is_nvme_host(&client.name);
             is_own_path || may_write(&after) || !may_write(&self[call.volume].record.writers)
         };
-        let is_allowed = clients.iter().all(is_unharmed);
-        if let Some((attachment, host)) = call.writer.attachment.zip(host_of(call)).filter(|_| is_allowed) {
-            let token = call.writer.fencing_token;
-            // A host that has connected again is still the one that has written.
-            let last = recorded.and(self[call.volume].record.writers.last_writer_for(attachment));
-            let is_unwritten = !call.has_written
-                && last
-                    .is_none_or(|it| it == token && self.was_claimed_unwritten(call.volume, attachment, it));
-            self.note_hosts(cx, call.volume, |writers| {
-                let claim = is_unwritten.then_some((call.epoch, token));
-                writers
-                    .with_host(attachment, host, token)
-                    .with_unwritten_claim(attachment, claim)
-                    .with_origin(attachment, host, origin_among(&clients, token))
-            });
-        }
-        is_allowed
+        let own = clients.iter().find(|(_, it)| it.fencing_token == Some(call.writer.fencing_token));
+        clients.iter().all(is_unharmed)
+            // A gateway of 0.3.1 has not asked about a host that has yet to write.
+            && call.writer.attachment.filter(|_| call.host_nqn.is_some()).is_none_or(|id| {
+                own.is_some_and(|(gateway, client)| {
+                    self.admit_host(cx, version, (call.volume, id), &Sighting::of_client(&client.name, gateway)).is_ok()
+                })
+            })
     }
-
-    /// Whether the connection had not written when it was made the writer in this epoch. Its gateway knows if it has since.
-    pub fn was_claimed_unwritten(
-        &self,
-        volume: VolumeId,
-        attachment: AttachmentId,
-        writer: FencingToken,
-    ) -> bool {
-        let record = &self[volume].record;
-        record.writers.unwritten_claim(attachment) == Some((record.epoch, writer))
-    }
-}
-
-fn host_of(call: &ClaimAhead) -> Option<HostDigest> {
-    Some(HostDigest::of(&name_of_nvme_host(call.host_nqn.as_ref()?)))
 }

@@ -19,7 +19,7 @@ use super::client_polls::ClientPoll;
 use super::evictions::Eviction;
 use super::fences::FencedCopies;
 use super::listing::NameChanges;
-use super::rival_hosts::Absence;
+use super::nvme_hosts::RefusedHost;
 use super::vacating::Vacating;
 use crate::context::Context;
 use crate::extents::{ExtentTotals, share_of};
@@ -53,7 +53,7 @@ pub struct Volume {
     pub(super) looked_up_at: Option<Instant>,
     /// When a deletion found it without clients and demanded a fence, unless it has been looked up since.
     pub(super) unused_since: Option<Instant>,
-    pub(super) absences: Vec<Absence>,
+    pub refused_host: Option<Box<RefusedHost>>,
     /// Its extents below this number may have been opened by others than its present owner.
     pub(super) inherited_below: ExtentNumber,
     /// About how much of a snapshot has been read with long reads.
@@ -418,7 +418,7 @@ impl Volumes {
             granted_at: None,
             looked_up_at: None,
             unused_since: None,
-            absences: Vec::new(),
+            refused_host: None,
             inherited_below: ExtentNumber(0),
             scanned_bytes: 0,
             backed_up_at: None,

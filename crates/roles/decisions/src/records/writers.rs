@@ -6,6 +6,7 @@
 //! list, so it never writes again.
 
 mod hosts;
+mod nvme_hosts;
 
 use serde::{Deserialize, Serialize};
 use weir_commands::volumes::{AttachMode, AttachmentChange};
@@ -135,11 +136,6 @@ impl Writers {
         Some(self.last_claims().find(|claim| claim.sharer.is_none_or(|id| id == attachment))?.writer)
     }
 
-    /// Whether the `writer` has claimed since a connection was `opened`.
-    pub fn has_claimed_since(&self, writer: FencingToken, opened: FencingToken) -> bool {
-        self.last_claims().any(|claim| claim.writer == writer && opened < claim.next_fencing_token)
-    }
-
     /// Whether a connection may be the writer of a volume that is not shared.
     pub fn may_have_writer(&self) -> bool {
         self.lowest_fencing_token != FencingToken::default()
@@ -164,7 +160,7 @@ impl Writers {
         self.check_has_reached(revision)?;
         let Attachments { holder, successors, .. } = &self.attachments;
         let is_in_effect = match change {
-            AttachmentChange::Attach(new, _) => self.attachments.all().any(|attachment| attachment == new),
+            AttachmentChange::Attach(new, _) => self.attachments.all().any(|it| it.was_made_as(new)),
             AttachmentChange::Detach => holder.is_none() && successors.is_empty(),
             AttachmentChange::AbortMigration => successors.is_empty(),
             AttachmentChange::DetachOne(_, id) => !self.attachments.has(*id),
@@ -259,7 +255,8 @@ impl Writers {
         self.check_has_reached(revision)?;
         let mut sharers: Vec<Attachment> = self.attachments.sharers().into();
         match change {
-            AttachmentChange::Attach(new, AttachMode::Exclusive) if sharers.contains(new) => {}
+            AttachmentChange::Attach(new, AttachMode::Exclusive)
+                if sharers.iter().any(|it| it.was_made_as(new)) => {}
             AttachmentChange::Attach(_, AttachMode::Exclusive) if sharers.len() >= MAX_SHARERS => {
                 return Err(ChangeRefusal::TooManySharers);
             }

@@ -16,8 +16,8 @@ use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::control::versions::Meet;
 use weir_wire::control::{
-    AdmitHost, AskForHandOver, Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients,
-    ReportExpiries, ReportGuestGone, ReportShutdown, RivalHost,
+    AskForHandOver, Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients, ReportExpiries,
+    ReportGuestGone, ReportShutdown,
 };
 use weir_wire::types::writers::{ClientList, HostDigest, Whom};
 
@@ -162,16 +162,6 @@ impl ControllerState {
 
     pub fn begin_poll_of_users(&mut self, volume: VolumeId) -> PollId {
         self.volumes.begin_poll_of_users(&mut self.cx, &mut self.sessions, volume)
-    }
-
-    /// Also returns whether the volume's record says something else of its host now.
-    pub fn admit_host(&mut self, call: &AdmitHost, poll: PollId) -> (Option<RivalHost>, bool) {
-        let recorded = |state: &Self| {
-            let (writers, id) = (&state.volumes.get(call.volume)?.record.writers, call.attachment);
-            Some((writers.host_of(id), writers.may_host_return(id), writers.unwritten_claim(id)))
-        };
-        let before = recorded(self);
-        (self.volumes.admit_host(&mut self.cx, &self.sessions, call, poll), recorded(self) != before)
     }
 
     pub fn note_shutdown(&mut self, call: &ReportShutdown, poll: PollId) -> bool {

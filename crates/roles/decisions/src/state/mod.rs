@@ -22,6 +22,7 @@ mod memories;
 mod namesakes;
 mod new_policy;
 mod nodes;
+mod nvme_hosts;
 mod policy_check;
 mod recorders;
 mod recovery;

@@ -191,7 +191,7 @@ impl ControllerState {
         let (held, writer) = (Some(epoch), Some(writer));
         let claim = Claim { session, volume, held, writer, seen, claimant: Added::default() };
         self.volumes
-            .allow_claim_ahead(&mut self.cx, &self.sessions, call, poll)
+            .allow_claim_ahead(&mut self.cx, self.cell.cluster_version(), &self.sessions, call, poll)
             .then(|| (claim, self.claim(claim)))
     }
 

@@ -147,7 +147,7 @@ impl Membership {
         self.state_changed.raise();
     }
 
-    pub(super) fn cluster_version(&self) -> Option<weir_core::compat::ClusterVersion> {
+    pub fn cluster_version(&self) -> Option<weir_core::compat::ClusterVersion> {
         self.state.borrow().settings_and_space.map(|(settings, _)| settings.cluster_version)
     }
 

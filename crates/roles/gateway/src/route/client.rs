@@ -9,7 +9,8 @@ use weir_engine::volume::Caller;
 use weir_host::Instant;
 use weir_wire::types::writers::{AttachmentId, ConnectionId};
 
-use super::{NvmeHost, Route};
+use super::Route;
+use weir_wire::types::nvme_hosts::Sighting;
 
 /// Serves a client that has been taken off one thread, given its volume's route on another.
 pub type Resume = Box<dyn FnOnce(Rc<Route>) + Send>;
@@ -35,7 +36,7 @@ pub trait Client: Caller + Any {
         None
     }
 
-    fn nvme_host(&self) -> Option<&NvmeHost> {
+    fn nvme_host(&self) -> Option<&Sighting> {
         None
     }
 

@@ -14,8 +14,8 @@ use weir_host::{Backoff, Instant};
 use weir_wire::control::ClaimAhead;
 use weir_wire::types::writers::ConnectionId;
 
+use super::Route;
 use super::permit::{Openings, WritePermit};
-use super::{NvmeHost, Route};
 
 /// Most clients write sooner, or leave. A connection in the way may end at any time, and nobody need tell us.
 const BETWEEN_CLAIMS_AHEAD: Backoff =
@@ -113,7 +113,7 @@ impl Route {
             let _claiming = self.claiming.lock().await;
             let is_there = !client.has_hung_up() && client.fencing_token() == token && !self.is_shut.get();
             let terms = (self.cell.leased_session()?, self.writable_epoch()?, self.claims_of_writers.get());
-            (is_there && !client.nvme_host().is_some_and(NvmeHost::has_met_rival)).then_some(terms)
+            is_there.then_some(terms)
         };
         let before @ (session, epoch, _) = terms().await?;
         let claimed_after = self.permits.all_openings();
@@ -124,7 +124,7 @@ impl Route {
             epoch,
             writer,
             has_written: self.readiness.has_written(token),
-            host_nqn: client.nvme_host().map(|host| host.nqn.clone()),
+            host_nqn: client.nvme_host().and_then(|host| host.nqn.clone()),
             seen: self.cell.seen(),
         };
         if self.cell.controllers.call_if_known(call).await? && terms().await? == before {

@@ -1,10 +1,13 @@
 //! `weir volume attach` and `weir volume detach` give a volume to a VM, and take it back.
 
+use std::net::IpAddr;
+
 use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::volumes::{self, Ending};
 use weir_commands::volumes::AttachMode;
 use weir_core::compat::Added;
+use weir_wire::types::nvme_hosts::NvmeHost;
 use weir_wire::types::writers::{AttachmentId, MadeFor};
 
 use super::volume_name;
@@ -49,6 +52,15 @@ pub struct Attach {
     /// Serve it over NVMe/TCP only with TLS, and a key of its own [default: only if a gateway has no --nvme-from]
     #[arg(long)]
     nvme_tls: bool,
+    /// The NQN of the NVMe host that it is for, as in /etc/nvme/hostnqn [default: that of the first host to connect]
+    #[arg(long, value_name = "NQN")]
+    host_nqn: Option<String>,
+    /// That host's identifier, as in /etc/nvme/hostid [default: that of the first host to connect]
+    #[arg(long, value_name = "UUID")]
+    host_id: Option<String>,
+    /// An address from which that host connects. Repeat it for each [default: the first to connect from each network of --nvme-from]
+    #[arg(long, value_name = "IP")]
+    host_address: Vec<IpAddr>,
 }
 
 #[derive(clap::Args)]
@@ -92,6 +104,7 @@ impl Attach {
             mode,
             accepts_late_writes: self.accept_late_writes,
             nvme_tls: self.nvme_tls,
+            host: NvmeHost::named(self.host_nqn, self.host_id.as_deref(), &self.host_address)?,
             revision: None,
         };
         let attached = client.attach(&client.new_request(), attach).await?;

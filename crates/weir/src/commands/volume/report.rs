@@ -4,6 +4,7 @@ use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::volumes::{Attachment, Volume};
 use weir_core::size::Size;
+use weir_wire::types::nvme_hosts::NvmeHost;
 
 use crate::commands::caps::with_defaults_in_words;
 use crate::terminal::phrase::some_of;
@@ -65,7 +66,10 @@ fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
         let standbys = String::from_iter(standbys.iter().map(|standby| format!(" or {standby}")));
         let nvme = nvme.as_ref().map(|nvme| {
             let tls = if nvme.tls_key.is_some() { ", with the key that --json shows" } else { "" };
-            format!(", and as {} at {}{tls}", nvme.nqn, nvme.portals.join(" or "))
+            let (nqn, id, addresses) =
+                (nvme.host_nqn.clone(), nvme.host_id.clone(), nvme.host_addresses.clone());
+            let host = NvmeHost { nqn, id, addresses, ..NvmeHost::default() };
+            format!(", and as {} at {}{tls}, for {host}", nvme.nqn, nvme.portals.join(" or "))
         });
         format!("at {gateway}{standbys}, as {uri}{}", nvme.unwrap_or_default())
     };

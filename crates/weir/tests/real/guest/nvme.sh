@@ -7,10 +7,11 @@ ip address add 10.0.2.15/24 dev eth0
 ip link set eth0 up
 disk=/dev/nvme0n1
 rounds=0
+host=5f0c8e2a-9b71-4d36-8a52-0d3c9e7b1a44
 
 # connect NQN PORT [,OPTIONS] is what `nvme connect` does. The port is on the loopback of QEMU's machine.
 connect() {
-  echo "transport=tcp,traddr=10.0.2.2,trsvcid=$2,nqn=$1,reconnect_delay=1,ctrl_loss_tmo=-1$3" >/dev/nvme-fabrics
+  echo "transport=tcp,traddr=10.0.2.2,trsvcid=$2,nqn=$1,hostnqn=nqn.2014-08.org.nvmexpress:uuid:$host,hostid=$host,reconnect_delay=1,ctrl_loss_tmo=-1$3" >/dev/nvme-fabrics
 }
 
 await() {

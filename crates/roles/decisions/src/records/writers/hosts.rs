@@ -1,4 +1,4 @@
-//! What a volume's record notes of its attachments' hosts: which one writes, and whether one that is away may come back.
+//! What a volume's record notes of its attachments' hosts: whether one that is away may come back.
 //! It also notes which of their gateways have clients of the plain URI, whom a detach does not give up.
 //!
 //! Version 10 has no field for that. So a note has the form of a last claim, by an attachment that does not exist. Earlier
@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use weir_core::FencingToken;
 use weir_core::compat::Added;
-use weir_core::{Epoch, FencingToken};
 use weir_wire::types::writers::{Attachment, AttachmentId, HostDigest};
 
 use super::{LastClaim, Writers};
@@ -16,14 +16,7 @@ use super::{LastClaim, Writers};
 #[derive(Clone, Copy)]
 #[repr(u64)]
 enum Kind {
-    Writes = 0x6a09_e667_f3bc_c908,
     FellSilent = 0xbb67_ae85_84ca_a73b,
-    /// The host that writes has shut its last path down, or has been given up.
-    HasLeft = 0xa54f_f53a_5f1d_36f1,
-    /// This has an epoch in place of a host.
-    ClaimedUnwritten = 0x510e_527f_ade6_82d1,
-    /// This has the digest of where the host that writes has come from, in place of a token.
-    Origin = 0x9b05_688c_2b3e_6c1f,
 }
 
 /// Each note under this token has the digest of a gateway's name.
@@ -32,64 +25,14 @@ const PLAIN_CLIENTS: Option<AttachmentId> = Some(AttachmentId(0x3c6e_f372_fe94_f
 type Note = (HostDigest, FencingToken);
 
 impl Kind {
-    const ALL: [Self; 5] =
-        [Self::Writes, Self::FellSilent, Self::HasLeft, Self::ClaimedUnwritten, Self::Origin];
-
     fn key_for(self, attachment: AttachmentId) -> Option<AttachmentId> {
         Some(AttachmentId(attachment.0 ^ self as u64))
     }
 }
 
 impl Writers {
-    /// Returns the NVMe host that was last allowed to write through the attachment, unless a later connection has claimed unasked.
-    pub fn host_of(&self, attachment: AttachmentId) -> Option<HostDigest> {
-        let (host, newest) = self.note(Kind::Writes, attachment)?;
-        (self.last_writer_for(attachment) <= Some(newest)).then_some(host)
-    }
-
-    pub fn with_host(&self, attachment: AttachmentId, host: HostDigest, connection: FencingToken) -> Self {
-        let earlier =
-            self.note(Kind::Writes, attachment).map(|it| it.1).max(self.last_writer_for(attachment));
-        self.with_note(Kind::Writes, attachment, Some((host, connection.max(earlier.unwrap_or_default()))))
-            .with_note(Kind::HasLeft, attachment, None)
-            .with_unwritten_claim(attachment, None)
-    }
-
-    pub fn without_host(&self, attachment: AttachmentId) -> Self {
-        self.with_note(Kind::Writes, attachment, None)
-    }
-
-    pub fn may_host_return(&self, attachment: AttachmentId) -> bool {
-        self.host_of(attachment).is_some_and(|host| !self.names(Kind::HasLeft, attachment, host))
-    }
-
-    pub fn has_come_from(&self, attachment: AttachmentId, host: HostDigest, origin: &str) -> bool {
-        self.note(Kind::Origin, attachment) == Some(note_of_origin(host, origin))
-    }
-
-    pub fn with_origin(&self, attachment: AttachmentId, host: HostDigest, origin: Option<&str>) -> Self {
-        self.with_note(Kind::Origin, attachment, origin.map(|it| note_of_origin(host, it)))
-    }
-
     pub fn may_have_waiting_guest(&self, attachment: AttachmentId) -> bool {
-        self.note(Kind::FellSilent, attachment).is_some() || self.may_host_return(attachment)
-    }
-
-    /// Returns the last claim that was made ahead for a host, if that had not written.
-    pub fn unwritten_claim(&self, attachment: AttachmentId) -> Option<(Epoch, FencingToken)> {
-        self.note(Kind::ClaimedUnwritten, attachment).map(|(epoch, token)| (Epoch(epoch.0), token))
-    }
-
-    pub fn with_unwritten_claim(
-        &self,
-        attachment: AttachmentId,
-        claim: Option<(Epoch, FencingToken)>,
-    ) -> Self {
-        self.with_note(
-            Kind::ClaimedUnwritten,
-            attachment,
-            claim.map(|(epoch, token)| (HostDigest(epoch.0), token)),
-        )
+        self.note(Kind::FellSilent, attachment).is_some()
     }
 
     /// Returns the state once a `connection` has ended. Only a hang-up of the same host shows that a silence is over.
@@ -100,30 +43,18 @@ impl Writers {
         connection: FencingToken,
         fell_silent: bool,
     ) -> Self {
-        let after = self.without_note_of(
-            if fell_silent { Kind::HasLeft } else { Kind::FellSilent },
-            attachment,
-            host,
-        );
+        let after = if fell_silent { self.clone() } else { self.after_shutdown(attachment, host) };
         let earlier = after.note(Kind::FellSilent, attachment);
         after.with_note(Kind::FellSilent, attachment, earlier.or(fell_silent.then_some((host, connection))))
     }
 
     /// Returns the state once a `host` has shut its last path down.
     pub fn after_shutdown(&self, attachment: AttachmentId, host: HostDigest) -> Self {
-        let after = self.without_note_of(Kind::FellSilent, attachment, host);
-        if self.host_of(attachment) == Some(host) { after.after_host_has_left(attachment) } else { after }
+        self.without_note_of(Kind::FellSilent, attachment, host)
     }
 
     pub fn with_hosts_given_up(&self) -> Self {
-        let attachments = self.attachments.all();
-        attachments.fold(self.clone(), |all, it| {
-            all.with_note(Kind::FellSilent, it.id, None).after_host_has_left(it.id)
-        })
-    }
-
-    fn after_host_has_left(&self, attachment: AttachmentId) -> Self {
-        self.with_note(Kind::HasLeft, attachment, self.note(Kind::Writes, attachment))
+        self.attachments.all().fold(self.clone(), |all, it| all.with_note(Kind::FellSilent, it.id, None))
     }
 
     pub fn has_plain_clients_at(&self, gateway: &str) -> bool {
@@ -149,7 +80,8 @@ impl Writers {
 
     /// Drops the claims and the notes of attachments that have ended.
     pub(super) fn without_ended(mut self) -> Self {
-        let keys_for = |id| Kind::ALL.map(|kind| kind.key_for(id)).into_iter().chain([Some(id)]);
+        let keys_for =
+            |id| super::nvme_hosts::keys_of(id).into_iter().chain([Kind::FellSilent.key_for(id), Some(id)]);
         let lasting = Vec::from_iter(
             self.attachments.all().flat_map(|it| keys_for(it.id)).chain([None, PLAIN_CLIENTS]),
         );
@@ -160,10 +92,6 @@ impl Writers {
     fn note(&self, kind: Kind, attachment: AttachmentId) -> Option<Note> {
         let claim = self.last_claims().find(|claim| claim.sharer == kind.key_for(attachment))?;
         Some((HostDigest(claim.writer.0), claim.next_fencing_token))
-    }
-
-    fn names(&self, kind: Kind, attachment: AttachmentId, host: HostDigest) -> bool {
-        self.note(kind, attachment).is_some_and(|(named, _)| named == host)
     }
 
     fn without_note_of(&self, kind: Kind, attachment: AttachmentId, host: HostDigest) -> Self {
@@ -185,36 +113,7 @@ impl Writers {
     }
 }
 
-fn note_of_origin(host: HostDigest, origin: &str) -> Note {
-    (host, FencingToken(HostDigest::of(origin).0))
-}
-
 fn note_of_plain_clients_at(gateway: &str) -> LastClaim {
     let writer = FencingToken(HostDigest::of(gateway).0);
     LastClaim { sharer: PLAIN_CLIENTS, writer, next_fencing_token: FencingToken::default() }
-}
-
-#[cfg(test)]
-mod tests {
-    use weir_commands::volumes::{AttachMode, AttachmentChange};
-    use weir_wire::types::writers::ConnectionId;
-
-    use super::*;
-
-    #[test]
-    fn a_host_is_forgotten_once_an_earlier_release_has_let_a_later_connection_write() {
-        let (id, host) = (AttachmentId(1), HostDigest(7));
-        let attach = AttachmentChange::Attach(
-            Attachment::at(id, "g0".into(), "".into(), false),
-            AttachMode::Exclusive,
-        );
-        let claim = |writers: Writers, token| {
-            let connection = ConnectionId { fencing_token: FencingToken(token), attachment: Some(id) };
-            writers.taken_over_by(connection, "g0", FencingToken(token + 1)).unwrap()
-        };
-        let attached = Writers::default().changed(&attach, 0, FencingToken(1)).unwrap();
-        let written = claim(attached.with_host(id, host, FencingToken(5)), 5);
-        assert_eq!(written.with_host(id, host, FencingToken(3)).host_of(id), Some(host));
-        assert_eq!(claim(written, 6).host_of(id), None);
-    }
 }

@@ -1,12 +1,13 @@
-//! Warnings about clients that tried to write while another had the right to.
+//! Warnings about clients that tried to write while another had the right to, and about NVMe hosts that were turned away.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::VolumeId;
-use weir_wire::types::writers::{ShutOuts, WriteRefusal, is_nvme_host};
+use weir_wire::types::writers::ShutOuts;
 use weir_wire::{Warning, warning};
 
+use crate::ownership::RefusedHost;
 use crate::state::ControllerState;
 
 /// One client that is shut out has been stopped for good, so it is mentioned only for a while.
@@ -25,7 +26,28 @@ impl ControllerState {
             let info = &self.volumes.get(id)?.record.info;
             warning(&info.name, &reports)
         };
-        by_volume.into_iter().filter_map(warn).take(MAX_VOLUMES_SHOWN).collect()
+        by_volume
+            .into_iter()
+            .filter_map(warn)
+            .chain(self.refused_host_warnings())
+            .take(MAX_VOLUMES_SHOWN)
+            .collect()
+    }
+
+    fn refused_host_warnings(&self) -> impl Iterator<Item = Warning> {
+        self.volumes.iter().filter_map(|(_, volume)| {
+            let (name, RefusedHost { at, seen, why }) = (&volume.record.info.name, volume.refused_host.as_deref()?);
+            let age = self.cx.now - *at;
+            (age < SINGLE_SHOWN_FOR).then(|| {
+                warning!(
+                    WriteRefused,
+                    "Volume {name} has turned away {seen} {} s ago, since {why}. Give each host an attachment of its own. If that \
+                     is the same host, attach it again with --migrate and a --host-address for each of its addresses.",
+                    age.as_secs()
+                )
+                .volume(name)
+            })
+        })
     }
 }
 
@@ -43,20 +65,10 @@ fn warning(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<Warning> {
             reports.iter().map(who).collect::<Vec<_>>().join(", "),
         ).volume(volume));
     }
-    let (how, why) = match is_nvme_host(&latest.1.last_client) && *reason == WriteRefusal::OF_SECOND_HOST {
-        true => (
-            "held up or refused",
-            format!(
-                "since another host was writing through its attachment, and may still be there. Disconnect one, and give each host \
-                 an attachment of its own. If the other has crashed, run `weir volume evict {volume} --all`"
-            ),
-        ),
-        false => ("refused", format!("and the client disconnected: {reason}")),
-    };
     (age < SINGLE_SHOWN_FOR).then(|| {
         warning!(
             WriteRefused,
-            "A write to volume {volume} by {} was {how} {} s ago, {why}.",
+            "A write to volume {volume} by {} was refused {} s ago, and the client disconnected: {reason}.",
             who(latest),
             age.as_secs()
         )

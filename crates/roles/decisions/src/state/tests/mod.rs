@@ -16,6 +16,7 @@ mod last_release;
 mod long_steps;
 mod membership;
 mod new_policy;
+mod nvme_hosts;
 mod open_extents;
 mod ownership;
 mod piecemeal_plans;

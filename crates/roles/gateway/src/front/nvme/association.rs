@@ -15,10 +15,11 @@ use futures::future::{LocalBoxFuture, join4, ready, select};
 use weir_engine::volume::{IoError, Reply};
 use weir_engine::wait_queue::WaitQueue;
 use weir_nvme::Status;
+use weir_wire::types::nvme_hosts::Sighting;
 
 use super::ledger::Ledger;
 use crate::front::session::{Join, Queue, Rights, Session, Ticket};
-use crate::route::{Client, NvmeHost};
+use crate::route::Client;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A renewal that was sent before this wait no longer counts as prompt after it.
@@ -44,7 +45,7 @@ pub struct Association {
 }
 
 /// This must join before the controller's I/O queues.
-pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool, host: NvmeHost) -> Join {
+pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool, host: Sighting) -> Join {
     Box::new(move |session| {
         session.peer.nvme_host.get_or_init(|| host);
         let association = Rc::new(Association {

@@ -19,6 +19,7 @@ use weir_host::{Host, Inbox, Signal};
 use weir_nvme::target::{Admin, Greeted, MAX_ADMIN_DATA_BYTES, Replies, Subsystem};
 use weir_nvme::{Broken, Command, Kind, Violation};
 use weir_wire::types::VolumeInfo;
+use weir_wire::types::nvme_hosts::Sighting;
 use weir_wire::types::writers::{Attachment, AttachmentId};
 
 use super::association::{self, Event};
@@ -28,7 +29,7 @@ use super::{Nvme, Path, look_up, queue};
 use crate::front::exports::Export;
 use crate::front::session::{self, Admitted, Rights};
 use crate::front::{Front, exports, opening};
-use crate::route::{Client, NvmeHost};
+use crate::route::Client;
 
 /// A host gets this long beyond its own keep-alive timeout. To drop it frees memory, and no safety rests on it.
 const KEEP_ALIVE_GRACE: Duration = Duration::from_secs(10);
@@ -46,7 +47,7 @@ pub struct Controller {
     /// This gateway's place among the attachment's.
     rank: usize,
     is_cut_off: Cell<bool>,
-    host_name: String,
+    seen: Sighting,
     /// An attachment's key never changes.
     pub key: Option<NvmeKey>,
     admin: RefCell<Admin>,
@@ -65,7 +66,7 @@ pub struct Controller {
 /// Serves an admin queue, and returns when its session has ended too.
 pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: Path) {
     let (front, Greeted { inbox, dialect, connect }) = (&*nvme.front, greeted);
-    let (Path { export, attachment, rank }, (events, news)) = (path, mpsc::unbounded());
+    let (Path { export, attachment, rank, seen, is_anothers }, (events, news)) = (path, mpsc::unbounded());
     let volume = export.info.clone();
     let has_standby = export.attachment.as_ref().is_some_and(|made| rank + 1 < made.gateways().count());
     let key = export.attachment.as_ref().and_then(|made| made.nvme_key.get().copied());
@@ -76,7 +77,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
         return;
     };
-    admitted.add_queue(front, association::join(events, has_standby, NvmeHost::new(&connect)));
+    admitted.add_queue(front, association::join(events, has_standby, seen.clone()));
 
     let id = nvme.free_id(attachment, rank);
     let subsystem =
@@ -87,7 +88,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         rank,
         is_cut_off: false.into(),
         admin: Admin::new(id, subsystem, nvme.state_of(rank, false), &connect).into(),
-        host_name: connect.host.clone(),
+        seen,
         key,
         commanded: Signal::default(),
         size_questions: SizeQuestions::default(),
@@ -114,6 +115,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
             .answer(&front.host, &controller.admin, &controller.replies, present_size)
             .boxed_local(),
         controller.commanded.until(is_sent_away).boxed_local(),
+        is_anothers,
         controller.replies.outbox.pump(&*stream).map(drop).boxed_local(),
     ])
     .await;
@@ -151,8 +153,8 @@ impl Controller {
     }
 
     /// Whether the host may add the I/O queue of this number, which it then must.
-    pub fn take_place(&self, host_name: &str, queue: u16) -> bool {
-        let is_own = host_name == self.host_name && self.admin.borrow().is_ready();
+    pub fn take_place(&self, seen: &Sighting, queue: u16) -> bool {
+        let is_own = *seen == self.seen && self.admin.borrow().is_ready();
         self.commanded.raise();
         is_own && self.queues.replace(self.queues.get() | 1 << queue) & 1 << queue == 0
     }
@@ -226,7 +228,7 @@ impl Controller {
                 }
                 Ok(Err(Broken::Io(_))) => return,
                 Err(_) => {
-                    return tracing::warn!(host = ?self.host_name, "dropping an NVMe host that sends no keep-alives");
+                    return tracing::warn!(host = %self.seen, "dropping an NVMe host that sends no keep-alives");
                 }
             }
             self.host.yield_now().await;

@@ -6,6 +6,7 @@
 mod access;
 mod arrears;
 mod association;
+mod binding;
 mod commands;
 mod controller;
 mod former_hosts;
@@ -25,12 +26,15 @@ use std::rc::Rc;
 use access::Proof;
 use controller::Controller;
 use former_hosts::{FormerHosts, SHOWN_EMPTY_FOR};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use refusal::Refusal;
 use weir_host::Signal;
 use weir_host::net::{Listener, Stream};
 use weir_nvme::Broken;
 use weir_nvme::target::{self, Connect, Greeted, PathState, Replies};
 use weir_tls::Doorway;
+use weir_wire::types::nvme_hosts::Sighting;
 use weir_wire::types::writers::{Attachment, AttachmentId};
 
 use super::exports::{self, Export, OpenError};
@@ -67,6 +71,9 @@ struct Path {
     attachment: AttachmentId,
     /// This gateway's place among the attachment's.
     rank: usize,
+    seen: Sighting,
+    /// This ends if the attachment turns out to be another host's.
+    is_anothers: LocalBoxFuture<'static, ()>,
 }
 
 impl Nvme {
@@ -108,9 +115,10 @@ impl Nvme {
                 admitted.inspect_err(|error| self.doorway.note_failure(Some(origin), error))?;
             let greeted = target::greet(stream.clone(), received).await?;
             let Some(greeted) = greeted else { return Ok::<_, Broken>(None) };
+            let seen = self.sighting_of(&greeted.connect, origin);
             let place = match greeted.dialect.queue {
-                0 => self.open(&greeted.connect, &proof).await.map(|path| Place::Admin(path.into())),
-                _ => self.controller_for(&greeted, &proof).map(Place::Io).ok_or(Refusal::NoController),
+                0 => self.open(&greeted.connect, &proof, seen).await.map(|path| Place::Admin(path.into())),
+                _ => self.controller_for(&greeted, &proof, &seen).map(Place::Io).ok_or(Refusal::NoController),
             };
             Ok(Some((stream, greeted, place, proof)))
         });
@@ -143,31 +151,33 @@ impl Nvme {
 
     /// Waits for as long as the attachment's cell is out of reach. Only an attachment that is known to have ended, or to be
     /// another gateway's, is refused for good.
-    async fn open(&self, connect: &Connect, proof: &Proof) -> Result<Path, Refusal> {
+    async fn open(&self, connect: &Connect, proof: &Proof, seen: Sighting) -> Result<Path, Refusal> {
         let front = &*self.front;
         let attachment = AttachmentId::from_nqn(&connect.subsystem).ok_or(Refusal::NoSuchAttachment)?;
         let volume = front.locator.name_of_attached(attachment, None).await?;
         let mut export = look_up(front, &volume, attachment).await?;
         // One that was made while NVMe was off is for NBD, where its client may need credentials too.
-        let made = export.attachment.as_ref().filter(|made| made.portals.get().is_some());
+        let made = export.attachment.as_ref().filter(|made| made.serves_nvme());
         let rank =
             made.and_then(|made| made.rank_of(&front.locator.config.name)).ok_or(Refusal::NotServedHere)?;
         if !proof.allows(&connect.subsystem, made.and_then(|made| made.nvme_key.get())) {
             return Err(Refusal::WrongKey);
         }
+        let is_anothers = binding::bind(&front.host, &export, attachment, &seen).await?.boxed_local();
         opening::open_for_writes(front, &mut export).await;
-        Ok(Path { export, attachment, rank })
+        Ok(Path { export, attachment, rank, seen, is_anothers })
     }
 
     fn controller_for(
         &self,
         Greeted { connect, dialect, .. }: &Greeted,
         proof: &Proof,
+        seen: &Sighting,
     ) -> Option<Rc<Controller>> {
         let key = (AttachmentId::from_nqn(&connect.subsystem)?, connect.controller);
         let controller = self.controllers.borrow().get(&key).cloned();
         controller.filter(|it| {
-            proof.allows(&connect.subsystem, it.key.as_ref()) && it.take_place(&connect.host, dialect.queue)
+            proof.allows(&connect.subsystem, it.key.as_ref()) && it.take_place(seen, dialect.queue)
         })
     }
 

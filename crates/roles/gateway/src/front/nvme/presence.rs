@@ -9,7 +9,8 @@ use futures::channel::oneshot;
 use weir_core::compat::Gate;
 use weir_host::Host;
 use weir_wire::control::{ReportGuestGone, ReportShutdown};
-use weir_wire::types::writers::{AttachmentId, name_of_nvme_host};
+use weir_wire::types::nvme_hosts::name_of_nvme_host;
+use weir_wire::types::writers::AttachmentId;
 
 use crate::front::exports::Export;
 

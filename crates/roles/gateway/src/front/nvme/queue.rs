@@ -15,7 +15,7 @@ use weir_nvme::{Status, Violation};
 use super::association::Association;
 use super::commands;
 use crate::front::session::{Join, Queue, Session, Socket, Ticket};
-use crate::route::{Client, NvmeHost};
+use crate::route::Client;
 
 const TERMINATED_WITHIN: Duration = Duration::from_secs(1);
 
@@ -80,9 +80,6 @@ impl Queue for IoQueue {
             Err(IoError::NoSpace) => replies.complete(command, Status::CAPACITY_EXCEEDED),
             Err(IoError::Unreadable) => replies.complete(command, Status::UNREADABLE),
             Err(IoError::InDoubt) => replies.complete(command, Status::INTERNAL_ERROR),
-            Err(IoError::Fenced) if self.session.peer.nvme_host().is_some_and(NvmeHost::has_met_rival) => {
-                replies.complete(command, Status::RESERVATION_CONFLICT)
-            }
             Err(IoError::Closed | IoError::Cancelled | IoError::ClaimAgain | IoError::Fenced) => {
                 self.session.peer.disconnect()
             }

@@ -1,6 +1,7 @@
 //! Why a queue is not let in. Its host learns only a status, so the reason goes to the log.
 
 use weir_nvme::Status;
+use weir_wire::types::nvme_hosts::OtherHost;
 
 use crate::discovery::NotAttached;
 use crate::front::exports::OpenError;
@@ -15,6 +16,11 @@ pub enum Refusal {
     NotServedHere,
     #[error("the host has not shown the attachment's key, or has shown another's")]
     WrongKey,
+    #[error(transparent)]
+    OtherHost(#[from] OtherHost),
+    /// A leader of 0.3.1 may yet let this host follow that one.
+    #[error("the attachment is in use by {0}")]
+    Rival(String),
     /// The controller may just have ended. The attachment has not, as far as this shows.
     #[error("no controller of that host waits for this queue")]
     NoController,
@@ -38,9 +44,12 @@ impl Refusal {
             Self::NoSuchAttachment | Self::NotServedHere | Self::NotOpened(OpenError::Attachment(_)) => {
                 Status::INVALID_CONNECTION
             }
-            Self::WrongKey | Self::NotOpened(OpenError::WrongRole(_)) => Status::INVALID_HOST,
+            Self::WrongKey | Self::OtherHost(_) | Self::NotOpened(OpenError::WrongRole(_)) => {
+                Status::INVALID_HOST
+            }
             // An unknown volume had the attachment a moment ago. The next try shows whether it was renamed or deleted.
             Self::CellsUnknown
+            | Self::Rival(_)
             | Self::NoController
             | Self::NotOpened(OpenError::Unknown | OpenError::TooManyConnections(_)) => Status::BUSY,
         }

@@ -9,10 +9,11 @@ use weir_engine::budget::Budget;
 use weir_engine::volume::Caller;
 use weir_engine::wait_queue::WaitQueue;
 use weir_host::{Instant, Signal};
+use weir_wire::types::nvme_hosts::Sighting;
 use weir_wire::types::writers::{AttachmentId, ConnectionId};
 
 use super::{Admission, Join, Queue, Rights, Session};
-use crate::route::{Client, NvmeHost, Resume};
+use crate::route::{Client, Resume};
 
 pub struct Peer {
     pub admission: Admission,
@@ -20,7 +21,7 @@ pub struct Peer {
     pub budget: Budget,
     /// Its queues wait for room in one line, or one with small requests would keep a larger one out.
     pub(super) line_for_room: WaitQueue,
-    pub nvme_host: OnceCell<NvmeHost>,
+    pub nvme_host: OnceCell<Sighting>,
     /// This is raised when the session is paused, goes on or is disconnected, and when a queue parks.
     pub changed: Signal,
     pub(super) session: Weak<Session>,
@@ -74,7 +75,7 @@ impl Caller for Peer {
 impl Client for Peer {
     fn name(&self) -> String {
         let identity = self.admission.identity.as_ref().map(ToString::to_string);
-        let identity = self.nvme_host().map(|host| host.name.clone()).or(identity);
+        let identity = self.nvme_host().map(Sighting::name).or(identity);
         match (identity, self.admission.origin.filter(|address| !address.is_loopback())) {
             (Some(identity), Some(address)) => format!("{identity} from {address}"),
             (Some(identity), None) => identity,
@@ -83,7 +84,7 @@ impl Client for Peer {
         }
     }
 
-    fn nvme_host(&self) -> Option<&NvmeHost> {
+    fn nvme_host(&self) -> Option<&Sighting> {
         self.nvme_host.get()
     }
 

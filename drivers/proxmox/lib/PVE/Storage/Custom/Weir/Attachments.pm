@@ -80,7 +80,15 @@ my sub attach($self, $volume, $tries) {
     my $new = { gateways => choose_gateways($self, $volume->{name}), hypervisor => $self->{node}, mode => $mode };
     # A gateway may have stopped since it was listed.
     my @worth_another_look = ('already_attached', $tries < MAX_CHOICES ? 'no_such_gateway' : ());
-    return $volume->change(PUT => "/attachments/$self->{node}", $new, @worth_another_look);
+    my $put = sub($body, @unless) { $volume->change(PUT => "/attachments/$self->{node}", $body, @worth_another_look, @unless) };
+    # Until an upgrade has been finished, Weir learns the host only when it connects.
+    return $put->({ %$new, host => PVE::Storage::Custom::Weir::Host::identity() }, 'needs_upgrade') // $put->($new);
+}
+
+# That is so once the node has been installed anew.
+my sub is_for_another_host($attachment) {
+    my ($known, $own) = ($attachment->{nvme} && $attachment->{nvme}{host}, PVE::Storage::Custom::Weir::Host::identity());
+    return $known && grep { lc($known->{$_} // $own->{$_}) ne lc($own->{$_}) } qw(nqn id);
 }
 
 # A disk `$is_shared` if several tasks may work with it at once.
@@ -90,7 +98,7 @@ sub activate($self, $name, $is_shared) {
     my ($first_revision, $tries) = ($volume->{attachments_revision}, 0);
     my $own = $volume->settle(sub {
         my $own = own_of($self, $volume) or return attach($self, $volume, ++$tries);
-        if ($own != $volume->{attachments}[-1] && !is_needed($self, $volume)) {
+        if (($own != $volume->{attachments}[-1] || is_for_another_host($own)) && !is_needed($self, $volume)) {
             # A write through a later attachment would end this one, as when a guest migrates back to a node that crashed.
             end_own($self, $volume);
         } elsif ($volume->{attachments_revision} == $first_revision) {

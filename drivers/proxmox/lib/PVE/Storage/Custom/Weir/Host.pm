@@ -5,6 +5,7 @@ package PVE::Storage::Custom::Weir::Host;
 use v5.36;
 
 use Fcntl qw(:flock O_WRONLY);
+use IO::Handle;
 use IO::Socket::IP;
 use POSIX ();
 use Time::HiRes qw(sleep);
@@ -15,6 +16,7 @@ use constant {
     # The kernel gives a disk's name to the next one, so those links lead to udev's, which go with the disk.
     BY_ID => '/dev/disk/by-id',
     LOCKS => '/run/weir-proxmox',
+    IDENTITY => '/etc/nvme',
     PROGRAMS => '/usr/sbin:/usr/bin',
     WAIT_SECONDS => 10,
     POLL_SECONDS => 0.05,
@@ -84,6 +86,23 @@ sub drop_claim($name) {
 
 sub is_claimed($name) {
     return !locked("claims-$name", LOCK_EX | LOCK_NB);
+}
+
+# Returns this node's `nqn` and `id`, by which Weir knows it. What `nvme connect` would otherwise draw anew is made to last.
+sub identity() {
+    my $lock = locked('identity', LOCK_EX);
+    my %identity;
+    for my $part (qw(id nqn)) {
+        my $path = IDENTITY . "/host$part";
+        if (read_line($path) eq '') {
+            my $new = $identity{id} ? "nqn.2014-08.org.nvmexpress:uuid:$identity{id}" : read_line('/proc/sys/kernel/random/uuid');
+            mkdir(IDENTITY);
+            open(my $file, '>', $path) or die "cannot make $path: $!\n";
+            print($file "$new\n") && $file->flush() && $file->sync() or die "cannot write $path: $!\n";
+        }
+        ($identity{$part}) = read_line($path) =~ /^([\w.:-]+)\z/a or die "$path is unusable\n";
+    }
+    return \%identity;
 }
 
 my sub controllers($target) {
@@ -167,7 +186,7 @@ my sub nqn_of($target) {
 # Connects to every portal that has no controller yet and `$is_worth_trying`. The kernel retries only a path that has once worked,
 # so the others are noted in a file, and returned.
 my sub add_paths($name, $target, $is_worth_trying) {
-    my $nqn = nqn_of($target);
+    my ($nqn, $host) = (nqn_of($target), identity());
     local $ENV{PATH} = PROGRAMS;
     my @missing;
     for my $portal ($target->{portals}->@*) {
@@ -175,6 +194,7 @@ my sub add_paths($name, $target, $is_worth_trying) {
         next if grep { read_line("$_/address") =~ /^traddr=\Q$address\E,trsvcid=$port\b/ } controllers($target);
         # However long Weir is away, the guest waits and gets no error.
         my @options = ("--traddr=$address", "--trsvcid=$port", "--nqn=$nqn", '--ctrl-loss-tmo=-1', '--reconnect-delay=1');
+        push @options, "--hostnqn=$host->{nqn}", "--hostid=$host->{id}";
         push @missing, $portal if !$is_worth_trying->($address, $port) || system('nvme', 'connect', '--transport=tcp', @options);
     }
     @missing ? set_link(LOCKS . "/missing-$name", "$nqn @missing") : unlink(LOCKS . "/missing-$name");
