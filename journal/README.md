@@ -40,6 +40,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [logs-into-stripes](logs-into-stripes.md): the roofline of a full cell, and deleting copies before they are destaged
 - [nearly-full-cells](nearly-full-cells.md): where the last room goes, and hot volumes behind a slow store
 - [neighbours](neighbours.md): sharing a cluster fairly, and saying where a slow request's time went
+- [nvme-hosts](nvme-hosts.md): why no NVMe host takes an attachment over from another, and how a host is recognised
 - [nvme-tls](nvme-tls.md): a key for each attachment, a second library for its handshake, and a command that cost a host a path
 - [nvme](nvme.md): NVMe/TCP with several paths, and the probe that keeps a retried write from landing late
 - [one-busy-volume](one-busy-volume.md): other threads send for a full loop, prefetching, and the floors for large requests

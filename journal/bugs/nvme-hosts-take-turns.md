@@ -1,5 +1,7 @@
 # Two NVMe hosts took turns unnoticed
 
+All that is described here has since been deleted: [an attachment now belongs to one host for good](../nvme-hosts.md).
+
 An independent test of the known issues showed this at 4c34823a. Two hosts on one attachment took about 400 turns in 10 s, and status had no warning.
 
 **Cause.** Status counts the clients that are disconnected for trying to write. An NVMe session is reopened in place instead, which is also what one host's change of path causes, so that was not counted.
@@ -99,9 +101,9 @@ If the writer has disconnected, a reader has got the claim, and that reader's ga
 A shutdown now counts only if every gateway that may have a path has answered, and has named its clients. So one beside a dead gateway, or within 15 s of another path's death, leaves the next host waiting for an operator.
 The test is `a_host_that_removes_one_path_while_its_other_gateway_stalls_has_not_left`.
 
-## Open: two hosts with one NQN
+## Two hosts with one NQN
 
 A path shows an NQN, an identifier and an address. One host may have an address for each path, and before Linux 6.5 an identifier for each. So two hosts with one NQN at two gateways send just what one host may send. With one identifier too, that holds even at one gateway.
 Any rule that refused the second would refuse a healthy host at its failover. To ask over the first path whether the second is its own would settle it, but NVMe has no such question.
 
-The two tests in `writers::rival_hosts` that are expected to fail show it.
+That held only while no host had to keep one identifier and one address. Both are now demanded, which also ends the takeover from the same address, and the second host beside a gateway of 0.3.0.

@@ -175,6 +175,13 @@ subtest 'a guest that has not written since it failed over migrates back to the 
     ok(works($back, 'write 0 4k') && !works($before, 'write 0 4k'));
 };
 
+subtest 'a node that has been installed anew gets another attachment' => sub {
+    my $disk = allocate(401);
+    my ($before, $same) = map { activate($disk, 'pve1') } 1, 2;
+    $installation++;
+    ok($same eq $before && works(activate($disk, 'pve1'), 'write 0 4k') && !works($before, 'write 0 4k'));
+};
+
 subtest "one clone's end leaves a template's disk to another" => sub {
     my $base = $plugin->create_base('weir', $scfg, allocate(450));
     my $export = activate($base, 'pve1');
