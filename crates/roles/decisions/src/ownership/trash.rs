@@ -22,7 +22,7 @@ use weir_wire::control::Notification;
 
 use super::{Sessions, Tenants, Volumes};
 use crate::cell_info::CellInfo;
-use crate::context::Context;
+use crate::context::{Context, OWN_PAUSE};
 use crate::records::{Key, VolumeRecord};
 
 const SAVE_CLOCK_EVERY: Duration = Duration::from_secs(10);
@@ -90,8 +90,9 @@ impl Trash {
         self.volumes.is_empty()
     }
 
+    /// Nobody can undelete a volume while the leader is paused, so a long gap counts as a short one.
     fn advance(&mut self, now: Instant) {
-        let elapsed = now - std::mem::replace(&mut self.read_at, now);
+        let elapsed = (now - std::mem::replace(&mut self.read_at, now)).min(OWN_PAUSE);
         if !self.volumes.is_empty() {
             self.clock = self.clock.saturating_add(elapsed);
         }

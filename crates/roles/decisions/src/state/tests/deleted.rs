@@ -52,6 +52,15 @@ fn a_deleted_volume_keeps_its_space_for_the_whole_time_whatever_the_next_control
 }
 
 #[test]
+fn a_pause_of_the_leader_purges_no_deleted_volume() {
+    let (mut rig, _, owned) = rig();
+    delete(&mut rig);
+    rig.cell.advance(rig.cell.cx.now + Duration::from_secs(3600), rig.store.metadata_version);
+    rig.run(50.0);
+    undelete(&mut rig, 1, owned.volume, "v").unwrap();
+}
+
+#[test]
 fn a_deleted_volume_s_name_is_free_at_once_and_it_comes_back_only_under_a_free_name_and_only_once() {
     let (mut rig, _, owned) = rig();
     delete(&mut rig);
