@@ -20,3 +20,18 @@ A label that differs from an earlier member's only in case or spaces is refused,
 | Warn whenever two nodes share a machine | It says nothing of the data. Counting all extents instead would take a pass over millions for each status |
 
 **The tests** are the last four of `state::tests::failure_domains` in the controller. The simulator now gives no flag, so all its seeds with two nodes to a machine check the default.
+
+## Nodes without labels
+
+Twelve nodes were started by hand on four machines, with no labels. Without one machine, 5 of 6 volumes could not be read, and status had given no warning.
+
+An unlabelled node that joins at the address of a member now belongs to that member's machine. That is recorded once, so a later change of address changes no domain, and a label overrides it. Nodes behind one NAT are taken for one machine, which can only refuse writes.
+
+| Rejected | Why |
+|---|---|
+| Only warn | The default would still lose data |
+| Refuse such a node | It is safe, but the address already says what the operator would have to type |
+| Derive the domain from the present address | An upgrade would merge a cell's domains and could stop its writes, while the two releases disagreed |
+| Let the node label itself with its address | A node that holds pieces may not change its label, so it could never get another address or a real label |
+
+Members of older cells keep their domains, and status names those that share an address and pieces until they have labels. The tests are the two in `failure_domains` whose names begin with `unlabelled`.

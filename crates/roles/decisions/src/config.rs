@@ -86,11 +86,6 @@ pub enum FailureDomain {
 pub struct UnknownFailureDomain(String);
 
 impl FailureDomain {
-    /// Returns the name of the node's domain. A node that lacks the label is a domain by itself.
-    pub fn of(self, node: &NodeProfile) -> &str {
-        self.label_of(node).unwrap_or(&node.name)
-    }
-
     pub fn label_of(self, node: &NodeProfile) -> Option<&str> {
         match self {
             FailureDomain::Node => Some(&node.name),

@@ -3,7 +3,8 @@
 //! It is recorded, so a controller whose flag has been forgotten cannot lower it. A flag that asks for a wider one raises
 //! it, if the cell can keep its pieces apart at that level.
 //!
-//! A cell that is begun with no flag goes by machine, and takes a node without that label for a machine of its own.
+//! A cell that is begun with no flag goes by machine, and takes nodes without that label too. Such a node is a machine of
+//! its own, unless it joins at the address of a member.
 
 use std::collections::BTreeSet;
 use weir_wire::{Warning, warning};

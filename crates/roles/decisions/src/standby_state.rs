@@ -64,8 +64,8 @@ impl StandbyState {
     }
 
     fn locate(&mut self, node: NodeId) {
-        let Some(profile) = self.records.nodes.get(&node).map(|record| &record.profile) else { return };
-        let domain = self.likely_level().of(profile).into();
+        let Some(record) = self.records.nodes.get(&node) else { return };
+        let domain = record.domain(self.likely_level()).into();
         self.space_map.set_node(
             node,
             NodeSpec { capacity_bytes: 0, domain, spindles: 1, availability: Availability::Gone },

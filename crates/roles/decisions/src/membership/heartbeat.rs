@@ -126,7 +126,8 @@ impl Membership {
     }
 
     fn reregister(&mut self, cx: &mut Context, id: NodeId, beat: &Heartbeat) -> NodeChange {
-        let domain = self.domain_of(cx.failure_domain, &beat.profile);
+        self.node_mut(id).record.profile = beat.profile.clone();
+        let domain = self.number_domain(self[id].record.domain(cx.failure_domain).into());
         let node = self.node_mut(id);
         if node.record.incarnation != beat.incarnation {
             node.predecessors.retain(|&earlier| earlier != beat.incarnation);
@@ -149,7 +150,6 @@ impl Membership {
             node.inventory.emptied_up_to = node.pieces.keys().max().copied();
             node.inventory.blank_up_to = node.inventory.emptied_up_to.filter(|_| are_new);
         }
-        node.record.profile = beat.profile.clone();
         (node.domain, node.domain_number) = domain;
         node.record.disk = beat.disk;
         node.record.incarnation = beat.incarnation;
@@ -164,7 +164,8 @@ impl Membership {
         }
     }
 
-    fn register_new(&mut self, cx: &mut Context, beat: &Heartbeat) -> NodeId {
+    fn register_new(&mut self, cx: &mut Context, cell: &CellInfo, beat: &Heartbeat) -> NodeId {
+        let presume = |machine: &str| Added::if_switched_on(cell.cluster_version(), machine.into());
         let record = NodeRecord {
             profile: beat.profile.clone(),
             disk: beat.disk,
@@ -183,6 +184,7 @@ impl Membership {
             trust: Added::default(),
             drained_disks: Added::default(),
             disk_list: Added::default(),
+            presumed_machine: self.machine_at_address_of(&beat.profile).map(presume).unwrap_or_default(),
         };
         let id = self.add_node(cx, record, NodeState::Suspect);
         self.save_node(cx, id);
@@ -191,9 +193,14 @@ impl Membership {
     }
 
     /// Brings the node's record into line with a heartbeat that has been admitted. Returns None if it is to be ignored.
-    pub fn register(&mut self, cx: &mut Context, beat: &Heartbeat) -> Option<(NodeId, Registration)> {
+    pub fn register(
+        &mut self,
+        cx: &mut Context,
+        cell: &CellInfo,
+        beat: &Heartbeat,
+    ) -> Option<(NodeId, Registration)> {
         let Ok(id) = self.named(&beat.profile.name) else {
-            return Some((self.register_new(cx, beat), Registration::New));
+            return Some((self.register_new(cx, cell, beat), Registration::New));
         };
         let record = &self[id].record;
         // This may have been sent before the node was forgotten, by a process that has died since. Gateways would

@@ -1,10 +1,19 @@
 //! Which labels a node may join with. A wrong one would let two pieces of an extent fail together.
 
+use std::net::IpAddr;
+
+use weir_core::NodeId;
 use weir_wire::control::NodeProfile;
 
 use super::{Membership, Node};
 use crate::FailureDomain;
 use crate::cell_info::CellInfo;
+
+impl Node {
+    pub fn has_address_and_no_label(&self) -> bool {
+        self.record.profile.labels.machine.is_none() && host_of(&self.record.profile.address).is_some()
+    }
+}
 
 impl Membership {
     /// `known` is the node of that name, if there is one. It `holds_pieces` also if it is about to get some.
@@ -25,11 +34,26 @@ impl Membership {
         }
         // A first label only says where the node has been all along.
         match before.and_then(|before| level.label_of(before)) {
-            Some(domain) if domain != level.of(profile) && holds_pieces => {
+            Some(domain) if Some(domain) != level.label_of(profile) && holds_pieces => {
                 Err(format!("it holds pieces as part of {} '{domain}': drain it first", level.name()))
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns the machine of the first member that has the address of this unlabelled node.
+    pub(super) fn machine_at_address_of(&self, profile: &NodeProfile) -> Option<&str> {
+        let mut members = self.iter().map(|(_, node)| &node.record).filter(|record| !record.forgotten);
+        let neighbour = members.find(|record| share_host(&record.profile, profile));
+        neighbour.filter(|_| profile.labels.machine.is_none()).map(|it| it.domain(FailureDomain::Machine))
+    }
+
+    /// Whether two nodes fail together, by their labels, or by their addresses where a label is missing.
+    pub fn share_machine(&self, one: NodeId, other: NodeId) -> bool {
+        let [one, other] = [one, other].map(|id| &self[id].record);
+        let lacks_label = one.profile.labels.machine.is_none() || other.profile.labels.machine.is_none();
+        one.domain(FailureDomain::Machine) == other.domain(FailureDomain::Machine)
+            || lacks_label && share_host(&one.profile, &other.profile)
     }
 
     /// Of several spellings, that of the node which joined first is taken to be right.
@@ -40,4 +64,15 @@ impl Membership {
             members.map(|other| if other.name == profile.name { &profile.labels } else { &other.labels });
         profile.labels.check_spelling(&Vec::from_iter(labels)).map_err(|misspelled| misspelled.to_string())
     }
+}
+
+fn share_host(one: &NodeProfile, other: &NodeProfile) -> bool {
+    host_of(&one.address).is_some_and(|host| Some(host) == host_of(&other.address))
+}
+
+/// Loopback and Unix sockets have none, since only a local cluster uses them, whose nodes stand in for machines.
+fn host_of(address: &str) -> Option<&str> {
+    let host = address.rsplit_once(':').filter(|_| !address.contains('/'))?.0.trim_matches(['[', ']']);
+    let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    (!is_loopback).then_some(host)
 }

@@ -39,12 +39,11 @@ use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Availability, NodeSpec};
-use weir_wire::control::{HEARTBEAT_INTERVAL, NodeProfile, NodeView};
+use weir_wire::control::{HEARTBEAT_INTERVAL, NodeView};
 use weir_wire::types::{Counters, Extent, NodeLoad, NodeState};
 use weir_wire::{AdminError, refusal};
 use witnesses::SavesForWrites;
 
-use crate::FailureDomain;
 use crate::context::{Context, SaveTicket};
 use crate::extents::piece_bytes;
 use crate::recording::Recording;
@@ -365,7 +364,7 @@ impl Membership {
     fn add_node(&mut self, cx: &Context, record: NodeRecord, state: NodeState) -> NodeId {
         let id = NodeId(self.all.len() as u32);
         self.by_name.insert(record.profile.name.clone(), id);
-        let (domain, domain_number) = self.domain_of(cx.failure_domain, &record.profile);
+        let (domain, domain_number) = self.number_domain(record.domain(cx.failure_domain).into());
         self.all.push(Node {
             domain,
             domain_number,
@@ -402,9 +401,9 @@ impl Membership {
     }
 
     /// Returns the name and the number of a node's failure domain.
-    fn domain_of(&mut self, level: FailureDomain, profile: &NodeProfile) -> (String, usize) {
-        let (name, next) = (level.of(profile), self.domain_numbers.len());
-        (name.into(), *self.domain_numbers.entry(name.into()).or_insert(next))
+    fn number_domain(&mut self, name: String) -> (String, usize) {
+        let next = self.domain_numbers.len();
+        (name.clone(), *self.domain_numbers.entry(name).or_insert(next))
     }
 
     /// Has the gateways told what the node is now, and returns the same for the space map.

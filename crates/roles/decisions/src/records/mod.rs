@@ -104,6 +104,16 @@ pub struct NodeRecord {
     pub trust: Added<9, Trust>,
     pub drained_disks: Added<9, DiskId>,
     pub disk_list: Added<10, DiskList>,
+    /// The machine of the member at whose address it joined. It counts while the node has no label of its own.
+    pub presumed_machine: Added<11, String>,
+}
+
+impl NodeRecord {
+    /// Returns the name of the node's domain. A node of which nothing else is known is a domain by itself.
+    pub fn domain(&self, level: FailureDomain) -> &str {
+        let presumed = self.presumed_machine.get().filter(|_| level == FailureDomain::Machine);
+        level.label_of(&self.profile).or(presumed.map(String::as_str)).unwrap_or(&self.profile.name)
+    }
 }
 
 /// What the store says of whether a new term waits for a node.

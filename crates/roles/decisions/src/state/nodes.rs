@@ -40,7 +40,7 @@ impl ControllerState {
                 refusal
             }
         })?;
-        let Some((id, registration)) = self.nodes.register(&mut self.cx, &beat) else {
+        let Some((id, registration)) = self.nodes.register(&mut self.cx, &self.cell, &beat) else {
             return Ok(self.heartbeat_reply(false));
         };
         self.follow_registration(id, registration);

@@ -13,17 +13,32 @@ const MAX_PIECES_OF_A_NODE: usize = 1024;
 
 impl ControllerState {
     pub(super) fn shared_machine_warning(&self) -> Option<Warning> {
-        if self.cx.failure_domain != FailureDomain::Node {
+        if self.cx.failure_domain == FailureDomain::Rack {
             return None;
         }
-        let machine_of = |id: NodeId| FailureDomain::Machine.of(&self.nodes[id].record.profile);
-        let are_together = |one, other| one != other && machine_of(one) == machine_of(other);
-        let (crowded, _) = self.nodes.iter().find(|&(id, node)| {
+        let machine_of = |id: NodeId| self.nodes[id].record.domain(FailureDomain::Machine);
+        let are_together = |one, other| {
+            self.nodes[one].domain != self.nodes[other].domain && self.nodes.share_machine(one, other)
+        };
+        let goes_by_node = self.cx.failure_domain == FailureDomain::Node;
+        let mut doubtful =
+            self.nodes.iter().filter(|(_, node)| goes_by_node || node.has_address_and_no_label());
+        let (crowded, node) = doubtful.find(|&(id, node)| {
             let is_doubled =
                 |extent: &ExtentId| self.extents[extent].layout.nodes().any(|it| are_together(id, it));
             self.nodes.ids().any(|other| are_together(id, other))
                 && node.pieces.values().take(MAX_PIECES_OF_A_NODE).any(is_doubled)
         })?;
+        let is_mislabelled = |other| are_together(crowded, other) && machine_of(crowded) != machine_of(other);
+        if let Some(other) = self.nodes.ids().find(|&other| is_mislabelled(other)) {
+            return Some(warning!(
+                PiecesShareMachine,
+                "Some extents have two pieces on one machine, since nodes such as {} and {} share an address and not \
+                 a label. To move them apart, restart each node with the `--machine` that it runs on.",
+                node.name(),
+                self.nodes[other].name()
+            ));
+        }
 
         let members = self.nodes.iter().filter(|(_, node)| !node.record.forgotten);
         let machines = BTreeSet::from_iter(members.map(|(id, _)| machine_of(id))).len();

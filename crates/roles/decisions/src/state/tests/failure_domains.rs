@@ -140,6 +140,45 @@ fn in_a_new_cell_the_nodes_of_one_machine_are_one_domain_and_an_unlabelled_node_
     assert_eq!((crowded(&rig), rig.cell.space.domains()), (0, 5));
 }
 
+/// Gives the two nodes of each rack one address, with this beginning.
+fn share_addresses(rig: &mut Rig, network: &str) {
+    for (node, it) in rig.nodes.iter_mut().enumerate() {
+        it.beat.profile.address = format!("{network}.{}:{node}", node / 2 + 1);
+        it.beat.profile.labels.rack = Some(format!("r{}", node / 2));
+    }
+}
+
+#[test]
+fn unlabelled_nodes_that_join_at_one_address_are_one_machine_unless_that_is_loopback() {
+    for (network, machines) in [("192.0.2", 4), ("127.0.0", 8)] {
+        let mut rig = Rig::new(&[]);
+        (0..8).for_each(|_| _ = rig.add_node(128));
+        share_addresses(&mut rig, network);
+        rig.run(0.2);
+        rig.fail_over();
+        rig.run(5.0);
+        let (_, owned) = rig.attach(copies(3));
+        rig.write(owned, 60);
+        assert_eq!((crowded(&rig) == 0, rig.cell.space.domains()), (machines == 4, machines));
+        assert!(!rig.warns("two pieces on one machine"));
+    }
+}
+
+/// So it is in a cell of an earlier release, whose domains must not merge in the middle of an upgrade.
+#[test]
+fn unlabelled_members_that_turn_out_to_share_an_address_are_named_until_they_have_labels() {
+    let mut rig = default_cell();
+    share_addresses(&mut rig, "192.0.2");
+    (0..8).for_each(|node| rig.restart(node));
+    rig.run(5.0);
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 60);
+    assert!(crowded(&rig) > 0 && rig.warns("share an address and not a label"));
+    label_machines(&mut rig);
+    rig.run(90.0);
+    assert!(crowded(&rig) == 0 && !rig.warns("two pieces on one machine"));
+}
+
 #[test]
 fn pieces_are_moved_apart_when_the_nodes_of_a_new_cell_get_their_machine_labels_late() {
     let mut rig = default_cell();

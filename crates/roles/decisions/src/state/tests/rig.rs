@@ -419,7 +419,7 @@ impl Rig {
             return Some(Ok(()));
         }
         let supplies = |(piece, address): &&(PieceId, Option<String>)| {
-            let node = address.as_ref().map(|address| &self.nodes[address.parse::<usize>().unwrap()]);
+            let node = address.as_ref().map(|address| &self.nodes[index_at(address)]);
             node.is_some_and(|node| node.is_alive && node.pieces.contains_key(piece))
         };
         if build.source.pieces.iter().filter(supplies).count() < build.source.scheme.data_pieces() {
@@ -429,7 +429,7 @@ impl Rig {
             build.selection.as_ref().map_or(build.source.slots, |kept| kept.live.stored_slots()),
         );
         for target in &build.targets {
-            let (node, piece) = (&mut self.nodes[target.address.parse::<usize>().unwrap()], target.piece);
+            let (node, piece) = (&mut self.nodes[index_at(&target.address)], target.piece);
             if !node.is_alive {
                 return Some(Err(JobError::Unwritable { piece, why: "dead".into() }));
             }
@@ -478,4 +478,9 @@ impl Rig {
                 .finish();
         assert_eq!(*reloaded.extents, *self.cell.extents);
     }
+}
+
+/// A node's address ends with its index.
+fn index_at(address: &str) -> usize {
+    address.rsplit(':').next().unwrap().parse().unwrap()
 }
