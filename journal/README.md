@@ -331,6 +331,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One dead link disconnected a writer that kept to its own range](bugs/overlapping-writes-and-a-dead-link.md)
 - [`--overwrite` still erased last copies](bugs/overwritten-last-copies.md)
 - [A client of a shared volume was disconnected when another gateway died (P15)](bugs/owner-dies-under-a-write.md)
+- [A pause of the controller purged deleted volumes early](bugs/pause-purges-deleted-volumes.md)
 - [A paused client lost its connection after 90 s](bugs/paused-client-is-dropped.md)
 - [Room that could not be used counted as headroom and as free (R2)](bugs/paused-room.md)
 - [A purge was confirmed, and the volume then appeared](bugs/pending-names-denied.md)
@@ -401,6 +402,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A scrub of a few dozen MiB had not ended after two minutes (H14)](bugs/slow-scrub.md)
 - [With a slow store, no attach was confirmed](bugs/slow-store-confirms-no-attach.md)
 - [A slow store held writes up where a dead one did not](bugs/slow-store-leaves-credit-unused.md)
+- [A node that could move no block counted as a good copy](bugs/small-packets-vouched-for-a-node.md)
 - [Writes hung on a cell that was 16% full of small pieces (H7)](bugs/small-pieces.md)
 - [Small untruths of the API (P80)](bugs/small-untruths-of-the-api.md)
 - [A snapshot that was under way stopped writes on credit](bugs/snapshot-blocks-credit.md)

@@ -6,13 +6,14 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use weir_host::net::Stream;
 use weir_host::{Host, Instant};
 
-use super::frame::{FrameError, Head, Kind};
+use super::frame::{FrameError, Head, Kind, LARGE_PING};
 use super::relay::{self, Destination};
 use super::{Addressee, LinkError, Role};
 
@@ -56,12 +57,17 @@ pub(super) struct Connector {
     pub relays: Option<Relays>,
     /// The relays could not reach the server either, so a refusal is believed until then.
     pub refusal_believed_until: Rc<Cell<Instant>>,
+    /// Nothing has come back on the last connection, so the next carries no call before a pong.
+    pub is_unanswered: Rc<Cell<bool>>,
 }
 
 impl Connector {
     /// If no path works, the error is that of the direct attempt.
     pub async fn connect(&self, server: Role) -> Result<Path, LinkError> {
-        let direct = async { self.path_over(directly(&self.host, &self.address, server).await?, None) };
+        let direct = async {
+            let path = self.path_over(directly(&self.host, &self.address, server).await?, None)?;
+            self.vouched_for(path).await
+        };
         if self.relays.is_none() {
             return direct.await;
         }
@@ -105,25 +111,32 @@ impl Connector {
     /// Finds a direct path on which the server has just answered.
     pub async fn find_direct_path(&self, server: Role) -> Option<Path> {
         let stream = directly(&self.host, &self.address, server).await.ok()?;
-        self.wait_for_pong(&stream).await?;
+        self.wait_for_pong(&stream).await.ok()?;
         self.path_over(stream, None).ok()
     }
 
     /// Finds a path through this relay on which the server has just answered.
     pub async fn find_path_through(&self, relay: String, server: Role) -> Option<Path> {
         let path = self.through(relay, self.relays.as_ref()?.role, server).await.ok()?;
-        self.wait_for_pong(&path.stream).await.map(|()| path)
+        self.wait_for_pong(&path.stream).await.ok().map(|()| path)
     }
 
-    async fn wait_for_pong(&self, stream: &Rc<dyn Stream>) -> Option<()> {
+    async fn vouched_for(&self, path: Path) -> Result<Path, LinkError> {
+        if self.is_unanswered.get() {
+            self.wait_for_pong(&path.stream).await?;
+        }
+        Ok(path)
+    }
+
+    async fn wait_for_pong(&self, stream: &Rc<dyn Stream>) -> Result<(), LinkError> {
         let addressee = self.addressee.borrow().clone();
         let pong = async {
             match &addressee {
-                Some(addressee) => relay::ask(stream, Addressee::HEAD, addressee).await,
-                None => relay::ask(stream, Head::bare(Kind::Ping), &()).await,
+                Some(addressee) => relay::ask(stream, Addressee::HEAD, addressee, LARGE_PING).await,
+                None => relay::ask(stream, Head::bare(Kind::Ping), &(), LARGE_PING).await,
             }
         };
-        self.host.timeout(CONNECT_TIMEOUT, pong).await.ok()?.ok()
+        self.host.timeout(CONNECT_TIMEOUT, pong).await.map_err(|_| LinkError::NoHandshake)?
     }
 
     /// Fails if the server's certificate is not that of the node that is meant. It is not enough that the server
@@ -142,8 +155,9 @@ impl Connector {
         let relays = self.relays.as_ref()?;
         let is_usable = |relay: &String| **relay != *self.address && Some(relay.as_str()) != except;
         let usable = (relays.addresses)().into_iter().filter(is_usable);
-        let mut attempts: FuturesUnordered<_> =
-            usable.map(|relay| self.through(relay, relays.role, server)).collect();
+        let mut attempts: FuturesUnordered<_> = usable
+            .map(async |relay| self.vouched_for(self.through(relay, relays.role, server).await?).await)
+            .collect();
         loop {
             if let Ok(path) = attempts.next().await? {
                 return Some(path);
@@ -154,9 +168,8 @@ impl Connector {
     async fn through(&self, relay: String, relay_role: Role, server: Role) -> Result<Path, LinkError> {
         let stream = directly(&self.host, &relay, relay_role).await?;
         let destination = Destination { address: self.address.to_string(), role: server.to_string() };
-        let asked =
-            self.host.timeout(CONNECT_TIMEOUT, relay::ask(&stream, Head::bare(Kind::Relay), &destination));
-        asked.await.map_err(unreachable)??;
+        let asked = relay::ask(&stream, Head::bare(Kind::Relay), &destination, Bytes::new());
+        self.host.timeout(CONNECT_TIMEOUT, asked).await.map_err(unreachable)??;
         self.path_over(tls_handshake(&self.host, stream, server).await?, Some(relay))
     }
 }
@@ -188,7 +201,7 @@ fn unreachable(error: impl ToString) -> LinkError {
 pub(super) async fn connect_onward(host: &Host, to: Destination) -> Result<Rc<dyn Stream>, FrameError> {
     let onward = async {
         let stream = directly(host, &to.address, to.role.parse().ok()?).await.ok()?;
-        relay::ask(&stream, Head::bare(Kind::Relayed), &()).await.ok().map(|()| stream)
+        relay::ask(&stream, Head::bare(Kind::Relayed), &(), Bytes::new()).await.ok().map(|()| stream)
     };
     host.timeout(HANDSHAKE_TIMEOUT, onward).await.ok().flatten().ok_or(FrameError::CannotRelay)
 }

@@ -157,6 +157,10 @@ pub(super) fn put_head(
     frame[..4].copy_from_slice(&sum.to_le_bytes());
 }
 
+/// The payload of a ping that tries whether whole blocks pass. The pong brings it back. It is more than one packet holds,
+/// even with jumbo frames.
+pub(super) const LARGE_PING: Bytes = Bytes::from_static(&[0; 10 << 10]);
+
 pub enum Parsed {
     Frame(Frame),
     NeedsBytes(usize),

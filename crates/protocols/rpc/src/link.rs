@@ -3,6 +3,10 @@
 //!
 //! A link with [`Relays`] also goes around a dead path. It takes a path for dead when the server is silent on it and
 //! answers on another, so a server that is merely slow or paused loses no call.
+//!
+//! A path that loses large packets, as with a wrong MTU, is as silent as a dead one. Each connection begins with a large
+//! ping and repeats it while in use, and no reply can overtake its pong. After a connection that got no answer, calls wait for the pong too. So small calls never vouch for a path on which
+//! no block could pass.
 
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
@@ -18,11 +22,12 @@ use weir_core::StoreId;
 use weir_host::{Host, Inbox, Outbox, Signal, Task};
 
 use super::connect::{Connector, Path, Relays};
-use super::frame::{self, Frame, FrameError, Head, Kind, Parsed};
+use super::frame::{self, Frame, FrameError, Head, Kind, LARGE_PING, Parsed};
 use super::unsent::Unsent;
 use super::{Addressee, Call, LinkError, Role, cluster_name};
 
 const PING_AFTER: Duration = Duration::from_secs(1);
+const LARGE_PING_EVERY: Duration = Duration::from_secs(5);
 /// A peer that leaves this many pings unanswered is given up on.
 const MAX_PINGS: u32 = 4;
 /// A link with relays pings after this much silence, and looks for another path after as much again.
@@ -80,13 +85,15 @@ impl Link {
             addressee: Rc::default(),
             relays: None,
             refusal_believed_until: Rc::default(),
+            is_unanswered: Rc::default(),
         };
         Self { connector, current: RefCell::new(None) }
     }
 
     /// Returns a link to the same server, which has a connection of its own.
     pub fn another(&self) -> Self {
-        Self { connector: self.connector.clone(), current: RefCell::new(None) }
+        let is_unanswered = Rc::new(Cell::new(self.connector.is_unanswered.get()));
+        Self { connector: Connector { is_unanswered, ..self.connector.clone() }, current: RefCell::new(None) }
     }
 
     pub fn with_relays(mut self, relays: Relays) -> Self {
@@ -211,7 +218,9 @@ impl Link {
         if let Some(addressee) = &*self.connector.addressee.borrow() {
             connection.address_to(addressee);
         } else if let Some(name) = self.connector.host.cluster_name().filter(|_| server == Role::Controller) {
-            frame::send(&connection.outbox, cluster_name::HEAD, &name, Bytes::new());
+            frame::send(&connection.outbox, cluster_name::HEAD, &name, LARGE_PING);
+        } else {
+            connection.ping(LARGE_PING);
         }
         if let Some(named) = self.connector.host.principal() {
             frame::send(
@@ -241,6 +250,7 @@ impl Driver {
                 Err(error) => return connection.fail(error),
             },
         };
+        connector.is_unanswered.set(true);
         let _seeker = relay.as_ref().map(|relay| {
             tracing::warn!(
                 server = &*connector.address,
@@ -264,8 +274,10 @@ impl Driver {
             select(pin!(shared.unsent.feed(&shared.outbox)), pin!(shared.outbox.pump(&*writing))).await;
             writing.close();
         });
-        let (replies, silence) =
-            (pin!(connection.take_replies(Inbox::new(stream))), pin!(connection.watch(host)));
+        let (replies, silence) = (
+            pin!(connection.take_replies(Inbox::new(stream), &connector.is_unanswered)),
+            pin!(connection.watch(host)),
+        );
         connection.fail(select(replies, silence).await.factor_first().0);
     }
 }
@@ -277,9 +289,11 @@ impl Drop for Driver {
 }
 
 impl Connection {
-    async fn take_replies(&self, mut inbox: Inbox) -> LinkError {
+    async fn take_replies(&self, mut inbox: Inbox, is_unanswered: &Cell<bool>) -> LinkError {
         loop {
-            let Frame { head, sender, message, payload } = match self.receive(&mut inbox).await {
+            let received = self.receive(&mut inbox).await;
+            is_unanswered.set(false);
+            let Frame { head, sender, message, payload } = match received {
                 Ok(frame) => frame,
                 Err(_)
                     if inbox.buffer.len() < frame::HEADER_BYTES && inbox.buffer.starts_with(&TLS_ALERT) =>
@@ -331,23 +345,28 @@ impl Connection {
     }
 
     fn address_to(&self, addressee: &Addressee) {
-        frame::send(&self.outbox, Addressee::HEAD, addressee, Bytes::new());
+        frame::send(&self.outbox, Addressee::HEAD, addressee, LARGE_PING);
     }
 
-    fn ping(&self) {
-        frame::send(&self.outbox, Head::bare(Kind::Ping), &(), Bytes::new());
+    fn ping(&self, payload: Bytes) {
+        frame::send(&self.outbox, Head::bare(Kind::Ping), &(), payload);
     }
 
     /// Returns once the peer has been silent for too long. An idle link costs nothing.
     async fn watch(&self, host: &Host) -> LinkError {
-        let mut pings = 0;
+        let (mut pings, mut tried_large_at) = (0, host.now());
         while pings <= MAX_PINGS {
             self.sent.until(|| self.expects_more()).await;
+            if host.now() - tried_large_at >= LARGE_PING_EVERY {
+                tried_large_at = host.now();
+                self.ping(LARGE_PING);
+                self.awaiting.set(true);
+            }
             let before = self.signs_of_life();
             host.sleep(PING_AFTER).await;
             pings = if self.signs_of_life() == before { pings + 1 } else { 0 };
             if pings > 0 {
-                self.ping();
+                self.ping(Bytes::new());
             }
         }
         LinkError::Broken("the peer is silent".into())
@@ -366,7 +385,7 @@ impl Connection {
             if !is_silent_after(PROBE_AFTER).await {
                 continue;
             }
-            self.ping();
+            self.ping(Bytes::new());
             let mut pause = PROBE_AFTER;
             while is_silent_after(pause).await {
                 let heard = async { while is_silent_after(PROBE_AFTER).await {} };

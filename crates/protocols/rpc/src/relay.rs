@@ -43,9 +43,10 @@ pub(super) async fn ask(
     stream: &Rc<dyn Stream>,
     head: Head,
     message: &impl Serialize,
+    payload: Bytes,
 ) -> Result<(), LinkError> {
     let (outbox, mut inbox) = (Outbox::default(), Inbox::new(stream.clone()));
-    frame::send(&outbox, head, message, Bytes::new());
+    frame::send(&outbox, head, message, payload);
     let answer = match select(pin!(frame::receive(&mut inbox)), pin!(outbox.pump(&**stream))).await {
         Either::Left((answer, _)) => answer?,
         Either::Right(_) => return Err(LinkError::Broken("closed by the peer".into())),

@@ -17,7 +17,7 @@ use weir_core::{Identity, Role, StoreId};
 use weir_host::net::{Listener, Stream};
 use weir_host::{ConnectionPermit, ConnectionQuota, HandshakeLimiter, Host, Inbox, Outbox};
 
-use super::frame::{self, Frame, FrameError, Head, Kind, Parsed};
+use super::frame::{self, Frame, FrameError, Head, Kind, LARGE_PING, Parsed};
 use super::{Addressee, Call, Forbidden, cluster_name, connect, principal, relay};
 
 /// No more calls are taken from a peer that has left this much of its replies unread.
@@ -430,7 +430,10 @@ impl<F> Server<F> {
                         Replier { connection: connection.clone(), call: head.call, caller_version: sender };
                     (self.handle)(S::decode(head.method, &message, &replier)?, payload);
                 }
-                Kind::Ping => frame::send(&connection.outbox, Head::bare(Kind::Pong), &(), Bytes::new()),
+                Kind::Ping => {
+                    let echo = if payload.len() < LARGE_PING.len() { Bytes::new() } else { LARGE_PING };
+                    frame::send(&connection.outbox, Head::bare(Kind::Pong), &(), echo)
+                }
                 other => return Err(FrameError::UnknownKind(other as u8)),
             }
         }

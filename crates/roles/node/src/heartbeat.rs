@@ -55,32 +55,32 @@ pub fn health_report(node: &Node) -> HealthReport {
 /// Greets a controller periodically. A new connection now and then shows that the controller still accepts
 /// one, since its clock may have left the period in which certificates are valid.
 ///
-/// Each connection also tries a large message both ways. If that has no answer while the connection lasts, the greetings
-/// stop until one has. A controller that only small packets reach or leave could not serve, and so counts as cut off.
+/// Each connection also makes a trial. If that has no answer while the connection lasts, the greetings stop until one has.
+/// A controller that can be sent to but not heard could not serve, and so counts as cut off.
 async fn say_hello_for_ever(host: Host, controller: String, name: String) {
-    let (hello, mut did_carry_large) = (Hello { name }, true);
+    let (hello, mut was_answered) = (Hello { name }, true);
     loop {
-        let (link, carries_large) = (Link::new(&host, &controller), Cell::new(false));
+        let (link, is_answered) = (Link::new(&host, &controller), Cell::new(false));
         let greet = async {
             for _ in 0..HELLOS_PER_CONNECTION {
-                if did_carry_large || carries_large.get() {
+                if was_answered || is_answered.get() {
                     drop(link.call(&hello));
                 }
                 host.sleep(HEARTBEAT_INTERVAL).await;
             }
         };
-        let try_large = async {
-            while link.call_with(&hello, Hello::PADDING.into()).await.is_err() {
+        let trial = async {
+            while link.call_with(&hello, Hello::TRIAL.into()).await.is_err() {
                 host.sleep(HEARTBEAT_INTERVAL).await;
             }
-            carries_large.set(true);
-            if !did_carry_large {
+            is_answered.set(true);
+            if !was_answered {
                 drop(link.call(&hello));
             }
             pending::<()>().await;
         };
-        select(pin!(greet), pin!(try_large)).await;
-        did_carry_large = carries_large.get();
+        select(pin!(greet), pin!(trial)).await;
+        was_answered = is_answered.get();
     }
 }
 

@@ -228,8 +228,7 @@ impl Search {
         let hello = Hello { name: self.config.name.clone() };
         let version_of = async |address: &String| {
             let link = Link::new(&self.host, address);
-            let _ =
-                self.host.timeout(HEARTBEAT_INTERVAL, link.call_with(&hello, Hello::PADDING.into())).await;
+            let _ = self.host.timeout(HEARTBEAT_INTERVAL, link.call_with(&hello, Hello::TRIAL.into())).await;
             link.peer_version()
         };
         join_all(self.config.controllers.iter().map(version_of)).await.contains(&Some(9))

@@ -13,16 +13,14 @@ use crate::types::{Counters, NodeLoad};
 /// A node sends this to every controller, active or not, once in each [`HEARTBEAT_INTERVAL`](super::HEARTBEAT_INTERVAL), and never through a
 /// relay. From it the controllers learn which of them the nodes can reach.
 ///
-/// One with a payload does not count. It only tries whether the path carries large packets, and its reply has
-/// [`Hello::PADDING`] too.
+/// One with a payload does not count. It only tries whether replies come back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub name: String,
 }
 
 impl Hello {
-    /// This is more than one packet holds, even with jumbo frames.
-    pub const PADDING: &[u8] = &[0; 10 << 10];
+    pub const TRIAL: &[u8] = &[0];
 }
 
 /// A node sends this to the active controller once in each [`HEARTBEAT_INTERVAL`](super::HEARTBEAT_INTERVAL). The first one registers the node.

@@ -14,8 +14,8 @@ use weir_decisions::state::{ControllerState, WriteTicket};
 use weir_rpc::{Call, Responder};
 use weir_wire::control::versions::{Meet, Met};
 use weir_wire::control::{
-    Claim, ClaimAhead, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello, Join,
-    LeaseGrant, LookedUp, Lookup, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
+    Claim, ClaimAhead, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Join, LeaseGrant,
+    LookedUp, Lookup, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
 };
 use weir_wire::types::{Answer, NotActive};
 
@@ -55,7 +55,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             leader.decide(|state| state.note_spares(call));
             ready(Ok(()))
         }),
-        ControlCall::Hello(_, to) if !payload.is_empty() => to.reply_with((), Hello::PADDING.into()),
+        ControlCall::Hello(_, to) if !payload.is_empty() => to.reply(()),
         ControlCall::Hello(call, to) => {
             dispatcher.callers.borrow_mut().note_hello(&call.name, dispatcher.host.now());
             to.reply(());

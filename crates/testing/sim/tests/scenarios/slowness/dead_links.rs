@@ -314,6 +314,41 @@ fn a_wrong_mtu_at_a_standby_or_at_nodes_costs_no_failover() {
     }
 }
 
+#[test]
+fn a_node_that_no_block_can_reach_or_leave_is_rebuilt_although_its_heartbeats_are_small() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape { controllers: 1 + seed as usize / 2 * 2, ..Shape::roomy(6) });
+        let volume = replicated(&cluster, 2, 1024);
+        cluster.attach(&volume, 0).write(0..1024);
+        cluster.world.run_for(20 * SECOND);
+        let is_on_it = || cluster.extents().iter().any(|it| it.nodes.contains(&Node(0).to_string()));
+        assert!(is_on_it(), "seed {seed}");
+        give_a_wrong_mtu(&cluster, Node(0), seed % 2 == 0);
+        cluster.world.run_for(20 * SECOND);
+        for _ in 0..60 {
+            let status = cluster.status();
+            let node = status.nodes.iter().find(|node| node.name == Node(0).to_string()).unwrap();
+            assert_ne!(node.state, NodeState::Up, "seed {seed}");
+            cluster.world.run_for(SECOND);
+        }
+        assert!(!is_on_it() && cluster.status().degraded_bytes == 0, "seed {seed}");
+        cluster.attach(&volume, 0).verify(0..1024);
+        cluster.heal();
+        cluster.wait_until("it is up", || cluster.status().nodes.iter().all(|it| it.state == NodeState::Up));
+    }
+}
+
+#[test]
+fn a_gateway_that_no_block_can_reach_or_leave_gives_way_to_another() {
+    for seed in 0..4 {
+        let (cluster, volume) = with_standbys(seed);
+        give_a_wrong_mtu(&cluster, Gateway(0), seed % 2 == 0);
+        cluster.world.run_for(30 * SECOND);
+        let read = cluster.world.try_block_on(30 * SECOND, cluster.attach(&volume, 1).begin_read(0..256));
+        assert_eq!(read, Some(Outcome::Done), "seed {seed}");
+    }
+}
+
 /// A node whose link loses some of its large packets looks like this to each leader in turn.
 #[test]
 fn a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover() {
