@@ -22,4 +22,18 @@ The tests are in `redundancy/weak_sectors.rs` among the scenarios.
 ## What it cost, and what is left
 
 A drain that drops an old piece takes `rebuild_after` longer. Each try rewrites the extent, which is six times on the first day. A block gives errors until the next try, or until `weir scrub`.
-A try that cannot begin within 30 s, for lack of room or of a sound layout, is left out, so that no drain waits for it. A sector that recovers after its piece has been dropped gives nothing back.
+A sector that recovers after its piece has been dropped gives nothing back.
+
+## Four more ways to drop a piece unread
+
+Release 0.3.1 still had these. Each inferred a reading, or that none was possible.
+
+| What counted as the last reading | Now |
+|---|---|
+| 30 s in which none could begin, as in a full cell or beside a suspect node | The wait has no limit, and status names it |
+| Any rewrite that ended during the turn, although a squeeze or a refit reads no old piece, and an encoding may have begun earlier | A job records when it began, and which old pieces it was offered. Only that lets them go |
+| A reading without the piece, if its node had been lost for `rebuild_after` | The layout is kept until that node returns or is given up. A drain may still drop the pieces that were read |
+| `weir node forget` of a node with an old copy that had been read, which needed no flag | It needs `--lose-data` |
+
+The two state machines of a turn became one time and one record of the last reading. The price is that a drain in a full cell now waits for room or for `weir node rejoin --lose-data`,
+which drops only pieces that are already overdue. The last four tests in `weak_sectors.rs` cover this, all but the second row, whose scene needs a job that spans the end of the wait.

@@ -46,7 +46,7 @@ impl Salvages {
         nodes[piece.node].record.forgotten || former.is_given_up(piece.id) && self.is_on_no_disk(nodes, piece)
     }
 
-    fn is_on_no_disk(&self, nodes: &Membership, piece: Piece) -> bool {
+    pub(super) fn is_on_no_disk(&self, nodes: &Membership, piece: Piece) -> bool {
         nodes[piece.node].has_listed_every_disk()
             && self.former_pieces.get(&piece.id).is_some_and(|it| it.is_held == Some(false))
     }

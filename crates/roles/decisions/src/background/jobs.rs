@@ -24,6 +24,7 @@ use weir_wire::types::{Extent, ExtentKey, ExtentState, Repeats};
 
 use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
+use super::rereading::Reading;
 use super::salvage::Salvages;
 use crate::context::{Context, JobId, NodeCommand};
 use crate::extents::{is_open, original_slots, slots};
@@ -83,6 +84,8 @@ pub struct Job {
     repeats: Added<10, Box<Repeats>>,
     /// What the extent will have lost, if the job is a salvage.
     losses: Option<Added<10, Box<Losses>>>,
+    /// The former pieces in which it looks for them.
+    pub reading: Option<Reading>,
     /// What the job was counted as against the pace. Only a repair is counted.
     pub(super) charge: Option<Charge>,
     check: Option<Check>,
@@ -376,6 +379,11 @@ impl Jobs {
                 others.for_each(|((_, address), _)| *address = None);
             }
         }
+        let reading = salvage.as_ref().map(|salvage| {
+            let pieces = salvage.formers.iter().flat_map(|(source, _)| &source.pieces);
+            let offered = pieces.filter(|(_, address)| address.is_some()).map(|&(id, _)| id);
+            Reading { began: cx.now, pieces: offered.collect() }
+        });
         let salvage = salvage.map_or_else(Added::default, |it| Added::new(it.gate, Box::new(it)));
         let mut build =
             Build { source, selection, scheme: layout.scheme(), targets, class, cross_check, salvage };
@@ -395,6 +403,7 @@ impl Jobs {
             has_twin,
             repeats: extent.repeats.clone(),
             losses,
+            reading,
             charge,
             check: None,
         };
@@ -426,6 +435,7 @@ impl Jobs {
             repeats: repeats.map_or(extent.repeats, |repeats| Added::new(gate, Box::new(repeats))),
             bitmap_signature: Added::default(),
             losses: None,
+            reading: None,
             charge: None,
             check: None,
         };

@@ -55,7 +55,9 @@ pub use pending::{RepairEffect, Repairs};
 pub use rebalance::Rebalancing;
 pub use rescue::Verdict;
 pub use rewrites::Rewrites;
-pub use salvage::{awaited_nodes, former_pieces, formers_of, is_being_drained, partners_of_absent};
+pub use salvage::{
+    awaited_nodes, former_pieces, formers_of, is_being_drained, partners_of_absent, read_pieces,
+};
 pub use scrub::Scrubbing;
 pub use surveys::{Surveys, harms_by_version};
 

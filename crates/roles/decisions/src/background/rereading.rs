@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::ExtentId;
+use weir_core::{ExtentId, Piece, PieceId};
 use weir_host::Instant;
 
 use crate::context::Context;
@@ -15,99 +15,79 @@ const FIRST_PAUSE: Duration = Duration::from_secs(60);
 /// Each salvage rewrites its extent, so the pauses grow quickly.
 const GROWTH: u32 = 4;
 const LONGEST_PAUSE: Duration = Duration::from_secs(24 * 3600);
-/// A salvage needs more room than a move, and must not hold up a drain for which there is enough.
-const BEGUN_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Rereading {
     turns: BTreeMap<ExtentId, Turn>,
     last_scrub: Option<u64>,
+    now: Instant,
+}
+
+/// What a salvage has looked for the lost slots in.
+#[derive(Clone)]
+pub struct Reading {
+    pub began: Instant,
+    pub pieces: Vec<PieceId>,
 }
 
 struct Turn {
-    stage: Stage,
+    /// The turn lasts from then until a salvage that began no earlier has succeeded, however long that takes.
+    due: Instant,
     pause: Duration,
-    letting_go: LettingGo,
-}
-
-#[derive(Clone, Copy)]
-enum Stage {
-    Over,
-    PausedUntil(Instant),
-    DueSince(Instant),
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum LettingGo {
-    Unasked,
-    WantedSince(Instant),
-    AfterThisTurn,
-    Allowed,
-}
-
-impl Turn {
-    fn begin(&mut self, now: Instant) {
-        self.stage = Stage::DueSince(now);
-    }
-
-    fn end(&mut self) {
-        self.stage = Stage::Over;
-        if self.letting_go == LettingGo::AfterThisTurn {
-            self.letting_go = LettingGo::Allowed;
-        }
-    }
+    last_reading: Option<Reading>,
+    /// The pieces that are to be dropped, and when their last reading is due.
+    letting_go: Option<(Vec<Piece>, Instant)>,
 }
 
 impl Rereading {
     /// Call this regularly for each extent that has former layouts.
-    pub fn watch(&mut self, now: Instant, id: ExtentId, has_job: bool) {
-        let first = Turn { stage: Stage::Over, pause: FIRST_PAUSE, letting_go: LettingGo::Unasked };
-        let turn = self.turns.entry(id).or_insert(first);
-        match turn.stage {
-            Stage::Over => {
-                turn.stage = Stage::PausedUntil(now + turn.pause);
-                turn.pause = LONGEST_PAUSE.min(turn.pause * GROWTH);
-            }
-            Stage::PausedUntil(then) if now >= then => turn.begin(now),
-            Stage::DueSince(then) if now - then >= BEGUN_WITHIN && !has_job => turn.end(),
-            _ => {}
-        }
+    pub fn watch(&mut self, now: Instant, id: ExtentId) {
+        self.now = now;
+        let first = Turn { due: now + FIRST_PAUSE, pause: FIRST_PAUSE, last_reading: None, letting_go: None };
+        self.turns.entry(id).or_insert(first);
     }
 
     pub(super) fn is_due(&self, id: ExtentId) -> bool {
-        self.turns.get(&id).is_some_and(|turn| matches!(turn.stage, Stage::DueSince(_)))
+        self.turns.get(&id).is_some_and(|turn| self.now >= turn.due)
     }
 
     pub fn note_scrub(&mut self, now: Instant, pass: Option<u64>) {
         if pass.is_some() && std::mem::replace(&mut self.last_scrub, pass) != pass {
-            self.turns.values_mut().for_each(|turn| turn.begin(now));
+            self.turns.values_mut().for_each(|turn| turn.due = now);
         }
     }
 
-    /// Whether former pieces may be dropped now. A sector gets as long to recover as a disk, and is then read once more.
-    pub(super) fn ask_to_let_go(&mut self, cx: &Context, id: ExtentId) -> bool {
+    /// Whether these pieces may be dropped now. A sector gets as long to recover as a disk, and is then read once more.
+    pub(super) fn ask_to_let_go(&mut self, cx: &Context, id: ExtentId, pieces: Vec<Piece>) -> bool {
         let Some(turn) = self.turns.get_mut(&id) else { return false };
-        let before = turn.letting_go;
-        turn.letting_go = match before {
-            LettingGo::Unasked => LettingGo::WantedSince(cx.now),
-            LettingGo::WantedSince(then) if cx.now - then >= cx.config.rebuild_after => {
-                turn.begin(cx.now);
-                LettingGo::AfterThisTurn
-            }
-            LettingGo::Allowed => LettingGo::Unasked,
-            waiting => waiting,
-        };
-        before == LettingGo::Allowed
+        let due = turn.letting_go.as_ref().map_or(cx.now + cx.config.rebuild_after, |&(_, due)| due);
+        let has_been_read = turn.last_reading.as_ref().is_some_and(|reading| {
+            reading.began >= due && pieces.iter().all(|piece| reading.pieces.contains(&piece.id))
+        });
+        if !has_been_read {
+            turn.due = turn.due.min(due);
+        }
+        turn.letting_go = Some((pieces, due));
+        has_been_read
+    }
+
+    /// Returns the pieces that have had their time to recover, and are still kept.
+    pub fn overdue(&self, id: ExtentId) -> &[Piece] {
+        let letting_go = self.turns.get(&id).and_then(|turn| turn.letting_go.as_ref());
+        letting_go.filter(|&&(_, due)| self.now >= due).map_or(&[], |(pieces, _)| pieces)
     }
 
     pub(super) fn hold_on(&mut self, id: ExtentId) {
-        self.turns.entry(id).and_modify(|turn| turn.letting_go = LettingGo::Unasked);
+        self.turns.entry(id).and_modify(|turn| turn.letting_go = None);
     }
 
-    pub(super) fn note_rewritten(&mut self, id: ExtentId) {
-        if self.is_due(id) {
-            self.turns.entry(id).and_modify(Turn::end);
+    pub fn note_reading(&mut self, now: Instant, id: ExtentId, reading: Reading) {
+        let Some(turn) = self.turns.get_mut(&id) else { return };
+        if reading.began >= turn.due {
+            turn.pause = LONGEST_PAUSE.min(turn.pause * GROWTH);
+            turn.due = now + turn.pause;
         }
+        turn.last_reading = Some(reading);
     }
 
     pub(super) fn forget(&mut self, id: ExtentId) {

@@ -79,23 +79,13 @@ pub fn partners_of_absent(former: &Former) -> impl Iterator<Item = Piece> {
     read_pieces(former).filter(|_| former.layout.scheme().data_pieces() > 1)
 }
 
-fn read_pieces(former: &Former) -> impl Iterator<Item = Piece> {
+pub fn read_pieces(former: &Former) -> impl Iterator<Item = Piece> {
     let was_read = |piece: &Piece| !former.absent.contains(&piece.id) && !former.dropped.contains(&piece.id);
     former.layout.pieces().iter().copied().filter(was_read)
 }
 
 pub fn is_being_drained(nodes: &Membership, piece: Piece) -> bool {
     nodes[piece.node].record.draining || nodes[piece.node].disks.evacuating.contains(&piece.id)
-}
-
-/// Returns what is still to be kept of a former layout. A drain does not wait for a copy that has been read.
-fn worth_keeping(nodes: &Membership, former: &Former) -> Option<Former> {
-    awaited_nodes(nodes, former).next()?;
-    let mut kept = former.clone();
-    let is_needless = |piece: &Piece| partners_of_absent(former).all(|partner| partner != *piece);
-    let drained = read_pieces(former).filter(|&piece| is_being_drained(nodes, piece));
-    kept.dropped.extend(drained.filter(is_needless).map(|piece| piece.id));
-    Some(kept)
 }
 
 impl Salvages {
@@ -107,22 +97,57 @@ impl Salvages {
         self.former_pieces.contains_key(&piece)
     }
 
-    /// Returns what is left of an extent's former layouts. Nothing else drops a piece that has been read, while its slots are needed.
+    /// Returns what is left of an extent's former layouts. Nothing else drops a piece that has been read, while its slots are
+    /// needed. Such a piece goes only after a last reading, or at an operator's word on its node.
     pub fn let_go(
         &mut self,
         cx: &Context,
         nodes: &Membership,
         id: ExtentId,
-        all: Vec<Former>,
+        mut all: Vec<Former>,
     ) -> Vec<Former> {
-        let kept = all.iter().filter(|it| !self.is_waited_for_in_vain(nodes, it));
-        let kept = kept.filter_map(|it| worth_keeping(nodes, it));
-        let kept = Vec::from_iter(kept.map(|it| self.without_needless_damage(nodes, it)));
+        let kept = Vec::from_iter(all.iter().filter_map(|former| self.worth_keeping(nodes, former)));
         if kept == all || all.iter().flat_map(read_pieces).any(|piece| self.is_merely_away(nodes, piece)) {
             self.rereading.hold_on(id);
             return all;
         }
-        if self.rereading.ask_to_let_go(cx, id) { kept } else { all }
+        let is_going = |piece: &Piece| kept.iter().flat_map(read_pieces).all(|other| other != *piece);
+        let going = all.iter().flat_map(read_pieces).filter(is_going).filter(|&it| self.can_read(nodes, it));
+        let going = Vec::from_iter(going);
+        if going.is_empty() || self.rereading.ask_to_let_go(cx, id, going) {
+            self.rereading.hold_on(id);
+            return kept;
+        }
+        for piece in self.rereading.overdue(id).iter().filter(|it| self.newly_given_up.contains(&it.node)) {
+            let former = all.iter_mut().find(|former| former.layout.pieces().contains(piece));
+            former.expect("it is a piece of one of them").dropped.push(piece.id);
+        }
+        all
+    }
+
+    /// Returns what is still to be kept of a former layout. A drain does not wait for a copy that has been read.
+    fn worth_keeping(&self, nodes: &Membership, former: &Former) -> Option<Former> {
+        let is_in_vain = self.is_waited_for_in_vain(nodes, former);
+        let is_hoped_for = !is_in_vain && awaited_nodes(nodes, former).next().is_some();
+        if !is_hoped_for && self.out_of_reach(nodes, former).next().is_none() {
+            return None;
+        }
+        let is_needless = |piece: &Piece| is_in_vain || partners_of_absent(former).all(|it| it != *piece);
+        let drained = read_pieces(former).filter(|&piece| is_being_drained(nodes, piece));
+        let mut kept = former.clone();
+        kept.dropped.extend(drained.filter(is_needless).map(|piece| piece.id));
+        let mut kept = self.without_needless_damage(nodes, kept);
+        kept.dropped.retain(|&id| self.out_of_reach(nodes, former).all(|piece| piece.id != id));
+        Some(kept)
+    }
+
+    /// Returns the pieces that have been read, and that cannot be read again until a node or a disk returns.
+    pub fn out_of_reach(&self, nodes: &Membership, former: &Former) -> impl Iterator<Item = Piece> {
+        read_pieces(former).filter(move |&piece| {
+            !(self.can_read(nodes, piece)
+                || nodes[piece.node].record.forgotten
+                || self.is_on_no_disk(nodes, piece))
+        })
     }
 
     fn is_merely_away(&self, nodes: &Membership, former: Piece) -> bool {
@@ -165,10 +190,6 @@ impl Salvages {
         };
         if old.is_some_and(|old| formers_of(old).len() < formers_of(new).len()) {
             self.rereading.forget(id);
-        } else if old
-            .is_some_and(|old| old.layout.pieces().iter().all(|it| !new.layout.pieces().contains(it)))
-        {
-            self.rereading.note_rewritten(id);
         }
         for (Piece { id, node }, _) in former_pieces(new) {
             let was_read = old.map(|_| formers_of(new).iter().all(|former| !former.absent.contains(&id)));
@@ -187,11 +208,6 @@ impl Salvages {
         for (id, piece) in self.former_pieces.iter_mut().filter(|(_, piece)| piece.node == node) {
             piece.is_held = Some(found.contains(id));
         }
-    }
-
-    /// Whether an attempt has found other slots lost than the record says, so that the next will succeed.
-    pub fn has_news_of(&self, id: ExtentId) -> bool {
-        self.wanted.get(&id).is_some_and(Option::is_some)
     }
 
     pub fn note_failure(&mut self, id: ExtentId, error: Option<&JobError>) {

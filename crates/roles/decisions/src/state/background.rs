@@ -254,6 +254,9 @@ impl ControllerState {
         self.repairs.end_dispute(&mut self.cx, id);
         let old = self.take_extent(id);
         let (new, replaced) = job.switched(&old);
+        if let Some(reading) = job.reading.clone() {
+            self.jobs.salvages.rereading.note_reading(self.cx.now, id, reading);
+        }
         self.follow_losses(id, Some(&old), Some(&new));
         for &piece in &replaced {
             self.let_go_of(piece, piece_bytes(&old));

@@ -9,7 +9,7 @@ use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 use crate::background::{
-    Job, awaited_nodes, former_pieces, formers_of, harms_by_version, partners_of_absent,
+    Job, awaited_nodes, former_pieces, formers_of, harms_by_version, partners_of_absent, read_pieces,
 };
 
 impl ControllerState {
@@ -33,8 +33,7 @@ impl ControllerState {
         self.jobs.salvages.watch_disks(&self.cx, &self.nodes);
         for id in self.jobs.salvages.harmed().clone() {
             if !formers_of(&self.extents[&id]).is_empty() {
-                let has_job = self.jobs.is_busy(id) || self.jobs.salvages.has_news_of(id);
-                self.jobs.salvages.rereading.watch(self.cx.now, id, has_job);
+                self.jobs.salvages.rereading.watch(self.cx.now, id);
             }
         }
         if !self.nodes.may_change_disks(self.cx.now, &self.cell) {
@@ -96,9 +95,10 @@ impl ControllerState {
     /// Fails if the node may have lost slots that are not known to be garbage.
     pub(super) fn check_has_no_lost_slot(&self, name: &str) -> Result<(), AdminError> {
         let harmed = || self.jobs.salvages.harmed().iter().copied();
-        let partners = self.pieces_kept_for_hope(harmed()).map(|piece| piece.node);
-        let mut nodes =
-            self.nodes_with_hope(harmed()).chain(partners.filter(|&node| !self.nodes[node].record.forgotten));
+        let read = harmed().flat_map(|id| formers_of(&self.extents[&id])).flat_map(read_pieces);
+        let mut nodes = self
+            .nodes_with_hope(harmed())
+            .chain(read.map(|piece| piece.node).filter(|&node| !self.nodes[node].record.forgotten));
         match nodes.any(|node| self.nodes[node].name() == name) {
             true => Err(refusal!(LastCopy,
                 "{name} may have the last copy of blocks that are lost: start it with all its disks, or add --lose-data to give those up"

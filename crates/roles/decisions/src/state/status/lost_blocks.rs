@@ -75,7 +75,19 @@ impl ControllerState {
         } else {
             String::new()
         };
-        let nodes = self.nodes_with_hope(extents());
+        let salvages = &self.jobs.salvages;
+        let overdue = extents().flat_map(|id| salvages.rereading.overdue(id));
+        let overdue = list(overdue.map(|piece| self.nodes[piece.node].name()));
+        let reading = match overdue.is_empty() {
+            true => String::new(),
+            false => format!(
+                " The old pieces on {overdue} stay until they have been read once more, which needs a finished repair and \
+                 free space. `weir node rejoin` with --lose-data drops those of one node unread."
+            ),
+        };
+        let formers = extents().filter_map(|id| self.extents.get(&id)).flat_map(formers_of);
+        let unread = formers.flat_map(|former| salvages.out_of_reach(&self.nodes, former));
+        let nodes = self.nodes_with_hope(extents()).chain(unread.map(|piece| piece.node));
         let nodes = list(nodes.map(|node| self.nodes[node].name()));
         let hope = match nodes.is_empty() {
             true => String::new(),
@@ -85,7 +97,7 @@ impl ControllerState {
             if info.is_flattening && !needed.is_empty() { " Its flattening waits for them." } else { "" };
         let warning = warning!(
             BlocksLost,
-            "The {} has lost {}: {}{more}. Those give errors{until}.{hope}{drains}{obstacle}{flattening}",
+            "The {} has lost {}: {}{more}. Those give errors{until}.{hope}{drains}{obstacle}{reading}{flattening}",
             info.title(),
             Size(*lost_bytes),
             Vec::from_iter(places).join(", ")

@@ -1,9 +1,10 @@
 //! A sector that gives read errors only for a while costs no block, even if its slot has been marked as lost meanwhile.
 
-use weir_commands::admin::DrainNode;
+use weir_commands::admin::{DrainNode, ForgetNode};
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Ledger, Shape};
+use weir_wire::ErrorCode;
 use weir_world::{Drive, Rot};
 
 use super::lost_slots::{NONE, settled, spare_bytes, until_whole, with_each_policy};
@@ -132,4 +133,70 @@ fn a_returning_node_s_sector_gets_that_time_too() {
     cluster.world.run_for(20 * SECOND);
     recover(&cluster, nodes[1]);
     cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+}
+
+fn used_bytes(cluster: &Cluster, node: usize) -> u64 {
+    cluster.status().nodes.iter().find(|it| it.name == Node(node).to_string()).unwrap().used_bytes
+}
+
+/// The worn node is being drained, and its sector has recovered. But the last reading has been unable to begin for a minute,
+/// since a node of the present layout is away. Returns those two nodes.
+fn with_last_reading_held_up(cluster: &Cluster) -> (Ledger<'_>, usize, usize) {
+    let (disk, nodes) = long_lost(cluster, crate::copies(2));
+    assert!(cluster.drain(nodes[0]));
+    cluster.world.run_for(110 * SECOND);
+    let away = cluster.first_extent_nodes()[0];
+    cluster.process(Node(away)).crash();
+    recover(cluster, nodes[0]);
+    cluster.world.run_for(70 * SECOND);
+    (disk, nodes[0], away)
+}
+
+fn very_patient_cell() -> Cluster {
+    Cluster::new(1, Shape { rebuild_after: 120 * SECOND, ..super::lost_slots::shape(false) })
+}
+
+#[test]
+fn a_drain_waits_for_the_last_reading_however_long_that_cannot_begin() {
+    let cluster = very_patient_cell();
+    let (disk, worn, away) = with_last_reading_held_up(&cluster);
+    let warnings = format!("{:?}", cluster.status().warnings);
+    cluster.ensure_running(Node(away));
+    cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+    cluster.wait_until("the drain", || used_bytes(&cluster, worn) == 0);
+    assert!(warnings.contains(&format!("on {} stay until they have been read", Node(worn))), "{warnings}");
+}
+
+#[test]
+fn an_operator_s_word_ends_the_wait_for_the_last_reading() {
+    let cluster = very_patient_cell();
+    let (_disk, worn, _) = with_last_reading_held_up(&cluster);
+    assert_ne!(used_bytes(&cluster, worn), 0);
+    cluster.rejoin(worn, true).unwrap();
+    cluster.world.run_for(10 * SECOND);
+    assert_eq!(used_bytes(&cluster, worn), 0);
+}
+
+#[test]
+fn an_old_piece_on_a_lost_node_is_kept_until_it_has_been_read_again() {
+    for policy in [crate::copies(2), Policy::with_usual_stripe(2).unwrap()] {
+        let cluster = patient_cell();
+        let (disk, nodes) = long_lost(&cluster, policy);
+        cluster.process(Node(nodes[0])).crash();
+        give_up(&cluster, nodes[1]);
+        cluster.world.run_for(200 * SECOND);
+        recover(&cluster, nodes[0]);
+        cluster.ensure_running(Node(nodes[0]));
+        cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+    }
+}
+
+#[test]
+fn a_worn_node_with_an_old_copy_is_not_forgotten_without_the_word() {
+    let cluster = patient_cell();
+    let (_disk, nodes) = long_lost(&cluster, crate::copies(2));
+    cluster.process(Node(nodes[0])).crash();
+    cluster.world.run_for(60 * SECOND);
+    let forget = ForgetNode { name: Node(nodes[0]).to_string(), even_with_last_copies: Default::default() };
+    assert_eq!(cluster.ask(&forget).map_err(|refusal| refusal.code), Err(ErrorCode::LastCopy));
 }
