@@ -44,30 +44,60 @@ The test is `spindles_are_taken_back_however_quickly_one_follows_another`.
 
 ## A disk that is exchanged with no error
 
-It could be written to until the label's next turn, for up to 5 s. A write now waits for a look at the label if the last was over a second ago (`device/label_guard`).
-The test is `a_disk_that_is_exchanged_without_an_error_is_not_written_to`. It costs at most one read of a page a second, which one write waits for.
-
-On a spindle each look is a seek, and with one a second `hundreds_of_trickling_pieces_leave_the_spindles_mostly_to_readers` had them 33.2% busy, where 33% are allowed. So a spindle is looked at only if it has also paused for 250 ms, as it must while a drive or a mapping is exchanged.
-
-No check can close the gap, since a block device has no write that depends on what another sector holds. Contents that change in an instant are still written to for a second, or for 5 s on a spindle that never pauses.
-
-An independent review holds that the 5 s can be shortened, and that is open. We tried a look every 2 s, by putting a busy spindle's off for only 1 s in `is_label_due`. The spindles were then 32.85% busy.
-It shifts every simulated timing. The scene of `long_stripes` had to be set again, and `clones_take_all_the_space_that_was_offered…` missed its lower bound, as it does for one other seed in ten anyway. That has to be traced first.
+It could be written to until the label's next turn, and those writes counted as a copy. Release 0.3.1 had a write wait for a look at the label if the last was over a second ago, and on a spindle only after a pause of 250 ms.
+That left 1 s on flash, and 5 s on a busy spindle. No look before a write can close the gap, since a block device has no write that depends on what another sector holds.
 
 ### A look after the write
 
-A look before a write cannot close the gap, but one after it can keep the write from counting. We built that for spindles: the label was read after the sync of each destage round and each put, and after each write of a table.
-The journal then kept what had gone to another disk, and no such put was acknowledged. `no_piece_is_acknowledged_that_went_to_another_spindle` and `the_journal_keeps_what_was_destaged_to_another_spindle` passed.
+Nothing now counts as stored until a read of the label has succeeded that began after its sync (`Device::confirm_label`). It reads one sector, and tries the other fifteen copies if that fails. An unreadable label proves nothing, and fails the device.
 
-It is not in the release, since six other tests failed with it:
-
-| Test | What happened |
+| What waits for a look | What shares it |
 |---|---|
-| `hundreds_of_trickling_pieces…` | The spindles were 38.4% busy instead of 32.4%, where 33% are allowed |
-| `logs_stay_where_they_are_when_every_disk_stalls` | Twelve logs opened 20 extents |
-| `two_failure_domains_behind_one_firewall…` | In seed 1 the last read got no answer. That has not been traced, and may be a bug of its own |
-| `a_mark_that_one_node_has_forged…`, `writes_trims_snapshots_and_crashes_at_any_step_of_sorting…` and `a_client_that_keeps_changing_gateways…` | Each no longer reached the state that it is meant to test |
+| An append | All commits so far. It goes on beside their receipt, and the next commit does not wait for it |
+| A seal, a deletion, a put's record or a metadata version | The same. If the look fails, the commit is repeated on the tables |
+| The journal's room for a destaged slot | A round of destages, and any other that shared its sync |
+| A put, a table, or a recorder's write | Nothing, unless no sync has ended since the last good look |
 
-To share one look among several rounds would cost fewer seeks, but their slots would stay in the journal for seconds. On flash, the look would add a read to every acknowledgement. Neither was built, and nor was a check of the kernel's `diskseq`.
+Each good look also counts as the look before the next second's writes. So the rule about pauses is gone, and a busy spindle's stranger is written to for 1 s at most, and no longer for 5.
 
-So such a write still counts as a copy, and costs that one copy. The two tests above are expected to fail, and so are the two after them, for flash and for the other disk's contents.
+### What it costs
+
+These are simulated times and device requests, with the stand-in disks.
+
+| | Before | Now |
+|---|---|---|
+| A small append, with a twin | One step of two writes, 0.1 ms | A step more, of one read: 0.2 ms |
+| A larger append, with a receipt | Two steps, 0.2 ms | The same, and one read beside the receipt |
+| Twelve spindles behind a journal of 24 MB, with 8,000 appends a second to 270 pieces | 32.4% busy | 38.1% busy. Each spindle makes 8 looks a second, and they take 6.4% |
+
+The stand-in charges a look a whole seek. A real drive may have that sector in its cache, which we have not measured.
+On the stand-in flash a read takes as long as a durable write, so a twin no longer saves time there. It still does wherever a sync is slower than a read.
+
+We tried to win the seeks back by tuning that load's destages, with one run each:
+
+| Pieces in a round | Least share of the best score | Fill at which rounds begin | Spindles busy | Flash writes for each slot |
+|---|---|---|---|---|
+| **5** | **0.4** | **0.68** | 38.1% | 1.89 |
+| 8 | 0.4 | 0.68 | 35.5% | 2.05 |
+| 8 | 0.25 | 0.68 | 35.3% | 2.09 |
+| 12 | 0.4 | 0.68 | 38.0% | 2.03 |
+| 12 | 0.25 | 0.68 | 39.9% | 1.94 |
+| 5 | 0.4 | 0.76 | 35.1% | 2.40 |
+
+Each gain cost flash writes, and the runs are too noisy to choose by, so the constants stay. Two other ways were not built.
+To share a look among rounds would keep their slots for longer in a journal that turns over twice a second, and so make the destages smaller.
+A client's read that begins after the sync, and passes the checksum of an older slot, proves as much as the label does. It would make looks free on just the spindles where they delay readers.
+
+### A record in one place
+
+The new timing made seed 1047 of `a_power_cut_and_damage_in_one_place…` fail, through an older hole. In a journal too small for summaries, a closed segment could have the only record of an open piece that had been destaged, until the next checkpoint.
+Rot in that frame left a copy that looked empty and intact. Such records are now logged again whenever their segment closes, as lengths were already.
+
+### Replaced tests
+
+| Test | Its successor |
+|---|---|
+| `a_disk_that_is_exchanged_in_an_instant_is_not_written_to`, which was expected to fail | It asked for the impossible. `…_is_written_to_only_until_the_next_sync` asks for all that is possible, on both tiers |
+| `a_small_append_waits_for_flash_once_and_a_large_one_twice` | It counted durable steps by delaying every request. It now delays all but reads, and expects the same numbers |
+| `injected_latency_slows_an_unthrottled_node…` | It expects exactly two delays for a probe, where it expected exactly one |
+| `hundreds_of_trickling_pieces…` | The limit of 33% now leaves out the looks, which have a limit of their own: a quarter of the rest. **In sum that allows more than before,** by what the looks cost |

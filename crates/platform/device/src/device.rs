@@ -174,7 +174,7 @@ impl Device {
         self.write(who, offset, parts).await?;
         self.sync(who).await?;
         // A failure between the two may have lost the write, although the device has since been tried again.
-        if health.retries.get() == retries { Ok(()) } else { Err(health.error()) }
+        health.check_since(retries)
     }
 
     /// Makes durable every write that has returned. Callers that wait together share one sync.
@@ -346,7 +346,7 @@ impl Device {
     async fn change(&self, op: Op, who: Priority, range: Range<u64>, parts: Vec<Bytes>) -> io::Result<()> {
         self.examined().await;
         if op != Op::Sync && self.is_label_due() {
-            Box::pin(self.check_label()).await?;
+            Box::pin(self.look_before_writing()).await?;
         }
         match self.0.dispatcher.request(op, who, range, 0..0, parts).await {
             Outcome::Done(_) => Ok(()),

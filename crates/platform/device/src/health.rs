@@ -37,6 +37,11 @@ impl Health {
         if self.failure.borrow().is_some() { Err(self.error()) } else { Ok(()) }
     }
 
+    /// Also fails if the device has failed and been tried again since it had had so many `retries`.
+    pub fn check_since(&self, retries: u64) -> io::Result<()> {
+        if self.retries.get() == retries { self.check() } else { Err(self.error()) }
+    }
+
     /// Returns the error for a request that the failure has cut off.
     pub fn error(&self) -> io::Error {
         io::Error::other(self.failure().unwrap_or_else(|| "the device has failed".into()))

@@ -301,8 +301,8 @@ impl Backlog {
             self.schedule_rounds(true, |_| true, fill, space, now);
         }
         for round in self.due.chunk_by(|one, next| one.0 == next.0) {
-            // The sync is one more seek.
-            self.rested_at.insert(round[0].0, now + REST_PER_SEEK * (round.len() as u32 + 1));
+            // The sync and the look at the label are two more seeks.
+            self.rested_at.insert(round[0].0, now + REST_PER_SEEK * (round.len() as u32 + 2));
         }
         std::mem::take(&mut self.due)
     }

@@ -148,6 +148,7 @@ impl Store {
         let offset = geometry.table_offset(area) + start;
         let landmark = Landmark::of(frames, offset, &frame);
         device.write_durably(class, offset, vec![frame]).await?;
+        device.confirm_label(class).await?;
 
         disk.landmark.set(landmark);
         (cursor.area, cursor.end_bytes, cursor.digest) = (area, Some(end_bytes), digest);

@@ -1,6 +1,6 @@
 //! Moves slots from the journal to the spindles: one task for each spindle, and one sync for several pieces.
 //!
-//! The order is data, sync, record, commit, and only then is the room in the journal free. A crash at any point leaves
+//! The order is data, sync, a look at the label, record, commit, and only then is the room in the journal free. A crash at any point leaves
 //! each slot in at least one place that the records know.
 //!
 //! A destage that goes on where an earlier one ended has to write the page between them again, and a power loss could
@@ -256,5 +256,5 @@ fn slots_to_destage(piece: &Piece) -> Range<u32> {
 
 async fn sync(disk: &Disk, permit: Option<WritePermit>) -> io::Result<()> {
     let permit = permit.ok_or_else(|| io::Error::other("nothing was written"))?;
-    disk.for_writing(permit)?.sync(Class::Destage).await
+    disk.sync(permit, Class::Destage).await
 }

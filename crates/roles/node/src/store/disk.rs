@@ -8,6 +8,7 @@ use tokio::sync::Mutex;
 use weir_core::{DiskId, PieceId};
 use weir_device::{Device, Tier};
 use weir_host::{Instant, Signal, Task};
+use weir_wire::node::Class;
 
 use super::checkpoint::TableCursor;
 use crate::format::{DeviceId, FlashGeometry, Label, Landmark, SpindleGeometry};
@@ -170,6 +171,12 @@ impl Disk {
     pub fn for_writing(&self, permit: WritePermit) -> io::Result<&Device> {
         let is_valid = self.permit()? == permit;
         self.device.as_ref().filter(|_| is_valid).ok_or_else(out_of_service)
+    }
+
+    /// Makes the writes under the permit durable, and proves that they are on this disk and no other.
+    pub async fn sync(&self, permit: WritePermit, class: Class) -> io::Result<()> {
+        self.for_writing(permit)?.sync(class).await?;
+        self.for_writing(permit)?.confirm_label(class).await
     }
 
     pub fn written_bytes(&self) -> u64 {

@@ -90,8 +90,7 @@ impl Store {
         permit: WritePermit,
     ) -> Result<(), NodeError> {
         self.writes.ended(put.piece).await;
-        let sync = async { disk.for_writing(permit)?.sync(put.class).await };
-        sync.await.map_err(|_| NodeError::DiskFailed)?;
+        disk.sync(permit, put.class).await.map_err(|_| NodeError::DiskFailed)?;
         let mut unused = DeferredFrees::default();
         self.catalog.borrow_mut().finish_put(put.piece, length, &mut unused)?;
         let committed = self.commit().await;

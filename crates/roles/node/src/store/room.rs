@@ -119,11 +119,12 @@ impl Room {
             let part = pages.split_to((place.end - place.start) as usize);
             device.write_durably(Class::Client, place.start, vec![part])
         };
-        join_all(places.into_iter().map(write)).await.into_iter().collect()
+        join_all(places.into_iter().map(write)).await.into_iter().collect::<io::Result<()>>()?;
+        device.confirm_label(Class::Client).await
     }
 
     pub async fn sync(&self) -> io::Result<()> {
-        self.for_writing()?.sync(Class::Client).await
+        self.disk.sync(self.disk.permit()?, Class::Client).await
     }
 
     fn for_writing(&self) -> io::Result<&Device> {

@@ -36,10 +36,10 @@ impl Store {
             (self.clone(), self.see(call.metadata_version).and_then(|()| self.check_recovered()));
         async move {
             allowed?;
-            if !call.delete.is_empty() && !store.metadata_versions_are_saved() {
+            if !call.delete.is_empty() {
                 // An older metadata store would count on these pieces, so the version that refuses it is
                 // saved before they are deleted.
-                store.commit().await?;
+                store.save_metadata_versions().await?;
             }
             store.apply_seals_and_deletions(call).await
         }

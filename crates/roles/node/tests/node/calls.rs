@@ -222,7 +222,8 @@ fn injected_latency_slows_an_unthrottled_node_until_it_is_removed() {
         rig.call(&InjectLatency { added_latency });
         let started = rig.world.elapsed();
         rig.call(&Probe::Append).unwrap();
-        assert_eq!((rig.world.elapsed() - started).as_secs(), added_latency.as_secs());
+        // It is a write, and then a look at the label.
+        assert_eq!((rig.world.elapsed() - started).as_secs(), 2 * added_latency.as_secs());
     }
 }
 

@@ -297,6 +297,7 @@ fn what_was_acknowledged_survives_failed_writes_and_syncs() {
                 write_failure_rate: 0.003,
                 sync_failure_rate: 0.05,
                 capacity_bytes: None,
+                ..DiskFaults::default()
             };
             history.rig.set_faults(["slow", "flash"][history.rng.random_range(0..2)], faults);
             for _ in 0..3 {

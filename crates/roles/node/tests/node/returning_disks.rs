@@ -178,23 +178,19 @@ fn a_label_outlives_one_dead_sector_in_each_of_its_pages() {
 }
 
 /// Another disk takes the place of one that has just been written to, with no error, and only while `meanwhile` runs.
-/// Returns whether that other disk is untouched.
-fn exchange_during(rig: &mut Rig, path: &str, meanwhile: impl FnOnce(&Rig)) -> bool {
+fn exchange_during(rig: &mut Rig, path: &str, meanwhile: impl FnOnce(&Rig)) {
     let (drive, other) = (rig.drives(path).remove(0), Rig::small(2).drives(path)[0].image());
     (100..103).for_each(|piece| rig.put(piece, 1).unwrap());
     let own = drive.image();
     drive.revive_with(&other);
     meanwhile(rig);
-    let is_untouched = drive.image() == other;
     drive.revive_with(&own);
     rig.world.run_for(20 * SECOND);
     rig.process.lose_power();
     rig.restart();
-    is_untouched
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged piece is lost")]
 fn no_piece_is_acknowledged_that_went_to_another_spindle() {
     let (mut rig, mut acknowledged) = (Rig::small(1), Vec::new());
     exchange_during(&mut rig, SPINDLE, |rig| {
@@ -205,7 +201,6 @@ fn no_piece_is_acknowledged_that_went_to_another_spindle() {
 }
 
 #[test]
-#[should_panic(expected = "a destaged slot is lost")]
 fn the_journal_keeps_what_was_destaged_to_another_spindle() {
     let mut rig = Rig::small(1);
     (0..3).for_each(|piece| rig.append(piece, 10, 0..9).unwrap());
@@ -217,7 +212,6 @@ fn the_journal_keeps_what_was_destaged_to_another_spindle() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged append is lost")]
 fn no_append_is_acknowledged_that_went_to_other_flash() {
     let (mut rig, mut is_acknowledged) = (Rig::small(1), false);
     exchange_during(&mut rig, FLASH, |rig| {
@@ -227,10 +221,34 @@ fn no_append_is_acknowledged_that_went_to_other_flash() {
     assert!(!is_acknowledged || rig.read(0, 0..10).is_ok(), "an acknowledged append is lost");
 }
 
+/// The write that meets the exchange cannot be held back, but the look after it ends all writing.
 #[test]
-#[should_panic(expected = "the other disk has been written")]
-fn a_disk_that_is_exchanged_in_an_instant_is_not_written_to() {
-    let is_untouched =
-        exchange_during(&mut Rig::small(1), SPINDLE, |rig| (0..9).for_each(|it| _ = rig.put(it, 10)));
-    assert!(is_untouched, "the other disk has been written");
+fn a_disk_that_is_exchanged_in_an_instant_is_written_to_only_until_the_next_sync() {
+    for path in [SPINDLE, FLASH] {
+        exchange_during(&mut Rig::small(1), path, |rig| {
+            (0..3).for_each(|piece| _ = rig.put(piece, 10));
+            let after_one_sync = rig.drives(path)[0].image();
+            (3..12).for_each(|piece| _ = rig.put(piece, 10));
+            _ = rig.append(12, 20, 0..10);
+            rig.world.run_for(12 * SECOND);
+            assert!(rig.drives(path)[0].image() == after_one_sync, "{path} has been written again");
+        });
+    }
+}
+
+#[test]
+fn no_small_append_is_acknowledged_that_went_to_other_flash_with_its_twin() {
+    exchange_during(&mut Rig::small(1), FLASH, |rig| {
+        assert_eq!(rig.append(0, 20, 0..1).map(drop), Err(NodeError::DiskFailed));
+    });
+}
+
+#[test]
+fn no_piece_is_acknowledged_whose_only_record_went_to_other_flash() {
+    let mut rig = Rig::small(1);
+    exchange_during(&mut rig, FLASH, |rig| {
+        rig.put(0, 10).unwrap();
+        rig.process.lose_power();
+    });
+    rig.read(0, 0..10).expect("an acknowledged piece is lost");
 }

@@ -6,14 +6,14 @@ use futures::FutureExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use weir_core::Heat;
-use weir_wire::node::InjectLatency;
+use weir_world::DiskFaults;
 
 use crate::rig::*;
 
 const STEP: Duration = Duration::from_millis(50);
 
 fn durable_steps(rig: &Rig, piece: u64, slots: u32) -> u128 {
-    rig.call(&InjectLatency { added_latency: STEP });
+    rig.set_faults("flash", DiskFaults { added_write_time: STEP, ..DiskFaults::default() });
     rig.wait(rig.send_append(piece, 100, 0..slots, Heat::COLD)).unwrap().took.as_millis() / STEP.as_millis()
 }
 

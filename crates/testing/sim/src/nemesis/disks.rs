@@ -91,6 +91,7 @@ impl Nemesis<'_> {
                     write_failure_rate,
                     sync_failure_rate,
                     capacity_bytes: None,
+                    ..DiskFaults::default()
                 };
                 drives.iter().for_each(|drive| drive.set_faults(faults));
                 return Heal::Disks(node);

@@ -63,6 +63,8 @@ pub struct DiskFaults {
     pub write_failure_rate: f64,
     /// What a failed sync did not save can still be read, but no later sync saves it.
     pub sync_failure_rate: f64,
+    /// All requests but reads take so much longer.
+    pub added_write_time: Duration,
     /// The drive is a sparse file, and its file system is full once it takes this much.
     pub capacity_bytes: Option<u64>,
 }

@@ -71,6 +71,7 @@ impl Handle {
         let (done, outcome) = oneshot::channel();
         let kernel = &self.drive.0.kernel;
         let latency = kernel.delay(kernel.conditions.borrow().disk_latency);
+        let added = added + if is_read { Duration::ZERO } else { self.drive.0.faults.get().added_write_time };
         self.clone().act_after(
             latency + added,
             is_read,

@@ -64,10 +64,8 @@ impl Store {
             let call = Committed { responder, arrived, gathered, sequence: self.commits.durable_sequence() };
             if !staged.is_wanted(&self.catalog.borrow()) {
                 call.responder.reply(Err(NodeError::Closed));
-            } else if needs_receipt {
-                self.commits.receipts.answer_after_next(call);
             } else {
-                self.acknowledge(call, now);
+                self.commits.receipts.answer_after_next(call, needs_receipt);
             }
         }
     }

@@ -58,6 +58,8 @@ pub struct Commits {
     begun_count: Cell<u64>,
     ended_count: Cell<u64>,
     last_durable_count: Cell<u64>,
+    /// The last commit that went to the tables, which have looked at their labels by then.
+    last_count_in_tables: Cell<u64>,
     saved_metadata_versions_revision: Cell<u64>,
     /// The sequence of the last frame that was attempted. `durable_sequence` is that of the last durable one.
     last_sequence: Cell<u64>,
@@ -176,13 +178,35 @@ impl Store {
     /// Does the same without hurrying a node that is gathering appends.
     pub(super) async fn commit_in_turn(&self) -> Result<(), NodeError> {
         let commits = &self.commits;
-        let needed = commits.begun_count.get() + 1;
-        commits.want();
-        commits
-            .ended
-            .until(|| commits.ended_count.get() >= needed || self.phase.get() == Phase::Stopped)
-            .await;
-        if commits.last_durable_count.get() >= needed { Ok(()) } else { Err(NodeError::DiskFailed) }
+        loop {
+            let needed = commits.begun_count.get() + 1;
+            commits.want();
+            let has_ended = || commits.ended_count.get() >= needed || self.phase.get() == Phase::Stopped;
+            commits.ended.until(has_ended).await;
+            if commits.last_durable_count.get() < needed {
+                return Err(NodeError::DiskFailed);
+            }
+            // If the journal has turned out to be another disk, the next commit goes to the tables.
+            if commits.last_count_in_tables.get() >= needed || self.confirm_journal().await {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether the commits so far have gone to the journal's own disk.
+    async fn confirm_journal(&self) -> bool {
+        let Some(journal) = self.journal() else { return false };
+        match journal.permit().and_then(|permit| journal.for_writing(permit)) {
+            Ok(device) => device.confirm_label(Class::Client).await.is_ok(),
+            Err(_) => false,
+        }
+    }
+
+    pub(super) async fn save_metadata_versions(&self) -> Result<(), NodeError> {
+        if self.metadata_versions_are_saved() && self.confirm_journal().await {
+            return Ok(());
+        }
+        self.commit().await
     }
 
     pub(super) fn metadata_versions_are_saved(&self) -> bool {
@@ -219,8 +243,11 @@ impl Store {
             commits.is_asked.set(false);
             commits.is_wanted.set(false);
             commits.begun_count.update(|count| count + 1);
-            if self.commit_to_journal().await || self.commit_to_tables().await {
+            if self.commit_to_journal().await {
                 commits.last_durable_count.set(commits.begun_count.get());
+            } else if self.commit_to_tables().await {
+                commits.last_durable_count.set(commits.begun_count.get());
+                commits.last_count_in_tables.set(commits.begun_count.get());
             }
             if self.is_journal_stopped() {
                 self.refuse_staged();

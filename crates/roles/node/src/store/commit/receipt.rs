@@ -8,6 +8,9 @@
 //!   one receipt covers all commits so far.
 //!
 //! Each kind has two places that take turns, so that a power cut never tears the evidence of the last answer.
+//!
+//! The calls also wait for a [look at the label](Device::confirm_label) that began after their commit. It goes on beside
+//! their receipt, and the next commit does not wait for it either.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -15,6 +18,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join;
 use weir_core::compat::{Added, Gate};
 use weir_device::Device;
 use weir_host::{Instant, Signal};
@@ -26,7 +30,7 @@ use crate::store::disk::Disk;
 
 #[derive(Default)]
 pub struct Receipts {
-    /// The calls stay here while their receipt is being written.
+    /// The calls stay here while their receipt is being written, and the label is being read.
     awaiting: RefCell<VecDeque<Committed>>,
     /// The sequence of the last frame that has needed a receipt in this journal and this incarnation, or zero.
     sequence: Cell<u64>,
@@ -54,13 +58,15 @@ impl Receipts {
         Self { next_places: Cell::new(next_places), ..Self::default() }
     }
 
-    /// A twin must wait for this, or its calls would be answered before earlier ones.
+    /// While this is not so, a commit gets no twin, since its calls wait for a receipt anyway.
     pub fn are_all_written(&self) -> bool {
-        self.awaiting.borrow().is_empty()
+        self.awaiting.borrow().front().is_none_or(|call| call.sequence > self.sequence.get())
     }
 
-    pub fn answer_after_next(&self, call: Committed) {
-        self.sequence.set(call.sequence);
+    pub fn answer_after_next(&self, call: Committed, needs_receipt: bool) {
+        if needs_receipt {
+            self.sequence.set(call.sequence);
+        }
         self.awaiting.borrow_mut().push_back(call);
         self.is_due.raise();
     }
@@ -79,14 +85,18 @@ impl Store {
     pub(in crate::store) async fn write_receipts_for_ever(self: Rc<Self>) {
         let receipts = &self.commits.receipts;
         loop {
-            receipts.is_due.until(|| !receipts.are_all_written()).await;
-            let sequence = receipts.sequence.get();
+            let last = || receipts.awaiting.borrow().back().map(|call| call.sequence);
+            let sequence = receipts.is_due.until_some(last).await;
             let journal = self.journal().expect("calls are refused when their journal is given up");
-            let is_written = match journal.permit().and_then(|permit| journal.for_writing(permit)) {
-                Ok(device) => self.host.promptly(self.write_receipt(&journal, device)).await.is_ok(),
-                Err(_) => false,
+            let needs_receipt = !receipts.are_all_written();
+            let prove = async {
+                let device = journal.for_writing(journal.permit()?)?;
+                let receipt =
+                    async { if needs_receipt { self.write_receipt(&journal, device).await } else { Ok(()) } };
+                let (receipt, look) = join(receipt, device.confirm_label(Class::Client)).await;
+                receipt.and(look)
             };
-            self.answer_up_to(sequence, is_written);
+            self.answer_up_to(sequence, self.host.promptly(prove).await.is_ok());
         }
     }
 
@@ -118,7 +128,7 @@ impl Store {
         }
     }
 
-    pub(super) fn acknowledge(&self, call: Committed, now: Instant) {
+    fn acknowledge(&self, call: Committed, now: Instant) {
         call.responder.reply(Ok(Appended {
             room: self.catalog.borrow().journal_room(),
             took: now - call.arrived,
