@@ -60,9 +60,16 @@ That also holds for the end of a signed log, since a signature cannot show that 
 
 **A stripe that has lost a piece and has a false one too waits for the former.** Five pieces of 4+2 that disagree give five different rows, one for each piece that is left out. Each is what one liar would leave, so any choice is wrong in four runs of five.
 
-**One liar can change the end of an extent that was open when the cluster got its credentials.** With 2 copies, one is longer than the other. Either the short one denies an acknowledged append, or the long one has made one up, and nothing stored tells which.
-To wait would stop every volume that had a write in flight. With 3 copies a vote could decide, and that has not been built. It would have to overrule a lone long copy, which is what keeps the data when two disks have gone back.
-The liar must act at the first takeover after the switch, and until that switch anybody could write to the volume. A gateway that is stopped in good order leaves nothing open. This has no test.
+## The end of an unsigned log
+
+One liar could change the end of an extent that was open when the cluster got its credentials. Either the short copy denies an acknowledged append, or the long one has made one up, and nothing stored tells which.
+We had let the shortest authoritative copy decide, since to wait stops every volume that had a write in flight. But waiting is right in both runs, and a gateway that is stopped in good order leaves nothing open.
+
+`decide_unsigned` now ends such a log unaided only if every copy that has not been given up answers with the same length. Takeovers and the controller's rescues both use it. Otherwise the volume waits for `weir volume accept-loss`.
+The word keeps the longest copy, less what two authoritative copies both lack, since one of those is honest. A plain vote was rejected, because it would overrule the lone long copy that keeps the data when two disks have gone back.
+
+It costs one command for each such volume, once in a cluster's life. With 2 copies the word can still keep slots that a liar has made up, so status says to forget a node that is not trusted first.
+The tests are `a_node_that_denies_the_end_of_an_unsigned_log…` and two in `log_end/tests.rs`. The seeds that get credentials under load now give the command when status asks for it, and their checkers still allow no loss.
 
 ## Signed copies were not compared either (P27)
 

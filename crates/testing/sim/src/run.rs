@@ -237,9 +237,11 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         cluster.world.run_for(rng.duration_up_to(Duration::from_secs(3)));
         cluster.check_headroom();
     }
-    if credentials == Credentials::Late {
+    let _operator = (credentials == Credentials::Late).then(|| {
+        let operator = cluster.keep_ending_unsigned_logs(cluster.volumes());
         cluster.begin_checking_jobs();
-    }
+        operator
+    });
     if is_upgraded {
         cluster.finish_upgrade();
     }

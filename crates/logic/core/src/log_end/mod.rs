@@ -8,8 +8,11 @@
 
 #[cfg(test)]
 mod tests;
+mod unsigned;
 
 use std::time::Duration;
+
+pub use unsigned::decide_unsigned;
 
 /// What one copy has answered to a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

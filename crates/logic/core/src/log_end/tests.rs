@@ -21,15 +21,21 @@ fn one_node_s_word_does_not_cut_off_the_last_append() {
     assert_eq!(decide(&[0, 9, 9].map(|slots| copy(slots, Authoritative))), Decision::End(end(0, 9, 0)));
 }
 
-// K9: without signatures only `slots` are kept.
 #[test]
-#[should_panic(expected = "one node has cut off the last append")]
 fn one_node_of_three_does_not_cut_off_the_end_of_an_unsigned_extent() {
-    let decision = decide(&[0, 9, 9].map(|slots| copy(slots, Authoritative)));
-    assert!(
-        !matches!(decision, Decision::End(End { slots: ..9, .. })),
-        "one node has cut off the last append"
-    );
+    let decision = decide_unsigned(&[0, 9, 9].map(|slots| copy(slots, Authoritative)));
+    assert_eq!(decision, Decision::NeedsOperator(end(9, 9, 0)));
+}
+
+#[test]
+fn an_unsigned_extent_ends_unaided_only_if_all_its_copies_agree() {
+    let (short, long) = (copy(4, Authoritative), copy(9, Authoritative));
+    assert_eq!(decide_unsigned(&[long, long, MarkedLost]), Decision::End(end(9, 9, 9)));
+    assert_eq!(decide_unsigned(&[short, long]), Decision::NeedsOperator(end(9, 9, 4)));
+    assert_eq!(decide_unsigned(&[short, Silent]), Decision::NeedsOperator(end(4, 4, 4)));
+    assert_eq!(decide_unsigned(&[short, short, long]), Decision::NeedsOperator(end(4, 4, 4)));
+    let gone_back = copy(0, Intact);
+    assert_eq!(decide_unsigned(&[gone_back, gone_back, long]), Decision::NeedsOperator(end(9, 9, 0)));
 }
 
 #[test]

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::log_end::{Answer, Decision, End, decide};
+use weir_core::log_end::{Answer, Decision, End, decide, decide_unsigned};
 use weir_core::{Epoch, ExtentId, Layout, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Damage, Nodes};
@@ -187,7 +187,8 @@ impl Repairs {
             let unacknowledged = may_cut_from.unwrap_or(slots).min(slots)..longest;
             rescue.unreadable_at.filter(|at| unacknowledged.contains(at)).filter(is_rotten).unwrap_or(longest)
         };
-        let decision = decide(&answers);
+        let is_unvouched = env.cx.secrets.is_some() && extent.key.get().is_none();
+        let decision = if is_unvouched { decide_unsigned(&answers) } else { decide(&answers) };
         let end = match decision {
             Decision::End(end) => Some(end),
             Decision::Wait(once_lost) => once_lost.filter(|_| has_waited),

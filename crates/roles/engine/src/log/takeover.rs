@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, join_all, select};
 use weir_core::ExtentNumber;
-use weir_core::log_end::{Answer, Decision, End, decide};
+use weir_core::log_end::{Answer, Decision, End, decide, decide_unsigned};
 use weir_host::Instant;
 use weir_wire::control::Describe;
 use weir_wire::node::log_end::{asked_for, has_waited_out};
@@ -70,6 +70,7 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
     let mut copies: Vec<OpenCopy> = OpenCopy::all_of(extent, &ownership.cell.nodes).collect();
     let mut answers = Vec::new();
     let (mut is_needed, mut presumed_at) = (false, None);
+    let is_unvouched = ownership.cell.distrusts_nodes && extent.key.get().is_none();
     let (End { slots: found, longest_slots, may_cut_from }, is_proven) = loop {
         answers.resize(copies.len(), Answer::Silent);
         let asked = copies.iter().zip(&answers).map(async |(copy, &answer)| match answer {
@@ -80,7 +81,7 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
         });
         let outcomes = join_all(asked).await;
         answers = outcomes.iter().map(|outcome| outcome.unwrap_or(Answer::Silent)).collect();
-        let decision = decide(&answers);
+        let decision = if is_unvouched { decide_unsigned(&answers) } else { decide(&answers) };
         if let Decision::End(end) = decision {
             break (end, true);
         }
@@ -89,7 +90,13 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
         }
         if let Decision::NeedsOperator(end) = decision {
             let nodes = copies.iter().map(|copy| copy.node.name()).collect::<Vec<_>>().join(", ");
-            let why = format!("may have lost its last writes: none of {nodes} has an intact copy of them");
+            let why = match is_unvouched {
+                true => format!(
+                    "has a log without signatures, and its copies on {nodes} do not all answer with the same end. \
+                     Forget any of those nodes that is not to be believed"
+                ),
+                false => format!("may have lost its last writes: none of {nodes} has an intact copy of them"),
+            };
             if add_spares(ownership, extents, extent.number, &mut copies).await != Some(false) {
                 continue;
             }

@@ -9,7 +9,7 @@ use weir_commands::admin::{
     DismissObjection, ExtentReport, ForgetNode, GetStatus, ListExtents, ListVolumes, StartScrub,
 };
 use weir_commands::names::{ListDeleted, PurgeVolumes};
-use weir_commands::recovery::{RecoverMetadata, Recovery};
+use weir_commands::recovery::{AcceptLoss, RecoverMetadata, Recovery};
 use weir_commands::status::Status;
 use weir_commands::volumes::VolumeReport;
 use weir_core::compat::Gate;
@@ -18,7 +18,7 @@ use weir_metastore::store::Image;
 use weir_metastore::{MemoryStore, Overwrite};
 use weir_rpc::Call;
 use weir_wire::types::{Answer, NodeState};
-use weir_wire::{Controllers, ErrorCode, WarningCode};
+use weir_wire::{Controllers, ErrorCode, Subject, WarningCode};
 
 use super::{Cluster, Machine};
 
@@ -152,6 +152,26 @@ impl Cluster {
     /// after a blackout.
     pub fn keep_dismissing_lost_copies(&self) -> Task {
         self.keep_dismissing(|_, _| true)
+    }
+
+    /// Gives `weir volume accept-loss` to each volume whose log has no signatures, and copies that disagree about its end.
+    pub fn keep_ending_unsigned_logs(&self, volumes: Vec<VolumeReport>) -> Task {
+        let (host, controllers) =
+            (self.world.host(), Controllers::new(&self.world.host(), &self.shape.controller_addresses(0)));
+        self.world.host().spawn_scoped(async move {
+            for request in 1.. {
+                host.sleep(Duration::from_millis(500)).await;
+                let status = controllers.call(&GetStatus).await;
+                for VolumeReport { info, .. } in &volumes {
+                    let wait =
+                        status.warning_about(WarningCode::LossAwaitsAcceptance, Subject::Volume, &info.name);
+                    if wait.is_some_and(|wait| wait.message.contains("without signatures")) {
+                        let accept = AcceptLoss { gate: Gate::ALWAYS, request, volume: info.id };
+                        let _unless_over = controllers.call(&accept).await;
+                    }
+                }
+            }
+        })
     }
 
     /// From now on the operator gives no command or flag that status does not advise, and never `--lose-data`.

@@ -1,9 +1,11 @@
 //! Data from before a cell signed anything is rewritten with signatures. Until then, a scrub compares its pieces.
 
 use weir_core::Policy;
+use weir_rpc as rpc;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::WarningCode::{self, ParityMismatchUnrepairable, UnsignedData};
+use weir_wire::node::{Fenced, NodeCall};
 
 use super::false_slots::{BLOCK, BLOCKS, contents, forge, forge_at, forge_stripes, verify, with_data};
 use crate::{MILLISECOND, SECOND, copies, plain_client};
@@ -274,5 +276,43 @@ fn signing_outlasts_a_crash_of_any_role_and_leaves_no_piece_behind() {
             cluster.status().nodes.iter().map(|node| node.used_bytes).sum::<u64>() == needed.sum::<u64>()
         });
         assert_every_liar_is_read_around(&cluster);
+    }
+}
+
+/// One node says that its copy of the log is empty, and that it has lost nothing.
+#[test]
+fn a_node_that_denies_the_end_of_an_unsigned_log_makes_its_volume_wait_and_costs_no_write() {
+    for policy in [copies(2), copies(3)] {
+        let cluster = Cluster::new(1, Shape::roomy(5));
+        let volume = cluster.create_volume("disk", 8, policy, false);
+        cluster.attach(&volume, 0).write(0..1);
+        let liar = cluster.first_extent_nodes()[0];
+        [Gateway(0), Gateway(1), Node(liar)].into_iter().for_each(|it| cluster.process(it).crash());
+        cluster.begin_checking_jobs();
+        let rogue = cluster.world.start(&Node(liar).to_string());
+        let listener = rogue.host().listen(&cluster.address_of(liar)).unwrap();
+        rogue.spawn(rpc::serve(rogue.host(), listener, |call, _| match call {
+            NodeCall::Fence(_, to) => to.reply(Ok(Fenced {
+                slots: 0,
+                acknowledged_slots: 0,
+                is_authoritative: true,
+                intact: true,
+                recalls_deletion: Default::default(),
+                asked_for: Default::default(),
+                is_sealed: Default::default(),
+            })),
+            NodeCall::Probe(_, to) => to.reply(Ok(())),
+            _ => {}
+        }));
+        cluster.ensure_running(Gateway(1));
+        cluster.world.run_for(SECOND);
+        let client = plain_client(&cluster, 1, "disk");
+        let read = cluster.world.try_block_on(60 * SECOND, client.read(0, BLOCK as u32));
+        assert!(read.is_none(), "the log has been ended on one node's word");
+        assert!(warns(&cluster, WarningCode::LossAwaitsAcceptance));
+
+        rogue.crash();
+        let _operator = cluster.keep_ending_unsigned_logs(cluster.volumes());
+        cluster.read_back(&volume, 1);
     }
 }
