@@ -17,4 +17,22 @@ We rejected signing in the salvage, since nodes must not have the key. To note i
 
 Such an extent stays unsigned until the node returns or is forgotten, or the blocks have been overwritten. Its reads compare all pieces for so long.
 
-An extent that 0.3.0 has signed in that state looks like any other, so its lost blocks still cannot return. They give errors, and never other bytes.
+## Nothing verified what came back
+
+An extent that 0.3.0 has signed in that state looks like any other, so its lost blocks still could not return. The kind was wider: a salvage cleared the loss and dropped every old piece on the word of a node, which has no key.
+So a node that returned first with a false slot also cost the true one on a node that was still away.
+
+The salvage of a signed extent now keeps its former layouts. `verification.rs` has a gateway examine the new pieces, and only a clean result clears the loss or lets an old piece go.
+Slots that all pieces have alike without a signature count as lost in surveys, and each later salvage looks for them again. `weir volume sign-returned` has a refit sign just those.
+
+| Option | Why not |
+|---|---|
+| Verify before the switch, as a part of the job's check | A repair would wait for a gateway, and would fail for as long as the slot lacks its signature |
+| Record the unverified slots | It is a new stored format, so it would protect nothing until the upgrade is finished. A new leader can simply ask again |
+| Sign unasked | A node could then forge any slot that it has helped to lose |
+| Use `weir volume accept-loss` for the word | That gives writes up, and this believes a node. One word must not stand for both |
+
+It costs one reading of all pieces after the first salvage, after each that brings a slot back, and after a failover. The word is not stored, so status asks for it again if the leader or the layout changes first.
+Before version 11 a gateway cannot name the slots, so their old pieces are only kept. The tests are in `redundancy/returning_slots.rs`.
+
+If 0.3.0 or 0.3.1 has already salvaged such a slot, no loss is on record. That block gives errors until it is overwritten, and never other bytes.

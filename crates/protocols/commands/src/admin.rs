@@ -20,7 +20,7 @@ use crate::names::{
     UndeleteVolume,
 };
 use crate::pages::{ListSnapshotPage, ListVolumePage};
-use crate::recovery::{AcceptLoss, RecoverMetadata, Recovery, RejoinNode};
+use crate::recovery::{AcceptLoss, RecoverMetadata, Recovery, RejoinNode, SignReturned};
 use crate::seen::{Bearer, FindBearers};
 use crate::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
@@ -105,6 +105,7 @@ weir_rpc::service! {
         460: DismissObjection by Operator => Outcome<bool>,
         475: FindBearers by Operator | Platform | TenantAdmin => Outcome<Vec<Bearer>>,
         471: AcceptLoss by Operator => Outcome<()>,
+        2300: SignReturned by Operator => Outcome<()>,
         664: FinishRestore by Operator => Outcome<()>,
     }
 }

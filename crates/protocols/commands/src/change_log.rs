@@ -162,6 +162,7 @@ impl AdminCall {
             Self::PurgeVolumes(call, _) => Change::of(named(&call.volumes), ""),
             Self::EvictClients(call, _) => Change::of(named(&call.volumes), format!("{:?}", call.whom)),
             Self::AcceptLoss(call, _) => Change::of([name_of(call.volume)], ""),
+            Self::SignReturned(call, _) => Change::of([name_of(call.volume)], ""),
             Self::ThrottleNode(call, _) => Change::of([&call.name], format!("{:?}", call.added_latency)),
             Self::DrainNode(call, _) => Change::of([&call.name], ""),
             Self::MaintainNode(call, _) => Change::of([&call.name], format!("for {:?}", call.period)),

@@ -75,3 +75,10 @@ pub struct RejoinNode {
     /// Without this, the call is refused while some data cannot be read without the disks that the node lacks.
     pub even_with_last_copies: bool,
 }
+
+/// Has those lost blocks of a volume or a snapshot signed which have come back without signatures. It is refused if there are none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SignReturned {
+    pub gate: Gate<11>,
+    pub volume: VolumeId,
+}

@@ -83,11 +83,17 @@ impl<'a> Salvager<'a> {
 
     pub async fn read(&self, places: Range<u32>) -> Result<Bytes, JobError> {
         let slots = self.present.reader.extent(places.clone()).await?;
-        if !slots.chunks(SLOT_BYTES).any(slot::is_lost) {
+        let is_wanted = |place: u32, slot: &[u8]| {
+            let doubted = self.salvage.doubted.get().zip(self.numbers[place as usize]);
+            slot::is_lost(slot) || doubted.is_some_and(|(doubted, number)| doubted.contains(number))
+        };
+        if !places.clone().zip(slots.chunks(SLOT_BYTES)).any(|(place, slot)| is_wanted(place, slot)) {
             return Ok(slots);
         }
         let mut slots = BytesMut::from(slots);
-        for (place, mark) in places.zip(slots.chunks_mut(SLOT_BYTES)).filter(|(_, it)| slot::is_lost(it)) {
+        for (place, mark) in
+            places.zip(slots.chunks_mut(SLOT_BYTES)).filter(|(place, it)| is_wanted(*place, it))
+        {
             let Some(number) = self.numbers[place as usize] else {
                 let own = self.present.bitmap.as_ref().and_then(|bitmap| bitmap.own_slot(place));
                 mark.copy_from_slice(&own.expect("a place without a number is the bitmap's"));
@@ -95,7 +101,7 @@ impl<'a> Salvager<'a> {
             };
             match self.find_in_formers(number).await? {
                 Some(found) => mark.copy_from_slice(&found),
-                None => self.marked.borrow_mut().push(number),
+                None => self.marked.borrow_mut().extend(slot::is_lost(mark).then_some(number)),
             }
         }
         Ok(slots.freeze())

@@ -6,9 +6,10 @@
 use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{Layout, PieceId, SessionId};
 
+use crate::types::lost_slots::LostSlots;
 use crate::types::{Extent, ExtentKey, Repeats};
 
 /// The gateway compares all pieces of the sealed extent, and writes its slots to new pieces. Every slot keeps
@@ -24,6 +25,8 @@ pub struct Refit {
     pub new_layout: Layout,
     /// The length with the repeats, and with the twin of any bitmap.
     pub new_slots: u32,
+    /// These lack signatures although the extent has a key. They get them at an operator's word.
+    pub vouched_for: Added<11, LostSlots>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

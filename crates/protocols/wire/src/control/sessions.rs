@@ -328,6 +328,8 @@ pub struct Findings {
     pub false_pieces: Vec<PieceId>,
     /// Whether all of the other pieces have been read, and are true.
     pub is_complete: bool,
+    /// The slots of a signed extent on which all pieces agree, and which lack signatures, if nothing else keeps it from being complete.
+    pub unsigned: Added<11, crate::types::lost_slots::LostSlots>,
 }
 
 /// It is issued as a fencing token is, so every connection that was looked up before the poll began has a lower one.

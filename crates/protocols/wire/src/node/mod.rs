@@ -527,6 +527,8 @@ pub struct Salvage {
     pub present: Remnant,
     /// A slot that the job's source lacks is looked for in these.
     pub formers: Vec<(Source, Remnant)>,
+    /// So are these, which have come back without signatures. They stay as they are if none has them.
+    pub doubted: Added<11, LostSlots>,
 }
 
 /// What a salvage must know about a source.

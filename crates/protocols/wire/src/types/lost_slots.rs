@@ -7,6 +7,7 @@
 //! The controller cannot read a map, so it asks the owner of each volume and snapshot that may refer to a lost slot for a
 //! [`Survey`]. That names the blocks which are lost, or shows that the slots were only garbage.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,10 @@ impl LostSlots {
             Some(run) if run.end == slot => run.end += 1,
             _ => self.0.push(slot..slot + 1),
         }
+    }
+
+    pub fn with(&self, other: &Self) -> Self {
+        BTreeSet::from_iter(self.0.iter().chain(&other.0).cloned().flatten()).into_iter().collect()
     }
 
     pub fn runs(&self) -> &[Range<u32>] {

@@ -5,7 +5,7 @@ use std::slice;
 use serde::Serialize;
 use weir_commands::guarded::{GrowIfUnchanged, IfUnchanged, Revisions, VolumeChange};
 use weir_commands::names::RenameVolume;
-use weir_commands::recovery::AcceptLoss;
+use weir_commands::recovery::{AcceptLoss, SignReturned};
 use weir_commands::tenants::SetTenant;
 use weir_commands::volumes::{GrowVolume, ReserveSpace};
 use weir_core::VolumeId;
@@ -45,6 +45,12 @@ pub struct Given {
 pub struct LossAccepted {
     pub name: String,
     pub loss_accepted: bool,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Signing {
+    pub name: String,
+    pub signing: bool,
 }
 
 impl Client {
@@ -165,6 +171,14 @@ impl Client {
             }))
         };
         Ok(Given { name: self.change_settings(volume, false, plan).await?.1.name, tenant })
+    }
+
+    /// Has the lost blocks of a volume or a snapshot signed that have come back without signatures.
+    pub async fn sign_returned(&self, volume: &Volume) -> Result<Signing> {
+        let cell = self.cell_of_volume(&volume.name).await?;
+        let gate = Gate::open(cell.status().await?.upgrade.cluster_version)?;
+        cell.order(&SignReturned { gate, volume: volume.id }).await?;
+        Ok(Signing { name: volume.name.clone(), signing: true })
     }
 
     /// Lets a volume go on without the last writes that no node can supply.

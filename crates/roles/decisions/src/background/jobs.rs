@@ -418,7 +418,7 @@ impl Jobs {
 
     /// Enters a job that the caller gives to a gateway.
     pub(super) fn enter_refit(&mut self, space: &mut SpaceAccounts, id: ExtentId, order: &Refit) -> JobId {
-        let Refit { gate, extent, key, repeats, new_layout: layout, new_slots } = order.clone();
+        let Refit { gate, extent, key, repeats, new_layout: layout, new_slots, .. } = order.clone();
         self.building.extend(layout.pieces().iter().map(|piece| (piece.node, piece.id)));
         let job = Job {
             kind: Kind::Refit,

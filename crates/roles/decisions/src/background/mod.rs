@@ -34,6 +34,7 @@ mod scrub;
 mod squeezing;
 mod surveys;
 mod unsorted;
+mod verification;
 
 use crate::cell_info::CellInfo;
 use crate::context::Context;

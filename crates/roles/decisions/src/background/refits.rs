@@ -120,6 +120,11 @@ impl Refits {
         self.consider(cx, id, extent);
     }
 
+    /// Gives the extent a turn until its record changes, whatever else it lacks.
+    pub fn want(&mut self, id: ExtentId) {
+        self.due.entry(id).or_default();
+    }
+
     pub(super) fn note_layout(&mut self, versions: &Versions, id: ExtentId, extent: &Extent) {
         if extent.layout.scheme().data_pieces() > 1 || self.fragile_summaries.contains(&id) {
             self.restriped.insert(versions.keeper_of(id));
@@ -287,7 +292,10 @@ impl Rewrites {
             env.space.stripe_for(env.cx, policy, new_slots).filter(|_| self.refits.held_back.contains(&id));
         let scheme = sturdy(stripe.unwrap_or(old_scheme), policy, &root, &new);
         let gets_key = can_be_signed(env.cx, extent);
-        if scheme == old_scheme && new == *extent && !gets_key {
+        let verifications = &env.jobs.salvages.verifications;
+        let vouched_for =
+            if verifications.is_vouched_for(id) { verifications.unsigned(id) } else { Added::default() };
+        if scheme == old_scheme && new == *extent && !gets_key && vouched_for.get().is_none() {
             return None;
         }
         let limits = env.space.conversion_limits(env.volumes, policy, true);
@@ -299,7 +307,7 @@ impl Rewrites {
         let new_layout = env.space.new_layout(scheme, &targets);
         self.charge_optional_rewrite(env, repairs, id, &new_layout);
         let first_piece = new_layout.pieces()[0].id;
-        let order = Refit { gate, extent: extent.clone(), key, repeats, new_layout, new_slots };
+        let order = Refit { gate, extent: extent.clone(), key, repeats, new_layout, new_slots, vouched_for };
         let job = env.jobs.enter_refit(env.space, id, &order);
         self.refits.orders.insert(
             session,

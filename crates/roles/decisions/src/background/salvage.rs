@@ -16,6 +16,7 @@ use weir_wire::types::{Extent, NodeState};
 
 use super::former_moves::LastCopying;
 use super::rereading::Rereading;
+use super::verification::Verifications;
 use crate::context::Context;
 use crate::extents::{is_open, slots};
 use crate::membership::{Membership, PieceFault};
@@ -36,6 +37,7 @@ pub struct Salvages {
     /// The nodes whose disks have been [given up](super::given_up), until the extents' records say so.
     pub(super) newly_given_up: BTreeSet<NodeId>,
     pub rereading: Rereading,
+    pub verifications: Verifications,
 }
 
 /// A disk's node, and the identity in its label.
@@ -114,7 +116,10 @@ impl Salvages {
         let is_going = |piece: &Piece| kept.iter().flat_map(read_pieces).all(|other| other != *piece);
         let going = all.iter().flat_map(read_pieces).filter(is_going).filter(|&it| self.can_read(nodes, it));
         let going = Vec::from_iter(going);
-        if going.is_empty() || self.rereading.ask_to_let_go(cx, id, going) {
+        let needs_no_reading = going.is_empty();
+        if (self.rereading.ask_to_let_go(cx, id, going) || needs_no_reading)
+            && self.verifications.has_passed(id)
+        {
             self.rereading.hold_on(id);
             return kept;
         }
@@ -177,6 +182,7 @@ impl Salvages {
     /// Follows a change of an extent's record. There is no `old` one when a term begins, and no `new` one after a deletion.
     pub fn note_record(&mut self, id: ExtentId, old: Option<&Extent>, new: Option<&Extent>) {
         self.wanted.remove(&id);
+        self.verifications.note_record(id, old, new);
         match new.and_then(|extent| extent.losses.get()) {
             Some(losses) if !losses.are_garbage => self.harmed.insert(id),
             _ => self.harmed.remove(&id),
@@ -269,11 +275,13 @@ impl Salvages {
             formers.push(Former { layout, slots: slots(extent), squeezed_from, absent, dropped });
         }
         let losses = match lost.runs() {
-            [] => Added::default(),
+            // The loss of a signed slot lasts until a gateway has verified what came back.
+            [] if extent.key.get().is_none() || formers.is_empty() => Added::default(),
             _ => Added::new(gate, Box::new(Losses { slots: lost.clone(), formers, are_garbage: false })),
         };
         let present = Remnant { squeezed_from: extent.squeezed_from, absent };
-        Some((Salvage { gate, lost, present, formers: sources }, losses))
+        let doubted = self.verifications.unsigned(id);
+        Some((Salvage { gate, lost, present, formers: sources, doubted }, losses))
     }
 
     /// Says where to read a former layout. If a piece of it has returned, notes in it which cannot be read now.

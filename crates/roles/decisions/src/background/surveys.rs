@@ -67,9 +67,13 @@ fn harm_to(env: &Resources, id: ExtentId) -> Option<Harm> {
     };
     let (scheme, gone) = (extent.layout.scheme(), extent.layout.pieces().iter().filter(is_gone));
     let are_too_many = gone.clone().count() > scheme.width() - scheme.data_pieces();
+    let mut slots = losses.map(|losses| losses.slots.clone()).unwrap_or_default();
+    if let Some(unsigned) = env.jobs.salvages.verifications.unsigned(id).get() {
+        slots = slots.with(unsigned);
+    }
     (losses.is_some() || are_too_many).then(|| Harm {
         extent: id.number,
-        slots: losses.map(|losses| losses.slots.clone()).unwrap_or_default(),
+        slots,
         pieces: gone.filter(|_| are_too_many).map(|piece| piece.id).collect(),
         has_hope: are_too_many || !formers_of(extent).is_empty(),
     })

@@ -131,6 +131,7 @@ impl ControllerState {
         }
         match self.extents.get(&id) {
             Some(extent) if extent.version == version => {
+                self.jobs.salvages.verifications.note_examined(id, &findings);
                 let wrong = self.scrubbing.note_examined(&mut self.cx, id, extent, &findings);
                 self.rebuild_wrong_pieces(id, wrong);
             }

@@ -1,6 +1,7 @@
 //! What an extent's [lost slots](weir_wire::types::lost_slots) mean for the rest of the state.
 
-use weir_core::compat::Gate;
+use weir_commands::recovery::SignReturned;
+use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentId, NodeId, Piece};
 use weir_wire::control::Refusal;
 use weir_wire::types::Extent;
@@ -40,6 +41,7 @@ impl ControllerState {
             return;
         }
         for id in self.jobs.salvages.harmed().clone() {
+            self.verify_salvage(id);
             let (formers, nodes) = (formers_of(&self.extents[&id]), &self.nodes);
             let marked = formers.iter().map(|it| self.jobs.salvages.follow_giving_up(nodes, it)).collect();
             let left = self.jobs.salvages.let_go(&self.cx, nodes, id, marked);
@@ -59,11 +61,48 @@ impl ControllerState {
         }
     }
 
+    /// Has a gateway verify what has come back, or sign it at an operator's word.
+    fn verify_salvage(&mut self, id: ExtentId) {
+        let (verifications, extent) = (&mut self.jobs.salvages.verifications, &self.extents[&id]);
+        if verifications.is_vouched_for(id) {
+            self.rewrites.refits.want(id);
+        } else if verifications.has_passed(id)
+            && extent.losses.get().is_some_and(|it| it.slots.runs().is_empty())
+        {
+            self.change_losses(id, |losses| losses.formers.clear());
+        } else if self.nodes.good_pieces(extent) == extent.layout.pieces().len()
+            && verifications.take_turn(self.cx.now, id)
+        {
+            self.scrubbing.examinations.want(id);
+        }
+    }
+
+    pub fn sign_returned(&mut self, SignReturned { volume, .. }: SignReturned) -> Result<(), AdminError> {
+        self.cell.check_store(self.cx.now)?;
+        let volume =
+            self.volumes.get(volume).ok_or(refusal!(VolumeChanged, "the volume has been deleted"))?;
+        let info = &volume.record.info;
+        let (lineage, salvages) = (self.versions.tree()[info.id].lineage(), &mut self.jobs.salvages);
+        let own = salvages.harmed().clone().into_iter().filter(|&id| lineage.id_of(id.number) == Some(id));
+        if own.filter(|&id| salvages.verifications.vouch_for(id)).count() == 0 {
+            let title = info.title();
+            return Err(refusal!(
+                NoLossToAccept,
+                "no blocks of {title} are waiting to be signed: see what `weir status` says"
+            )
+            .volume(&info.name));
+        }
+        tracing::warn!(volume = info.name, "blocks that have come back without signatures are to be signed");
+        Ok(())
+    }
+
     fn survey(&mut self, gate: Gate<10>) {
         let harms = self.with_repairs(|repairs, env| harms_by_version(env, repairs));
         self.surveys.ask(&mut self.cx, gate, &mut self.sessions, &mut self.volumes, harms);
         for id in self.jobs.salvages.harmed().clone() {
-            if self.surveys.finds_garbage(&self.versions, &self.volumes, id) {
+            if !self.jobs.salvages.verifications.is_awaited(id)
+                && self.surveys.finds_garbage(&self.versions, &self.volumes, id)
+            {
                 self.change_losses(id, |losses| (losses.are_garbage, losses.formers) = (true, Vec::new()));
             }
         }
@@ -118,10 +157,11 @@ impl ControllerState {
 
     fn change_losses(&mut self, id: ExtentId, change: impl FnOnce(&mut Losses)) {
         let old = self.take_extent(id);
-        let losses = old.losses.clone().map(|mut losses| {
-            change(&mut losses);
-            losses
-        });
+        let mut losses = old.losses.clone();
+        change(losses.get_mut().expect("only a harmed extent has former layouts"));
+        if losses.get().is_some_and(|it| it.slots.runs().is_empty() && it.formers.is_empty()) {
+            losses = Added::default();
+        }
         let new = Extent { losses, ..old.clone() };
         self.follow_losses(id, Some(&old), Some(&new));
         self.put_extent(id, new);

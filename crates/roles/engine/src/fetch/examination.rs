@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{Geometry, Piece, Row, Scheme, SlotBitmap};
 use weir_host::Host;
@@ -28,25 +29,28 @@ const READ_WITHIN: Duration = Duration::from_secs(10);
 /// The same slots of several pieces, each with its place in the layout.
 type Units = Vec<(usize, Bytes)>;
 
-pub async fn examine(host: &Host, nodes: &Nodes, extent: Extent) -> Findings {
-    let ExtentState::Sealed { slots } = extent.state else {
-        return Findings { false_pieces: Vec::new(), is_complete: false };
-    };
+pub async fn examine(host: &Host, nodes: &Nodes, extent: Extent, version: ClusterVersion) -> Findings {
+    let incomplete = |false_pieces| Findings { false_pieces, is_complete: false, unsigned: Added::default() };
+    let ExtentState::Sealed { slots } = extent.state else { return incomplete(Vec::new()) };
     let (mut examination, deadline) =
         (Examination::new(host, nodes, extent, slots), host.now() + EXAMINED_WITHIN);
     while let Some(verdict) = examination.next_row().await {
         if matches!(verdict, Verdict::Disputed) {
-            let false_pieces = examination.pieces.iter().map(|piece| piece.id).collect();
-            return Findings { false_pieces, is_complete: false };
+            return incomplete(examination.pieces.iter().map(|piece| piece.id).collect());
         } else if host.now() >= deadline {
-            return Findings { is_complete: false, ..examination.findings };
+            return incomplete(examination.findings.false_pieces);
         }
     }
-    examination.findings
+    let Examination { findings, unsigned, .. } = examination;
+    if unsigned.is_empty() || !findings.is_complete {
+        return findings;
+    }
+    let unsigned = Added::if_switched_on(version, unsigned.into_iter().collect());
+    Findings { unsigned, ..incomplete(findings.false_pieces) }
 }
 
 pub enum Verdict {
-    /// These are the row's slots.
+    /// These are the row's slots. All but those that [lack their signatures](Examination::lacks_signature) are true.
     True(Bytes),
     /// The extent has no signatures. Every piece has answered, and too few agree.
     Disputed,
@@ -64,6 +68,8 @@ pub struct Examination<'a> {
     /// It is away while another thread works with it.
     judge: Option<Judge>,
     findings: Findings,
+    /// The slots of a signed extent that all pieces have alike, without signatures, in rising order.
+    unsigned: Vec<u32>,
     class: Class,
 }
 
@@ -79,12 +85,18 @@ impl<'a> Examination<'a> {
             pieces,
             rows: rows_of(extent.layout.scheme(), slots).into_iter(),
             judge: Some(Judge { extent, slots, signer, bitmap: None, last_choice: None }),
-            findings: Findings { false_pieces: Vec::new(), is_complete: true },
+            findings: Findings { false_pieces: Vec::new(), is_complete: true, unsigned: Added::default() },
+            unsigned: Vec::new(),
         }
     }
 
     pub fn at_leisure(self) -> Self {
         Self { class: Class::Background, ..self }
+    }
+
+    /// This is for a slot of the rows so far.
+    pub fn lacks_signature(&self, number: u32) -> bool {
+        self.unsigned.binary_search(&number).is_ok()
     }
 
     pub async fn next_row(&mut self) -> Option<Verdict> {
@@ -93,9 +105,17 @@ impl<'a> Examination<'a> {
         let units = self.read(&row, self.class).await;
         let (are_all_there, bytes) =
             (units.len() == self.pieces.len(), units.len() * row.piece_slots.len() * SLOT_BYTES);
-        let judged =
-            self.host.offload_if_large(bytes, move || (judge.false_among(&units, row.extent_slots), judge));
-        let (judgement, judge) = judged.await;
+        let judged = self.host.offload_if_large(bytes, move || {
+            let mut unsigned = Vec::new();
+            let judgement = judge.false_among(&units, row.extent_slots.clone()).or_else(|| {
+                let agreed;
+                (agreed, unsigned) = judge.agreed_by_all(&units, row.extent_slots)?;
+                Some((agreed, Vec::new()))
+            });
+            (judgement, unsigned, judge)
+        });
+        let (judgement, unsigned, judge) = judged.await;
+        self.unsigned.extend(unsigned);
         self.judge = Some(judge);
         self.findings.is_complete &= are_all_there && judgement.is_some();
         let Some((true_slots, false_places)) = judgement else {
@@ -169,29 +189,39 @@ impl Judge {
             let chosen = (0..count).filter(|nth| set >> nth & 1 == 1).map(|nth| units[nth].clone());
             let row = joined(scheme, &chosen.collect())?.slice(..places.len() * SLOT_BYTES);
             self.last_choice = Some(set);
-            if self.signer.is_some() && !self.is_true(places.start, &row) {
+            if self.signer.is_some() && !self.is_true(places.start, &row, |_| false) {
                 return None;
             }
-            let right = match scheme {
-                Scheme::Copies(count) => vec![row.clone(); count.into()],
-                Scheme::Stripe(stripe) => weir_erasure::cut_row(stripe, row.clone()),
-            };
-            let differing = units.iter().filter(|(place, unit)| right[*place] != unit);
-            let differing = Vec::from_iter(differing.map(|&(place, _)| place));
+            let differing = differing_from(scheme, &row, units);
             (self.signer.is_some() || is_majority(scheme, count - differing.len()))
                 .then_some((row, differing))
         })
+    }
+
+    /// Returns the slots of a row of a signed extent if every piece has the same, and those of them that lack signatures.
+    fn agreed_by_all(&mut self, units: &Units, places: Range<u32>) -> Option<(Bytes, Vec<u32>)> {
+        let (scheme, mut unsigned) = (self.extent.layout.scheme(), Vec::new());
+        (self.signer.is_some() && units.len() == scheme.width()).then_some(())?;
+        let row = joined(scheme, units)?.slice(..places.len() * SLOT_BYTES);
+        let excuse = |number| {
+            unsigned.push(number);
+            true
+        };
+        let is_agreed =
+            differing_from(scheme, &row, units).is_empty() && self.is_true(places.start, &row, excuse);
+        is_agreed.then_some((row, unsigned))
     }
 
     fn has_signed(&self, first: u32, slots: &[u8]) -> bool {
         self.signer.as_ref().is_some_and(|signer| signer.has_signed(first, slots))
     }
 
-    fn is_true(&mut self, first: u32, row: &[u8]) -> bool {
+    /// A slot without its signature passes if there is an `excuse` for its number.
+    fn is_true(&mut self, first: u32, row: &[u8], mut excuse: impl FnMut(u32) -> bool) -> bool {
         let Some(original_slots) = self.extent.squeezed_from else {
             return (first..)
                 .zip(row.chunks(SLOT_BYTES))
-                .all(|(number, slot)| self.is_true_slot(number, slot));
+                .all(|(number, slot)| self.is_true_slot(number, slot, &mut excuse));
         };
         // The whole of a bitmap lies in the first row.
         if first == 0 {
@@ -208,16 +238,16 @@ impl Judge {
         }
         let Some((bitmap, numbers)) = &self.bitmap else { return false };
         (first..).zip(row.chunks(SLOT_BYTES)).all(|(place, slot)| match numbers[place as usize] {
-            Some(number) => self.is_true_slot(number, slot),
+            Some(number) => self.is_true_slot(number, slot, &mut excuse),
             None => bitmap.own_slot(place).is_some_and(|own| own == slot),
         })
     }
 
     /// A mark has no signature, and is true only where the controller has recorded one.
-    fn is_true_slot(&self, number: u32, slot: &[u8]) -> bool {
+    fn is_true_slot(&self, number: u32, slot: &[u8], excuse: impl FnOnce(u32) -> bool) -> bool {
         match self.extent.losses.get().is_some_and(|losses| losses.slots.contains(number)) {
             true => slot::is_lost(slot) && slot[..slot::BLOCK_BYTES].iter().all(|&byte| byte == 0),
-            false => self.has_signed(number, slot),
+            false => self.has_signed(number, slot) || (!slot::is_lost(slot) && excuse(number)),
         }
     }
 }
@@ -226,6 +256,15 @@ impl Judge {
 fn joined(scheme: Scheme, chosen: &Units) -> Option<Bytes> {
     let data = (0..scheme.data_pieces()).map(|place| super::signed::derive(scheme, chosen, place));
     Some(data.collect::<Option<Vec<Bytes>>>()?.concat().into())
+}
+
+/// Returns the places of the units that are not those of this row.
+fn differing_from(scheme: Scheme, row: &Bytes, units: &Units) -> Vec<usize> {
+    let right = match scheme {
+        Scheme::Copies(count) => vec![row.clone(); count.into()],
+        Scheme::Stripe(stripe) => weir_erasure::cut_row(stripe, row.clone()),
+    };
+    units.iter().filter(|(place, unit)| right[*place] != unit).map(|&(place, _)| place).collect()
 }
 
 /// Whether so many pieces that agree on a row leave too few for any other. Two different rows have fewer units in common

@@ -19,7 +19,7 @@ use crate::fetch::{Examination, Verdict};
 
 /// Returns the signature of the extent's bitmap, if it has one, once all the new pieces are durable.
 pub async fn refit(host: &Host, nodes: &Nodes, order: Refit) -> Result<Option<NonZeroU64>, NotRefitted> {
-    let Refit { gate, extent, key, repeats, new_layout, new_slots } = order;
+    let Refit { gate, extent, key, repeats, new_layout, new_slots, vouched_for } = order;
     let ExtentState::Sealed { slots } = extent.state else { return Err(NotRefitted::Failed) };
     let (signer, was_signed) = (key.map(Signer::new), extent.key.get().is_some());
     let (added, squeezed_from) = (repeats.as_ref().map_or(0..0, |it| it.numbers()), extent.squeezed_from);
@@ -46,11 +46,13 @@ pub async fn refit(host: &Host, nodes: &Nodes, order: Refit) -> Result<Option<No
         }
         for (slot, number) in row.chunks_mut(SLOT_BYTES).zip(&mut numbers) {
             let Some(number) = number else { continue };
-            if repeats.as_ref().is_some_and(|it| it.of(number).next().is_some()) && !is_lost(slot) {
+            let is_vouched_for = vouched_for.get().is_some_and(|slots| slots.contains(number));
+            let is_known = !is_lost(slot) && (is_vouched_for || !examination.lacks_signature(number));
+            if repeats.as_ref().is_some_and(|it| it.of(number).next().is_some()) && is_known {
                 repeated.extend_from_slice(slot);
             }
             // The mark of a lost slot has no signature.
-            if let Some(signer) = signer.as_ref().filter(|_| !was_signed && !is_lost(slot)) {
+            if let Some(signer) = signer.as_ref().filter(|_| is_known && (is_vouched_for || !was_signed)) {
                 signer.sign(number, slot);
             }
             write(host, &mut output, slot).await?;

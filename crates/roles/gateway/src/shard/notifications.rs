@@ -16,7 +16,7 @@ impl Shard {
         match notification {
             Notification::Examine(gate, volume, extent) => {
                 let (id, version) = (ExtentId { volume, number: extent.number }, extent.version);
-                let findings = examine(host, &cell.nodes, extent).await;
+                let findings = examine(host, &cell.nodes, extent, cell.settings().cluster_version).await;
                 cell.controllers.call(&Examined { gate, session, extent: id, version, findings }).await
             }
             Notification::Refit(order) => {

@@ -185,7 +185,10 @@ impl Cluster {
     pub fn salvage(&self, original_slots: Option<u32>, lost: LostSlots) -> Result<Vec<u8>, JobError> {
         let (gate, scheme) = (Gate::early(), self.source.scheme);
         let present = Remnant { squeezed_from: original_slots, absent: Vec::new() };
-        let salvage = Added::new(gate, Box::new(Salvage { gate, lost, present, formers: Vec::new() }));
+        let salvage = Added::new(
+            gate,
+            Box::new(Salvage { gate, lost, present, formers: Vec::new(), doubted: Added::default() }),
+        );
         self.world
             .block_on(self.jobs.build(&Build { salvage, ..self.request(scheme, 0..scheme.width()) }))?;
         Ok(self.piece(NEW).clone())

@@ -1,4 +1,4 @@
-//! `weir volume accept-loss`.
+//! `weir volume accept-loss` and `weir volume sign-returned`.
 
 use anyhow::Result;
 use weir_admin::Client;
@@ -36,5 +36,26 @@ impl Accept {
             [only] => output.show(only, text),
             _ => output.show(&accepted, text),
         }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct SignReturned {
+    /// The volume or the snapshot that status names
+    name: String,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl SignReturned {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let Self { name, consent } = self;
+        let volume = client.volume(&(&name).into()).await?;
+        consent.obtain(&format!(
+            "sign blocks of {name} that the node which brought them back could have falsified"
+        ))?;
+        let signing = client.sign_returned(&volume).await?;
+        output
+            .show(&signing, || format!("Those blocks of {name} can be read once a gateway has signed them."))
     }
 }

@@ -107,6 +107,8 @@ pub enum Command {
     ///
     /// If the disks that had them return first, the volume goes on by itself, and loses nothing.
     AcceptLoss(loss::Accept),
+    /// Believe lost blocks that have come back without signatures, once status says that some have
+    SignReturned(loss::SignReturned),
 }
 
 #[derive(clap::Args)]
@@ -168,6 +170,7 @@ impl Command {
             Self::Undelete(undelete) => undelete.run(client, output).await,
             Self::Purge(purge) => purge.run(client, output).await,
             Self::AcceptLoss(accept) => accept.run(client, output).await,
+            Self::SignReturned(sign) => sign.run(client, output).await,
             Self::Delete(delete) => delete.run(client, output).await,
         }
     }

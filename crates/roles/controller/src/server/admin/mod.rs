@@ -165,6 +165,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             leader.confirmed(leader.decide(|state| state.forget_node(&call.name, even_with_last_copies)))
         }),
         AdminCall::AcceptLoss(call, to) => answer(dispatcher, to, |state| state.accept_loss(call)),
+        AdminCall::SignReturned(call, to) => answer(dispatcher, to, |state| state.sign_returned(call)),
         AdminCall::FinishRestore(call, to) => answer(dispatcher, to, |state| state.finish_restore(call)),
         AdminCall::RecoverMetadata(call, to) => {
             dispatcher.answer_on_any_store(to, |leader| leader.decide(|state| state.recover_metadata(call)))

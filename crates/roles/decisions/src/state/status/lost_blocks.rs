@@ -39,6 +39,16 @@ impl ControllerState {
             );
             warnings.push(warning.volumes(unknown.iter()));
         }
+        let unverified = self.jobs.salvages.verifications.overdue(self.cx.now);
+        let unverified = list(unverified.filter_map(|id| name_of(self.versions.keeper_of(id))));
+        if !unverified.is_empty() {
+            let warning = warning!(
+                BlocksMayBeLost,
+                "No gateway has yet verified what was salvaged of {unverified}, so the old pieces are kept. That needs a gateway \
+                 and every new piece, and for blocks without signatures a finished upgrade."
+            );
+            warnings.push(warning.volumes(unverified.iter()));
+        }
         warnings
     }
 
@@ -93,11 +103,22 @@ impl ControllerState {
             true => String::new(),
             false => format!(" They may come back with the disks of {nodes}."),
         };
+        let signing = match extents().find(|&id| salvages.verifications.unsigned(id).get().is_some()) {
+            None => String::new(),
+            Some(id) if salvages.verifications.is_vouched_for(id) => {
+                " Those that have come back are signed once no repair runs and there is free space.".into()
+            }
+            Some(_) => format!(
+                " Some have come back without signatures, so they are false, or are older than the cluster's credentials. \
+                 If you trust the nodes that have returned, run `weir volume sign-returned {}`.",
+                info.name
+            ),
+        };
         let flattening =
             if info.is_flattening && !needed.is_empty() { " Its flattening waits for them." } else { "" };
         let warning = warning!(
             BlocksLost,
-            "The {} has lost {}: {}{more}. Those give errors{until}.{hope}{drains}{obstacle}{reading}{flattening}",
+            "The {} has lost {}: {}{more}. Those give errors{until}.{hope}{drains}{obstacle}{reading}{signing}{flattening}",
             info.title(),
             Size(*lost_bytes),
             Vec::from_iter(places).join(", ")

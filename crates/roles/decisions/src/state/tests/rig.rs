@@ -313,8 +313,10 @@ impl Rig {
         let mut false_pieces = Vec::from_iter(pieces.filter(|piece| self.wrong_parity.contains(piece)));
         let is_complete = false_pieces.len() < 2;
         false_pieces.retain(|_| is_complete);
-        let (gate, findings) =
-            (Gate::open(self.cell.cluster_version()).unwrap(), Findings { false_pieces, is_complete });
+        let (gate, findings) = (
+            Gate::open(self.cell.cluster_version()).unwrap(),
+            Findings { false_pieces, is_complete, unsigned: Default::default() },
+        );
         self.cell.examined(Examined { gate, session, extent: id, version: extent.version, findings });
         true
     }

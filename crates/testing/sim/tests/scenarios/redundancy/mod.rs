@@ -11,5 +11,6 @@ mod lost_summaries;
 mod old_pieces;
 mod repair;
 mod repair_pace;
+mod returning_slots;
 mod unsigned_data;
 mod weak_sectors;
