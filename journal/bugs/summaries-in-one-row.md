@@ -25,10 +25,20 @@ By arithmetic, under 4+2 that concerns under 1% of the extents that end in a sum
 A squeeze is left out if its stripe would be fragile and its copies would be no smaller.
 
 - A checkpoint whose root is stored only after the encoding of its extent has begun is found afterwards, as before.
-- A lone summary of version 9 in a full extent is fragile as copies too. Its repeats would need numbers beyond 1 GiB, which the nodes of every release refuse to repair, or a second extent in its record. Either is a new format.
-  `a_summary_of_version_9_that_ends_a_full_extent_gets_repeats` is expected to fail.
 
 The fix changes the scene of the script that showed the bug, since no row is left with just three summaries. Its copy picks the same extent by its volume's length, flips a bit in the first summary of one piece, and kills two other nodes that have summaries.
+
+## Old data stayed fragile for as long as the cell was busy
+
+A refit was optional work. It waited for repairs, moves, clients and spare room, while status called the cell whole. And a lone summary in a full extent could get no repeats at all, since their numbers would lie beyond 1 GiB.
+
+Fragile extents now have a queue of their own, which waits for none of those. From version 11 on they count as degraded, with a bound that follows from the time that a gateway is given for an order, and `weir upgrade finish` waits for them.
+They do not count earlier, since a rolling upgrade waits between its steps until nothing is degraded, and the full extent cannot be mended before the switch.
+
+For that extent, version 11 lets a sealed extent be up to twice as long as one that is written (`MAX_STORED_SLOTS`). A location has always had 20 bits for the slot, so only the checks of nodes, jobs and bitmaps had to change.
+We had proposed a second extent for the repeats. That would have needed a new record, with rules for its keeping, squeezing and deletion.
+
+It costs the first hours after an upgrade from 0.2.0 one rewrite at a time for each gateway, at the nodes' background share, where the pace allowed a tenth of the spindles.
 
 ## What was rejected
 

@@ -18,7 +18,7 @@ use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use crate::compat::{Added, Gate};
-use crate::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES, TAG_BYTES, Tag};
+use crate::slot::{self, BLOCK_BYTES, MAX_STORED_SLOTS, SLOT_BYTES, TAG_BYTES, Tag};
 
 const WORD_BITS: u32 = u64::BITS;
 /// A count is kept for every group of this many words, which is one line of the processor's cache.
@@ -240,7 +240,7 @@ impl TryFrom<Sent> for SlotBitmap {
     fn try_from((original_slots, bytes, twin): Sent) -> Result<Self, MalformedBitmap> {
         let (words, rest) = bytes.as_chunks();
         let words: Box<[u64]> = words.iter().copied().map(u64::from_le_bytes).collect();
-        let is_well_formed = (1..=MAX_EXTENT_SLOTS).contains(&original_slots)
+        let is_well_formed = (1..=MAX_STORED_SLOTS).contains(&original_slots)
             && rest.is_empty()
             && words.len() == original_slots.div_ceil(WORD_BITS) as usize
             && words[words.len() - 1].unbounded_shr((original_slots - 1) % WORD_BITS + 1) == 0;
@@ -265,7 +265,7 @@ impl fmt::Debug for SlotBitmap {
 mod tests {
     use super::*;
 
-    const LENGTHS: [u32; 8] = [1, 63, 64, 512, 513, BITS_PER_SLOT, BITS_PER_SLOT + 1, MAX_EXTENT_SLOTS];
+    const LENGTHS: [u32; 8] = [1, 63, 64, 512, 513, BITS_PER_SLOT, BITS_PER_SLOT + 1, MAX_STORED_SLOTS];
 
     fn scattered(original_slots: u32) -> Vec<u32> {
         (0..original_slots).filter(|slot| slot.wrapping_mul(0x9e37_79b9) >> 30 != 1).collect()

@@ -20,8 +20,10 @@ pub const SLOT_BYTES: usize = BODY_BYTES + 4;
 
 pub type Tag = [u8; TAG_BYTES];
 
-/// The most slots that an extent has, which is 1 GiB of blocks.
+/// The most slots that an extent is written with, which is 1 GiB of blocks.
 pub const MAX_EXTENT_SLOTS: u32 = 1 << 18;
+/// From version 11 on, the repeats of a summary may follow the end of a full extent. Whatever reads or rebuilds one allows this.
+pub const MAX_STORED_SLOTS: u32 = 2 * MAX_EXTENT_SLOTS;
 
 /// The size of `slots` slots.
 pub const fn bytes_of(slots: u32) -> u64 {

@@ -29,6 +29,8 @@ pub struct UpgradeReport {
     pub partly_switched_to: Added<9, u8>,
     /// A controller lists itself, its nodes and its gateways. The other controllers are asked by [`GetSoftware`].
     pub processes: Vec<ProcessReport>,
+    /// The data that is degraded until it has been rewritten, since one bad sector beyond its policy could cost a whole volume.
+    pub fragile_bytes: Added<11, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,7 +61,9 @@ impl UpgradeReport {
         let partly_switched_to =
             gap.unwrap_or_default().max(self.partly_switched_to).max(other.partly_switched_to);
         self.processes.extend(other.processes);
-        Self { cluster_version, partly_switched_to, ..self }.tidied()
+        let more = other.fragile_bytes.get().copied().unwrap_or(0);
+        let fragile_bytes = self.fragile_bytes.map(|bytes| bytes + more).max(other.fragile_bytes);
+        Self { cluster_version, partly_switched_to, fragile_bytes, ..self }.tidied()
     }
 
     /// Sorts the processes, and lists each of them once for each release that it runs.

@@ -6,6 +6,7 @@ use serde::Serialize;
 use weir_commands::upgrade::{ProcessReport, SwitchOn, UpgradeReport};
 use weir_core::CellId;
 use weir_core::compat::{ClusterVersion, VERSION};
+use weir_core::size::Size;
 use weir_wire::refusal;
 use weir_wire::types::{LEASE, ProcessRole};
 
@@ -16,6 +17,8 @@ use crate::{Client, Result};
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// A gateway that has been stopped counts until its lease has run out, which a failover may put off.
 const LEASES_END_WITHIN: Duration = LEASE.saturating_mul(2);
+/// Status may lack a bound for a moment, as after a failover.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Serialize)]
@@ -69,6 +72,31 @@ impl Client {
         }
         self.switch_on().await?;
         Ok(Finished { cluster_version: VERSION, previous_version: report.cluster_version })
+    }
+
+    /// An upgrade is finished only once the data that earlier releases left fragile has been rewritten. `waiting` is told how
+    /// much there is, if there is any. This fails if the work has stopped, and status can promise no time for it.
+    pub async fn await_fragile_data(&self, waiting: impl FnOnce(u64)) -> Result<()> {
+        let (mut waiting, mut least_bytes, mut advanced_at) = (Some(waiting), u64::MAX, self.host().now());
+        loop {
+            let status = self.status().await.map_err(weir_wire::AdminError::in_part)?;
+            let Some(&bytes @ 1..) = status.upgrade.fragile_bytes.get() else { return Ok(()) };
+            waiting.take().into_iter().for_each(|tell| tell(bytes));
+            match status.no_bound_reason.filter(|_| bytes >= least_bytes) {
+                None => (least_bytes, advanced_at) = (bytes, self.host().now()),
+                Some(why) if self.host().now() - advanced_at >= STUCK_AFTER => {
+                    return Err(refusal!(
+                        UpgradeBlocked,
+                        "version {VERSION} is switched on, but {} of fragile data has yet to be rewritten, and {why}: \
+                         see `weir status`, and run this again",
+                        Size(bytes)
+                    )
+                    .in_part());
+                }
+                Some(_) => {}
+            }
+            self.host().sleep(POLL).await;
+        }
     }
 
     /// Cells share nothing that has a version, so it does no harm if this stops between two of them.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::slot::MAX_STORED_SLOTS;
 use weir_core::{PieceId, SlotBitmap};
 use weir_wire::node::{Build, CheckParity, NodeError, Salvage, Selection, Source};
 
@@ -33,7 +33,7 @@ pub fn place_of(source: &Source, piece: PieceId) -> Result<usize, NodeError> {
 }
 
 fn is_valid_source(source: &Source) -> bool {
-    (1..=MAX_EXTENT_SLOTS).contains(&source.slots)
+    (1..=MAX_STORED_SLOTS).contains(&source.slots)
         && !source.pieces.is_empty()
         && source.pieces.len() == source.scheme.width()
 }
@@ -47,7 +47,7 @@ fn is_valid_salvage(salvage: &Salvage, present: &Source) -> bool {
     let formers = salvage.formers.iter().map(|(source, remnant)| (source, remnant));
     formers.chain([(present, &salvage.present)]).all(|(source, remnant)| {
         let has_its_bitmap = |slots| {
-            (1..=MAX_EXTENT_SLOTS).contains(&slots) && SlotBitmap::slots_needed(slots) <= source.slots
+            (1..=MAX_STORED_SLOTS).contains(&slots) && SlotBitmap::slots_needed(slots) <= source.slots
         };
         is_valid_source(source) && remnant.squeezed_from.is_none_or(has_its_bitmap)
     })

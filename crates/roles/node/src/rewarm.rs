@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use weir_cache::{Cache, Run, Wanted};
-use weir_core::slot::{self, MAX_EXTENT_SLOTS};
+use weir_core::slot::{self, MAX_STORED_SLOTS};
 use weir_wire::node::{Class, HotRun, JobError, NodeError, Rewarm};
 
 use crate::node::Node;
@@ -60,8 +60,8 @@ fn validate(Rewarm { read, hot, source }: &Rewarm) -> Result<Range<u32>, NodeErr
     let bounds = hot.iter().flat_map(|run| [run.slots.start, run.slots.end]);
     let (first, end) =
         bounds.fold((wanted.start, wanted.end), |(first, end), at| (first.min(at), end.max(at)));
-    let is_valid = (1..=MAX_EXTENT_SLOTS).contains(&source.slots)
-        && end <= MAX_EXTENT_SLOTS
+    let is_valid = (1..=MAX_STORED_SLOTS).contains(&source.slots)
+        && end <= MAX_STORED_SLOTS
         && end - first <= Rewarm::MAX_SLOTS
         && hot.len() <= Rewarm::MAX_SLOTS as usize;
     is_valid.then_some(wanted).ok_or(NodeError::Invalid)

@@ -8,6 +8,7 @@ use weir_admin::phrase::in_counting_order;
 use weir_admin::upgrade::UpgradeStatus;
 use weir_commands::upgrade::{ProcessReport, UpgradeReport};
 use weir_core::compat::{Software, VERSION};
+use weir_core::size::Size;
 use weir_wire::types::ProcessRole;
 
 use crate::terminal::phrase::some_of;
@@ -18,6 +19,8 @@ pub enum Command {
     /// Show the release that each process runs, and the version that is switched on
     Status,
     /// Switch this release's version on, if every process has it. After that there is no going back
+    ///
+    /// It then waits until any data that an earlier release has left fragile has been rewritten.
     Finish {
         /// Go on without a controller or a directory process that is gone for good. Give it once for each
         #[arg(long, value_name = "ADDRESS")]
@@ -34,6 +37,9 @@ impl Command {
             }
             Self::Finish { without } => {
                 let finished = client.finish_upgrade(&without).await?;
+                let waiting =
+                    |bytes| eprintln!("Waiting until {} of fragile data has been rewritten.", Size(bytes));
+                client.await_fragile_data(waiting).await?;
                 output.show(&finished, || match finished.previous_version.get() {
                     VERSION => format!("Version {VERSION} is switched on already."),
                     before => format!(

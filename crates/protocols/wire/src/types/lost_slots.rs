@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
-use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::slot::MAX_STORED_SLOTS;
 use weir_core::{Epoch, ExtentNumber, Layout, PieceId, SlotBitmap, VolumeId};
 
 use crate::types::VolumeInfo;
@@ -22,7 +22,7 @@ use crate::types::VolumeInfo;
 #[serde(try_from = "StoredSlots", into = "StoredSlots")]
 pub struct LostSlots(Vec<Range<u32>>);
 
-/// However many slots are lost, they add no more than 32 KiB to the record of their extent.
+/// However many slots are lost, they add to the record no more than a bit for each slot of their extent.
 #[derive(Serialize, Deserialize)]
 enum StoredSlots {
     Runs(Vec<Range<u32>>),
@@ -47,7 +47,7 @@ impl TryFrom<StoredSlots> for LostSlots {
         match stored {
             StoredSlots::Bitmap(bitmap) => Ok(bitmap.slots().collect()),
             StoredSlots::Runs(runs) => {
-                let are_sound = runs.iter().all(|run| run.start < run.end && run.end <= MAX_EXTENT_SLOTS)
+                let are_sound = runs.iter().all(|run| run.start < run.end && run.end <= MAX_STORED_SLOTS)
                     && runs.is_sorted_by(|one, next| one.end < next.start);
                 are_sound.then_some(Self(runs)).ok_or("lost slots must be runs of an extent, in order")
             }
@@ -194,7 +194,7 @@ mod tests {
     #[test]
     fn any_number_of_lost_slots_is_read_back_from_a_small_record() {
         for step in [1, 2, 63, 64, 65, 100_000] {
-            let lost = LostSlots::from_iter((1..MAX_EXTENT_SLOTS).step_by(step));
+            let lost = LostSlots::from_iter((1..weir_core::slot::MAX_EXTENT_SLOTS).step_by(step));
             let bytes = compat::encode(&lost);
             assert!(bytes.len() < 33 << 10, "{} bytes", bytes.len());
             assert_eq!(compat::decode::<LostSlots>(&bytes).ok(), Some(lost));

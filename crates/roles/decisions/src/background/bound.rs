@@ -9,6 +9,7 @@ use weir_placement::{LostPiece, Nodes, Rebuild, Survivor};
 use weir_wire::types::{Extent, NodeState};
 
 use super::obstacle::{Deadline, obstacle_after_losses};
+use super::refits::Fragile;
 use super::{Repairs, Resources};
 use crate::context::{Context, LONGEST_LEASE};
 use crate::extents::{Extents, is_open, piece_bytes, slots};
@@ -48,9 +49,9 @@ struct SuspectExtents<'a> {
 }
 
 impl Repairs {
-    pub fn repair_forecast(&mut self, env: &mut Resources) -> Forecast {
+    pub fn repair_forecast(&mut self, env: &mut Resources, fragile: Fragile) -> Forecast {
         let suspects = self.suspects(env.nodes, env.extents);
-        let degraded_bytes = suspects.degraded_bytes + self.wide.degraded_bytes(env.space);
+        let degraded_bytes = suspects.degraded_bytes + self.wide.degraded_bytes(env.space) + fragile.bytes;
         if degraded_bytes == 0 {
             self.deadline = Deadline::NoneStated;
             return Forecast { degraded_bytes: 0, bound: Ok(Duration::ZERO), estimate: Some(Duration::ZERO) };
@@ -69,10 +70,13 @@ impl Repairs {
         add_narrowings(&mut rebuild, env, &silent);
         let sealing = if suspects.has_open { SEALING } else { Duration::ZERO };
         let bound = wait.max(sealing).saturating_add(rebuild.promise()).saturating_add(SLACK);
+        let bound = bound.saturating_add(fragile.bound.clone().unwrap_or_default());
         let pace = self.progress.part_of_spindles(self.pace.has_clients(env.cx.now));
         let estimate = wait.saturating_add(rebuild.estimate(pace)).min(bound);
-        let bound = if let Some(obstacle) =
-            self.obstacle_to_repair(env).or_else(|| obstacle_after_losses(env, &silent, will_narrow))
+        let bound = if let Some(obstacle) = self
+            .obstacle_to_repair(env)
+            .or_else(|| obstacle_after_losses(env, &silent, will_narrow))
+            .or(fragile.bound.err())
         {
             self.deadline = Deadline::NoneStated;
             Err(obstacle)

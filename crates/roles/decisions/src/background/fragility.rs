@@ -3,7 +3,8 @@
 //! Their instances lie apart in an extent. But a stripe can put them at the same place of different pieces, so every rewrite
 //! asks [`sturdy`] for its scheme.
 
-use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::slot::{MAX_EXTENT_SLOTS, MAX_STORED_SLOTS};
 use weir_core::{ExtentId, Geometry, Location, Policy, Root, Scheme, SlotBitmap};
 use weir_wire::types::{Extent, Repeats};
 
@@ -51,7 +52,12 @@ pub fn may_lose_summary(scheme: Scheme, root: &Root, extent: &Extent) -> bool {
 }
 
 /// Returns the repeats that the root's summary lacks under a scheme, if the extent can take them.
-pub fn lacking_repeats(scheme: Scheme, root: &Root, extent: &Extent) -> Option<Repeats> {
+pub fn lacking_repeats(
+    scheme: Scheme,
+    root: &Root,
+    extent: &Extent,
+    version: ClusterVersion,
+) -> Option<Repeats> {
     if extent.repeats.get().is_some() || !may_lose_summary(scheme, root, extent) {
         return None;
     }
@@ -62,9 +68,10 @@ pub fn lacking_repeats(scheme: Scheme, root: &Root, extent: &Extent) -> Option<R
         Scheme::Stripe(stripe) => Some(stripe.safe_repeats()),
     };
     let for_copies = root.repeats.get().is_none().then(|| Root::repeats_for(parts.len()) - 1);
+    let most_slots = Gate::<11>::open(version).map_or(MAX_EXTENT_SLOTS, |_| MAX_STORED_SLOTS);
     (for_rows.into_iter().chain(for_copies))
         .map(|times| Repeats { slots: parts.clone(), from: original_slots(extent), times })
-        .find(|repeats| repeats.numbers().end <= MAX_EXTENT_SLOTS)
+        .find(|repeats| repeats.numbers().end <= most_slots)
         .filter(|_| !parts.iter().any(|&slot| is_lost(extent, slot)))
 }
 
@@ -123,10 +130,14 @@ mod tests {
         (root, extent)
     }
 
+    fn version_10() -> ClusterVersion {
+        10.try_into().unwrap()
+    }
+
     fn assert_needs_copies(data_pieces: u8, root: &Root, extent: &Extent) {
         let stripe = Stripe::new(data_pieces, 2).unwrap();
         let (wanted, policy) = (Scheme::Stripe(stripe), Policy::new(3, Some(stripe)).unwrap());
-        assert_eq!(lacking_repeats(wanted, root, extent), None);
+        assert_eq!(lacking_repeats(wanted, root, extent, version_10()), None);
         assert_eq!(sturdy(wanted, policy, root, extent), Scheme::Copies(3));
     }
 
@@ -139,16 +150,22 @@ mod tests {
     #[test]
     fn an_extent_whose_repeats_would_share_a_row_with_its_summary_is_kept_as_copies() {
         let (root, mut extent) = ending_in_summary(1025, 1, 1);
-        let repeats = lacking_repeats(Scheme::Copies(3), &root, &extent).unwrap();
+        let repeats = lacking_repeats(Scheme::Copies(3), &root, &extent, version_10()).unwrap();
         extent.state = ExtentState::Sealed { slots: repeats.numbers().end };
         extent.repeats = Added::new(Gate::early(), Box::new(repeats));
         assert_needs_copies(4, &root, &extent);
     }
 
     #[test]
-    #[should_panic(expected = "it stays in one place")]
     fn a_summary_of_version_9_that_ends_a_full_extent_gets_repeats() {
         let (root, extent) = ending_in_summary(MAX_EXTENT_SLOTS, 1, 1);
-        assert!(lacking_repeats(Scheme::Copies(3), &root, &extent).is_some(), "it stays in one place");
+        for scheme in [Scheme::Copies(3), Scheme::Stripe(Stripe::new(4, 2).unwrap())] {
+            assert_eq!(lacking_repeats(scheme, &root, &extent, version_10()), None);
+            let repeats = lacking_repeats(scheme, &root, &extent, ClusterVersion::OF_THIS_RELEASE);
+            let repeats = repeats.expect("it stays in one place");
+            let state = ExtentState::Sealed { slots: repeats.numbers().end };
+            let refitted = Extent { state, repeats: Added::always(Box::new(repeats)), ..extent.clone() };
+            assert!(!may_lose_summary(scheme, &root, &refitted));
+        }
     }
 }

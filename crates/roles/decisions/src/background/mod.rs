@@ -44,7 +44,6 @@ use crate::ownership::{Sessions, Volumes};
 use crate::space::{Move, SpaceAccounts, planned_node};
 use crate::versions::Versions;
 
-#[cfg(test)]
 pub use bound::Forecast;
 pub use checks::Evidence;
 pub use conversion::scheme_under;

@@ -2,6 +2,8 @@
 //!
 //! Which they are follows from the records alone, so a new controller simply goes on. Each gateway rewrites one at a time,
 //! at the [pace](super::optional_pace) of other work that nothing waits for. An extent gets all that it lacks with its new layout.
+//!
+//! A fragile extent is degraded. It goes first, and like a repair it waits neither for that pace nor for spare room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -39,6 +41,8 @@ const TIME_PER_SLOT: Duration = Duration::from_micros(4400);
 pub struct Refits {
     /// The sealed extents that lack something.
     due: BTreeMap<ExtentId, Lack>,
+    /// Those of them that are degraded.
+    degraded: BTreeSet<ExtentId>,
     total: Lack,
     /// The extents that could lose every instance of a part of a summary to one bad sector.
     fragile_summaries: BTreeSet<ExtentId>,
@@ -47,9 +51,28 @@ pub struct Refits {
     /// The keepers of the extents whose summaries may have become fragile with a new layout, or ceased to be.
     restriped: BTreeSet<VolumeId>,
     orders: BTreeMap<SessionId, Order>,
-    /// The extents take turns, so that one which cannot be signed holds up no others.
+    /// One for each [`Queue`].
+    turns: [Turns; 2],
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Queue {
+    Degraded,
+    All,
+}
+
+/// The extents take turns, so that one which cannot be refitted holds up no others.
+#[derive(Default)]
+struct Turns {
     last_tried: Option<ExtentId>,
     not_before: Instant,
+}
+
+/// The data that is degraded because it is fragile.
+pub struct Fragile {
+    pub bytes: u64,
+    /// The longest time until it has been refitted, or the reason why none can be promised.
+    pub bound: Result<Duration, String>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -57,6 +80,8 @@ struct Lack {
     unsigned_bytes: u64,
     /// An extent is fragile if one bad sector, beyond the policy, could take all that there is of a summary or a bitmap.
     fragile_extents: u64,
+    /// These leave out the extents that have lost slots already, since a refit may be impossible there.
+    degraded_slots: u64,
 }
 
 struct Order {
@@ -106,11 +131,18 @@ impl Refits {
         let lack = Lack {
             unsigned_bytes: if lacks_signatures(cx, extent) { slot::bytes_of(slots(extent)) } else { 0 },
             fragile_extents: is_fragile.into(),
+            degraded_slots: if is_fragile && extent.losses.get().is_none() {
+                slots(extent).into()
+            } else {
+                0
+            },
         };
         if (lack != Lack::default() || self.held_back.contains(&id)) && !is_open(extent) {
             self.due.insert(id, lack);
             self.total.unsigned_bytes += lack.unsigned_bytes;
             self.total.fragile_extents += lack.fragile_extents;
+            self.total.degraded_slots += lack.degraded_slots;
+            self.degraded.extend((lack.degraded_slots > 0).then_some(id));
         }
     }
 
@@ -135,6 +167,8 @@ impl Refits {
         let lack = self.due.remove(&id).unwrap_or_default();
         self.total.unsigned_bytes -= lack.unsigned_bytes;
         self.total.fragile_extents -= lack.fragile_extents;
+        self.total.degraded_slots -= lack.degraded_slots;
+        self.degraded.remove(&id);
     }
 
     /// Call this when the extent is deleted.
@@ -182,7 +216,8 @@ impl Refits {
         self.look_at_summary(env.cx, &root, id, extent);
         let stripe =
             env.versions.policy_of(env.volumes, id).stripe().filter(|_| self.held_back.contains(&id));
-        let repeats = lacking_repeats(stripe.map_or(extent.layout.scheme(), Scheme::Stripe), &root, extent);
+        let scheme = stripe.map_or(extent.layout.scheme(), Scheme::Stripe);
+        let repeats = lacking_repeats(scheme, &root, extent, env.cell.cluster_version());
         if repeats.is_none() && self.held_back.remove(&id) {
             self.consider(env.cx, id, extent);
         }
@@ -190,7 +225,7 @@ impl Refits {
     }
 
     pub(super) fn note_failure(&mut self, now: Instant) {
-        self.not_before = now + PAUSE_AFTER_A_FAILURE;
+        self.turns.iter_mut().for_each(|turns| turns.not_before = now + PAUSE_AFTER_A_FAILURE);
     }
 
     /// Returns the job that a gateway's answer ends, if it was awaited.
@@ -216,7 +251,7 @@ impl Refits {
                 "in the background, unless a repair, a restore, a disagreement of its pieces or a wait for its lost blocks is unfinished"
             }
         };
-        let Lack { unsigned_bytes, fragile_extents } = self.total;
+        let Lack { unsigned_bytes, fragile_extents, .. } = self.total;
         let unsigned = (unsigned_bytes > 0).then(|| {
             warning!(
                 UnsignedData,
@@ -229,44 +264,87 @@ impl Refits {
             warning!(
                 FragileData,
                 "A summary or a bitmap still lies in only one place, in {fragile_extents} of the extents. \
-                 Damage beyond the policy there could cost a whole extent, snapshot or volume. Gateways rewrite that data {when}."
+                 Damage beyond the policy there could cost a whole extent, snapshot or volume. Gateways rewrite that data first, and a \
+                 full extent after `weir upgrade finish`."
             )
         });
         unsigned.into_iter().chain(fragile)
     }
 
-    fn take_turn(&mut self) -> Option<ExtentId> {
-        let after =
-            self.due.range((self.last_tried.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        self.last_tried = after.chain(&self.due).map(|(&id, _)| id).next();
-        self.last_tried
+    /// Nothing counts before version 11. A full extent cannot be refitted until then, and an upgrade waits between its steps
+    /// until nothing is degraded.
+    pub fn degraded_bytes(&self, cell: &CellInfo) -> Added<11, u64> {
+        Added::if_switched_on(cell.cluster_version(), self.total.degraded_slots * slot::SLOT_BYTES as u64)
+    }
+
+    pub fn fragile(&self, now: Instant, cell: &CellInfo, sessions: &Sessions) -> Fragile {
+        let bytes = self.degraded_bytes(cell).get().copied().unwrap_or(0);
+        let gateways = sessions.values().filter(|session| session.steady_for(now).is_some()).count();
+        let count = self.degraded.len();
+        let bound = match gateways.min(count) {
+            _ if bytes == 0 => Ok(Duration::ZERO),
+            0 => Err("some extents are fragile, and only a gateway can rewrite them".into()),
+            workers => {
+                let work =
+                    ANSWERED_WITHIN * count as u32 + TIME_PER_SLOT.mul_f64(self.total.degraded_slots as f64);
+                Ok(work / workers as u32)
+            }
+        };
+        Fragile { bytes, bound }
+    }
+
+    fn len_of(&self, queue: Queue) -> usize {
+        if queue == Queue::Degraded { self.degraded.len() } else { self.due.len() }
+    }
+
+    fn take_turn(&mut self, queue: Queue) -> Option<ExtentId> {
+        let last_tried = &mut self.turns[queue as usize].last_tried;
+        let after = (last_tried.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        *last_tried = match queue {
+            Queue::Degraded => self.degraded.range(after).chain(&self.degraded).copied().next(),
+            Queue::All => self.due.range(after).chain(&self.due).map(|(&id, _)| id).next(),
+        };
+        *last_tried
     }
 }
 
 impl Rewrites {
     /// The `disputed` extents are left as they are, since a signature would vouch for a guess.
     pub fn start_refits(&mut self, env: &mut Resources, repairs: &Repairs, disputed: &BTreeSet<ExtentId>) {
-        let (now, mut fruitless) = (env.cx.now, 0);
+        for queue in [Queue::Degraded, Queue::All] {
+            self.start_refits_of(queue, env, repairs, disputed);
+        }
+    }
+
+    fn start_refits_of(
+        &mut self,
+        queue: Queue,
+        env: &mut Resources,
+        repairs: &Repairs,
+        disputed: &BTreeSet<ExtentId>,
+    ) {
+        let (now, is_urgent, mut fruitless) = (env.cx.now, queue == Queue::Degraded, 0);
         let Ok(gate) = Gate::open(env.cell.cluster_version()) else { return };
-        while !self.refits.due.is_empty()
-            && now >= self.refits.not_before
-            && self.may_start_optional_rewrite(env, repairs)
+        while self.refits.len_of(queue) > 0
+            && now >= self.refits.turns[queue as usize].not_before
+            && (is_urgent || self.may_start_optional_rewrite(env, repairs))
         {
             let steady = env.sessions.iter().filter(|(_, session)| session.steady_for(now).is_some());
             let idle = steady.map(|(&id, _)| id).filter(|id| !self.refits.orders.contains_key(id));
             let Some(session) = idle.choose(&mut env.cx.rng) else {
-                self.refits.not_before = now + PAUSE;
+                self.refits.turns[queue as usize].not_before = now + PAUSE;
                 return;
             };
-            let id = self.refits.take_turn().expect("some are due");
+            let id = self.refits.take_turn(queue).expect("some are due");
             let repeats = self.refits.repeats_for(env, id);
-            let may_start =
-                self.refits.due.contains_key(&id) && !disputed.contains(&id) && !env.space.is_tight();
+            let may_start = self.refits.due.contains_key(&id)
+                && !disputed.contains(&id)
+                && (self.refits.degraded.contains(&id) || !env.space.is_tight());
             if !may_start || self.start_refit(env, repairs, (gate, session), id, repeats).is_none() {
                 fruitless += 1;
             }
-            if fruitless >= MAX_FRUITLESS_TRIALS.min(self.refits.due.len()) {
-                self.refits.not_before = now + PAUSE;
+            if fruitless >= MAX_FRUITLESS_TRIALS.min(self.refits.len_of(queue)) {
+                self.refits.turns[queue as usize].not_before = now + PAUSE;
             }
         }
     }

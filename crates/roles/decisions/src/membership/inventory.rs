@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::slot::MAX_STORED_SLOTS;
 use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
 use weir_wire::node::{Holding, PieceList};
@@ -189,7 +189,7 @@ impl Membership {
         node.inventory.is_held_up = false;
         let expected = (node.record.disk, node.record.incarnation);
         let is_possible =
-            |held: &PieceList| held.pieces.iter().all(|piece| slots_taken(piece) <= MAX_EXTENT_SLOTS);
+            |held: &PieceList| held.pieces.iter().all(|piece| slots_taken(piece) <= MAX_STORED_SLOTS);
         if piece_list.as_ref().is_some_and(|held| !is_possible(held)) {
             tracing::error!(
                 node = node.name(),

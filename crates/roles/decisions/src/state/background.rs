@@ -9,7 +9,9 @@ use weir_wire::control::{Examined, Refusal};
 use weir_wire::node::{Announce, JobError, Scrubbed};
 
 use super::ControllerState;
-use crate::background::{Evidence, Job, Kind, Rebalancing, RepairEffect, Repairs, Resources, Rewrites};
+use crate::background::{
+    Evidence, Forecast, Job, Kind, Rebalancing, RepairEffect, Repairs, Resources, Rewrites,
+};
 use crate::context::JobId;
 use crate::extents::{is_open, piece_bytes};
 use crate::membership::PieceFault;
@@ -44,6 +46,11 @@ impl ControllerState {
             self.scrubbing.examinations.ask_a_gateway(&mut self.cx, &mut self.sessions, &self.extents);
             self.scrubbing.start_scrubs(&mut self.cx, &self.nodes, &self.extents, &self.jobs, &self.repairs);
         }
+    }
+
+    pub(super) fn repair_forecast(&mut self) -> Forecast {
+        let fragile = self.rewrites.refits.fragile(self.cx.now, &self.cell, &self.sessions);
+        self.with_repairs(|repairs, env| repairs.repair_forecast(env, fragile))
     }
 
     pub(super) fn rebalance(&mut self) {

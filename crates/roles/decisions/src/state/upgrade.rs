@@ -32,7 +32,8 @@ impl ControllerState {
         let on_disks = self.nodes.iter().map(|(_, node)| node.disks.cluster_version).max();
         let partly_switched_to =
             on_disks.filter(|&it| it > cluster_version.get()).map(Added::always).unwrap_or_default();
-        UpgradeReport { cluster_version, partly_switched_to, processes }.tidied()
+        let fragile_bytes = self.rewrites.refits.degraded_bytes(&self.cell);
+        UpgradeReport { cluster_version, partly_switched_to, processes, fragile_bytes }.tidied()
     }
 
     /// Returns the oldest version to which the cell could still go back. A store from before the last switch has an older

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use weir_core::compat::Added;
-use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
+use weir_core::slot::{BLOCK_BYTES, MAX_STORED_SLOTS};
 use weir_core::{ExtentNumber, Heat};
 use weir_wire::control::{Grade, Purpose};
 
@@ -140,7 +140,7 @@ impl Round<'_> {
         }
         let mut victims = Vec::from_iter(victims.iter().map(|victim| victim.number));
         let is_overcounted = cleaner.map.borrow().summary().is_overcounted();
-        let has_lost_slot = |victim| cleaner.extents.has_lost(Location::new(victim, 0), MAX_EXTENT_SLOTS);
+        let has_lost_slot = |victim| cleaner.extents.has_lost(Location::new(victim, 0), MAX_STORED_SLOTS);
         self.in_doubt.extend(victims.iter().filter(|&&victim| is_overcounted || has_lost_slot(victim)));
         if cleaner.has_met_lost_page.get() || !self.in_doubt.is_empty() {
             // Copies out of a victim that a lost page keeps alive would take room and free none.

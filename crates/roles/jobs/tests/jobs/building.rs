@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use weir_core::Scheme;
-use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::slot::MAX_STORED_SLOTS;
 use weir_wire::node::{Build, JobError, NodeError};
 
 use crate::cluster::{Cluster, id, scheme};
@@ -59,7 +59,7 @@ fn a_malformed_request_is_refused_before_anything_is_read() {
     let cluster = Cluster::holding("3", 10);
     let mistakes: [fn(&mut Build); 9] = [
         |build| build.source.slots = 0,
-        |build| build.source.slots = MAX_EXTENT_SLOTS + 1,
+        |build| build.source.slots = MAX_STORED_SLOTS + 1,
         |build| build.source.pieces.truncate(2),
         |build| (build.source.scheme, build.source.pieces) = (Scheme::Copies(0), Vec::new()),
         |build| build.scheme = Scheme::Copies(0),

@@ -36,7 +36,7 @@ use tombstones::Tombstones;
 use unsaved::Unsaved;
 use weir_core::PieceId;
 use weir_core::compat::Added;
-use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::slot::{MAX_EXTENT_SLOTS, MAX_STORED_SLOTS};
 use weir_wire::node::{Append, CatchUp, Holding, NodeError, Put};
 
 use crate::format::{Change, DeviceId, Span};
@@ -323,7 +323,7 @@ impl Catalog {
     }
 
     fn create(&mut self, id: PieceId, capacity: u32, state: State) -> Result<(), NodeError> {
-        if capacity > MAX_EXTENT_SLOTS || id >= FIRST_OF_ROOMS {
+        if capacity > MAX_STORED_SLOTS || id >= FIRST_OF_ROOMS {
             return Err(NodeError::Invalid);
         } else if self.deleted.has(id) {
             return Err(NodeError::Closed);

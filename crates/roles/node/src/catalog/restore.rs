@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::PieceId;
-use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::slot::MAX_STORED_SLOTS;
 use weir_host::Instant;
 
 use super::backlog::Backlog;
@@ -231,7 +231,7 @@ impl Catalog {
             if is_restored {
                 self.unsaved.note(record.piece, id);
                 recent.extend((is_loaded && !written.is_empty()).then_some((record.piece, written)));
-            } else if is_loaded && record.destaged_slots == 0 && record.capacity_slots <= MAX_EXTENT_SLOTS {
+            } else if is_loaded && record.destaged_slots == 0 && record.capacity_slots <= MAX_STORED_SLOTS {
                 displaced.push(record);
             }
         }
@@ -241,7 +241,7 @@ impl Catalog {
 
     fn restore_record(&mut self, spindle: DeviceId, record: &Record) -> bool {
         let pages: u64 = record.spans.iter().map(|span| u64::from(span.pages)).sum();
-        let is_valid = record.capacity_slots <= MAX_EXTENT_SLOTS
+        let is_valid = record.capacity_slots <= MAX_STORED_SLOTS
             && record.destaged_slots <= record.capacity_slots
             && record.spans.len() <= MAX_SPANS
             && pages == u64::from(pages_for(record.capacity_slots));

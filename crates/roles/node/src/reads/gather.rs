@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use weir_core::PieceId;
-use weir_core::slot::{self, MAX_EXTENT_SLOTS};
+use weir_core::slot::{self, MAX_STORED_SLOTS};
 use weir_wire::node::{MAX_CALL_SLOTS, NodeError, Read, Served};
 
 use super::{Plan, Reader, priority_of};
@@ -32,7 +32,7 @@ impl Reader<'_> {
     /// Returns the slots of each read.
     pub async fn gather(&self, reads: &[Read]) -> Result<(Vec<Bytes>, Served), NodeError> {
         let class = reads.first().ok_or(NodeError::Invalid)?.class;
-        let is_valid = |read: &Read| read.count > 0 && read.at <= MAX_EXTENT_SLOTS && read.class == class;
+        let is_valid = |read: &Read| read.count > 0 && read.at <= MAX_STORED_SLOTS && read.class == class;
         let slots = reads.iter().map(|read| read.count).fold(0, u32::saturating_add);
         if slots > MAX_CALL_SLOTS || !reads.iter().all(is_valid) {
             return Err(NodeError::Invalid);

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_cache::{Reserved, Runs, Wanted};
-use weir_core::slot::{self, MAX_EXTENT_SLOTS};
+use weir_core::slot::{self, MAX_STORED_SLOTS};
 use weir_device::Priority;
 use weir_host::{Host, Instant};
 use weir_rpc::Responder;
@@ -80,7 +80,7 @@ pub fn slots_of(read: &Read) -> Range<u32> {
 }
 
 pub fn is_valid(read: &Read) -> bool {
-    read.count <= MAX_CALL_SLOTS && read.at <= MAX_EXTENT_SLOTS
+    read.count <= MAX_CALL_SLOTS && read.at <= MAX_STORED_SLOTS
 }
 
 fn priority_of(read: &Read) -> Priority {

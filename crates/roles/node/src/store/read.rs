@@ -11,7 +11,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::join_all;
 use smallvec::SmallVec;
 use weir_core::PieceId;
-use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES, bytes_of};
+use weir_core::slot::{MAX_STORED_SLOTS, SLOT_BYTES, bytes_of};
 use weir_device::{AtBadSector, DirectRequest, PAGE_BYTES, Priority, Tier};
 use weir_host::Host;
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
@@ -48,7 +48,7 @@ impl Store {
         who: impl Into<Priority>,
     ) -> Result<Bytes, NodeError> {
         let who = who.into();
-        if slots.start > MAX_EXTENT_SLOTS
+        if slots.start > MAX_STORED_SLOTS
             || !(slots.start..=slots.start + MAX_CALL_SLOTS).contains(&slots.end)
         {
             return Err(NodeError::Invalid);

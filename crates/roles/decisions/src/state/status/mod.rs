@@ -39,7 +39,7 @@ impl ControllerState {
         self.space.read_levels();
         self.update_admission();
         self.settle_node_states(self.best_panel().as_ref());
-        let forecast = self.with_repairs(|repairs, env| repairs.repair_forecast(env));
+        let forecast = self.repair_forecast();
         let live = self.sessions.values().filter(|session| session.steady_for(self.cx.now).is_some());
         let load = live.fold(ClientLoad::default(), |sum, session| sum.plus(&session.traffic.load));
         let listed = self.nodes.iter().filter(|(_, node)| !node.record.forgotten || !node.pieces.is_empty());

@@ -3,14 +3,9 @@
 use weir_core::{SessionId, VolumeId};
 use weir_wire::control::Garbage;
 
-use crate::background::Forecast;
 use crate::state::ControllerState;
 
 impl ControllerState {
-    pub fn repair_forecast(&mut self) -> Forecast {
-        self.with_repairs(|repairs, env| repairs.repair_forecast(env))
-    }
-
     pub fn has_heard_enough_nodes(&self, copies: u8) -> bool {
         self.nodes.has_heard_enough_nodes(copies)
     }
