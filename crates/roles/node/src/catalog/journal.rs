@@ -73,10 +73,19 @@ impl Catalog {
         (piece.length > piece.destaged).then_some(piece.length)
     }
 
-    /// Has the next commit log the lengths that depend on a segment.
+    /// Has the next commit log the lengths that depend on a segment. Among them are its records of open pieces, until the
+    /// tables have those: without one, a copy would look short or empty, and yet intact.
     pub fn log_lengths_in(&mut self, segment: &SegmentContents) {
         let runs = segment.runs.iter().filter(|placed| placed.run.slots > 0);
         self.log_lengths_of(runs.map(|placed| placed.run.piece).collect());
+        for logged in &segment.changes {
+            let id = logged.change.piece();
+            let open =
+                self.pieces.get(&id).filter(|piece| piece.state != State::Sealed && piece.has_record());
+            if let Some(piece) = open.filter(|piece| self.unsaved.is_dirty(id, piece.spindle)) {
+                self.unsaved.unlogged.entry(id).or_insert(piece.spindle);
+            }
+        }
     }
 
     pub fn log_lengths(&mut self) {
