@@ -16,7 +16,7 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{AddressFamily, RecvFlags, Shutdown, sockopt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use weir_host::MAX_INLINE_BYTES;
-use weir_host::net::{Detached, Helper, Listener, Network, Stream, slices_of, sole_owner};
+use weir_host::net::{Detached, Helper, Listener, Stream, slices_of, sole_owner};
 
 use crate::bulk_receive::BulkReceive;
 use crate::bulk_send::BulkSend;
