@@ -11,13 +11,26 @@
 
 use std::ops::Range;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use weir_core::VolumeId;
-use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, TAG_BYTES};
+use weir_core::slot::{self, BLOCK_BYTES, TAG_BYTES};
 
-use crate::blocks::{BLOCK, blocks_of};
+const BLOCK: u64 = BLOCK_BYTES as u64;
 
 pub const MAX_TRIM_BLOCKS: u64 = 1 << 16;
+
+/// What the first four bits of a tag say.
+pub(crate) mod kind {
+    pub const BLOCK: u8 = 1;
+    pub const TRIM: u8 = 2;
+    pub const PAGES: u8 = 3;
+    pub const SUMMARY: u8 = 4;
+    pub const PARTIAL: u8 = 5;
+
+    pub fn of(tag: &[u8]) -> u8 {
+        tag[0] % 16
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
@@ -41,49 +54,41 @@ impl Record {
     }
 
     /// Appends a slot that holds this record.
+    #[inline]
     pub fn push(&self, slots: &mut BytesMut, volume: VolumeId, block: &[u8]) {
         let (kind, first, argument) = match self {
-            Record::Block(block) => (1, *block, 0),
-            Record::Trim(blocks) => (2, blocks.start, blocks.end - blocks.start - 1),
-            Record::Pages => (3, 0, 0),
-            Record::Summary => (4, 0, 0),
+            Record::Block(block) => (kind::BLOCK, *block, 0),
+            Record::Trim(blocks) => (kind::TRIM, blocks.start, blocks.end - blocks.start - 1),
+            Record::Pages => (kind::PAGES, 0, 0),
+            Record::Summary => (kind::SUMMARY, 0, 0),
             Record::Partial(bytes) => {
-                (5, bytes.start / BLOCK, (bytes.start % BLOCK) | ((bytes.end - 1) % BLOCK) << 12)
+                (kind::PARTIAL, bytes.start / BLOCK, (bytes.start % BLOCK) | ((bytes.end - 1) % BLOCK) << 12)
             }
         };
         let mut tag = [0; TAG_BYTES];
-        tag[..8].copy_from_slice(&(kind | first << 4 | argument << 40).to_le_bytes());
+        tag[..8].copy_from_slice(&(u64::from(kind) | first << 4 | argument << 40).to_le_bytes());
         tag[8..].copy_from_slice(&volume.serial.to_le_bytes());
         slot::push(slots, block, tag);
     }
 
-    /// Copies an intact slot for an extent of `volume`, which its tag then names.
-    pub fn copy_for(slot: &[u8], volume: VolumeId) -> Bytes {
-        let (mut copy, serial) = (BytesMut::from(slot), volume.serial.to_le_bytes());
-        let creator = &mut copy[BODY_BYTES - serial.len()..BODY_BYTES];
-        if *creator != serial {
-            creator.copy_from_slice(&serial);
-            slot::finish(&mut copy);
-        }
-        copy.freeze()
-    }
-
     /// Reads a slot's record. Returns `None` if the slot is not a record of this volume.
+    #[inline]
     pub fn of(slot: &[u8], volume: VolumeId) -> Option<Record> {
         Self::tagged(slot::tag_of(slot)?, volume)
     }
 
+    #[inline]
     pub fn tagged(tag: &[u8], volume: VolumeId) -> Option<Record> {
         let (word, owner) = tag.split_first_chunk()?;
         let word = u64::from_le_bytes(*word);
         let (first, argument) = ((word >> 4) % (1 << 36), word >> 40);
-        match word % 16 {
+        match kind::of(tag) {
             _ if owner != volume.serial.to_le_bytes() => None,
-            1 => Some(Record::Block(first)),
-            2 if argument < MAX_TRIM_BLOCKS => Some(Record::Trim(first..first + argument + 1)),
-            3 => Some(Record::Pages),
-            4 => Some(Record::Summary),
-            5 => {
+            kind::BLOCK => Some(Record::Block(first)),
+            kind::TRIM if argument < MAX_TRIM_BLOCKS => Some(Record::Trim(first..first + argument + 1)),
+            kind::PAGES => Some(Record::Pages),
+            kind::SUMMARY => Some(Record::Summary),
+            kind::PARTIAL => {
                 let (start, last) = (first * BLOCK + argument % BLOCK, first * BLOCK + argument / BLOCK);
                 (start <= last).then_some(Record::Partial(start..last + 1))
             }
@@ -95,7 +100,7 @@ impl Record {
     pub fn blocks(&self) -> Range<u64> {
         match self {
             Record::Block(block) => *block..block + 1,
-            Record::Partial(bytes) => blocks_of(bytes),
+            Record::Partial(bytes) => bytes.start / BLOCK..bytes.end.div_ceil(BLOCK),
             Record::Trim(blocks) => blocks.clone(),
             Record::Pages | Record::Summary => 0..0,
         }

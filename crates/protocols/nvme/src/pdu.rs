@@ -1,5 +1,7 @@
 //! The protocol data units in which everything travels: their framing, and their digests.
 
+use std::ops::Deref;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use weir_host::{Inbox, Outbox};
@@ -227,14 +229,14 @@ impl Digests {
     }
 
     /// Queues a unit whose data begins at a multiple of `alignment`. If it is of a kind that can be the last of several, it is.
-    pub fn send_with(
+    pub fn send_with<P: Deref<Target = [u8]> + Into<Bytes>>(
         self,
         outbox: &Outbox,
         (kind, header): (Kind, &[u8]),
-        parts: impl AsRef<[Bytes]> + IntoIterator<Item = Bytes>,
+        parts: impl AsRef<[P]> + IntoIterator<Item = P>,
         alignment: usize,
     ) {
-        let data_bytes = parts.as_ref().iter().map(Bytes::len).sum();
+        let data_bytes = parts.as_ref().iter().map(|part| part.len()).sum();
         outbox.put(|out| self.put_header(out, kind, header, data_bytes, alignment));
         let digest = self.of(kind, data_bytes > 0).data.then(|| {
             let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
@@ -244,7 +246,7 @@ impl Digests {
         for part in parts {
             match part.len() {
                 ..COPIED_BELOW_BYTES => outbox.put(|out| out.put_slice(&part)),
-                _ => outbox.push(part),
+                _ => outbox.push(part.into()),
             }
         }
         if let Some(digest) = digest {

@@ -7,11 +7,12 @@ use rand::rngs::{SmallRng, StdRng};
 use serde::Serialize;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{ExtentId, MetadataVersion, NodeId, PieceId, SessionId, Term};
+use weir_format::protection::{ExtentKey, SigningMethod};
 use weir_host::Instant;
 use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Ping, Scrub};
 use weir_wire::types::credit::ReadNotes;
 use weir_wire::types::disk::DiskCommand;
-use weir_wire::types::{ExtentKey, LEASE, LEASE_MARGIN, SigningMethod};
+use weir_wire::types::{LEASE, LEASE_MARGIN};
 
 use crate::records::{Change, Key};
 use crate::{Config, FailureDomain, records};

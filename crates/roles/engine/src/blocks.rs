@@ -2,16 +2,14 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 use weir_core::slot::BLOCK_BYTES;
+use weir_format::protection::Plain;
 
 pub const BLOCK: u64 = BLOCK_BYTES as u64;
 
-pub static ZEROS: [u8; 256 * BLOCK_BYTES] = [0; _];
-
 /// The bytes of a reply, in order.
-pub type Parts = SmallVec<[Bytes; 2]>;
+pub type Parts = SmallVec<[Plain; 2]>;
 
 /// Returns the blocks that a range of bytes touches.
 pub fn blocks_of(bytes: &Range<u64>) -> Range<u64> {

@@ -6,14 +6,14 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 use weir_core::CellId;
+use weir_format::protection::Plain;
 use weir_host::{SharedSignal, Signal};
 use weir_wire::forward::Operation;
-
-use crate::blocks::ZEROS;
 
 /// This is 4,096 small requests. A busy volume's reads do not get stuck in its socket behind a few late writes or misses.
 const MAX_BYTES_PER_CONNECTION: u64 = 64 << 20;
@@ -50,7 +50,7 @@ pub fn room_for(operation: Operation, bytes: u32) -> u64 {
     let held_bytes = match operation {
         Operation::Read | Operation::Write => bytes.into(),
         // It is written a part at a time.
-        Operation::Zero => u64::from(bytes).min(ZEROS.len() as u64),
+        Operation::Zero => u64::from(bytes).min(Plain::MAX_ZEROS as u64),
         Operation::BlockStatus | Operation::Outline(_) => 8 * MAX_SPANS as u64,
         Operation::Trim | Operation::Open(_) => 0,
     };

@@ -41,4 +41,4 @@ pub mod wait_queue;
 mod wakeup;
 
 pub use extents::Location;
-pub use log::{Record, checkpointed_slots};
+pub use log::checkpointed_slots;

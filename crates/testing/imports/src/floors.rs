@@ -18,6 +18,8 @@ const FLOORS: &[&[&str]] = &[
 ];
 /// Each of these is a part of one role. Only that role and the top floor may import it.
 const PARTS: &[(&str, &str)] = &[("engine", "gateway"), ("decisions", "controller"), ("jobs", "node")];
+/// The gateway touches no slot or key, and nodes learn no key.
+const WITHOUT_FORMAT: &[&str] = &["gateway", "node", "jobs"];
 /// The tests of any crate may run on these.
 const RIGS: &[&str] = &["world", "samples", "linux"];
 
@@ -40,6 +42,8 @@ pub fn faults_between_crates(manifest: &str) -> Vec<String> {
                 faults.push(format!("`{name}` imports `{import}`, which is not on a lower floor"));
             } else if floor > 0 && PARTS.iter().any(|&(part, role)| part == import && role != name) {
                 faults.push(format!("`{name}` imports `{import}`, which is a part of another role"));
+            } else if import == "format" && WITHOUT_FORMAT.contains(&name) {
+                faults.push(format!("`{name}` imports `format`, but may touch no key"));
             }
         }
     }

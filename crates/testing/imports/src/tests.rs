@@ -51,6 +51,7 @@ fn a_crate_may_not_import_upwards_sideways_or_from_another_role() {
             ("gateway", "controller"),
             ("gateway", "decisions"),
             ("controller", "engine"),
+            ("gateway", "format"),
             ("rpc", "wire"),
             ("format", "host"),
         ] {

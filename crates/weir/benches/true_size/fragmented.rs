@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use bytes::BytesMut;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, PieceId, VolumeId};
+use weir_engine::Location;
 use weir_engine::map::Root;
 use weir_engine::map::page::{self as map_page, FANOUT, PageKey};
-use weir_engine::{Location, Record};
+use weir_format::record::Record;
 
 use crate::cell::FIRST_PIECE;
 

@@ -6,34 +6,26 @@
 //! try a guess by itself, and each wrong one is logged.
 //!
 //! A replay fetches only tags. So a record that has no argument holds there a second signature, of its tag alone.
-//!
-//! Slots are signed as they leave for the nodes and made plain again as they return, so nothing else sees a signed one.
 
 use std::ops::Range;
 
 use weir_core::VolumeId;
 use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, SLOT_BYTES, TAG_BYTES, Tag};
-use weir_wire::types::{ExpandedKey, Extent, ExtentKey};
+
+use super::key::{ExpandedKey, ExtentKey};
+use crate::record::kind;
 
 const SIGNED_BYTES: usize = BODY_BYTES - 4;
 /// These are places in a tag.
 const ARGUMENT: Range<usize> = 5..8;
 const CREATOR: Range<usize> = 8..TAG_BYTES;
-/// These are a block, map pages and a part of a summary.
-const KINDS_WITHOUT_ARGUMENT: [u8; 3] = [1, 3, 4];
-/// Its block is all zeros.
-const KIND_OF_TRIM: u8 = 2;
+const KINDS_WITHOUT_ARGUMENT: [u8; 3] = [kind::BLOCK, kind::PAGES, kind::SUMMARY];
 
 pub struct Signer(ExpandedKey);
 
 impl Signer {
     pub fn new(key: ExtentKey) -> Self {
         Self(key.expanded())
-    }
-
-    /// Returns `None` if the extent's slots are plain.
-    pub fn of(extent: &Extent) -> Option<Self> {
-        extent.key.get().copied().map(Self::new)
     }
 
     /// Signs plain slots for their places in the extent, which begin at `first`.
@@ -58,29 +50,13 @@ impl Signer {
         (first..).zip(slots.chunks(SLOT_BYTES)).all(is_signed)
     }
 
-    /// Makes one slot plain again, if it was signed for this place. Returns whether it was.
-    pub fn make_plain(&self, number: u32, creator: VolumeId, slot: &mut [u8]) -> bool {
-        let is_signed = self.has_signed(number, slot);
-        if is_signed {
-            remove_signatures(&mut slot[BLOCK_BYTES..BODY_BYTES], creator);
-            slot::finish(slot);
-        }
-        is_signed
-    }
-
-    /// Returns the plain tag of one slot, if the slot was signed for this place.
-    pub fn plain_tag_of(&self, number: u32, creator: VolumeId, slot: &[u8]) -> Option<Tag> {
-        let mut tag = *slot::tag_of(slot).filter(|_| self.has_signed(number, slot))?;
-        remove_signatures(&mut tag, creator);
-        Some(tag)
-    }
-
     /// Makes a tag plain without its slot. That of a partial block cannot be checked without its bytes, and always fails.
     pub fn make_tag_plain(&self, number: u32, creator: VolumeId, tag: &mut Tag) -> bool {
         let is_signed = match self.signature_of_tag(number, tag) {
             Some(signature) => tag[ARGUMENT] == signature,
             None => {
-                kind_of(tag) == KIND_OF_TRIM
+                // A trim's block is all zeros.
+                kind::of(tag) == kind::TRIM
                     && self.has_signed(number, &[&[0; BLOCK_BYTES][..], tag, &[0; 4]].concat())
             }
         };
@@ -92,17 +68,13 @@ impl Signer {
 
     fn signature_of_tag(&self, number: u32, tag: &[u8]) -> Option<[u8; 3]> {
         KINDS_WITHOUT_ARGUMENT
-            .contains(&kind_of(tag))
+            .contains(&kind::of(tag))
             .then(|| self.0.sign_slot(number, &tag[..ARGUMENT.start]))
     }
 }
 
-fn kind_of(tag: &[u8]) -> u8 {
-    tag[0] % 16
-}
-
-fn remove_signatures(tag: &mut [u8], creator: VolumeId) {
-    if KINDS_WITHOUT_ARGUMENT.contains(&kind_of(tag)) {
+pub fn remove_signatures(tag: &mut [u8], creator: VolumeId) {
+    if KINDS_WITHOUT_ARGUMENT.contains(&kind::of(tag)) {
         tag[ARGUMENT].fill(0);
     }
     tag[CREATOR].copy_from_slice(&creator.serial.to_le_bytes());
@@ -110,15 +82,20 @@ fn remove_signatures(tag: &mut [u8], creator: VolumeId) {
 
 #[cfg(test)]
 mod tests {
-    use bytes::BytesMut;
+    use bytes::{Bytes, BytesMut};
     use weir_core::compat::{Added, Gate};
-    use weir_wire::types::SigningMethod;
 
     use super::*;
+    use crate::protection::{Protection, SigningMethod};
 
     fn keys() -> [ExtentKey; 2] {
         [Added::default(), Added::new(Gate::early(), SigningMethod::AesGcmSiv)]
             .map(|method| ExtentKey([1; 16], method))
+    }
+
+    fn revealed(key: ExtentKey, volume: VolumeId, slot: &[u8]) -> Option<Bytes> {
+        let revealed = Protection::of(Some(key)).reveal(volume, [9], Bytes::copy_from_slice(slot));
+        Some(revealed.ok()?.copy_for(0, volume))
     }
 
     #[test]
@@ -140,12 +117,10 @@ mod tests {
             let mut changed = signed.clone();
             changed[at] ^= 1;
             slot::finish(&mut changed);
-            assert!(!signer.make_plain(9, volume, &mut changed), "byte {at}");
-            assert_eq!(signer.plain_tag_of(9, volume, &changed), None, "byte {at}");
+            assert!(!signer.has_signed(9, &changed), "byte {at}");
+            assert_eq!(revealed(key, volume, &changed), None, "byte {at}");
         }
-        assert_eq!(signer.plain_tag_of(9, volume, &signed).as_ref(), slot::tag_of(&plain));
-        assert!(signer.make_plain(9, volume, &mut signed));
-        assert_eq!(signed, plain);
+        assert_eq!(revealed(key, volume, &signed), Some(plain.freeze()));
     }
 
     #[test]
@@ -169,7 +144,7 @@ mod tests {
                 changed[bit / 8] ^= 1 << (bit % 8);
                 assert_eq!(check(9, changed), None, "bit {bit} of kind {kind}");
             }
-            assert!(signer.make_plain(9, volume, &mut slot) && slot::tag_of(&slot) == Some(&plain));
+            assert_eq!(slot::tag_of(&revealed(key, volume, &slot).unwrap()), Some(&plain));
         }
     }
 }

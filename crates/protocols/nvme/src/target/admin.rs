@@ -149,7 +149,7 @@ impl Admin {
             Ok(Answer::Page(mut page, bytes)) => match command.check_expects(bytes) {
                 Ok(()) => {
                     page.resize(bytes as usize, 0);
-                    replies.data(command.id(), [page.into()]);
+                    replies.data(command.id(), [page]);
                 }
                 Err(status) => replies.complete(command.id(), status),
             },

@@ -1,6 +1,7 @@
 //! Encodes what a controller sends on one queue.
 
 use std::cell::Cell;
+use std::ops::Deref;
 use std::pin::pin;
 
 use bytes::Bytes;
@@ -54,8 +55,12 @@ impl Replies {
     }
 
     /// Completes a command that reads. Together the parts are exactly the bytes that it asked for.
-    pub fn data(&self, command: u16, parts: impl AsRef<[Bytes]> + IntoIterator<Item = Bytes>) {
-        let bytes = parts.as_ref().iter().map(Bytes::len).sum::<usize>() as u32;
+    pub fn data<P: Deref<Target = [u8]> + Into<Bytes>>(
+        &self,
+        command: u16,
+        parts: impl AsRef<[P]> + IntoIterator<Item = P>,
+    ) {
+        let bytes = parts.as_ref().iter().map(|part| part.len()).sum::<usize>() as u32;
         let header = Portion { command, transfer: 0, offset: 0, bytes }.encode();
         let Dialect { digests, alignment, .. } = self.dialect;
         digests.send_with(&self.outbox, (Kind::ControllerData, &header), parts, alignment);

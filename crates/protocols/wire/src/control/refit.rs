@@ -8,9 +8,10 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
 use weir_core::{Layout, PieceId, SessionId};
+use weir_format::protection::ExtentKey;
 
 use crate::types::lost_slots::LostSlots;
-use crate::types::{Extent, ExtentKey, Repeats};
+use crate::types::{Extent, Repeats};
 
 /// The gateway compares all pieces of the sealed extent, and writes its slots to new pieces. Every slot keeps
 /// its number. It answers with [`Refitted`].

@@ -17,8 +17,9 @@ use weir_core::{
     ExtentNumber, Hearing, Incarnation, Layout, MetadataVersion, NodeId, Piece, PieceId, Policy, Roster,
     Scheme, SessionId, VolumeId,
 };
+use weir_format::protection::ExtentKey;
 
-use crate::types::{Extent, ExtentKey, ExtentState, Origin};
+use crate::types::{Extent, ExtentState, Origin};
 
 const PIECES_PER_NOTE: u64 = Policy::COPIES[1] as u64;
 /// Its kind is no record's.

@@ -6,8 +6,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Added;
 use weir_core::{ExtentNumber, Incarnation, Layout};
+use weir_format::protection::{ExtentKey, Protection};
 
-use crate::types::ExtentKey;
 use crate::types::lost_slots::Losses;
 
 /// The controller's record of one extent.
@@ -33,6 +33,12 @@ pub struct Extent {
     /// This is set if it has a bitmap, and ends with that again.
     pub has_twin: Added<10, ()>,
     pub repeats: Added<10, Box<Repeats>>,
+}
+
+impl Extent {
+    pub fn protection(&self) -> Protection {
+        Protection::of(self.key.get().copied())
+    }
 }
 
 /// Which part of a gateway wrote an extent.

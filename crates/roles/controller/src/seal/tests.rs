@@ -1,7 +1,8 @@
 use weir_core::compat::Added;
 use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme};
+use weir_format::protection::ExtentKey;
 use weir_metastore::MemoryStore;
-use weir_wire::types::{Extent, ExtentKey, ExtentState, Origin};
+use weir_wire::types::{Extent, ExtentState, Origin};
 use weir_world::World;
 
 use super::*;

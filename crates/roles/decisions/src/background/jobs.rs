@@ -14,13 +14,14 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::compat::Added;
 use weir_core::{ExtentId, Layout, NodeId, Piece, PieceId, Scheme, SessionId, Urgency, slot};
+use weir_format::protection::ExtentKey;
 use weir_host::Instant;
 use weir_wire::Warning;
 use weir_wire::control::refit::Refit;
 use weir_wire::node::log_end::SPARE;
 use weir_wire::node::{Announce, Build, Class, CrossCheck, JobError, Selection, Source, Target};
 use weir_wire::types::lost_slots::Losses;
-use weir_wire::types::{Extent, ExtentKey, ExtentState, Repeats};
+use weir_wire::types::{Extent, ExtentState, Repeats};
 
 use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;

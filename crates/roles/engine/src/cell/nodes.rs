@@ -5,7 +5,6 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
@@ -106,7 +105,7 @@ impl Nodes {
 
     /// Finds out whether any node answers this gateway.
     pub async fn is_any_in_reach(&self) -> bool {
-        let probe = |node: &Rc<Node>| node.call(&Probe::Read, Bytes::new());
+        let probe = |node: &Rc<Node>| node.call(&Probe::Read);
         let probes: FuturesUnordered<_> =
             self.known.borrow().values().filter(|node| node.is_up()).map(probe).collect();
         self.host.timeout(IN_REACH_WITHIN, probes.any(|answer| ready(answer.is_ok()))).await.unwrap_or(false)
@@ -124,7 +123,7 @@ impl Nodes {
         let times_heard = known.values().map(|node| node.times_heard_on_both_links()).sum();
         let is_any_overdue = up().any(|node| node.has_late_read_probe() || node.is_unresponsive());
         if self.reach.review(times_heard, is_any_overdue, is_view_fresh) && is_view_fresh {
-            up().for_each(|node| drop(node.call(&Probe::Read, Bytes::new())));
+            up().for_each(|node| drop(node.call(&Probe::Read)));
         }
     }
 

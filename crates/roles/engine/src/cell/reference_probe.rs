@@ -7,7 +7,6 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{LocalBoxFuture, WeakShared, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -75,7 +74,7 @@ impl ReferenceProbe {
 async fn first_answer(host: Host, others: Vec<Rc<Node>>) {
     let ask = async |(turn, node): (u32, Rc<Node>)| {
         host.sleep(NEXT_AFTER * turn).await;
-        node.call(&Probe::Read, Bytes::new()).await.is_ok()
+        node.call(&Probe::Read).await.is_ok()
     };
     let answers: FuturesUnordered<_> = (0..).zip(others).map(ask).collect();
     let _ = host.timeout(LONGEST_ROUND, answers.any(ready)).await;

@@ -4,7 +4,6 @@ mod control;
 mod credit;
 mod descriptions;
 mod seals;
-mod signer;
 mod table;
 
 use std::cell::{Cell, OnceCell, Ref, RefCell};
@@ -13,7 +12,6 @@ use std::rc::Rc;
 
 pub use control::{OpenError, Placed};
 pub use descriptions::Descriptions;
-pub use signer::Signer;
 use table::ExtentTable;
 pub use table::{Entry, ExtentLayout, Stage};
 pub use weir_core::Location;

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use weir_core::compat::{Added, Gate};
 use weir_core::{BitmapShape, ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, SlotBitmap, Stripe};
+use weir_format::protection::{ExtentKey, SigningMethod};
 use weir_host::Instant;
-use weir_wire::types::{ExtentKey, Origin, SigningMethod};
+use weir_wire::types::Origin;
 
 use crate::packed::{Row, Table};
 

@@ -15,13 +15,13 @@ use futures::future::join_all;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{Geometry, Piece, Row, Scheme, SlotBitmap};
+use weir_format::protection::Protection;
 use weir_host::Host;
 use weir_wire::control::{EXAMINED_WITHIN, Findings};
 use weir_wire::node::{Class, NodeError, Read};
 use weir_wire::types::{Extent, ExtentState};
 
 use crate::cell::{Lane, Nodes};
-use crate::extents::Signer;
 
 /// A piece that takes longer over one row is not asked again.
 const READ_WITHIN: Duration = Duration::from_secs(10);
@@ -75,16 +75,16 @@ pub struct Examination<'a> {
 
 impl<'a> Examination<'a> {
     pub fn new(host: &'a Host, nodes: &'a Nodes, extent: Extent, slots: u32) -> Self {
-        let (pieces, signer) = (extent.layout.pieces().to_vec(), Signer::of(&extent));
+        let (pieces, protection) = (extent.layout.pieces().to_vec(), extent.protection());
         Self {
             host,
             nodes,
             // Nobody waits for an unsigned extent, of which a cell may have nothing else.
-            class: if signer.is_some() { Class::Repair } else { Class::Background },
+            class: if protection.is_signed() { Class::Repair } else { Class::Background },
             asked: (0..pieces.len()).collect(),
             pieces,
             rows: rows_of(extent.layout.scheme(), slots).into_iter(),
-            judge: Some(Judge { extent, slots, signer, bitmap: None, last_choice: None }),
+            judge: Some(Judge { extent, slots, protection, bitmap: None, last_choice: None }),
             findings: Findings { false_pieces: Vec::new(), is_complete: true, unsigned: Added::default() },
             unsigned: Vec::new(),
         }
@@ -101,7 +101,7 @@ impl<'a> Examination<'a> {
 
     pub async fn next_row(&mut self) -> Option<Verdict> {
         let (row, mut judge) = (self.rows.next()?, self.judge.take()?);
-        let is_signed = judge.signer.is_some();
+        let is_signed = judge.protection.is_signed();
         let units = self.read(&row, self.class).await;
         let (are_all_there, bytes) =
             (units.len() == self.pieces.len(), units.len() * row.piece_slots.len() * SLOT_BYTES);
@@ -136,7 +136,7 @@ impl<'a> Examination<'a> {
         let read = async |place: usize| {
             let (node, piece) = (self.nodes.get(self.pieces[place].node), self.pieces[place].id);
             let read = Read { piece, at, count, class, flow: Default::default(), promotion: None };
-            let answer = node.while_responsive(node.call_in(Lane::Bulk, &read, Bytes::new()));
+            let answer = node.while_responsive(node.call_in(Lane::Bulk, &read));
             (place, self.host.timeout(READ_WITHIN, answer).await)
         };
         let (answers, mut units) = (join_all(self.asked.iter().copied().map(read)).await, Units::new());
@@ -165,7 +165,7 @@ fn rows_of(scheme: Scheme, slots: u32) -> Vec<Row> {
 struct Judge {
     extent: Extent,
     slots: u32,
-    signer: Option<Signer>,
+    protection: Protection,
     /// The bitmap of a squeezed extent once it has been found true, with the original number of the slot in each place.
     bitmap: Option<(SlotBitmap, Vec<Option<u32>>)>,
     /// The set of units from which a row was last made, with a bit for each.
@@ -189,11 +189,11 @@ impl Judge {
             let chosen = (0..count).filter(|nth| set >> nth & 1 == 1).map(|nth| units[nth].clone());
             let row = joined(scheme, &chosen.collect())?.slice(..places.len() * SLOT_BYTES);
             self.last_choice = Some(set);
-            if self.signer.is_some() && !self.is_true(places.start, &row, |_| false) {
+            if self.protection.is_signed() && !self.is_true(places.start, &row, |_| false) {
                 return None;
             }
             let differing = differing_from(scheme, &row, units);
-            (self.signer.is_some() || is_majority(scheme, count - differing.len()))
+            (self.protection.is_signed() || is_majority(scheme, count - differing.len()))
                 .then_some((row, differing))
         })
     }
@@ -201,7 +201,7 @@ impl Judge {
     /// Returns the slots of a row of a signed extent if every piece has the same, and those of them that lack signatures.
     fn agreed_by_all(&mut self, units: &Units, places: Range<u32>) -> Option<(Bytes, Vec<u32>)> {
         let (scheme, mut unsigned) = (self.extent.layout.scheme(), Vec::new());
-        (self.signer.is_some() && units.len() == scheme.width()).then_some(())?;
+        (self.protection.is_signed() && units.len() == scheme.width()).then_some(())?;
         let row = joined(scheme, units)?.slice(..places.len() * SLOT_BYTES);
         let excuse = |number| {
             unsigned.push(number);
@@ -210,10 +210,6 @@ impl Judge {
         let is_agreed =
             differing_from(scheme, &row, units).is_empty() && self.is_true(places.start, &row, excuse);
         is_agreed.then_some((row, unsigned))
-    }
-
-    fn has_signed(&self, first: u32, slots: &[u8]) -> bool {
-        self.signer.as_ref().is_some_and(|signer| signer.has_signed(first, slots))
     }
 
     /// A slot without its signature passes if there is an `excuse` for its number.
@@ -247,7 +243,7 @@ impl Judge {
     fn is_true_slot(&self, number: u32, slot: &[u8], excuse: impl FnOnce(u32) -> bool) -> bool {
         match self.extent.losses.get().is_some_and(|losses| losses.slots.contains(number)) {
             true => slot::is_lost(slot) && slot[..slot::BLOCK_BYTES].iter().all(|&byte| byte == 0),
-            false => self.has_signed(number, slot) || (!slot::is_lost(slot) && excuse(number)),
+            false => self.protection.has_signed(number, slot) || (!slot::is_lost(slot) && excuse(number)),
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use weir_core::{ExtentNumber, Geometry, Heat, NodeId, PieceId, Scheme};
 use weir_wire::node::ListHeat;
@@ -52,7 +51,7 @@ impl ExtentReader {
         let ask = async |place: usize| {
             let piece = extent.layout.pieces()[place];
             let node = Some(self.nodes().get(piece.node)).filter(|node| !node.is_ejected())?;
-            let reply = node.call_in(Lane::Bulk, &ListHeat { piece: piece.id }, Bytes::new());
+            let reply = node.call_in(Lane::Bulk, &ListHeat { piece: piece.id });
             Some((place, self.host().timeout(HEAT_AWAITED, reply).await.ok()?.ok()?.0))
         };
         let mut heat = vec![Heat::COLD; extent.slots as usize];

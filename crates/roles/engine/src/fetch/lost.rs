@@ -1,6 +1,6 @@
 //! Tells which slots are lost, and whether one has come back.
 
-use bytes::Bytes;
+use weir_format::protection::Revealed;
 use weir_wire::node::Class;
 use weir_wire::types::lost_slots::Harm;
 
@@ -19,7 +19,7 @@ impl ExtentReader {
     }
 
     /// Makes one attempt to read a slot, by the layout that its extent has now.
-    pub async fn fetch_afresh(&self, at: Location) -> Result<Bytes, Failure> {
+    pub async fn fetch_afresh(&self, at: Location) -> Result<Revealed, Failure> {
         let _ = self.host().timeout(REFRESH_WITHIN, self.extents.refresh(at.extent())).await;
         self.fetch(at, 1, ReadOptions::plain(Class::Client)).await
     }

@@ -39,8 +39,9 @@ pub use retry::Retry;
 use rewarming::HotStretches;
 pub use rewarming::{AbsentPieces, Stretch, Wanted};
 use squeezed::Numbering;
-use weir_core::slot::{self, are_intact};
+use weir_core::slot::{Tag, are_intact};
 use weir_core::{BitmapShape, Geometry, Heat, Promotion, VolumeId};
+use weir_format::protection::Revealed;
 use weir_host::{Host, Instant};
 use weir_rpc::{Call, LinkError, Pending};
 use weir_wire::node::{Class, NodeError, Read, ReadTags};
@@ -91,11 +92,6 @@ impl ReadOptions {
     /// flash.
     pub fn rotated(self, rotation: u32) -> Self {
         Self { rotation: if self.promotion.is_some() { 0 } else { rotation }, ..self }
-    }
-
-    /// Fetches only the slots' tags, one after another.
-    pub fn only_tags(self) -> Self {
-        Self { only_tags: true, ..self }
     }
 
     fn by_place(self, shape: BitmapShape) -> Self {
@@ -164,7 +160,7 @@ impl PieceRead {
     }
 
     fn send<C: Call>(&self, call: &C) -> Pending<C> {
-        self.node.call_in(self.lane, call, Bytes::new())
+        self.node.call_in(self.lane, call)
     }
 }
 
@@ -178,14 +174,6 @@ fn failure_of<T>(node: &Rc<Node>, answer: Result<(Result<T, NodeError>, Bytes), 
             node.lost_contact();
             Failure::OutOfReach
         }
-    }
-}
-
-/// Whether any of these slots or tags stands for a lost slot.
-fn has_mark(fetched: &[u8], options: ReadOptions) -> bool {
-    match options.only_tags {
-        true => fetched.as_chunks().0.contains(&slot::LOST),
-        false => fetched.chunks(slot::SLOT_BYTES).any(slot::is_lost),
     }
 }
 
@@ -231,28 +219,35 @@ impl ExtentReader {
         &self.ownership.cell.nodes
     }
 
-    /// Makes one attempt to read the slots, from whichever pieces can supply them. The checksums of the slots that
-    /// it returns are right, and so were their signatures.
-    pub async fn fetch(&self, first: Location, count: u32, options: ReadOptions) -> Result<Bytes, Failure> {
-        // A signature is for a slot's number, so whoever reads by place must check it.
-        let is_by_number = options.numbering == Numbering::Original;
-        let is_signed = is_by_number && self.is_signed(first.extent());
-        if is_by_number && self.extents.has_lost(first, count) {
+    /// Makes one attempt to read the slots, from whichever pieces can supply them. Their checksums are right, and so are
+    /// their signatures.
+    pub async fn fetch(
+        &self,
+        first: Location,
+        count: u32,
+        options: ReadOptions,
+    ) -> Result<Revealed, Failure> {
+        if self.extents.has_lost(first, count) {
             return Err(Failure::Damaged);
         }
+        let key = self.key_of_extent(first.extent());
         let stored = self.fetch_as_stored(first, count, options).await?;
-        match (is_signed, options.only_tags) {
-            // It has been given signatures during the read, and the slots may be from either layout.
-            (false, _) if is_by_number && self.is_signed(first.extent()) => Err(Failure::Gone),
-            // The extent may have been salvaged during the read.
-            (false, _) if is_by_number && has_mark(&stored, options) => Err(Failure::Damaged),
-            (false, _) => Ok(stored),
-            (true, true) => Box::pin(self.tags_made_plain(first, stored, options)).await,
-            (true, false) => {
-                let numbers = Vec::from_iter(first.slot()..first.slot() + count);
-                Box::pin(self.made_plain(first.extent(), numbers, stored, options.class)).await
-            }
+        self.reveal(first.extent(), key, first.slot()..first.slot() + count, stored, options.class).await
+    }
+
+    /// Does the same for their tags alone.
+    pub async fn fetch_tags(
+        &self,
+        first: Location,
+        count: u32,
+        options: ReadOptions,
+    ) -> Result<Vec<Tag>, Failure> {
+        if self.extents.has_lost(first, count) {
+            return Err(Failure::Damaged);
         }
+        let key = self.key_of_extent(first.extent());
+        let stored = self.fetch_as_stored(first, count, ReadOptions { only_tags: true, ..options }).await?;
+        self.reveal_tags(first, key, stored.as_chunks().0, options).await
     }
 
     async fn fetch_as_stored(

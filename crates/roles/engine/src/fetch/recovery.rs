@@ -3,8 +3,9 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{Either, select};
+use weir_core::slot::Tag;
+use weir_format::protection::Revealed;
 
 use super::{ExtentReader, Failure, ReadOptions, Retry};
 use crate::error::IoError;
@@ -16,21 +17,28 @@ const RECOVERY_LATE_AFTER: Duration = Duration::from_millis(300);
 
 impl ExtentReader {
     /// Fetches slots that a volume cannot serve without. While it is starting, they do not wait long behind other reads.
-    ///
-    /// After an outage, the volumes that are back first fill the disks' queues as they catch up, and each step of
-    /// a recovery would wait seconds behind them. So it asks again as a repair, which has a share of its own.
     pub async fn fetch_metadata(
         &self,
         first: Location,
         count: u32,
         options: ReadOptions,
-    ) -> Result<Bytes, Failure> {
-        let mut ordinary = pin!(self.fetch(first, count, options));
+    ) -> Result<Revealed, Failure> {
+        self.as_metadata(options, async |options| self.fetch(first, count, options).await).await
+    }
+
+    /// After an outage, the volumes that are back first fill the disks' queues as they catch up, and each step of
+    /// a recovery would wait seconds behind them. So it asks again as a repair, which has a share of its own.
+    pub(super) async fn as_metadata<T>(
+        &self,
+        options: ReadOptions,
+        attempt: impl AsyncFn(ReadOptions) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let mut ordinary = pin!(attempt(options));
         if self.ownership.is_starting() {
             let as_repair = Box::pin(async {
                 self.host().sleep(RECOVERY_LATE_AFTER).await;
                 self.ownership.no_progress_for(RECOVERY_LATE_AFTER).await;
-                self.fetch(first, count, options.as_repair()).await
+                attempt(options.as_repair()).await
             });
             match select(&mut ordinary, as_repair).await {
                 Either::Left((outcome, _)) | Either::Right((outcome @ Ok(_), _)) => outcome,
@@ -47,10 +55,28 @@ impl ExtentReader {
         first: Location,
         count: u32,
         options: ReadOptions,
-    ) -> Result<Bytes, IoError> {
+    ) -> Result<Revealed, IoError> {
+        self.with_retries(first, options, async |options| self.fetch(first, count, options).await).await
+    }
+
+    pub async fn fetch_tags_with_retries(
+        &self,
+        first: Location,
+        count: u32,
+        options: ReadOptions,
+    ) -> Result<Vec<Tag>, IoError> {
+        self.with_retries(first, options, async |options| self.fetch_tags(first, count, options).await).await
+    }
+
+    async fn with_retries<T>(
+        &self,
+        first: Location,
+        options: ReadOptions,
+        attempt: impl AsyncFn(ReadOptions) -> Result<T, Failure>,
+    ) -> Result<T, IoError> {
         let mut retry = Retry::default();
         loop {
-            match self.fetch_metadata(first, count, options).await {
+            match self.as_metadata(options, &attempt).await {
                 Ok(slots) => {
                     self.ownership.note_progress();
                     return Ok(slots);

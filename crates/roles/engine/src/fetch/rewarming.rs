@@ -186,7 +186,7 @@ impl ExtentReader {
             let is_signed = self.is_signed(first.extent());
             let is_offered = |place| if is_signed { place == piece_read.index } else { place != usual.index };
             let source = self.source_of(&extent, is_offered);
-            drop(piece_read.node.call(&Rewarm { read, hot, source }, Bytes::new()));
+            drop(piece_read.node.call(&Rewarm { read, hot, source }));
         }
     }
 
@@ -199,7 +199,7 @@ impl ExtentReader {
         source: Source,
     ) -> Option<Bytes> {
         let is_decoded = source.scheme.data_pieces() > 1 && source.pieces.contains(&(read.piece, None));
-        let (Ok(()), slots) = substitute.call(&Rewarm { read, hot, source }, Bytes::new()).await.ok()? else {
+        let (Ok(()), slots) = substitute.call(&Rewarm { read, hot, source }).await.ok()? else {
             return None;
         };
         self.ownership.cell.counters.borrow_mut().decoded_reads += u64::from(is_decoded);

@@ -1,4 +1,4 @@
-//! Checks the [signatures](crate::extents::Signer) of slots that have been fetched, and reads around those that are
+//! Checks the [signatures](weir_format::protection) of slots that have been fetched, and reads around those that are
 //! false.
 //!
 //! A false slot may have come from its own piece, from any that it was decoded from, or from another node's flash.
@@ -12,11 +12,11 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use weir_core::slot::{self, SLOT_BYTES, Tag};
 use weir_core::{ExtentNumber, Scheme};
+use weir_format::protection::{ExtentKey, FalseSlots, Protection, Revealed};
 use weir_wire::node::Class;
-use weir_wire::types::ExtentKey;
 
 use super::{ExtentReader, Failure, PieceRead, ReadOptions};
-use crate::extents::{ExtentLayout, Location, Signer};
+use crate::extents::{ExtentLayout, Location};
 
 const SEARCHES_AT_ONCE: usize = 16;
 /// A volume logs a false slot no more often than this.
@@ -28,79 +28,102 @@ const AWAITED_FOR_REPORT: Duration = Duration::from_millis(50);
 pub(super) type Answers = Vec<(usize, Bytes)>;
 
 impl ExtentReader {
-    pub fn is_signed(&self, extent: ExtentNumber) -> bool {
-        self.extents.all().has_key(extent)
-    }
-
-    pub fn signing_key(&self, extent: ExtentNumber) -> Option<ExtentKey> {
+    /// Take this before a read is sent, and give it to [`Self::reveal`].
+    pub fn key_of_extent(&self, extent: ExtentNumber) -> Option<ExtentKey> {
         self.is_signed(extent).then(|| self.extents.all().entry(extent)?.key)?
     }
 
-    /// Takes intact slots of a signed extent, which should be those with these `numbers`. Returns the true ones, plain.
-    pub async fn made_plain(
+    pub(super) fn is_signed(&self, extent: ExtentNumber) -> bool {
+        self.extents.all().has_key(extent)
+    }
+
+    /// Takes intact slots, which should be those with these `numbers`, and reads around any that are false.
+    pub async fn reveal(
         &self,
         extent: ExtentNumber,
-        numbers: Vec<u32>,
-        slots: Bytes,
+        key: Option<ExtentKey>,
+        numbers: impl Iterator<Item = u32>,
+        stored: Bytes,
         class: Class,
-    ) -> Result<Bytes, Failure> {
-        let (signer, creator, bytes) =
-            (self.signer_of(extent)?, self.extents.creator_of(extent), slots.len());
-        assert_eq!(numbers.len() * SLOT_BYTES, bytes, "every slot is checked");
-        let check = move || {
-            let mut slots = BytesMut::from(slots);
-            let each = numbers.into_iter().zip(slots.chunks_mut(SLOT_BYTES)).enumerate();
-            let false_slots = each.filter_map(|(nth, (number, slot))| {
-                (!signer.make_plain(number, creator, slot)).then_some((nth, number))
-            });
-            (Vec::from_iter(false_slots), slots)
-        };
-        let (false_slots, mut slots) = self.host().offload_if_large(bytes, check).await;
-        if false_slots.is_empty() {
-            return Ok(slots.freeze());
+    ) -> Result<Revealed, Failure> {
+        let protection = self.protection_of(extent, key)?;
+        if protection.is_signed() {
+            return Box::pin(self.reveal_signed(extent, protection, numbers.collect(), stored, class)).await;
         }
-        let search = async |(nth, number): (usize, u32)| {
-            let found = Box::pin(self.find_true_slot(Location::new(extent, number), class)).await;
-            found.map(|slot| (nth, slot))
+        // The extent may have been salvaged during the read.
+        if stored.chunks(SLOT_BYTES).any(slot::is_lost) {
+            return Err(Failure::Damaged);
+        }
+        protection.reveal(self.extents.creator_of(extent), numbers, stored).map_err(|_| Failure::Damaged)
+    }
+
+    async fn reveal_signed(
+        &self,
+        extent: ExtentNumber,
+        protection: Protection,
+        numbers: Vec<u32>,
+        stored: Bytes,
+        class: Class,
+    ) -> Result<Revealed, Failure> {
+        let (creator, bytes) = (self.extents.creator_of(extent), stored.len());
+        let check =
+            move || (protection.reveal(creator, numbers.iter().copied(), stored), protection, numbers);
+        let (outcome, protection, numbers) = self.host().offload_if_large(bytes, check).await;
+        let FalseSlots { stored, positions } = match outcome {
+            Ok(revealed) => return Ok(revealed),
+            Err(false_slots) => false_slots,
         };
-        let mut searches = stream::iter(false_slots).map(search).buffer_unordered(SEARCHES_AT_ONCE);
+        let search = async |nth: usize| {
+            let at = Location::new(extent, numbers[nth]);
+            Box::pin(self.find_true_slot(at, &protection, class)).await.map(|slot| (nth, slot))
+        };
+        let mut searches = stream::iter(positions).map(search).buffer_unordered(SEARCHES_AT_ONCE);
+        let mut mended = BytesMut::from(stored);
         while let Some((nth, slot)) = searches.try_next().await? {
-            slots[nth * SLOT_BYTES..][..SLOT_BYTES].copy_from_slice(&slot);
+            mended[nth * SLOT_BYTES..][..SLOT_BYTES].copy_from_slice(&slot);
         }
-        Ok(slots.freeze())
+        protection.reveal(creator, numbers.iter().copied(), mended.freeze()).map_err(|_| Failure::Damaged)
     }
 
     /// Does the same for tags alone. The slots from the first to the last that their tags do not prove are read whole.
-    pub(super) async fn tags_made_plain(
+    pub(super) async fn reveal_tags(
         &self,
         first: Location,
-        tags: Bytes,
+        key: Option<ExtentKey>,
+        stored: &[Tag],
         options: ReadOptions,
-    ) -> Result<Bytes, Failure> {
-        let (signer, creator) = (self.signer_of(first.extent())?, self.creator_of(first));
-        let mut tags: Vec<Tag> = tags.as_chunks().0.to_vec();
-        let unproven = (0..).zip(&mut tags).filter_map(|(nth, tag)| {
-            (!signer.make_tag_plain(first.slot() + nth, creator, tag)).then_some(nth)
-        });
-        let unproven: Vec<u32> = unproven.collect();
-        if let Some((&from, &to)) = unproven.first().zip(unproven.last()) {
-            let slots = self
-                .fetch(first.plus(from), to + 1 - from, ReadOptions { only_tags: false, ..options })
-                .await?;
-            tags[from as usize..=to as usize].copy_from_slice(&slot::tags_of(&slots));
+    ) -> Result<Vec<Tag>, Failure> {
+        let (protection, creator) = (self.protection_of(first.extent(), key)?, self.creator_of(first));
+        let reveal = |(number, &tag)| protection.reveal_tag(creator, number, tag);
+        let mut tags = Vec::from_iter((first.slot()..).zip(stored).map(reveal));
+        if let Some((from, to)) =
+            tags.iter().position(Option::is_none).zip(tags.iter().rposition(Option::is_none))
+        {
+            let slots =
+                Box::pin(self.fetch(first.plus(from as u32), (to + 1 - from) as u32, options)).await?;
+            (0..).zip(&mut tags[from..=to]).for_each(|(nth, tag)| *tag = Some(slots.tag(nth)));
         }
-        Ok(tags.into_flattened().into())
+        // The extent may have been salvaged during the read.
+        tags.into_iter().map(|tag| tag.filter(|tag| *tag != slot::LOST).ok_or(Failure::Damaged)).collect()
     }
 
-    fn signer_of(&self, extent: ExtentNumber) -> Result<Signer, Failure> {
-        self.signing_key(extent).map(Signer::new).ok_or(Failure::Gone)
+    /// Fails unless the extent still has the `key` that it had when the read began. If it has been given signatures since,
+    /// the slots may be from either layout.
+    fn protection_of(&self, extent: ExtentNumber, key: Option<ExtentKey>) -> Result<Protection, Failure> {
+        (self.key_of_extent(extent) == key).then(|| Protection::of(key)).ok_or(Failure::Gone)
     }
 
-    async fn find_true_slot(&self, at: Location, class: Class) -> Result<BytesMut, Failure> {
+    /// Returns the slot as it is stored.
+    async fn find_true_slot(
+        &self,
+        at: Location,
+        protection: &Protection,
+        class: Class,
+    ) -> Result<Bytes, Failure> {
         self.load_bitmap(at.extent()).await?;
         let own = self.piece_read(at, 1, ReadOptions::plain(class))?;
         let layout = self.extents.get(at.extent()).ok_or(Failure::Gone)?.layout;
-        let (signer, creator, scheme) = (self.signer_of(at.extent())?, self.creator_of(at), layout.scheme());
+        let scheme = layout.scheme();
         let mut reads = self.peers_of(&layout, &own);
         reads.push(own.clone());
         let ask = async |read: &PieceRead| (read.index, self.final_wait(read, read.run()).await);
@@ -118,8 +141,8 @@ impl ExtentReader {
                 }
             }
             found = choices_with_last(scheme, own.index, &answers).find_map(|chosen| {
-                let mut slot = BytesMut::from(derive(scheme, &chosen, own.index)?);
-                signer.make_plain(at.slot(), creator, &mut slot).then_some((slot, chosen))
+                let slot = derive(scheme, &chosen, own.index)?;
+                protection.has_signed(at.slot(), &slot).then_some((slot, chosen))
             });
         }
 

@@ -7,9 +7,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use weir_core::slot;
 use weir_core::{BitmapShape, ExtentNumber, Heat, SlotBitmap};
+use weir_format::protection::Revealed;
 use weir_wire::node::Class;
 
 use super::bitmap_cache::BitmapKey;
@@ -94,7 +93,7 @@ impl ExtentReader {
         let signed = self.extents.all().entry(number).and_then(|entry| entry.key.zip(entry.bitmap_signature));
         let is_true =
             |slots: &[u8]| signed.is_none_or(|(key, signature)| key.sign_bitmap(slots) == signature);
-        let mut slots = Box::pin(self.fetch(first, count, options)).await?;
+        let mut slots = Box::pin(self.fetch_as_stored(first, count, options)).await?;
         let is_first = first.slot() == 0;
         if !is_true(&slots) {
             // No node is blamed for the end of an extent that has no twin.
@@ -118,7 +117,7 @@ impl ExtentReader {
         first: Location,
         count: u32,
         options: ReadOptions,
-    ) -> Result<Vec<(Location, Bytes)>, Failure> {
+    ) -> Result<Vec<(Location, Revealed)>, Failure> {
         if !self.extents.has_lost(first, count) {
             return self.fetch_unless_dead(first, count, options).await;
         }
@@ -135,27 +134,26 @@ impl ExtentReader {
         first: Location,
         count: u32,
         options: ReadOptions,
-    ) -> Result<Vec<(Location, Bytes)>, Failure> {
+    ) -> Result<Vec<(Location, Revealed)>, Failure> {
         let bitmap = self.load_bitmap(first.extent()).await?;
         let range = first.slot()..first.slot() + count;
-        let (places, options) = match &bitmap {
-            Some(bitmap) => (bitmap.places_of(range.clone()), options.by_place(bitmap.shape())),
-            None => (range.clone(), options),
-        };
-        if places.is_empty() {
-            return Ok(Vec::new());
-        }
+        let remaining =
+            range.clone().filter(|&slot| bitmap.as_ref().is_none_or(|bitmap| bitmap.contains(slot)));
         let at = |slot| Location::new(first.extent(), slot);
-        let are_signed = bitmap.is_some() && self.is_signed(first.extent());
-        let mut slots = self.fetch_metadata(at(places.start), places.len() as u32, options).await?;
-        let remaining = range.filter(|&slot| bitmap.as_ref().is_none_or(|bitmap| bitmap.contains(slot)));
-        if are_signed {
-            slots =
-                self.made_plain(first.extent(), remaining.clone().collect(), slots, options.class).await?;
-        } else if bitmap.is_some() && self.is_signed(first.extent()) {
-            return Err(Failure::Gone);
-        }
-        Ok(remaining.zip(0..).map(|(number, nth)| (at(number), slot::slice(&slots, nth, 1))).collect())
+        let places = bitmap.as_ref().map_or(range.clone(), |bitmap| bitmap.places_of(range));
+        let slots = match &bitmap {
+            _ if places.is_empty() => return Ok(Vec::new()),
+            None => self.fetch_metadata(first, count, options).await?,
+            Some(bitmap) => {
+                let key = self.key_of_extent(first.extent());
+                let attempt = async |options| {
+                    self.fetch_as_stored(at(places.start), places.len() as u32, options).await
+                };
+                let stored = self.as_metadata(options.by_place(bitmap.shape()), attempt).await?;
+                self.reveal(first.extent(), key, remaining.clone(), stored, options.class).await?
+            }
+        };
+        Ok(remaining.zip(0..).map(|(number, nth)| (at(number), slots.only(nth))).collect())
     }
 
     /// Cuts an extent into ranges for [`Self::fetch_remaining`], each of which lies in one unit of a stripe.

@@ -55,7 +55,7 @@ impl ExtentReader {
             if is_decoded { self.peers_of(&extent.layout, piece_read) } else { vec![piece_read.clone()] };
         for PieceRead { node, read, .. } in awaited.into_iter().filter(|it| !it.starts_elsewhere()) {
             let flow = Flow { is_stalled, ..read.flow };
-            drop(node.call(&Read { count: 1, promotion: None, flow, ..read }, Default::default()));
+            drop(node.call(&Read { count: 1, promotion: None, flow, ..read }));
         }
     }
 }

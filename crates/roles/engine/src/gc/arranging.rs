@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use weir_core::Heat;
+use weir_format::record::Record;
 use weir_wire::control::Purpose;
 use weir_wire::node::Class;
 
@@ -21,7 +22,6 @@ use super::{Cleaner, Collector};
 use crate::error::IoError;
 use crate::extents::Location;
 use crate::fetch::ReadOptions;
-use crate::log::Record;
 use crate::map::page::FANOUT;
 use crate::map::{Move, OutOfReach, PageKey};
 use crate::scheduler::{self, Urgency};
@@ -197,7 +197,7 @@ impl Cleaner {
                 let Some(slot) = slot else { continue };
                 let heat = Some(self.reader.heat_of(block)).filter(|&heat| heat > Heat::UNREAD);
                 let to = self
-                    .unless_cut(output.push(&slot, heat.unwrap_or(Heat::COLD)))
+                    .unless_cut(output.push(slot, heat.unwrap_or(Heat::COLD)))
                     .await?
                     .map_err(|_| Stop::Failed)?;
                 moves.push((Move { block, from, to }, heat.is_some()));
@@ -233,8 +233,8 @@ impl Cleaner {
             let (creator, own) = (self.extents.creator_of(first.extent()), self.ownership.info.id);
             let copy = |&(at, nth): &(Location, usize)| {
                 let slot = &fetched[fetched.binary_search_by_key(&at, |&(at, _)| at).ok()?].1;
-                (Record::of(slot, creator) == Some(Record::Block(blocks[nth].0)))
-                    .then(|| (nth, Record::copy_for(slot, own)))
+                (slot.record(0, creator) == Some(Record::Block(blocks[nth].0)))
+                    .then(|| (nth, slot.copy_for(0, own)))
             };
             Vec::from_iter(together.iter().filter_map(copy))
         };

@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
+use weir_format::protection::Revealed;
 use weir_host::Instant;
 use weir_wire::node::Class;
 
@@ -56,7 +56,7 @@ pub struct Cleaner {
 }
 
 /// A victim, and what was read of one of its slices.
-type Slice = (ExtentNumber, Result<Vec<(Location, Bytes)>, Failure>);
+type Slice = (ExtentNumber, Result<Vec<(Location, Revealed)>, Failure>);
 
 /// Why a round ended early.
 pub(super) enum Stop {

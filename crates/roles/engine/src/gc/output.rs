@@ -2,15 +2,16 @@
 
 use std::rc::Rc;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::future::try_join_all;
 use weir_core::compat::Added;
-use weir_core::{ExtentNumber, Geometry, Heat, Layout, PieceId, Scheme, Stripe};
+use weir_core::{ExtentNumber, Geometry, Heat, Layout, PieceId, Scheme};
+use weir_format::protection::{Protected, ProtectedRow, Protection};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, Put};
 use weir_wire::types::{Extent, ExtentState};
 
 use crate::cell::{Lane, Node, Nodes};
-use crate::extents::{Location, Signer};
+use crate::extents::Location;
 
 /// The cleaner reads and writes about this many slots at a time. That is 4 MiB of each piece of a 4+2 stripe, so a
 /// spindle spends a quarter of its time seeking.
@@ -24,13 +25,13 @@ pub struct Output {
     /// See [`Put::is_urgent`].
     pub is_urgent: Added<10, ()>,
     scheme: Scheme,
-    signer: Option<Signer>,
+    protection: Protection,
     pieces: Vec<(PieceId, Rc<Node>)>,
     capacity_slots: u32,
     written_slots: u32,
     /// The slots that have not been sent are in these, and in the `row` after them.
-    full_rows: Vec<Bytes>,
-    row: BytesMut,
+    full_rows: Vec<Protected>,
+    row: ProtectedRow,
     heat: Vec<Heat>,
 }
 
@@ -40,24 +41,26 @@ impl Output {
             ExtentState::Open { capacity_slots, .. } => capacity_slots,
             ExtentState::Sealed { .. } => 0,
         };
-        Self {
-            signer: Signer::of(extent),
-            ..Self::as_given(extent.number, &extent.layout, capacity_slots, nodes)
-        }
+        Self::of_layout(extent.number, &extent.layout, capacity_slots, extent.protection(), nodes)
     }
 
-    /// Makes an output that signs nothing itself.
-    pub fn as_given(number: ExtentNumber, layout: &Layout, capacity_slots: u32, nodes: &Nodes) -> Self {
+    pub fn of_layout(
+        number: ExtentNumber,
+        layout: &Layout,
+        capacity_slots: u32,
+        protection: Protection,
+        nodes: &Nodes,
+    ) -> Self {
         Self {
             number,
             is_urgent: Added::default(),
             scheme: layout.scheme(),
-            signer: None,
+            protection,
             pieces: layout.pieces().iter().map(|piece| (piece.id, nodes.get(piece.node))).collect(),
             capacity_slots,
             written_slots: 0,
             full_rows: Vec::new(),
-            row: BytesMut::new(),
+            row: ProtectedRow::default(),
             heat: Vec::new(),
         }
     }
@@ -70,30 +73,35 @@ impl Output {
         self.capacity_slots - self.slots()
     }
 
-    pub async fn push(&mut self, slot: &[u8], heat: Heat) -> Result<Location, Unwritten> {
+    /// Adds a plain slot, whose number is its place.
+    pub async fn push(&mut self, slot: Bytes, heat: Heat) -> Result<Location, Unwritten> {
+        self.push_protected(self.protect(self.slots(), slot), heat).await
+    }
+
+    pub fn protect(&self, number: u32, slot: Bytes) -> Protected {
+        self.protection.protect(number, slot)
+    }
+
+    pub async fn push_protected(&mut self, slot: Protected, heat: Heat) -> Result<Location, Unwritten> {
         // A full row waits for the next slot, because the last row must be sent as the last.
         let row_slots = match self.scheme {
             Scheme::Copies(_) => MAX_CALL_SLOTS as usize,
             Scheme::Stripe(stripe) => stripe.data() * Geometry::UNIT_SLOTS as usize,
         };
-        if self.row.len() == row_slots * slot.len() {
+        if self.row.bytes() == row_slots * slot.len() {
             let unsent_slots = self.heat.len() as u32;
             if unsent_slots >= RUN_SLOTS || self.scheme.piece_slots(unsent_slots) == MAX_CALL_SLOTS {
                 self.write_rows(false).await?;
             } else {
-                self.full_rows.push(std::mem::take(&mut self.row).freeze());
+                self.full_rows.push(self.row.take());
             }
         }
-        if self.row.is_empty() {
+        if self.row.bytes() == 0 {
             // Growing the row step by step would copy it again and again.
-            self.row.reserve(row_slots.min(self.room() as usize) * slot.len());
+            self.row = ProtectedRow::with_capacity(row_slots.min(self.room() as usize) * slot.len());
         }
         let at = Location::new(self.number, self.slots());
-        let start = self.row.len();
-        self.row.extend_from_slice(slot);
-        if let Some(signer) = &self.signer {
-            signer.sign(at.slot(), &mut self.row[start..]);
-        }
+        self.row.push(&slot);
         self.heat.push(heat);
         Ok(at)
     }
@@ -104,7 +112,7 @@ impl Output {
     }
 
     async fn write_rows(&mut self, last: bool) -> Result<(), Unwritten> {
-        let (row, heat) = (std::mem::take(&mut self.row).freeze(), std::mem::take(&mut self.heat));
+        let (row, heat) = (self.row.take(), std::mem::take(&mut self.heat));
         let mut heats = vec![Vec::new(); self.pieces.len()];
         let parts = match self.scheme {
             Scheme::Copies(copies) => {
@@ -120,8 +128,8 @@ impl Output {
                 }
                 let mut rows = std::mem::take(&mut self.full_rows);
                 rows.push(row);
-                let (host, bytes) = (self.pieces[0].1.host(), rows.iter().map(Bytes::len).sum());
-                host.offload_if_large(bytes, move || cut_rows(stripe, rows)).await
+                let (host, bytes) = (self.pieces[0].1.host(), rows.iter().map(|row| row.len()).sum());
+                host.offload_if_large(bytes, move || Protected::cut_rows(stripe, rows)).await
             }
         };
         let (capacity_slots, at) =
@@ -137,7 +145,7 @@ impl Output {
                 heat,
                 is_urgent: self.is_urgent,
             };
-            match node.while_responsive(node.call_in(Lane::Bulk, &put, unit)).await {
+            match node.while_responsive(node.send_slots(Lane::Bulk, &put, unit)).await {
                 Some(Ok((Ok(()), _))) => Ok(()),
                 Some(Err(_)) => {
                     node.lost_contact();
@@ -150,14 +158,4 @@ impl Output {
         self.written_slots += heat.len() as u32;
         Ok(())
     }
-}
-
-/// Returns each piece's part of the rows.
-fn cut_rows(stripe: Stripe, rows: Vec<Bytes>) -> Vec<Bytes> {
-    let mut rows = Vec::from_iter(rows.into_iter().map(|row| weir_erasure::cut_row(stripe, row)));
-    if rows.len() == 1 {
-        return rows.remove(0);
-    }
-    let part = |piece: usize| Vec::from_iter(rows.iter().map(|units| &units[piece][..])).concat().into();
-    (0..stripe.width()).map(part).collect()
 }

@@ -10,8 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use weir_core::compat::Added;
-use weir_core::slot::{BLOCK_BYTES, MAX_STORED_SLOTS};
+use weir_core::slot::MAX_STORED_SLOTS;
 use weir_core::{ExtentNumber, Heat};
+use weir_format::protection::{Plain, Revealed};
+use weir_format::record::Record;
 use weir_wire::control::{Grade, Purpose};
 
 use super::cleaner::{Cleaner, Stop};
@@ -19,7 +21,6 @@ use super::output::{Output, RUN_SLOTS};
 use super::victims::Candidate;
 use crate::error::IoError;
 use crate::extents::Location;
-use crate::log::Record;
 use crate::map::page::{self, StoredPage};
 use crate::map::{Move, OutOfReach};
 
@@ -46,7 +47,7 @@ struct Round<'a> {
     /// Survivors are the live blocks of the victims. A run of them is gathered, and sorted by address.
     batch: Vec<Survivor>,
     /// The victims' slots that hold pages of the map. A run of these is gathered too.
-    page_slots: Vec<(Location, Bytes)>,
+    page_slots: Vec<(Location, Plain)>,
     output: Option<Output>,
     /// The blocks that have been copied, each with whether it may be on flash.
     moves: Vec<(Move, bool)>,
@@ -198,11 +199,11 @@ impl Round<'_> {
     async fn find_survivors(
         &mut self,
         victim: ExtentNumber,
-        slots: Vec<(Location, Bytes)>,
+        slots: Vec<(Location, Revealed)>,
     ) -> Result<(), IoError> {
         let cleaner = self.cleaner;
         let (creator, own) = (cleaner.extents.creator_of(victim), cleaner.ownership.info.id);
-        let records: Vec<_> = slots.iter().map(|(_, slot)| Record::of(slot, creator)).collect();
+        let records: Vec<_> = slots.iter().map(|(_, slot)| slot.record(0, creator)).collect();
         let blocks = slots.iter().zip(&records).filter_map(|(&(at, _), record)| match record {
             Some(Record::Block(block)) => Some((*block, at)),
             _ => None,
@@ -220,14 +221,12 @@ impl Round<'_> {
                 {
                     let heat = self.heat_of(block, from);
                     // The slot is copied, so that a few survivors do not keep whole slices in memory.
-                    self.batch.push(Survivor { block, from, slot: Record::copy_for(slot, own), heat });
+                    self.batch.push(Survivor { block, from, slot: slot.copy_for(0, own), heat });
                 }
                 Some(Record::Block(block)) if self.is_under_lost_page(block) => {
                     self.in_doubt.insert(victim);
                 }
-                Some(Record::Pages) => {
-                    self.page_slots.push((from, Bytes::copy_from_slice(&slot[..BLOCK_BYTES])))
-                }
+                Some(Record::Pages) => self.page_slots.push((from, slot.block(0).detached())),
                 _ => {}
             }
             cleaner.make_way_after(nth).await;
@@ -340,7 +339,7 @@ impl Round<'_> {
         batch.truncate(output.room() as usize);
         batch.sort_unstable_by_key(|survivor| survivor.block);
         for Survivor { block, from, slot, heat } in batch {
-            let to = cleaner.unless_cut(output.push(&slot, heat)).await?.map_err(|_| Stop::Failed)?;
+            let to = cleaner.unless_cut(output.push(slot, heat)).await?.map_err(|_| Stop::Failed)?;
             self.moves.push((Move { block, from, to }, heat > Heat::COLD));
             cleaner.make_way_after(to.slot()).await;
         }

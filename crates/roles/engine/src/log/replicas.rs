@@ -12,6 +12,7 @@ use futures::future::{LocalBoxFuture, MaybeDone, maybe_done};
 use smallvec::SmallVec;
 use weir_core::slot::SLOT_BYTES;
 use weir_core::{Heat, MetadataVersion, NodeId};
+use weir_format::protection::{Protected, Protection};
 use weir_host::{Host, Instant, MAX_INLINE_BYTES};
 use weir_wire::node::{Append, Flow, Probe};
 use weir_wire::types::ExtentState;
@@ -21,7 +22,7 @@ use super::open_extent::{Copies, OpenExtent};
 use super::patience::Patience;
 use super::state::{MAX_SHARED_APPEND_SLOTS, Sent};
 use crate::cell::{Appending, Lane, Node, Nodes};
-use crate::extents::{Placed, Signer};
+use crate::extents::Placed;
 
 /// The controller may have placed an extent by newer knowledge than our view of the nodes has.
 const VIEW_LAG: Duration = Duration::from_secs(1);
@@ -35,7 +36,7 @@ pub struct Replicas {
     lagging: Vec<NodeId>,
     /// This goes with the first append, so that no store from before the extent can pass for the current one.
     metadata_version: Option<MetadataVersion>,
-    signer: Option<Arc<Signer>>,
+    protection: Arc<Protection>,
     /// Each append that is [`Unsent`] holds a clone. Later ones must not pass it.
     unsent: Rc<()>,
 }
@@ -70,7 +71,7 @@ impl OpenExtent<Replicas> {
                 avoided,
                 lagging,
                 metadata_version: Some(metadata_version),
-                signer: Signer::of(&extent).map(Arc::new),
+                protection: Arc::new(extent.protection()),
                 unsent: Rc::default(),
             },
             now,
@@ -138,18 +139,18 @@ impl OpenExtent<Replicas> {
         });
         let (first, parts) = (entries[0].first.slot(), entries.iter().map(|sent| sent.entry.slots.clone()));
         let (lane, bytes) = (self.lane(), entries.iter().map(|sent| sent.entry.slots.len()).sum());
-        let Replicas { signer, unsent, .. } = &self.copies;
+        let Replicas { protection, unsent, .. } = &self.copies;
         let (unanswered, unsent) =
-            if signer.is_some() && (bytes > MAX_INLINE_BYTES || Rc::strong_count(unsent) > 1) {
-                let (host, signer, parts) = (host.clone(), signer.clone(), Vec::from_iter(parts));
-                let sign = move || joined(parts.into_iter(), bytes, signer.as_deref(), first);
+            if protection.is_signed() && (bytes > MAX_INLINE_BYTES || Rc::strong_count(unsent) > 1) {
+                let (host, protection, parts) = (host.clone(), protection.clone(), Vec::from_iter(parts));
+                let sign = move || protection.protect(first, joined(parts.into_iter(), bytes));
                 let slots = maybe_done(async move { host.offload_if_large(bytes, sign).await }.boxed_local());
                 (
                     SmallVec::new(),
                     Some(Box::new(Unsent { slots, calls: calls.collect(), lane, _turn: unsent.clone() })),
                 )
             } else {
-                let slots = joined(parts, bytes, signer.as_deref(), first);
+                let slots = protection.protect(first, joined(parts, bytes));
                 (calls.map(|(node, call)| node.append(lane, &call, slots.clone())).collect(), None)
             };
         Answers {
@@ -165,21 +166,12 @@ impl OpenExtent<Replicas> {
     }
 }
 
-/// Returns the slots of an append, of which the first has the number `first`.
-fn joined(
-    mut parts: impl ExactSizeIterator<Item = Bytes>,
-    bytes: usize,
-    signer: Option<&Signer>,
-    first: u32,
-) -> Bytes {
-    if parts.len() == 1 && signer.is_none() {
+fn joined(mut parts: impl ExactSizeIterator<Item = Bytes>, bytes: usize) -> Bytes {
+    if parts.len() == 1 {
         return parts.next().expect("there is one");
     }
     let mut slots = BytesMut::with_capacity(bytes);
     parts.for_each(|part| slots.extend_from_slice(&part));
-    if let Some(signer) = signer {
-        signer.sign(first, &mut slots);
-    }
     slots.freeze()
 }
 
@@ -198,7 +190,7 @@ fn heat_of(entries: &[Sent]) -> Vec<Heat> {
 
 /// An append that is being signed, or is behind one that is.
 struct Unsent {
-    slots: MaybeDone<LocalBoxFuture<'static, Bytes>>,
+    slots: MaybeDone<LocalBoxFuture<'static, Protected>>,
     calls: Vec<(Rc<Node>, Append)>,
     lane: Lane,
     _turn: Rc<()>,

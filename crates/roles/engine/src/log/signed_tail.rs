@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use weir_format::protection::{Protected, Protection};
 use weir_wire::node::CatchUp;
 
 use super::OpenCopy;
 use super::takeover::{CATCH_UP_SLOTS, ReadError, read_any};
-use crate::extents::Signer;
+use crate::cell::Lane;
 use crate::ownership::Ownership;
 
 /// A copy that has not supplied its slots after so many reads is passed over, as a silent one is.
@@ -25,7 +25,7 @@ const RETRY: Duration = Duration::from_millis(100);
 /// it, so that the log does not come to depend on the one that they were read from.
 pub async fn keep_signed_tail(
     ownership: &Ownership,
-    signer: &Signer,
+    protection: &Protection,
     copies: &[OpenCopy],
     lengths: &mut [Option<u32>],
     (mut end, longest): (u32, u32),
@@ -37,7 +37,7 @@ pub async fn keep_signed_tail(
         while reach > end && failures < ATTEMPTS {
             // The first damaged slot is found by halving, so no node can make us read its tail slot by slot.
             let count = if is_damaged { (reach - end).div_ceil(2) } else { CATCH_UP_SLOTS.min(reach - end) };
-            let read = read_any(std::iter::once(&copies[holder]), Some(signer), end, count);
+            let read = read_any(std::iter::once(&copies[holder]), protection, end, count);
             match ownership.host.timeout(READ_WITHIN, read).await {
                 Ok(Ok(slots)) => {
                     for ((copy, length), patience) in copies.iter().zip(&mut *lengths).zip(&mut patience) {
@@ -64,8 +64,9 @@ pub async fn keep_signed_tail(
 }
 
 /// A copy may be short because its journal is stuck, so it is waited for only as long as `patience` lasts.
-async fn has_taken(copy: &OpenCopy, catch_up: CatchUp, slots: Bytes, patience: &mut Duration) -> bool {
-    let (host, answer) = (copy.node.host(), copy.node.while_responsive(copy.node.call(&catch_up, slots)));
+async fn has_taken(copy: &OpenCopy, catch_up: CatchUp, slots: Protected, patience: &mut Duration) -> bool {
+    let (host, answer) =
+        (copy.node.host(), copy.node.while_responsive(copy.node.send_slots(Lane::Urgent, &catch_up, slots)));
     let began = host.now();
     let answer = host.timeout(*patience, answer).await;
     *patience = patience.saturating_sub(host.now() - began);

@@ -4,10 +4,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{Either, join_all, select};
 use weir_core::ExtentNumber;
 use weir_core::log_end::{Answer, Decision, End, decide, decide_unsigned};
+use weir_format::protection::{Protected, Protection};
 use weir_host::Instant;
 use weir_wire::control::Describe;
 use weir_wire::node::log_end::{asked_for, has_waited_out};
@@ -17,8 +17,8 @@ use weir_wire::warning;
 
 use super::signed_tail::keep_signed_tail;
 use super::{Loss, OpenCopy, WINDOW_SLOTS};
-use crate::cell::Node;
-use crate::extents::{Extents, Signer};
+use crate::cell::{Lane, Node};
+use crate::extents::Extents;
 use crate::ownership::Ownership;
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -143,9 +143,8 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
         kept.map(|(copy, answer)| (copy, answer.fenced().map(|fenced| fenced.slots))).unzip();
     let fenced = answers.iter().filter_map(Answer::fenced);
     let acknowledged = fenced.map(|copy| copy.acknowledged_slots).max().unwrap_or(0);
-    let signer = Signer::of(extent);
-    let mut end =
-        catch_up_copies(ownership, signer.as_ref(), &copies, &mut lengths, may_cut_from, found).await;
+    let protection = extent.protection();
+    let mut end = catch_up_copies(ownership, &protection, &copies, &mut lengths, may_cut_from, found).await;
     if end < found {
         tracing::warn!(
             volume = ownership.info.name,
@@ -153,8 +152,8 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
             dropped_slots = found - end,
             "the log is cut at a slot that no copy has intact, and that was never acknowledged"
         );
-    } else if let Some(signer) = signer.filter(|_| end < longest_slots) {
-        end = keep_signed_tail(ownership, &signer, &copies, &mut lengths, (end, longest_slots)).await;
+    } else if protection.is_signed() && end < longest_slots {
+        end = keep_signed_tail(ownership, &protection, &copies, &mut lengths, (end, longest_slots)).await;
     }
     let lacking = copies.into_iter().zip(lengths).filter(|&(_, length)| length < Some(end));
     let lacking: Vec<OpenCopy> = lacking.map(|(copy, _)| copy).collect();
@@ -211,7 +210,7 @@ async fn fence(ownership: &Ownership, copy: &OpenCopy, is_needed: bool) -> Resul
         return Ok(Answer::MarkedLost);
     }
     let call = Fence { piece: copy.piece, incarnation: copy.incarnation, restoration: Default::default() };
-    let fence = copy.node.call(&call, Bytes::new());
+    let fence = copy.node.call(&call);
     // A node that is slow fails its probes, and its answer may still be the one that we cannot do without.
     let limit = if copy.node.is_up() { Duration::from_secs(1) } else { RETRY };
     let given_up = async {
@@ -231,7 +230,7 @@ async fn fence(ownership: &Ownership, copy: &OpenCopy, is_needed: bool) -> Resul
 /// A copy that is further behind than an unacknowledged tail can be is left to repair.
 async fn catch_up_copies(
     ownership: &Ownership,
-    signer: Option<&Signer>,
+    protection: &Protection,
     copies: &[OpenCopy],
     lengths: &mut [Option<u32>],
     unacknowledged_from: Option<u32>,
@@ -245,7 +244,7 @@ async fn catch_up_copies(
         let count = step.min(next_length.min(end) - at);
         let holders =
             copies.iter().zip(&*lengths).filter(|(_, length)| length.is_some_and(|length| length > at));
-        let slots = match read_any(holders.map(|(copy, _)| copy), signer, at, count).await {
+        let slots = match read_any(holders.map(|(copy, _)| copy), protection, at, count).await {
             Ok(slots) => slots,
             Err(ReadError::Damaged) if count > 1 => {
                 step = count / 2;
@@ -259,8 +258,11 @@ async fn catch_up_copies(
             Err(_) => break,
         };
         for (copy, length) in copies.iter().zip(&mut *lengths).filter(|(_, length)| **length == Some(at)) {
-            let catch_up =
-                copy.node.call(&CatchUp { piece: copy.piece, capacity_slots: end, at }, slots.clone());
+            let catch_up = copy.node.send_slots(
+                Lane::Urgent,
+                &CatchUp { piece: copy.piece, capacity_slots: end, at },
+                slots.clone(),
+            );
             *length = matches!(copy.node.while_responsive(catch_up).await, Some(Ok((Ok(()), _))))
                 .then_some(at + count);
             length.inspect(|_| ownership.note_progress());
@@ -277,10 +279,10 @@ pub(super) enum ReadError {
 /// Returns the slots as they are stored. A false one counts as damaged.
 pub(super) async fn read_any(
     copies: impl Iterator<Item = &OpenCopy>,
-    signer: Option<&Signer>,
+    protection: &Protection,
     at: u32,
     count: u32,
-) -> Result<Bytes, ReadError> {
+) -> Result<Protected, ReadError> {
     let mut why = ReadError::Damaged;
     for copy in copies {
         let read = Read {
@@ -291,9 +293,9 @@ pub(super) async fn read_any(
             flow: Default::default(),
             promotion: None,
         };
-        match copy.node.while_responsive(copy.node.call(&read, Bytes::new())).await {
+        match copy.node.while_responsive(copy.node.call(&read)).await {
             Some(Ok((Ok(_), slots))) if weir_core::slot::are_intact(&slots, count) => {
-                if signer.is_none_or(|signer| signer.has_signed(at, &slots)) {
+                if let Some(slots) = protection.confirm(at, slots) {
                     return Ok(slots);
                 }
                 tracing::error!(suspects = copy.node.name(), piece = %copy.piece, "a node has served a false slot");

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use weir_core::compat::Gate;
-use weir_core::slot::BLOCK_BYTES;
 
 use super::{Malformed, Missing, PageKey, PagedMap, page};
 use crate::error::IoError;
@@ -81,7 +80,7 @@ impl PagedMap {
         let mut found = None;
         if let Some(at) = at {
             let slot = self.extent_reader.fetch_afresh(at).await.map_err(|_| IoError::Unreadable)?;
-            let mut pages = page::unpack(&slot[..BLOCK_BYTES]).into_iter().flatten();
+            let mut pages = page::unpack(&slot.block(0)).into_iter().flatten();
             found = Some(pages.find(|page| page.key == key).ok_or(IoError::Unreadable)?);
         }
         let _pin = if let PageKey::Leaf(_) = key { Some(self.pin(&key.blocks()).await?) } else { None };

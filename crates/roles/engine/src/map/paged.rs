@@ -7,11 +7,10 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Heat};
+use weir_format::protection::Revealed;
 use weir_host::Signal;
 use weir_wire::types::slow::Stage;
 
@@ -252,14 +251,14 @@ impl PagedMap {
         &self,
         wanted: Missing,
         mut pages: Vec<Missing>,
-        slots: &[(Location, Bytes)],
+        slots: &[(Location, Revealed)],
     ) -> Result<(), Malformed> {
         pages.push(wanted);
         pages.sort_by_key(|page| page.location);
         for in_slot in pages.chunk_by(|one, next| one.location == next.location) {
             let location = in_slot[0].location;
             let found = slots.binary_search_by_key(&location, |&(at, _)| at).map_err(|_| Malformed);
-            let stored = found.and_then(|nth| page::unpack(&slots[nth].1[..BLOCK_BYTES]));
+            let stored = found.and_then(|nth| page::unpack(&slots[nth].1.block(0)));
             for missing in in_slot {
                 let page = stored.iter().flatten().find(|page| page.key == missing.key).ok_or(Malformed);
                 let installed = page.and_then(|page| self.borrow_mut().install(page, location));

@@ -11,10 +11,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Serialize, Serializer};
 use weir_core::ExtentNumber;
+use weir_format::protection::Plain;
 use weir_host::Instant;
 
 use super::Malformed;
-use crate::blocks::{BLOCK, Parts, ZEROS};
+use crate::blocks::{BLOCK, Parts};
 
 /// A fragment takes about this much memory besides its data.
 pub const FRAGMENT_OVERHEAD_BYTES: u64 = 96;
@@ -213,10 +214,15 @@ impl Overlay {
     }
 
     /// Returns the bytes of the whole range, given what is underneath those that are [uncovered](Self::uncovered).
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "a fragment is from a write, or has been revealed by a replay"
+    )]
     pub fn lay_over(self, underneath: Parts) -> Parts {
         let (mut parts, mut at) = (Parts::new(), self.range.start);
         let mut next_offset = self.uncovered().start;
-        let mut fragments = self.fragments.into_iter().peekable();
+        let mut fragments =
+            self.fragments.into_iter().map(|(at, data)| (at, Plain::not_from_nodes(data))).peekable();
         for part in underneath {
             let span = next_offset..next_offset + part.len() as u64;
             next_offset = span.end;
@@ -239,7 +245,7 @@ impl Overlay {
     }
 
     /// Returns the bytes of the whole range, which lies within one block, given all of the `block` underneath.
-    pub fn lay_over_block(self, block: &Bytes) -> Parts {
+    pub fn lay_over_block(self, block: &Plain) -> Parts {
         let uncovered = self.uncovered();
         let start = (uncovered.start % BLOCK) as usize;
         self.lay_over(Parts::from_iter([
@@ -249,7 +255,7 @@ impl Overlay {
 
     /// Returns the bytes of the whole range, which lies within one block that is a hole underneath.
     pub fn lay_over_hole(self) -> Parts {
-        self.lay_over_block(&Bytes::from_static(&ZEROS[..BLOCK as usize]))
+        self.lay_over_block(&Plain::zeros(BLOCK as usize))
     }
 }
 
@@ -258,6 +264,11 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[expect(clippy::disallowed_methods, reason = "a test has no nodes")]
+    fn plain(bytes: &[u8]) -> Plain {
+        Plain::not_from_nodes(Bytes::copy_from_slice(bytes))
+    }
 
     /// Offsets cluster at the ends of blocks and of each other, where the mistakes would be.
     fn offsets() -> impl Strategy<Value = u64> {
@@ -293,7 +304,7 @@ mod tests {
             let range = ends.0.min(ends.1)..ends.0.max(ends.1) + 1;
             let overlay = partial.overlay(range.clone());
             let underneath = &base[overlay.uncovered().start as usize..overlay.uncovered().end as usize];
-            let read = overlay.lay_over(underneath.chunks(part_bytes).map(Bytes::copy_from_slice).collect());
+            let read = overlay.lay_over(underneath.chunks(part_bytes).map(plain).collect());
             prop_assert_eq!(read.concat(), &model[range.start as usize..range.end as usize]);
         }
     }

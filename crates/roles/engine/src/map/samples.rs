@@ -2,11 +2,11 @@
 
 use bytes::BytesMut;
 use weir_core::{CellId, ExtentNumber, Geometry, SlotBitmap, Stripe, VolumeId};
+use weir_format::record::Record;
 
 use super::page::{self, FANOUT};
 use super::summary::StoredSummary;
 use super::{Location, PageKey};
-use crate::log::Record;
 
 #[test]
 fn formats_match_their_samples() {

@@ -4,10 +4,9 @@
 //! The pages bypass the map's cache, so a scan evicts nothing. It fails if a page cannot be read, unless that is
 //! on record as lost.
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
-use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, SlotBitmap};
+use weir_format::protection::Revealed;
 use weir_wire::node::Class;
 
 use super::live_slots::{LiveSlots, SnapshotMap};
@@ -79,7 +78,7 @@ impl Scan<'_> {
         Ok(leaves)
     }
 
-    async fn read(&self, pages: &[(Location, PageKey)]) -> Result<Vec<(Location, Bytes)>, IoError> {
+    async fn read(&self, pages: &[(Location, PageKey)]) -> Result<Vec<(Location, Revealed)>, IoError> {
         let (first, last) = (pages[0].0, pages[pages.len() - 1].0);
         let (count, mut retry) = (last.slot() - first.slot() + 1, Retry::default());
         let is_under_pressure = self.ownership.cell.space().under_pressure;
@@ -102,14 +101,14 @@ impl Scan<'_> {
 /// Fails unless each of the `pages` is found among the `slots`. Both are in order.
 fn note_pages(
     pages: &[(Location, PageKey)],
-    slots: &[(Location, Bytes)],
+    slots: &[(Location, Revealed)],
     live: &mut LiveSlots<'_>,
     leaves: &mut Vec<(Location, PageKey)>,
 ) -> Result<(), Malformed> {
     for in_slot in pages.chunk_by(|one, next| one.0 == next.0) {
         let at = in_slot[0].0;
         let nth = slots.binary_search_by_key(&at, |&(other, _)| other).map_err(|_| Malformed)?;
-        let stored = page::unpack(&slots[nth].1[..BLOCK_BYTES])?;
+        let stored = page::unpack(&slots[nth].1.block(0))?;
         for &(_, key) in in_slot {
             live.note_page(stored.iter().find(|page| page.key == key).ok_or(Malformed)?, at, leaves)?;
         }

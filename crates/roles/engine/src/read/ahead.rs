@@ -9,15 +9,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_cache::volume::{ReadAheadHits, Streams, Stride};
 use weir_core::slot::BLOCK_BYTES;
+use weir_format::protection::Plain;
 use weir_host::Signal;
 
 use super::harvest::Harvest;
 use super::{Caching, Reader, Run};
-use crate::blocks::{Parts, ZEROS};
+use crate::blocks::Parts;
 use crate::extents::Location;
 
 /// This is 256 MiB.
@@ -58,7 +58,7 @@ pub struct Window {
 struct Prefetched {
     from: Option<Location>,
     /// This is empty once it has been handed out.
-    data: Bytes,
+    data: Plain,
 }
 
 impl Reader {
@@ -121,7 +121,7 @@ impl Reader {
                     from: Some(first.plus(nth)),
                     data: parts.next().expect("a part for each slot"),
                 },
-                None => Prefetched { from: None, data: Bytes::from_static(&ZEROS[..BLOCK_BYTES]) },
+                None => Prefetched { from: None, data: Plain::zeros(BLOCK_BYTES) },
             }));
         }
         Some(prefetched)

@@ -12,17 +12,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{LocalBoxFuture, Shared, select, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
+use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{Geometry, VolumeId};
+use weir_format::protection::{ExtentKey, Protection, Revealed};
+use weir_format::record::Record;
 use weir_wire::node::Gather;
-use weir_wire::types::ExtentKey;
 
 use super::harvest::{BrokenOff, Harvest};
 use super::{Caching, Reader, Run};
 use crate::cell::Node;
-use crate::extents::{Location, Signer};
+use crate::extents::Location;
 use crate::fetch::{Failure, LATE_AFTER, PieceRead, ReadOptions};
-use crate::log::Record;
 use crate::stopwatch;
 
 /// A node answers a call only when it has read and checked all of it.
@@ -44,7 +44,14 @@ struct Batch {
     run_reads: Vec<RunRead>,
 }
 
-type Answer = Shared<LocalBoxFuture<'static, Option<Bytes>>>;
+/// A node's answer, which has been found right throughout.
+struct Gathered {
+    /// This is for the runs that have gone on by themselves meanwhile.
+    stored: Bytes,
+    runs: Vec<Revealed>,
+}
+
+type Answer = Shared<LocalBoxFuture<'static, Option<Rc<Gathered>>>>;
 
 impl Reader {
     /// A node that still responds has `patience` more than usual before its answer is late.
@@ -96,7 +103,7 @@ impl Reader {
             .piece_read(first, run.count, options)
             .ok()
             .filter(|piece_read| !piece_read.starts_elsewhere())?;
-        let key = self.extent_reader.signing_key(first.extent());
+        let key = self.extent_reader.key_of_extent(first.extent());
         Some(RunRead { run: Run { count: piece_read.read.count, ..run }, first, options, piece_read, key })
     }
 
@@ -109,7 +116,7 @@ impl Reader {
         run_reads.iter().for_each(|_| self.ownership.cell.nodes.note_read());
         let call = Gather { reads: run_reads.iter().map(|run_read| run_read.piece_read.read).collect() };
         let (reply, host) =
-            (node.call_in(self.ownership.lane_for(slots), &call, Bytes::new()), self.ownership.host.clone());
+            (node.call_in(self.ownership.lane_for(slots), &call), self.ownership.host.clone());
         let describe = |&RunRead { run, first, key, .. }: &RunRead| Wanted {
             blocks: run.blocks(),
             first_slot: first.slot(),
@@ -120,7 +127,7 @@ impl Reader {
         let checked = async move {
             let Ok((Ok(served), all)) = reply.await else { return None };
             stopwatch::lap_for_read(&host, served);
-            host.offload_if_large(all.len(), move || are_blocks(&all, slots, &wanted).then_some(all)).await
+            host.offload_if_large(all.len(), move || reveal_runs(all, slots, &wanted)).await.map(Rc::new)
         };
         let answer: Answer = checked.boxed_local().shared();
         let host = &self.ownership.host;
@@ -129,9 +136,8 @@ impl Reader {
             drop(host.timeout(patience, select(answer.clone(), has_stopped)).await);
         }
         if let Some(Some(all)) = answer.peek() {
-            let mut blocks = (0..all.len()).step_by(SLOT_BYTES).map(|at| all.slice(at..at + BLOCK_BYTES));
-            return run_reads.iter().try_for_each(|&RunRead { run, .. }| {
-                harvest.borrow_mut().note(run, Ok(blocks.by_ref().take(run.count as usize).collect()))
+            return run_reads.iter().zip(&all.runs).try_for_each(|(&RunRead { run, .. }, slots)| {
+                harvest.borrow_mut().note(run, Ok((0..run.count).map(|nth| slots.block(nth)).collect()))
             });
         }
         let starts =
@@ -146,31 +152,29 @@ impl Reader {
 
     /// Reads one run of a batch that is late or has failed. While the call is only late it is not made again, which
     /// would add to the load of a busy disk.
-    async fn retry_run(&self, run_read: &RunRead, start: u32, answer: &Answer) -> Result<Bytes, Failure> {
+    async fn retry_run(&self, run_read: &RunRead, start: u32, answer: &Answer) -> Result<Revealed, Failure> {
         if answer.peek().is_none() {
             let direct = pin!(
-                answer.clone().map(|all| Ok(run_read.cut_from(&all.ok_or(Failure::OutOfReach)?, start)))
+                answer
+                    .clone()
+                    .map(|all| Ok(run_read.cut_from(&all.ok_or(Failure::OutOfReach)?.stored, start)))
             );
             if let Ok(slots) =
                 self.extent_reader.read_late(run_read.first, &run_read.piece_read, direct).await
             {
-                return self.made_plain(run_read, slots).await;
+                return self.reveal(run_read, slots).await;
             }
         }
         match answer.peek() {
-            Some(Some(all)) => self.made_plain(run_read, run_read.cut_from(all, start)).await,
+            Some(Some(all)) => self.reveal(run_read, run_read.cut_from(&all.stored, start)).await,
             _ => self.extent_reader.fetch(run_read.first, run_read.run.count, run_read.options).await,
         }
     }
 
-    async fn made_plain(&self, run_read: &RunRead, slots: Bytes) -> Result<Bytes, Failure> {
+    async fn reveal(&self, run_read: &RunRead, stored: Bytes) -> Result<Revealed, Failure> {
         let RunRead { run, first, options, key, .. } = *run_read;
-        if key.is_none() {
-            // If it has been given signatures during the read, the slots may be from either layout.
-            return if self.extent_reader.is_signed(first.extent()) { Err(Failure::Gone) } else { Ok(slots) };
-        }
-        let numbers = Vec::from_iter(first.slot()..first.slot() + run.count);
-        Box::pin(self.extent_reader.made_plain(first.extent(), numbers, slots, options.class)).await
+        let numbers = first.slot()..first.slot() + run.count;
+        self.extent_reader.reveal(first.extent(), key, numbers, stored, options.class).await
     }
 }
 
@@ -182,21 +186,24 @@ struct Wanted {
     key: Option<ExtentKey>,
 }
 
-/// Whether `all` is `count` intact slots, which say that they are the `wanted` blocks, and are signed if they should be.
-/// It is one pass, so that each slot is brought into the processor's cache once.
-fn are_blocks(all: &[u8], count: u32, wanted: &[Wanted]) -> bool {
-    let mut slots = slot::scan(all);
-    let is_run = |Wanted { blocks, first_slot, creator, key }: &Wanted| {
-        let signer = key.map(Signer::new);
-        blocks.clone().zip(*first_slot..).zip(&mut slots).all(|((block, number), slot)| {
-            let record = || match &signer {
-                None => Record::of(slot, *creator),
-                Some(signer) => Record::tagged(&signer.plain_tag_of(number, *creator, slot)?, *creator),
-            };
-            slot::is_intact(slot) && record() == Some(Record::Block(block))
-        })
-    };
-    all.len() == count as usize * SLOT_BYTES && wanted.iter().all(is_run)
+/// Returns `None` unless `stored` is `count` intact and true slots, which say that they are the `wanted` blocks. It
+/// goes run by run, so that each slot is brought into the processor's cache once.
+fn reveal_runs(stored: Bytes, count: u32, wanted: &[Wanted]) -> Option<Gathered> {
+    if stored.len() != count as usize * SLOT_BYTES {
+        return None;
+    }
+    let (mut scanned, mut start, mut runs) = (slot::scan(&stored), 0, Vec::with_capacity(wanted.len()));
+    for &Wanted { ref blocks, first_slot, creator, key } in wanted {
+        let count = (blocks.end - blocks.start) as u32;
+        scanned.by_ref().take(count as usize).all(slot::is_intact).then_some(())?;
+        let run =
+            Protection::of(key).reveal(creator, first_slot.., slot::slice(&stored, start, count)).ok()?;
+        let is_wanted = |(block, nth)| run.record(nth, creator) == Some(Record::Block(block));
+        runs.push(blocks.clone().zip(0..).all(is_wanted).then_some(run)?);
+        start += count;
+    }
+    drop(scanned);
+    Some(Gathered { stored, runs })
 }
 
 impl RunRead {

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use weir_cache::volume::{Counted, Elsewhere, GRANULE_BLOCKS, prefetches_for, promotion_for};
 use weir_core::{Heat, Promotion, VolumeId};
 use weir_wire::node::{Class, Prefetch};
@@ -69,7 +68,7 @@ impl Reader {
         for Elsewhere { piece: (piece, node), first, after } in prefetches_for(stretch, read, place_of) {
             let node = nodes.get(node);
             if !node.is_read_around() {
-                drop(node.call(&Prefetch { piece, first, after }, Bytes::new()));
+                drop(node.call(&Prefetch { piece, first, after }));
             }
         }
     }

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use weir_cache::volume::{GRANULE_BLOCKS, HotBlocks};
 use weir_core::slot::BLOCK_BYTES;
+use weir_format::protection::Plain;
 use weir_host::Instant;
 
 use super::{Reader, Run, cut_to};
@@ -28,7 +29,7 @@ type Key = (u64, u64);
 
 /// What the readers of one thread share.
 pub struct ReadCache {
-    blocks: RefCell<HotBlocks<Key, (Location, Bytes)>>,
+    blocks: RefCell<HotBlocks<Key, (Location, Plain)>>,
     /// The size without any volume.
     least_blocks: usize,
     /// How many readers there have been, and how many there are.
@@ -98,19 +99,20 @@ impl Reader {
     }
 
     /// Offers the `blocks` of a run, which have been fetched and checked.
-    pub(super) fn offer_hot(&self, run: Run, blocks: &[Bytes]) {
+    pub(super) fn offer_hot(&self, run: Run, blocks: &[Plain]) {
         let Some(first) = run.location.filter(|_| u64::from(run.count) <= MAX_READ_BLOCKS) else { return };
         let (mut hot, now) = (self.hot.cache.blocks.borrow_mut(), self.ownership.cell.latency.last_reading());
         for ((block, nth), data) in run.blocks().zip(0..).zip(blocks) {
             // A block would keep the whole buffer that it was cut from.
-            hot.offer((self.hot.reader, block), now, || (first.plus(nth), Bytes::copy_from_slice(data)));
+            hot.offer((self.hot.reader, block), now, || (first.plus(nth), data.detached()));
         }
     }
 
     /// Keeps the new version of a hot block, whose `slot` has become durable `at` that location.
+    #[expect(clippy::disallowed_methods, reason = "the slot is the one that was appended")]
     pub fn note_written(&self, block: u64, at: Location, slot: &[u8]) {
         if let Some(kept) = self.hot.cache.blocks.borrow_mut().rewrite(&(self.hot.reader, block)) {
-            *kept = (at, Bytes::copy_from_slice(&slot[..BLOCK_BYTES]));
+            *kept = (at, Plain::not_from_nodes(Bytes::copy_from_slice(&slot[..BLOCK_BYTES])));
         }
     }
 }
@@ -126,8 +128,9 @@ mod tests {
             let mut shares = Vec::from_iter((0..opened).map(|_| cache.share()));
             shares.truncate(left);
             let mut blocks = cache.blocks.borrow_mut();
-            (0..1000)
-                .for_each(|block| blocks.offer((1, block), Instant(0), || (Location::ORIGIN, Bytes::new())));
+            (0..1000).for_each(|block| {
+                blocks.offer((1, block), Instant(0), || (Location::ORIGIN, Plain::default()))
+            });
             (0..1000).filter(|&block| blocks.read(&(1, block)).is_some()).count()
         };
         assert_eq!([kept(1, 1), kept(128, 128), kept(128, 1), kept(3000, 3000)], [65, 192, 65, 512]);

@@ -19,7 +19,6 @@ use std::time::Duration;
 
 pub use ahead::AheadBudget;
 use ahead::ReadAhead;
-use bytes::Bytes;
 use harvest::{Harvest, Setback};
 pub use hints::Caching;
 pub use hot::ReadCache;
@@ -29,22 +28,23 @@ use smallvec::SmallVec;
 use template::StreamQuota;
 pub use template::TemplateReads;
 use weir_cache::volume::{Locality, ReadCounts, is_bulk};
-use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_core::slot::BLOCK_BYTES;
+use weir_format::protection::{Plain, Revealed};
+use weir_format::record::Record;
 use weir_wire::node::Class;
 use weir_wire::types::slow::Stage;
 
-use crate::blocks::{BLOCK, Parts, ZEROS, blocks_of};
+use crate::blocks::{BLOCK, Parts, blocks_of};
 use crate::caller::Caller;
 use crate::error::IoError;
 use crate::extents::{Extents, Location};
 use crate::fetch::{ExtentReader, Failure, ReadOptions, Retry};
-use crate::log::Record;
 use crate::map::PagedMap;
 use crate::ownership::Ownership;
 use crate::stopwatch;
 
-/// Runs are no longer than this, so that a run of holes is one slice of [`ZEROS`].
-const MAX_RUN_BLOCKS: u32 = (ZEROS.len() / BLOCK_BYTES) as u32;
+/// Runs are no longer than this, so that a run of holes is one part.
+const MAX_RUN_BLOCKS: u32 = (Plain::MAX_ZEROS / BLOCK_BYTES) as u32;
 
 /// Consecutive blocks that are in consecutive slots, or are all holes.
 #[derive(Clone, Copy)]
@@ -72,8 +72,8 @@ impl Run {
 /// Cuts the whole blocks that `range` touches down to just its bytes.
 fn cut_to(range: &Range<u64>, mut parts: Parts) -> Parts {
     let last = parts.last_mut().expect("at least one block");
-    last.truncate(last.len() - (range.end.next_multiple_of(BLOCK) - range.end) as usize);
-    bytes::Buf::advance(&mut parts[0], (range.start % BLOCK) as usize);
+    last.trim(0, (range.end.next_multiple_of(BLOCK) - range.end) as usize);
+    parts[0].trim((range.start % BLOCK) as usize, 0);
     parts
 }
 
@@ -156,7 +156,7 @@ impl Reader {
     }
 
     /// Makes one attempt to read a block from where it was, which promotes nothing.
-    pub async fn try_read_block(&self, block: u64, location: Location, class: Class) -> Option<Bytes> {
+    pub async fn try_read_block(&self, block: u64, location: Location, class: Class) -> Option<Plain> {
         let slot = self.extent_reader.fetch(location, 1, ReadOptions::plain(class)).await.ok()?;
         self.blocks_in(&slot, Run { block, count: 1, location: Some(location) }).ok()?.pop()
     }
@@ -266,7 +266,7 @@ impl Reader {
 
     async fn read_run(&self, run: Run, caching: Caching) -> Result<Parts, Failure> {
         let Some(first) = run.location else {
-            return Ok(Parts::from_iter([Bytes::from_static(&ZEROS[..run.count as usize * BLOCK_BYTES])]));
+            return Ok(Parts::from_iter([Plain::zeros(run.count as usize * BLOCK_BYTES)]));
         };
         let options = self.options_for(&run, first, caching);
         let fetched = match self.extents.is_template(first.extent()) {
@@ -277,15 +277,15 @@ impl Reader {
     }
 
     /// Makes the last check: each slot must say that it is the block that was wanted.
-    fn blocks_in(&self, slots: &Bytes, run: Run) -> Result<Parts, Failure> {
+    fn blocks_in(&self, slots: &Revealed, run: Run) -> Result<Parts, Failure> {
         let creator = self.extent_reader.creator_of(run.location.expect("a hole is not fetched"));
-        let block_in = |(block, slot): (u64, &[u8])| {
-            if Record::of(slot, creator) != Some(Record::Block(block)) {
+        let block_in = |(block, nth)| {
+            if slots.record(nth, creator) != Some(Record::Block(block)) {
                 tracing::error!(volume = self.ownership.info.name, block, at = ?run.location, "a slot holds another block");
                 return Err(Failure::Damaged);
             }
-            Ok(slots.slice_ref(&slot[..BLOCK_BYTES]))
+            Ok(slots.block(nth))
         };
-        run.blocks().zip(slots.chunks(SLOT_BYTES)).map(block_in).collect()
+        run.blocks().zip(0..).map(block_in).collect()
     }
 }

@@ -10,7 +10,6 @@ use std::ops::RangeInclusive;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use weir_core::{Heat, NodeId};
@@ -181,9 +180,7 @@ pub async fn undo_rewarming(host: Host, readers: Vec<Rc<Reader>>, back: Vec<Node
     for (substitute, pieces) in by_substitute.into_values().filter(|(substitute, _)| !substitute.is_ejected())
     {
         for pieces in pieces.chunks(DEMOTED_PER_CALL) {
-            substitute
-                .while_responsive(substitute.call(&Demote { pieces: pieces.to_vec() }, Bytes::new()))
-                .await;
+            substitute.while_responsive(substitute.call(&Demote { pieces: pieces.to_vec() })).await;
         }
     }
 }

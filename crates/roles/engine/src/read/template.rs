@@ -7,8 +7,8 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use bytes::Bytes;
 use weir_core::{ExtentId, VolumeId};
+use weir_format::protection::Revealed;
 use weir_host::Instant;
 
 use super::Reader;
@@ -21,7 +21,7 @@ use crate::shared_work::SharedWork;
 const STREAMED_BLOCKS: (u64, Duration) = (1 << 18, Duration::from_secs(3600));
 
 /// The reads of templates that a thread's volumes have under way, by their first slot and their length.
-pub type TemplateReads = SharedWork<(ExtentId, u32, u32), Bytes>;
+pub type TemplateReads = SharedWork<(ExtentId, u32, u32), Revealed>;
 
 /// How many of a template's blocks sequential streams have read, and since when.
 #[derive(Default)]
@@ -64,7 +64,7 @@ impl Reader {
         first: Location,
         count: u32,
         options: ReadOptions,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<Revealed, Failure> {
         let key = (self.extents.id_of(first.extent()), first.slot(), count);
         self.template_reads.run(key, self.extent_reader.fetch(first, count, options)).await
     }

@@ -7,9 +7,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use futures::{StreamExt, stream};
 use weir_core::slot::SLOT_BYTES;
+use weir_format::protection::Plain;
+use weir_format::record::Record;
 use weir_host::Backoff;
 use weir_wire::control::WriteAdmission;
 use weir_wire::node;
@@ -19,7 +21,7 @@ use super::range_locks::RangeLock;
 use crate::blocks::BLOCK;
 use crate::caller::Caller;
 use crate::extents::Location;
-use crate::log::{Need, Record};
+use crate::log::Need;
 use crate::scheduler::{Class, Urgency};
 
 /// The oldest blocks are filled out while more than this share of the [budget](super::partial_budget) is in use.
@@ -130,7 +132,7 @@ impl Volume {
     }
 
     /// Reads the old block. It makes only one attempt, so that a block which is out of reach holds up no others.
-    async fn read_old_block(&self, block: u64, location: Location, is_urgent: bool) -> Option<Bytes> {
+    async fn read_old_block(&self, block: u64, location: Location, is_urgent: bool) -> Option<Plain> {
         let class = if is_urgent { node::Class::Client } else { node::Class::Background };
         let read = self.reader.try_read_block(block, location, class).await;
         if read.is_none() {

@@ -2,11 +2,10 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use futures::future::select_ok;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
-use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_format::protection::Revealed;
 
 use super::Volume;
 use super::recover::RecoveryError;
@@ -23,14 +22,14 @@ pub async fn read_summary(volume: &Volume, root: &Root) -> Result<Summary, Recov
         let _room = window.acquire_many(run.len() as u32).await;
         read_run(volume, root, run).await
     });
-    let slots: Vec<Bytes> = reads.buffered(READS_AT_ONCE).try_concat().await?;
-    let blocks = slots.iter().flat_map(|slots| slots.chunks(SLOT_BYTES)).map(|slot| &slot[..BLOCK_BYTES]);
+    let slots: Vec<Revealed> = reads.buffered(READS_AT_ONCE).try_concat().await?;
+    let blocks = slots.iter().flat_map(|slots| (0..slots.count()).map(|nth| slots.block(nth)));
     Ok(Summary::decode(&blocks.collect::<Vec<_>>().concat())?)
 }
 
 /// Reads parts that lie in a row in every repeat. A run that fails is halved, and for a single slot all repeats are tried
 /// until one is read or all are known to be lost.
-async fn read_run(volume: &Volume, root: &Root, run: Range<usize>) -> Result<Vec<Bytes>, IoError> {
+async fn read_run(volume: &Volume, root: &Root, run: Range<usize>) -> Result<Vec<Revealed>, IoError> {
     let (reader, mut unread, mut slots) = (&volume.extent_reader, vec![run], Vec::new());
     while let Some(run) = unread.pop() {
         let first = root.summary[run.start];

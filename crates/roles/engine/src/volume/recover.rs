@@ -10,6 +10,7 @@ use bytes::BytesMut;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{join_all, select};
+use weir_format::record::Record;
 use weir_wire::control::Grant;
 use weir_wire::types::ExtentState;
 use weir_wire::warning;
@@ -20,7 +21,7 @@ use super::{Volume, tasks};
 use crate::blocks::BLOCK;
 use crate::caller::Caller;
 use crate::error::IoError;
-use crate::log::{Ended, Loss, Need, Record, checkpointed_slots, end_extent};
+use crate::log::{Ended, Loss, Need, checkpointed_slots, end_extent};
 use crate::map::{BlockMap, BrokenInvariant, Malformed, OutOfReach, Root, SnapshotMap, Summary, WarmPages};
 use crate::ownership::Phase;
 use crate::scheduler::Class;
@@ -221,7 +222,7 @@ async fn re_replicate(
 ) -> Result<bool, IoError> {
     let (mut slots, mut pins) = (BytesMut::new(), Vec::new());
     for (at, slot) in tail {
-        if let Some(Record::Block(block)) = Record::of(&slot, volume.ownership.info.id) {
+        if let Some(Record::Block(block)) = slot.record(0, volume.ownership.info.id) {
             // The leaf of a deferred block is not needed, and may be lost.
             let blocks = (!volume.map.borrow().is_deferred(block)).then_some(block..block + 1).into_iter();
             pins.extend(match loss.has_occurred() {
@@ -231,7 +232,8 @@ async fn re_replicate(
             let map = volume.map.borrow();
             if map.locate_for_read(block) == Ok(Some(at)) {
                 // A whole block replaces its fragments, so it must have their bytes. Other fragments are in the checkpoint.
-                let data = map.partial().overlay(block * BLOCK..(block + 1) * BLOCK).lay_over_block(&slot);
+                let data =
+                    map.partial().overlay(block * BLOCK..(block + 1) * BLOCK).lay_over_block(&slot.block(0));
                 Record::Block(block).push(&mut slots, volume.ownership.info.id, &data.concat());
             }
         }

@@ -11,12 +11,12 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use weir_core::compat::Added;
+use weir_format::record::Record;
 use weir_wire::forward::Operation;
 
 use super::{Caller, IoError, Reply, Request, Volume};
 use crate::blocks::BLOCK;
 use crate::extents::Location;
-use crate::log::Record;
 
 /// One read compares no more than the largest request that a client may send.
 const MAX_COMPARED_BYTES: u64 = 32 << 20;

@@ -10,12 +10,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use weir_core::Heat;
-use weir_core::slot::{self, SLOT_BYTES, TAG_BYTES};
+use weir_format::protection::Revealed;
+use weir_format::record::{MAX_TRIM_BLOCKS, Record};
 use weir_wire::types::Origin;
 
 use super::Volume;
@@ -24,7 +24,7 @@ use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::extents::Location;
 use crate::fetch::{Failure, ReadOptions};
-use crate::log::{Ended, Loss, MAX_TRIM_BLOCKS, Record};
+use crate::log::{Ended, Loss};
 use crate::map::{LeafPin, OutOfReach, Root};
 
 /// A tail lies on one spindle of each copy, so the copies take turns. Each read is short enough not to seem late.
@@ -65,7 +65,7 @@ impl LivePartials {
 }
 
 /// Replayed slots that may lack their full count of copies.
-pub type UnderReplicated = Vec<(Location, Bytes)>;
+pub type UnderReplicated = Vec<(Location, Revealed)>;
 
 /// Records that are ready to enter the map.
 struct Slice {
@@ -173,11 +173,11 @@ async fn replay_partials(
     let mut reads = reads.buffered(READS_AT_ONCE);
     while let Some((group, first, slots)) = reads.try_next().await? {
         for (at, bytes) in group {
-            let slot = slot::slice(&slots, at.slot() - first.slot(), 1);
-            if Record::of(&slot, volume.ownership.info.id) != Some(Record::Partial(bytes.clone())) {
+            let nth = at.slot() - first.slot();
+            if slots.record(nth, volume.ownership.info.id) != Some(Record::Partial(bytes.clone())) {
                 return Err(RecoveryError::Malformed);
             }
-            volume.apply_partial(bytes, &slot, at.extent());
+            volume.apply_partial(bytes, &slots.block(nth), at.extent());
         }
     }
     Ok(())
@@ -193,7 +193,7 @@ async fn read(
     first: Location,
     count: u32,
     options: ReadOptions,
-) -> Result<Bytes, IoError> {
+) -> Result<Revealed, IoError> {
     let _room = window.acquire_many(count).await;
     volume.extent_reader.fetch_with_retries(first, count, options).await
 }
@@ -230,7 +230,7 @@ async fn read_what_is_left(
     // The layout is up to date, and has just been refused many times, so one more refusal is believed.
     let is_left = async |at: Location| {
         let _room = window.acquire().await;
-        let tag = volume.extent_reader.fetch(at, 1, in_turn(volume, at).only_tags()).await;
+        let tag = volume.extent_reader.fetch_tags(at, 1, in_turn(volume, at)).await;
         !matches!(tag, Err(Failure::Gone | Failure::Damaged))
     };
     let probes = stream::iter(0..count).map(|index| is_left(first.plus(index)));
@@ -260,20 +260,24 @@ async fn read_slice(
         .find(|ended| ended.number == first.extent())
         .map_or(end, |ended| ended.under_replicated_from);
     let first_in_full = Location::new(first.extent(), under_replicated_from.clamp(first.slot(), end));
-    let read_unless_empty = async |first, count, options| match count {
-        0 => Ok(Bytes::new()),
-        _ => read(volume, window, first, count, options).await,
+    let read_tags = async |count| match count {
+        0 => Ok(Vec::new()),
+        _ => {
+            let _room = window.acquire_many(count).await;
+            volume.extent_reader.fetch_tags_with_retries(first, count, in_turn(volume, first)).await
+        }
     };
-    let (tags, slots) = try_join(
-        read_unless_empty(first, first_in_full.slot() - first.slot(), in_turn(volume, first).only_tags()),
-        read_unless_empty(first_in_full, end - first_in_full.slot(), in_turn(volume, first)),
-    )
-    .await?;
-    let records = (tags.chunks(TAG_BYTES).map(|tag| Record::tagged(tag, volume.ownership.info.id)))
-        .chain(slots.chunks(SLOT_BYTES).map(|slot| Record::of(slot, volume.ownership.info.id)));
+    let read_slots = async |count| match count {
+        0 => Ok(Revealed::default()),
+        _ => read(volume, window, first_in_full, count, in_turn(volume, first)).await,
+    };
+    let (tags, slots) =
+        try_join(read_tags(first_in_full.slot() - first.slot()), read_slots(end - first_in_full.slot()))
+            .await?;
+    let tags = tags.into_iter().chain((0..slots.count()).map(|nth| slots.tag(nth)));
+    let records = tags.map(|tag| Record::tagged(&tag, volume.ownership.info.id));
     let records = records.collect::<Option<Vec<Record>>>().ok_or(RecoveryError::Malformed)?;
-    let each = (0..).map(|index| first_in_full.plus(index)).zip(slots.chunks(SLOT_BYTES));
-    let under_replicated: UnderReplicated = each.map(|(at, slot)| (at, slots.slice_ref(slot))).collect();
+    let under_replicated = (0..slots.count()).map(|nth| (first_in_full.plus(nth), slots.only(nth))).collect();
 
     let may_defer = volume.map.borrow().deferred_blocks() < MAX_DEFERRED_BLOCKS;
     let needs_leaves = |record: &&Record| match record {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{RwLockReadGuard, SemaphorePermit};
+use weir_format::protection::Plain;
 use weir_host::Instant;
 use weir_wire::forward::outline::Source;
 use weir_wire::forward::{Operation, Span, Writer};
@@ -19,7 +20,7 @@ use weir_wire::types::slow::{SLOW, Stage};
 use super::Volume;
 use super::range_locks::RangeLock;
 use super::write_serializer::NotQueued;
-use crate::blocks::{Parts, ZEROS, blocks_of, cut_at_multiples};
+use crate::blocks::{Parts, blocks_of, cut_at_multiples};
 use crate::caller::Caller;
 use crate::error::IoError;
 use crate::extents::Location;
@@ -50,7 +51,7 @@ impl Request {
 }
 
 fn parts_of_zeroing(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    cut_at_multiples(range, ZEROS.len() as u64)
+    cut_at_multiples(range, Plain::MAX_ZEROS as u64)
 }
 
 /// What is charged to the volume's caps and limits.
@@ -74,6 +75,14 @@ pub enum Reply {
     Data(Parts),
     Spans(Vec<Span>),
     Outline(Vec<Source>),
+}
+
+impl Reply {
+    /// Takes the data with which the owner has answered a forwarded read.
+    #[expect(clippy::disallowed_methods, reason = "the owner has revealed it")]
+    pub fn from_owner(data: Bytes) -> Self {
+        Self::Data(Parts::from_iter([Plain::not_from_nodes(data)]))
+    }
 }
 
 pub enum ExecuteError {

@@ -10,17 +10,18 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use weir_cache::volume::{GRANULE_BLOCKS, heat_to_write};
-use weir_core::ExtentNumber;
-use weir_core::Heat;
 use weir_core::slot::{self, SLOT_BYTES};
+use weir_core::{ExtentNumber, Heat};
+use weir_format::protection::Plain;
+use weir_format::record::{MAX_TRIM_BLOCKS, Record};
 
 use super::Volume;
 use super::range_locks::RangeLock;
-use crate::blocks::{BLOCK, ZEROS, blocks_of, cut_at_multiples};
+use crate::blocks::{BLOCK, blocks_of, cut_at_multiples};
 use crate::caller::Caller;
 use crate::error::IoError;
 use crate::extents::Location;
-use crate::log::{AppendError, MAX_TRIM_BLOCKS, Need, Record};
+use crate::log::{AppendError, Need};
 use crate::map::leaves_of;
 
 /// With this many blocks waiting for their leaves, a write waits for its own leaves to be read.
@@ -320,5 +321,5 @@ impl Volume {
 }
 
 fn zeros_for(range: &Range<u64>) -> Bytes {
-    Bytes::from_static(&ZEROS[..(range.end - range.start) as usize])
+    Plain::zeros((range.end - range.start) as usize).into()
 }

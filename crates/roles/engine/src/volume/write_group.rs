@@ -9,6 +9,7 @@ use futures::future::join_all;
 use smallvec::SmallVec;
 use weir_cache::volume::heat_to_write;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_format::record::Record;
 use weir_host::Instant;
 use weir_wire::forward::Operation;
 
@@ -18,7 +19,7 @@ use super::{Request, Volume};
 use crate::blocks::{BLOCK, blocks_of};
 use crate::caller::Caller;
 use crate::error::IoError;
-use crate::log::{AppendError, Record};
+use crate::log::AppendError;
 use crate::stopwatch;
 
 /// A larger append is no cheaper for each block.

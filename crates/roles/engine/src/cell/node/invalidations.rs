@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use weir_cache::volume::GRANULE_BLOCKS;
 use weir_core::{Heat, PieceId};
 use weir_wire::node::Invalidate;
@@ -61,7 +60,7 @@ impl Node {
             return;
         }
         let ranges = dead.iter().map(|range| (range.piece, range.slots.clone())).collect();
-        let reply = self.call(&Invalidate { ranges }, Bytes::new());
+        let reply = self.call(&Invalidate { ranges });
         let host = self.host.clone();
         self.host.spawn(async move {
             let Ok(Ok((heats, _))) = host.timeout(REPLY_AWAITED, reply).await else { return };

@@ -7,7 +7,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join;
 use weir_host::Instant;
 use weir_wire::node::{Probe, Served};
@@ -110,7 +109,7 @@ impl Node {
     pub(in crate::cell) async fn probe_beside(self: Rc<Self>, other: Rc<Self>) {
         let time = async |node: &Node, kind: Probe| {
             let sent_at = self.host.now();
-            let answer = self.host.timeout(LONGEST_PROBE, node.call(&kind, Bytes::new())).await;
+            let answer = self.host.timeout(LONGEST_PROBE, node.call(&kind)).await;
             matches!(answer, Ok(Ok((Ok(()), _)))).then(|| self.host.now() - sent_at)
         };
         let race = async |kind| {

@@ -20,6 +20,7 @@ use invalidations::DeadRange;
 pub use invalidations::{HeatListener, Listening};
 use lag::LagAccounts;
 use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId, StoreId, slot};
+use weir_format::protection::Protected;
 use weir_host::{Host, Instant, Signal};
 use weir_rpc::{Addressee, Call, Link, Pending, Relays};
 use weir_wire::control::NodeView;
@@ -302,10 +303,10 @@ impl Node {
         self.health().avoided_since().is_some_and(|since| self.is_stalled(since, nodes))
     }
 
-    pub fn append(self: &Rc<Self>, lane: Lane, call: &Append, slots: Bytes) -> Appending {
+    pub fn append(self: &Rc<Self>, lane: Lane, call: &Append, slots: Protected) -> Appending {
         let count = slot::count(&slots);
         self.unanswered_slots.update(|unanswered| unanswered + count);
-        Appending { node: self.clone(), answer: self.call_in(lane, call, slots), count }
+        Appending { node: self.clone(), answer: self.send_slots(lane, call, slots), count }
     }
 
     pub fn note_stuck_read(&self) {
@@ -363,11 +364,20 @@ impl Node {
         (self.is_ejected(), self.is_late_with_reads(), self.distance())
     }
 
-    pub fn call<C: Call>(&self, call: &C, payload: Bytes) -> Pending<C> {
-        self.links.borrow().urgent.call_with(call, payload)
+    pub fn call<C: Call>(&self, call: &C) -> Pending<C> {
+        self.call_in(Lane::Urgent, call)
     }
 
-    pub fn call_in<C: Call>(&self, lane: Lane, call: &C, payload: Bytes) -> Pending<C> {
+    pub fn call_in<C: Call>(&self, lane: Lane, call: &C) -> Pending<C> {
+        self.call_with(lane, call, Bytes::new())
+    }
+
+    /// No other call to a node has a payload.
+    pub fn send_slots<C: Call>(&self, lane: Lane, call: &C, slots: Protected) -> Pending<C> {
+        self.call_with(lane, call, slots.into())
+    }
+
+    fn call_with<C: Call>(&self, lane: Lane, call: &C, payload: Bytes) -> Pending<C> {
         let Links { urgent, bulk } = &*self.links.borrow();
         if lane == Lane::Urgent { urgent } else { bulk }.call_with(call, payload)
     }

@@ -4,7 +4,6 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{Either, join, select};
 use weir_rpc::Pending;
 use weir_wire::node::Probe;
@@ -143,7 +142,7 @@ impl Node {
 
     /// Sends one read probe, and returns its outcome. It also returns the call if that is still unanswered.
     async fn probe_reads(&self, limit: Duration) -> (ReadProbe, Option<Pending<Probe>>) {
-        let mut answer = self.call(&Probe::Read, Bytes::new());
+        let mut answer = self.call(&Probe::Read);
         let (answer, if_sound) = match self.host.timeout(limit, &mut answer).await {
             Ok(answer) => (answer, ReadProbe::Prompt),
             Err(_) => {
@@ -160,7 +159,7 @@ impl Node {
     /// Sends one append probe, and returns whether it passed. This needs no reference probe, because no log leaves a
     /// lagging node unless [most keep up](crate::cell::Nodes::most_keep_up).
     async fn probe_appends(&self, limit: Duration) -> bool {
-        let answer = self.host.timeout(limit, self.call(&Probe::Append, Bytes::new())).await;
+        let answer = self.host.timeout(limit, self.call(&Probe::Append)).await;
         let passed = matches!(answer, Ok(Ok((Ok(()), _))));
         if passed {
             self.appended_at.set(self.host.now());

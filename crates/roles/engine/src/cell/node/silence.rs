@@ -11,7 +11,6 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{join, pending, select};
 use weir_wire::node::Probe;
 
@@ -64,7 +63,7 @@ impl Node {
             }
             // The late request may only be waiting in a disk's queue, so the node is sent a probe that needs no
             // disk.
-            drop(self.call(&Probe::Read, Bytes::new()));
+            drop(self.call(&Probe::Read));
             let heard_again = async {
                 while is_silent() {
                     self.host.sleep(LISTEN_EVERY).await;

@@ -1,0 +1,67 @@
+//! What is sent to nodes.
+
+use std::ops::Deref;
+
+use bytes::{Bytes, BytesMut};
+use weir_core::Stripe;
+
+/// Slots that a node may have, or their parity.
+#[derive(Clone)]
+pub struct Protected(pub(super) Bytes);
+
+impl Protected {
+    /// Takes what nodes have made or hold already, such as a bitmap or the mark of a lost slot, so that it is stored again
+    /// unchanged.
+    pub fn known_to_nodes(stored: Bytes) -> Self {
+        Self(stored)
+    }
+
+    /// Returns each piece's part of a stripe's rows.
+    pub fn cut_rows(stripe: Stripe, rows: Vec<Self>) -> Vec<Self> {
+        let mut rows = Vec::from_iter(rows.into_iter().map(|row| weir_erasure::cut_row(stripe, row.0)));
+        if rows.len() == 1 {
+            return rows.remove(0).into_iter().map(Self).collect();
+        }
+        let part = |piece: usize| Vec::from_iter(rows.iter().map(|units| &units[piece][..])).concat().into();
+        (0..stripe.width()).map(part).map(Self).collect()
+    }
+}
+
+impl Deref for Protected {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl From<Protected> for Bytes {
+    #[inline]
+    fn from(slots: Protected) -> Bytes {
+        slots.0
+    }
+}
+
+/// Gathers protected slots into one buffer.
+#[derive(Default)]
+pub struct ProtectedRow(BytesMut);
+
+impl ProtectedRow {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self(BytesMut::with_capacity(bytes))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn push(&mut self, slots: &Protected) {
+        self.0.extend_from_slice(slots);
+    }
+
+    /// Returns all that has been pushed, and leaves the row empty.
+    pub fn take(&mut self) -> Protected {
+        Protected(std::mem::take(&mut self.0).freeze())
+    }
+}
