@@ -4,7 +4,7 @@
 use libfuzzer_sys::fuzz_target;
 use weir_commands::admin::{EvictClients, ListClients, *};
 use weir_commands::snapshots::CreateSnapshots;
-use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments};
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, DeleteVolumes};
 use weir_core::compat::Software;
 use weir_core::{DiskId, ExtentId, ExtentNumber, FencingToken, Incarnation, PieceId};
 use weir_fuzz::calls::{Step, model, perform};

@@ -42,7 +42,7 @@ connected. Giving a second migration to the same gateway the first one's URI wou
 
 ## Tests
 
-They are in [`migrations.rs`](../../crates/weir/tests/real/migrations.rs) and [`migration.rs`](../../crates/protocols/wire/src/migration.rs).
+They are in [`migrations.rs`](../../crates/weir/tests/real/migrations.rs) and [`migration.rs`](../../crates/protocols/wire/src/types/migration.rs).
 
 ## Tests that were replaced
 

@@ -52,7 +52,7 @@ pub struct Entry {
     pub scheme: Scheme,
     /// About when its blocks were written by the guest, or else when we learned of it.
     pub written_at: Instant,
-    /// Its slots are [signed](super::Signer) with this.
+    /// Its slots are [signed](weir_format::protection) with this.
     pub key: Option<ExtentKey>,
     pub bitmap_signature: Option<NonZeroU64>,
 }
