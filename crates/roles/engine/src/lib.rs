@@ -33,7 +33,6 @@ pub mod ownership;
 mod packed;
 pub mod read;
 pub mod scheduler;
-mod shared_work;
 mod single_flight;
 mod stopwatch;
 pub mod volume;

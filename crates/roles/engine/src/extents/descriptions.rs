@@ -14,7 +14,7 @@ use weir_wire::types::Extent;
 
 use crate::error::IoError;
 use crate::ownership::Ownership;
-use crate::shared_work::SharedWork;
+use crate::single_flight::SingleFlight;
 
 /// An answer that is no newer than what the caller has still counts as current for this long.
 const CURRENT_FOR: Duration = Duration::from_millis(100);
@@ -38,7 +38,7 @@ impl Description {
 #[derive(Default)]
 pub struct Descriptions {
     latest: RefCell<FxHashMap<ExtentId, Description>>,
-    asking: SharedWork<ExtentId, Description>,
+    asking: SingleFlight<ExtentId, Description>,
 }
 
 impl Descriptions {

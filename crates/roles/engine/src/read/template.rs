@@ -14,14 +14,14 @@ use weir_host::Instant;
 use super::Reader;
 use crate::extents::Location;
 use crate::fetch::{Failure, ReadOptions};
-use crate::shared_work::SharedWork;
+use crate::single_flight::SingleFlight;
 
 /// A clone's sequential streams promote this many of its template's blocks in a period. That is 1 GiB, which is more
 /// than a boot reads. A backup of the clone soon goes beyond it, and from then on leaves flash alone.
 const STREAMED_BLOCKS: (u64, Duration) = (1 << 18, Duration::from_secs(3600));
 
 /// The reads of templates that a thread's volumes have under way, by their first slot and their length.
-pub type TemplateReads = SharedWork<(ExtentId, u32, u32), Revealed>;
+pub type TemplateReads = SingleFlight<(ExtentId, u32, u32), Revealed>;
 
 /// How many of a template's blocks sequential streams have read, and since when.
 #[derive(Default)]
