@@ -4,6 +4,7 @@
 //!
 //! | Folder | Holds |
 //! |---|---|
+//! | `runs` | Which cold extent answers for a block, and what is flushed or merged |
 //! | `extent` | How cold blocks are packed |
 //! | `protection` | A slot's one way to the nodes, and its one way back |
 //! | `record` | What a slot's tag says |
@@ -13,3 +14,4 @@
 pub mod extent;
 pub mod protection;
 pub mod record;
+pub mod runs;

@@ -95,7 +95,9 @@ pub fn check(name: &str, list: impl Fn(&mut Samples)) {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(&path, now.iter().map(|line| format!("{line}\n")).collect::<String>()).unwrap();
         }
-        let Ok(kept) = fs::read_to_string(&path) else { panic!("{file} is missing: run `make samples`") };
+        // A version that has nothing of a format has no file for it.
+        let kept = fs::read_to_string(&path).ok().or_else(|| now.is_empty().then(String::new));
+        let Some(kept) = kept else { panic!("{file} is missing: run `make samples`") };
         let kept: BTreeSet<String> = kept.lines().map(Into::into).collect();
         assert!(
             now == kept,

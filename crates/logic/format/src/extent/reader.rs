@@ -1,0 +1,81 @@
+//! The slots of a cold extent, and how an entry's bytes are taken out of them.
+//!
+//! A slot's tag has the kind 6. Where a record of the log has an address, it has the low 36 bits of the extent's number,
+//! and its argument is the slot's own number. So a slot from any other place is noticed, even without signatures.
+
+use std::borrow::Cow;
+
+use weir_core::ExtentId;
+use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES, Tag};
+
+use super::{Block, Decompressor, Place, Shape};
+
+const KIND: u64 = 6;
+
+pub(super) fn tag(extent: ExtentId, slot: u32) -> Tag {
+    let word = KIND | (extent.number.0 % (1 << 36)) << 4 | u64::from(slot) << 40;
+    let mut tag = [0; TAG_BYTES];
+    tag[..8].copy_from_slice(&word.to_le_bytes());
+    tag[8..].copy_from_slice(&extent.volume.serial.to_le_bytes());
+    tag
+}
+
+/// Why an entry cannot be had. None of these may ever be taken for a block of zeros, which only the map can declare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreadable {
+    /// The reader must ask the map again. If that still has the name, the entry is lost.
+    #[error("the extent has no entry of this name")]
+    Absent,
+    #[error("the entry was lost before it was moved to this extent")]
+    Lost,
+    /// The reader should try another piece, or the slot's twin.
+    #[error("slot {0} is missing, damaged, marked as lost or from another place")]
+    BadSlot(u32),
+    #[error("the extent's slots are intact, but what they hold is malformed")]
+    Malformed,
+}
+
+/// What a reader must know of a cold extent. It is given plain slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ColdExtent {
+    pub id: ExtentId,
+    pub shape: Shape,
+}
+
+impl ColdExtent {
+    /// Returns an entry as it is stored, which is how a merge passes it on. The `slots` begin with the number `first`, and any
+    /// of them may have been replaced by its twin.
+    pub fn stored<'a>(self, place: Place, first: u32, slots: &'a [u8]) -> Result<Cow<'a, [u8]>, Unreadable> {
+        if place.is_lost() {
+            return Err(Unreadable::Lost);
+        }
+        let (number, length) = (place.slots().start, usize::from(place.length));
+        let head = &self.block_of(number, first, slots)?[place.offset as usize % BLOCK_BYTES..];
+        Ok(match head.get(..length) {
+            Some(whole) => whole.into(),
+            None => [head, &self.block_of(number + 1, first, slots)?[..length - head.len()]].concat().into(),
+        })
+    }
+
+    /// Works like [`Self::stored`], and decompresses the entry. It must be a block or a part of a summary.
+    pub fn read(
+        self,
+        place: Place,
+        first: u32,
+        slots: &[u8],
+        decompressor: &mut Decompressor,
+        block: &mut Block,
+    ) -> Result<(), Unreadable> {
+        decompressor.decompress(&self.stored(place, first, slots)?, block).ok_or(Unreadable::Malformed)
+    }
+
+    pub(super) fn block_of(self, number: u32, first: u32, slots: &[u8]) -> Result<&Block, Unreadable> {
+        let has_own_tag = |slot: &[u8]| {
+            let mut places = std::iter::once(number).chain(self.shape.twin_of(number));
+            places.any(|place| slot::tag_of(slot) == Some(&tag(self.id, place)))
+        };
+        let slot = number.checked_sub(first).and_then(|nth| slots.chunks(SLOT_BYTES).nth(nth as usize));
+        let slot = slot.filter(|slot| has_own_tag(slot) && slot::is_intact(slot));
+        slot.and_then(<[u8]>::first_chunk).ok_or(Unreadable::BadSlot(number))
+    }
+}

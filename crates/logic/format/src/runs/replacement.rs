@@ -1,0 +1,77 @@
+//! Decides whether one output of a flush or a merge may replace its sources. This is the only way in which a cold extent is
+//! made, and the only way in which it is deleted while it has a keeper.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use weir_core::ExtentNumber;
+
+use super::Rectangle;
+
+/// The version that asks, as the controller has it on record at the instant of the commit.
+#[derive(Clone, Debug)]
+pub struct Keeper {
+    /// From its parent's cut to its own.
+    pub kept: Range<ExtentNumber>,
+    /// The extent in which a replay of its committed checkpoint begins.
+    pub replay_from: ExtentNumber,
+}
+
+/// An owner's word that its output has every name in the rectangle that its version refers to.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replacement {
+    pub rectangle: Rectangle,
+    /// The extents that it has gone through.
+    pub sources: BTreeSet<ExtentNumber>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum Objection {
+    /// Another version may need what this one's map has dropped.
+    #[error("the version does not keep all of these births")]
+    NotKept,
+    /// An output has neither trims nor the order of the log.
+    #[error("a replay still needs some of these births")]
+    NotCheckpointed,
+    /// The owner's table is stale, or another merge has come first.
+    #[error("the sources are not the extents that the rectangle overlaps")]
+    OtherSources,
+    #[error("a source has births outside the rectangle")]
+    SplitsBirths,
+    #[error("a source has keys before the rectangle")]
+    SkipsKeys,
+    /// A clone's lineage leaves out the spans in which no extent began when it was made, so it would not see the output.
+    #[error("no extent begins at the rectangle's first birth")]
+    Unanchored,
+}
+
+impl Replacement {
+    /// Returns all that speaks against the commit. If nothing does, each source becomes what is [left](Rectangle::left_by) of it.
+    ///
+    /// The `extents` must include all those that the version sees and that have any of the births, of the log as well as cold.
+    /// Outputs that are not committed are not among them.
+    pub fn objections(
+        &self,
+        keeper: &Keeper,
+        extents: impl Iterator<Item = (ExtentNumber, Rectangle)> + Clone,
+    ) -> impl Iterator<Item = Objection> {
+        let (births, keys) = (self.rectangle.births(), self.rectangle.keys());
+        let is_within = |inner: Range<ExtentNumber>, outer: &Range<_>| {
+            outer.start <= inner.start && inner.end <= outer.end
+        };
+        let overlapped = || extents.clone().filter(|&(_, it)| it.overlaps(self.rectangle));
+        let checks = [
+            (Objection::NotKept, is_within(births.clone(), &keeper.kept)),
+            (Objection::NotCheckpointed, births.end <= keeper.replay_from),
+            (
+                Objection::OtherSources,
+                overlapped().map(|(number, _)| number).collect::<BTreeSet<_>>() == self.sources,
+            ),
+            (Objection::SplitsBirths, overlapped().all(|(_, it)| is_within(it.births(), &births))),
+            (Objection::SkipsKeys, overlapped().all(|(_, it)| keys.start <= it.keys().start)),
+            (Objection::Unanchored, extents.clone().any(|(_, it)| it.births().start == births.start)),
+        ];
+        checks.into_iter().filter(|&(_, holds)| !holds).map(|(objection, _)| objection)
+    }
+}
