@@ -11,7 +11,7 @@ const LEVEL: i32 = 1;
 /// A block that saves less than an eighth is not worth the time that each read would spend on it.
 const MAX_FRAME_BYTES: usize = BLOCK_BYTES - BLOCK_BYTES / 8;
 
-/// Random bytes show about 101 values in the sample of [`looks_random`], and fewer than this in one block of 1,000.
+/// Random bytes show about 101 values in the sample of [`looks_random`], and fewer than this in one block of 2,000.
 const FEWEST_VALUES_IF_RANDOM: u32 = 89;
 
 pub struct Compressor {

@@ -10,13 +10,15 @@ use serde::{Deserialize, Serialize};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Location};
 
-use super::{ColdExtent, Directory, Name, Unreadable};
+use super::{Block, ColdExtent, Directory, Name, Unreadable};
 
 const HEADER_BYTES: usize = 6;
 /// A stretch lies in one page, so a longer one could leave much of the page before it unused.
 const MAX_STRETCH: usize = 64;
 /// An entry that is a stretch by itself takes at most 6 + 1 + 7 + 3 + 1 + 2 bytes.
 const MAX_ENTRY_BYTES: usize = 20;
+/// A lookup decodes up to this many stretches, of the 600 that a page may have.
+const BOOKMARK_EVERY: u16 = 16;
 /// Every page but the last has at least this many entries.
 pub(super) const FEWEST_IN_A_PAGE: u32 =
     ((BLOCK_BYTES - HEADER_BYTES) / MAX_ENTRY_BYTES - MAX_STRETCH) as u32;
@@ -167,12 +169,33 @@ impl<'a> Stretch<'a> {
     }
 }
 
+/// Where the decoding of a page can be taken up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Bookmark {
+    /// The last name before it.
+    after: Option<Name>,
+    offset: u32,
+    /// How many of the page's bytes lie before it, and how many stretches after it.
+    at: u16,
+    left: u16,
+}
+
+impl Bookmark {
+    /// Decodes the next stretch and moves past it. Returns `None` at the end of the page, and if it is malformed.
+    fn advance<'a>(&mut self, page: &'a Block) -> Option<Stretch<'a>> {
+        let (left, mut bytes) = (self.left.checked_sub(1)?, &page[self.at.into()..]);
+        let stretch = Stretch::take(&mut bytes, self.after, self.offset)?;
+        let at = (BLOCK_BYTES - bytes.len()) as u16;
+        *self = Self { after: Some(stretch.last), offset: stretch.end(), at, left };
+        Some(stretch)
+    }
+}
+
 /// A page that has been checked. It is kept as it was stored, which takes a fraction of the memory of a list.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IndexPage {
-    offset: u32,
-    count: u16,
-    stretches: Box<[u8]>,
+    bytes: Box<Block>,
+    bookmarks: Box<[Bookmark]>,
 }
 
 impl IndexPage {
@@ -184,38 +207,40 @@ impl IndexPage {
         slot: &[u8],
     ) -> Result<Self, Unreadable> {
         let (first, next) = directory.bounds_of(number).ok_or(Unreadable::Malformed)?;
-        let [a, b, c, d, e, f, ref stretches @ ..] = *extent.block_of(number, number, slot)?;
-        let (offset, count) = (u32::from_le_bytes([a, b, c, d]), u16::from_le_bytes([e, f]));
-        let page = Self { offset, count, stretches: stretches[..].into() };
-        let is_last = |(nth, last): (usize, Stretch)| {
-            nth + 1 == count.into()
-                && last.end() <= extent.shape.entry_bytes()
-                && next.is_none_or(|next| last.last < next)
-        };
-        let is_sound = offset <= extent.shape.entry_bytes()
-            && page.stretches().next().is_some_and(|stretch| stretch.first == first)
-            && page.stretches().enumerate().last().is_some_and(is_last);
-        is_sound.then_some(page).ok_or(Unreadable::Malformed)
+        let bytes @ &[a, b, c, d, e, f, ..] = extent.block_of(number, number, slot)?;
+        let (offset, left) = (u32::from_le_bytes([a, b, c, d]), u16::from_le_bytes([e, f]));
+        let (mut place, mut bookmarks) =
+            (Bookmark { after: None, offset, at: HEADER_BYTES as u16, left }, Vec::new());
+        for nth in 0..left {
+            bookmarks.extend(nth.is_multiple_of(BOOKMARK_EVERY).then_some(place));
+            let stretch =
+                (place.offset <= extent.shape.entry_bytes()).then(|| place.advance(bytes)).flatten();
+            stretch.filter(|stretch| nth > 0 || stretch.first == first).ok_or(Unreadable::Malformed)?;
+        }
+        let ends_in_time = place.after.is_some_and(|last| next.is_none_or(|next| last < next));
+        let is_sound = ends_in_time && place.offset <= extent.shape.entry_bytes();
+        is_sound
+            .then(|| Self { bytes: Box::new(*bytes), bookmarks: bookmarks.into() })
+            .ok_or(Unreadable::Malformed)
     }
 
     pub fn find(&self, name: Name) -> Result<Place, Unreadable> {
-        let stretch = self.stretches().find(|stretch| name <= stretch.last);
+        let nearest = self.bookmarks[self.bookmarks.partition_point(|it| it.after < Some(name)) - 1];
+        let stretch = self.stretches_from(nearest).find(|stretch| name <= stretch.last);
         let entry = stretch.and_then(|stretch| stretch.entries().find(|entry| entry.0 == name));
         entry.map(|(_, place)| place).ok_or(Unreadable::Absent)
     }
 
     /// Returns the entries in order of name, which is also the order of their places.
     pub fn entries(&self) -> impl Iterator<Item = (Name, Place)> {
-        self.stretches().flat_map(Stretch::entries)
+        self.stretches_from(self.bookmarks[0]).flat_map(Stretch::entries)
     }
 
-    /// This ends early at a stretch that is malformed, which [`Self::decode`] has ruled out.
-    fn stretches(&self) -> impl Iterator<Item = Stretch<'_>> {
-        let (mut bytes, mut last, mut offset) = (&self.stretches[..], None, self.offset);
-        (0..self.count).map_while(move |_| {
-            let stretch = Stretch::take(&mut bytes, last, offset)?;
-            (last, offset) = (Some(stretch.last), stretch.end());
-            Some(stretch)
-        })
+    pub fn memory_bytes(&self) -> usize {
+        BLOCK_BYTES + size_of_val(&*self.bookmarks)
+    }
+
+    fn stretches_from(&self, mut place: Bookmark) -> impl Iterator<Item = Stretch<'_>> {
+        std::iter::from_fn(move || place.advance(&self.bytes))
     }
 }

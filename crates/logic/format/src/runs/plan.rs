@@ -100,13 +100,15 @@ pub fn next_flush(sources: &[Source], limits: &Limits) -> Option<Order> {
 /// The `sources` are all that the version keeps, in order of rectangle.
 pub fn next_merge(sources: &[Source], limits: &Limits) -> Option<Order> {
     let runs = runs_of(sources);
-    if let Some(order) = runs.iter().filter(|run| !run.has_log() && !run.is_pinned()).find_map(Run::rest) {
-        return Some(order);
-    }
-    let stretches = runs.split(|run| run.has_log() || run.is_pinned());
-    let garbage_bytes: u64 = runs.iter().filter(|run| !run.has_log()).map(|run| run.garbage_bytes).sum();
-    let is_overrun = garbage_bytes > limits.allowed_garbage_bytes;
-    (stretches.clone().find_map(|stretch| merge_fresh_runs(stretch, limits)))
+    let cold = || runs.iter().filter(|run| !run.has_log());
+    let is_overrun = cold().map(|run| run.garbage_bytes).sum::<u64>() > limits.allowed_garbage_bytes;
+    let is_crowded = cold().filter(|run| !run.is_fresh()).map(Run::width).sum::<usize>() > limits.most_runs;
+    // A long merge pauses once its cause is gone, or it would free garbage that is cheaper to free later.
+    let goes_on =
+        |run: &&Run| is_overrun || is_crowded || run.extents.iter().any(|it| it.kind == Kind::Fresh);
+    let stretches = runs.split(|run| run.has_log() || run.is_pinned() || run.width() > 1);
+    (cold().filter(|run| !run.is_pinned()).filter(goes_on).find_map(Run::rest))
+        .or_else(|| stretches.clone().find_map(|stretch| merge_fresh_runs(stretch, limits)))
         .or_else(|| bound_runs(stretches.clone(), limits))
         .or_else(|| is_overrun.then(|| free_garbage(stretches, limits))?)
 }
@@ -233,6 +235,11 @@ impl Run<'_> {
 
     fn is_fresh(&self) -> bool {
         self.extents[0].kind == Kind::Fresh
+    }
+
+    /// Returns how many runs there are, which is more than one while a merge is unfinished.
+    fn width(&self) -> usize {
+        self.extents.chunk_by(|one, next| one.rectangle.births() == next.rectangle.births()).count()
     }
 
     /// Returns the order that goes on with an unfinished flush or merge.

@@ -66,13 +66,20 @@ impl Rectangle {
     /// Returns the extent of the log, which may be long gone, that stands for the rectangle in the tree of versions. Its keeper
     /// is the rectangle's. The `creator` is the volume in the identifier of the rectangle's own extent.
     pub fn anchor(self, creator: VolumeId) -> ExtentId {
-        ExtentId { volume: creator, number: self.first_birth }
+        ExtentId { volume: creator, number: self.last_birth() }
     }
 
     /// Returns the creator that the rectangle has for a version. A version sees only the extents that have this creator,
-    /// since its siblings have the same births for other blocks.
+    /// since its siblings have the same names for other blocks.
+    ///
+    /// It goes by the last birth, because whoever shares that shares all the earlier ones. By the first, a reader of a volume
+    /// that has just been deleted would get the blocks of the sibling that has inherited their template.
     pub fn creator_in(self, lineage: &Lineage) -> Option<VolumeId> {
-        lineage.creator_of(self.first_birth)
+        lineage.creator_of(self.last_birth())
+    }
+
+    fn last_birth(self) -> ExtentNumber {
+        ExtentNumber(self.end_of_births.0 - 1)
     }
 }
 

@@ -41,8 +41,8 @@ pub enum Objection {
     SplitsBirths,
     #[error("a source has keys before the rectangle")]
     SkipsKeys,
-    /// A clone's lineage leaves out the spans in which no extent began when it was made, so it would not see the output.
-    #[error("no extent begins at the rectangle's first birth")]
+    /// A clone's lineage leaves out the spans that had no anchor when it was made, so it would not see the output.
+    #[error("no extent ends with the rectangle's last birth")]
     Unanchored,
 }
 
@@ -70,7 +70,7 @@ impl Replacement {
             ),
             (Objection::SplitsBirths, overlapped().all(|(_, it)| is_within(it.births(), &births))),
             (Objection::SkipsKeys, overlapped().all(|(_, it)| keys.start <= it.keys().start)),
-            (Objection::Unanchored, extents.clone().any(|(_, it)| it.births().start == births.start)),
+            (Objection::Unanchored, extents.clone().any(|(_, it)| it.births().end == births.end)),
         ];
         checks.into_iter().filter(|&(_, holds)| !holds).map(|(objection, _)| objection)
     }

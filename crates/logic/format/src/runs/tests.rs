@@ -99,6 +99,17 @@ fn of_a_long_run_only_the_extent_with_the_garbage_is_rewritten_and_a_dead_one_ne
     );
 }
 
+#[test]
+fn a_long_merge_pauses_while_the_garbage_is_allowed() {
+    let mut unfinished = runs(Kind::Merged, &[(900, 0), (900, 50), (900, 50)]);
+    let rectangles = [rectangle(1..3, 0..10), rectangle(1..2, 10..BLOCKS), rectangle(2..3, 10..BLOCKS)];
+    unfinished.iter_mut().zip(rectangles).for_each(|(extent, rectangle)| extent.rectangle = rectangle);
+    assert_eq!(merge_of(&unfinished, LIMITS), None);
+    for limits in [Limits { allowed_garbage_bytes: 99, ..LIMITS }, Limits { most_runs: 2, ..LIMITS }] {
+        assert_eq!(merge_of(&unfinished, limits), Some((Cause::Unfinished, rectangle(1..3, 10..BLOCKS))));
+    }
+}
+
 /// The controller's table of one keeper, with the live blocks of each extent. A block counts as 50 bytes.
 #[derive(Default)]
 struct Table {

@@ -10,7 +10,7 @@ use weir_core::ExtentNumber;
 use super::Rectangle;
 use crate::extent::{Key, Name};
 
-/// Its rectangles never overlap. They are filed under their first birth and key.
+/// The rectangles are filed under their first birth and key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tiling(BTreeMap<(ExtentNumber, Key), (ExtentNumber, Rectangle)>);
 
@@ -55,7 +55,7 @@ impl Tiling {
     }
 }
 
-/// Makes a table from a grant. The rectangles must not overlap.
+/// Makes a table from a grant. If its pages are of different instants and overlap, some lookups may find nothing until more is learned.
 impl FromIterator<(ExtentNumber, Rectangle)> for Tiling {
     fn from_iter<I: IntoIterator<Item = (ExtentNumber, Rectangle)>>(extents: I) -> Self {
         let mut tiling = Self::default();
