@@ -14,6 +14,7 @@
 //!
 //! That is [`Takeover`]. [`Cut`] has what follows when a copy stays out of reach, for a log of several extents.
 //! [`versions`] has snapshots and clones, and the rules by which their extents are deleted.
+//! [`runs`] has the lookup, the flush and the merge of sorted runs among them.
 //! [`recorders`] has the copy of the metadata that nodes keep.
 //! [`running_ahead`] has what a leader may show before that copy has it.
 //! [`leases`] has the leases that those nodes hold.
@@ -34,6 +35,7 @@ pub mod leases;
 pub mod nvme_hosts;
 pub mod recorders;
 pub mod running_ahead;
+pub mod runs;
 mod takeover;
 pub mod versions;
 pub mod writers;
