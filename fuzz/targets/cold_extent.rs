@@ -1,12 +1,14 @@
 //! A cold extent's shape, directory, index pages and compressed blocks: what decodes lists rising names, and finds each again.
 #![no_main]
 
+use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{ExtentId, ExtentNumber, Location, Scheme, VolumeId};
 use weir_format::extent::{
     ColdExtent, Compressor, Decompressor, Directory, IndexPage, Key, Name, Packer, Shape, Unreadable,
 };
+use weir_format::protection::Protection;
 use weir_format::runs::FIRST_COLD_NUMBER;
 
 #[derive(Debug, arbitrary::Arbitrary)]
@@ -40,22 +42,23 @@ fuzz_target!(|input: Input| {
     }
     let extent =
         ColdExtent { id, shape: input.forged_shape.and_then(|it| Shape::try_from(it).ok()).unwrap_or(shape) };
-    let read = read_all(extent, &slots);
+    let read = read_all(extent, slots.freeze());
     assert!(read == Ok(written) || !input.forgeries.is_empty() || extent.shape != shape);
 });
 
-fn read_all(extent: ColdExtent, slots: &[u8]) -> Result<Vec<(Name, [u8; BLOCK_BYTES])>, Unreadable> {
-    let from = |slot: u32| slots.get(slot as usize * SLOT_BYTES..).unwrap_or_default();
-    let directory = Directory::decode(extent, from(extent.shape.directory_slots().start))?;
+fn read_all(extent: ColdExtent, slots: Bytes) -> Result<Vec<(Name, [u8; BLOCK_BYTES])>, Unreadable> {
+    let from = |slot: u32| {
+        let rest = slots.slice(slots.len().min(slot as usize * SLOT_BYTES)..);
+        Protection::of(None).reveal(extent.id.volume, [], rest).unwrap()
+    };
+    let directory = Directory::decode(extent, &from(extent.shape.directory_slots().start))?;
     let (mut decompressor, mut read) = (Decompressor::default(), Vec::new());
     for number in directory.pages_over(Key::FIRST..Key::END) {
-        let page = IndexPage::decode(extent, &directory, number, from(number))?;
+        let page = IndexPage::decode(extent, &directory, number, &from(number))?;
         for (name, place) in page.entries() {
             assert!(read.last().is_none_or(|&(last, _)| last < name));
             assert_eq!((directory.page_of(name), page.find(name)), (Ok(number), Ok(place)));
-            let mut block = [0; BLOCK_BYTES];
-            extent.read(place, 0, slots, &mut decompressor, &mut block)?;
-            read.push((name, block));
+            read.push((name, (*extent.read(place, 0, &from(0), &mut decompressor)?).try_into().unwrap()));
         }
     }
     Ok(read)

@@ -11,11 +11,13 @@ use std::hint::black_box;
 use std::path::Path;
 use std::time::Instant;
 
+use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_core::{ExtentId, ExtentNumber, Location, Scheme, VolumeId};
 use weir_format::extent::{Block, ColdExtent, Compressor, Decompressor, Directory, IndexPage, Name, Packer};
+use weir_format::protection::Protection;
 use weir_format::runs::FIRST_COLD_NUMBER;
 
 /// This is 256 MiB, as much as a flush takes.
@@ -107,20 +109,24 @@ fn measure(title: &str, blocks: &[Block]) {
         let (names, mut slots) = (names(count, each, extents), Vec::new());
         let extent = pack(&names, &stored, |more| slots.extend_from_slice(more));
         let packing = microseconds_each(count, || _ = pack(&names, &stored, |more| _ = black_box(more)));
-        let from = |slot: u32| &slots[slot as usize * SLOT_BYTES..];
-        let directory = Directory::decode(extent, from(extent.shape.directory_slots().start)).unwrap();
+        let slots = Bytes::from(slots);
+        let from = |slot: u32| {
+            Protection::of(None)
+                .reveal(extent.id.volume, [], slots.slice(slot as usize * SLOT_BYTES..))
+                .unwrap()
+        };
+        let directory = Directory::decode(extent, &from(extent.shape.directory_slots().start)).unwrap();
         let (index, mut pages, mut places) = (extent.shape.index_slots(), Vec::new(), Vec::new());
-        let decode = |page| IndexPage::decode(extent, &directory, page, from(page)).unwrap();
+        let decode = |page| IndexPage::decode(extent, &directory, page, &from(page)).unwrap();
         let decoding = microseconds_each(index.len(), || pages = index.clone().map(decode).collect());
         let find = |&name: &Name| {
             pages[(directory.page_of(name).unwrap() - index.start) as usize].find(name).unwrap()
         };
         let finding = microseconds_each(count, || places = names.iter().map(find).collect());
-        let (mut decompressor, mut back) = (Decompressor::default(), [0; BLOCK_BYTES]);
+        let (mut decompressor, all) = (Decompressor::default(), from(0));
         let reading = microseconds_each(count, || {
             for (&place, block) in places.iter().zip(blocks) {
-                extent.read(place, 0, &slots, &mut decompressor, &mut back).unwrap();
-                assert!(back == *block);
+                assert!(*extent.read(place, 0, &all, &mut decompressor).unwrap() == *block);
             }
         });
         println!(

@@ -26,6 +26,8 @@ pub(crate) mod kind {
     pub const PAGES: u8 = 3;
     pub const SUMMARY: u8 = 4;
     pub const PARTIAL: u8 = 5;
+    /// This is no record, but a slot of a cold extent.
+    pub const COLD: u8 = 6;
 
     pub fn of(tag: &[u8]) -> u8 {
         tag[0] % 16

@@ -5,6 +5,8 @@
 
 use weir_core::slot::BLOCK_BYTES;
 
+use crate::protection::Plain;
+
 pub type Block = [u8; BLOCK_BYTES];
 
 const LEVEL: i32 = 1;
@@ -53,14 +55,13 @@ fn looks_random(block: &Block) -> bool {
 pub struct Decompressor(zstd::bulk::Decompressor<'static>);
 
 impl Decompressor {
-    /// Fills `block` from its stored form. Returns `None` unless that is one whole block.
-    #[must_use]
-    pub fn decompress(&mut self, stored: &[u8], block: &mut Block) -> Option<()> {
+    /// Returns a block from its stored form, or `None` unless that is one whole block.
+    pub(super) fn decompress(&mut self, stored: Plain) -> Option<Plain> {
         if stored.len() == BLOCK_BYTES {
-            block.copy_from_slice(stored);
-            return Some(());
+            return Some(stored);
         }
-        (self.0.decompress_to_buffer(stored, &mut block[..]).ok()? == BLOCK_BYTES).then_some(())
+        let block = self.0.decompress(&stored, BLOCK_BYTES).ok()?;
+        (block.len() == BLOCK_BYTES).then(|| Plain::unpacked(block.into()))
     }
 }
 
@@ -71,16 +72,20 @@ mod tests {
 
     use super::*;
 
+    fn decompress(stored: Vec<u8>) -> Option<Plain> {
+        Decompressor::default().decompress(Plain::unpacked(stored.into()))
+    }
+
     #[test]
     fn a_block_shrinks_by_what_is_not_random_and_comes_back_whole() {
         let (mut compressor, mut rng) = (Compressor::default(), SmallRng::seed_from_u64(1));
         for (random_bytes, most_bytes) in [(0, 32), (1024, 1100), (2048, 2150), (3900, 4096), (4096, 4096)] {
-            let (mut block, mut back) = ([0; BLOCK_BYTES], [1; BLOCK_BYTES]);
+            let mut block = [0; BLOCK_BYTES];
             rng.fill_bytes(&mut block[..random_bytes]);
             let stored = compressor.compress(&block).to_vec();
             assert!(stored.len() <= most_bytes, "{random_bytes} random bytes took {}", stored.len());
             assert_eq!(stored == block, most_bytes == BLOCK_BYTES);
-            assert_eq!((Decompressor::default().decompress(&stored, &mut back), back), (Some(()), block));
+            assert_eq!(decompress(stored).as_deref(), Some(&block[..]));
         }
     }
 
@@ -88,7 +93,7 @@ mod tests {
     fn a_frame_of_another_length_is_no_block() {
         for length in [0, BLOCK_BYTES - 1, BLOCK_BYTES + 1] {
             let frame = zstd::bulk::compress(&vec![7; length], LEVEL).unwrap();
-            assert_eq!(Decompressor::default().decompress(&frame, &mut [0; BLOCK_BYTES]), None);
+            assert!(decompress(frame).is_none());
         }
     }
 }

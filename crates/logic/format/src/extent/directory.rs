@@ -7,6 +7,7 @@ use std::ops::Range;
 use weir_core::slot::BLOCK_BYTES;
 
 use super::{ColdExtent, Key, Name, Unreadable};
+use crate::protection::Revealed;
 
 const NAME_BYTES: usize = 16;
 
@@ -26,7 +27,7 @@ pub struct Directory {
 
 impl Directory {
     /// Reads the [directory's slots](super::Shape::directory_slots). Any of them may have been replaced by its twin.
-    pub fn decode(extent: ColdExtent, slots: &[u8]) -> Result<Self, Unreadable> {
+    pub fn decode(extent: ColdExtent, slots: &Revealed) -> Result<Self, Unreadable> {
         let (pages, numbers) = (extent.shape.index_slots(), extent.shape.directory_slots());
         let mut words = Vec::new();
         for number in numbers.clone() {

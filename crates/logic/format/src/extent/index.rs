@@ -11,6 +11,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Location};
 
 use super::{Block, ColdExtent, Directory, Name, Unreadable};
+use crate::protection::Revealed;
 
 const HEADER_BYTES: usize = 6;
 /// A stretch lies in one page, so a longer one could leave much of the page before it unused.
@@ -204,10 +205,11 @@ impl IndexPage {
         extent: ColdExtent,
         directory: &Directory,
         number: u32,
-        slot: &[u8],
+        slot: &Revealed,
     ) -> Result<Self, Unreadable> {
         let (first, next) = directory.bounds_of(number).ok_or(Unreadable::Malformed)?;
-        let bytes @ &[a, b, c, d, e, f, ..] = extent.block_of(number, number, slot)?;
+        let block = extent.block_of(number, number, slot)?;
+        let bytes @ &[a, b, c, d, e, f, ..]: &Block = block.first_chunk().expect("a slot has a block");
         let (offset, left) = (u32::from_le_bytes([a, b, c, d]), u16::from_le_bytes([e, f]));
         let (mut place, mut bookmarks) =
             (Bookmark { after: None, offset, at: HEADER_BYTES as u16, left }, Vec::new());

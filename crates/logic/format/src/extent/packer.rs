@@ -73,7 +73,7 @@ impl Packer {
         self.enter(name, 0);
     }
 
-    /// Returns the plain slots that have been made since the last call.
+    /// Returns the plain slots that have been made since the last call. They have yet to be protected.
     pub fn take_slots(&mut self) -> BytesMut {
         self.slots.split()
     }

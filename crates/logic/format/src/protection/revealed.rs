@@ -89,6 +89,11 @@ impl Plain {
         Self(bytes)
     }
 
+    /// Takes a block that has been put together or decompressed from revealed slots.
+    pub(crate) fn unpacked(bytes: Bytes) -> Self {
+        Self(bytes)
+    }
+
     #[inline]
     pub fn slice(&self, range: Range<usize>) -> Self {
         Self(self.0.slice(range))

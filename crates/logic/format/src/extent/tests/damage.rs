@@ -40,12 +40,17 @@ fn damages(stored: &Stored, number: u32) -> [Vec<u8>; 5] {
 #[test]
 fn a_bad_slot_costs_only_the_blocks_in_it_and_never_the_index_or_a_summary() {
     let (sound, entries) = example();
+    check_bad_slots(&sound, &entries);
+    check_bad_slots(&sound.protected(), &entries);
+}
+
+fn check_bad_slots(sound: &Stored, entries: &[Entry]) {
     let mut failures = 0;
     for number in 0..sound.extent.shape.slots() {
-        for damage in damages(&sound, number) {
+        for damage in damages(sound, number) {
             let mut stored = sound.clone();
             stored.slot_mut(number).copy_from_slice(&damage);
-            for (name, bytes) in &entries {
+            for (name, bytes) in entries {
                 let is_hit = sound.place_of(*name).unwrap().slots().contains(&number)
                     && sound.extent.shape.twin_of(number).is_none();
                 assert!(!(is_hit && name.key.is_of_summary()));
@@ -107,10 +112,9 @@ fn a_forged_page_that_decodes_has_rising_names_and_places_within_the_extent() {
 #[test]
 fn slots_that_end_too_soon_or_bytes_that_are_no_frame_give_an_error() {
     let (stored, entries) = example();
-    let (place, mut block) = (stored.place_of(entries[0].0).unwrap(), [0; BLOCK_BYTES]);
-    let mut read = |slots| stored.extent.read(place, 0, slots, &mut Decompressor::default(), &mut block);
-    assert_eq!(read(&stored.slots[..SLOT_BYTES - 1]), Err(Unreadable::BadSlot(0)));
-    assert_eq!(read(&stored.slots), Err(Unreadable::Malformed));
+    let place = stored.place_of(entries[0].0).unwrap();
+    assert_eq!(stored.extent.stored(place, 0, &Revealed::default()).err(), Some(Unreadable::BadSlot(0)));
+    assert_eq!(stored.block(entries[0].0).err(), Some(Unreadable::Malformed));
 }
 
 #[test]

@@ -10,6 +10,7 @@ use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{ExtentId, ExtentNumber, Location, Scheme, VolumeId};
 
 use super::*;
+use crate::protection::{ExtentKey, Plain, Protection, Revealed};
 use crate::runs::FIRST_COLD_NUMBER;
 
 const ID: ExtentId =
@@ -36,6 +37,7 @@ fn noise(seed: u64, length: usize) -> Vec<u8> {
 struct Stored {
     extent: ColdExtent,
     slots: Vec<u8>,
+    key: Option<ExtentKey>,
 }
 
 impl Stored {
@@ -56,7 +58,7 @@ impl Stored {
         let (shape, rest) = packer.finish()?;
         slots.extend_from_slice(&rest);
         assert!(slot::are_intact(&slots, shape.slots()) && shape.slots() <= capacity_slots);
-        Some(Self { extent: ColdExtent { id, shape }, slots })
+        Some(Self { extent: ColdExtent { id, shape }, slots, key: None })
     }
 
     /// Packs all the entries, into no more than the capacity that is said to be enough.
@@ -77,15 +79,34 @@ impl Stored {
         &mut self.slots[number as usize * SLOT_BYTES..][..SLOT_BYTES]
     }
 
+    fn protected(self) -> Self {
+        let key = Some(ExtentKey([1; 16], Default::default()));
+        Self { slots: Protection::of(key).protect(0, self.slots.into()).to_vec(), key, ..self }
+    }
+
+    /// Returns the slots with these numbers, or else which of them is damaged or false.
+    fn fetch(&self, numbers: &[u32]) -> Result<Revealed, u32> {
+        let slots = Vec::from_iter(numbers.iter().map(|&number| self.slot(number))).concat();
+        if let Some(nth) = slot::first_damaged(&slots) {
+            return Err(nth as u32);
+        }
+        let revealed =
+            Protection::of(self.key).reveal(self.extent.id.volume, numbers.iter().copied(), slots.into());
+        revealed.map_err(|false_slots| false_slots.positions[0] as u32)
+    }
+
     /// Decodes only these slots, and tries the twin of each that is bad.
     fn decode<T>(
         &self,
         numbers: std::ops::Range<u32>,
-        decode: impl Fn(&[u8]) -> Result<T, Unreadable>,
+        decode: impl Fn(&Revealed) -> Result<T, Unreadable>,
     ) -> Result<T, Unreadable> {
         let mut read = Vec::from_iter(numbers.clone());
         loop {
-            let outcome = decode(&Vec::from_iter(read.iter().map(|&number| self.slot(number))).concat());
+            let outcome = self
+                .fetch(&read)
+                .map_err(|nth| Unreadable::BadSlot(numbers.start + nth))
+                .and_then(|it| decode(&it));
             let Err(Unreadable::BadSlot(bad)) = outcome else { return outcome };
             let number = &mut read[(bad - numbers.start) as usize];
             let Some(twin) = self.extent.shape.twin_of(*number) else { return outcome };
@@ -109,12 +130,19 @@ impl Stored {
     fn bytes_at(&self, place: Place) -> Result<Vec<u8>, Unreadable> {
         assert!(place.slots().len() <= 2);
         self.decode(place.slots(), |slots| {
-            Ok(self.extent.stored(place, place.slots().start, slots)?.into_owned())
+            Ok(self.extent.stored(place, place.slots().start, slots)?.to_vec())
         })
     }
 
     fn get(&self, name: Name) -> Result<Vec<u8>, Unreadable> {
         self.bytes_at(self.place_of(name)?)
+    }
+
+    fn block(&self, name: Name) -> Result<Plain, Unreadable> {
+        let place = self.place_of(name)?;
+        self.decode(place.slots(), |slots| {
+            self.extent.read(place, place.slots().start, slots, &mut Decompressor::default())
+        })
     }
 
     /// Reads the entries that have these keys, as a merge does.
@@ -149,17 +177,14 @@ fn compressed_blocks_share_slots_and_pass_through_a_merge_as_they_are() {
     let mut compressor = Compressor::default();
     let name = |nth| Name::block(nth, at(1, nth as u32));
     let flushed = Vec::from_iter((0..200).map(|nth| (name(nth), compressor.compress(&block(nth)).to_vec())));
-    let mut live = Stored::pack(Scheme::Copies(3), &flushed).entries(Key::FIRST..Key::END);
+    let mut live = Stored::pack(Scheme::Copies(3), &flushed).protected().entries(Key::FIRST..Key::END);
     live.retain(|(name, _)| name.born.slot() % 2 == 0);
-    let merged = Stored::pack(stripe("4+2"), &live);
+    let merged = Stored::pack(stripe("4+2"), &live).protected();
 
     assert!(merged.extent.shape.slots() <= 38 + 4, "{:?}", merged.extent.shape);
     for nth in 0..200 {
-        let mut back = [0; BLOCK_BYTES];
-        let read = merged.place_of(name(nth)).and_then(|place| {
-            merged.extent.read(place, 0, &merged.slots, &mut Decompressor::default(), &mut back)
-        });
-        assert_eq!(read.map(|()| back), if nth % 2 == 0 { Ok(block(nth)) } else { Err(Unreadable::Absent) });
+        let expected = if nth % 2 == 0 { Ok(block(nth).to_vec()) } else { Err(Unreadable::Absent) };
+        assert_eq!(merged.block(name(nth)).map(|block| block.to_vec()), expected);
     }
 }
 

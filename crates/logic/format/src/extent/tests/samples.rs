@@ -22,9 +22,7 @@ fn formats_match_their_samples() {
         (Name::summary(at(9, 8)), FRAME.into()),
     ];
     let stored = Stored::pack(stripe("4+2"), &entries);
-    let (place, mut block) = (stored.place_of(entries[2].0).unwrap(), [0; BLOCK_BYTES]);
-    stored.extent.read(place, 0, &stored.slots, &mut Decompressor::default(), &mut block).unwrap();
-    assert_eq!(block, [7; BLOCK_BYTES]);
+    assert_eq!(*stored.block(entries[2].0).unwrap(), [7; BLOCK_BYTES]);
 
     weir_samples::check("cold-extent", |samples| {
         if samples.version() >= 11 {
