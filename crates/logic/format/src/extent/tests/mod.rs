@@ -11,10 +11,9 @@ use weir_core::{ExtentId, ExtentNumber, Location, Scheme, VolumeId};
 
 use super::*;
 use crate::protection::{ExtentKey, Plain, Protection, Revealed};
-use crate::runs::FIRST_COLD_NUMBER;
 
 const ID: ExtentId =
-    ExtentId { volume: VolumeId { cell: weir_core::CellId(1), serial: 2 }, number: FIRST_COLD_NUMBER };
+    ExtentId { volume: VolumeId { cell: weir_core::CellId(1), serial: 2 }, number: ExtentNumber(1 << 43) };
 
 /// An entry with no bytes is lost.
 type Entry = (Name, Vec<u8>);

@@ -3,7 +3,6 @@
 use weir_core::compat;
 
 use super::*;
-use crate::runs::{Objection, Rectangle};
 
 /// zstd 1.6.0 made this of a block of sevens. A later one may compress differently, but must read it.
 const FRAME: [u8; 19] = [40, 181, 47, 253, 96, 0, 15, 77, 0, 0, 16, 7, 7, 1, 0, 251, 247, 1, 22];
@@ -26,10 +25,8 @@ fn formats_match_their_samples() {
 
     weir_samples::check("cold-extent", |samples| {
         if samples.version() >= 11 {
-            let rectangle = Rectangle::new(ExtentNumber(3)..ExtentNumber(10), entries[0].0.key..Key::END);
-            samples.bytes("rectangle", &compat::encode(&rectangle.unwrap()));
             samples.bytes("shape", &compat::encode(&stored.extent.shape));
-            samples.of::<Objection>("objection");
+
             (0..stored.extent.shape.slots())
                 .for_each(|it| samples.bytes(&format!("slot {it:02}"), stored.slot(it)));
         }
