@@ -22,6 +22,7 @@
 //! [`writers`] has which of a volume's connections may write.
 //! [`fences`] has how a client's right to write is ended, and [`nvme_hosts`] which NVMe host an attachment belongs to.
 //! [`grants`] has a grant that comes in pages.
+//! [`turns`] has a request through the API that its caller has given up.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
 pub mod commits;
@@ -37,6 +38,7 @@ pub mod recorders;
 pub mod running_ahead;
 pub mod runs;
 mod takeover;
+pub mod turns;
 pub mod versions;
 pub mod writers;
 
