@@ -31,6 +31,8 @@ class Caller:
         self.cluster, self.name = cluster, name
         self.tls = ssl.create_default_context(cafile=KEYS / name / "ca-cert.pem")
         self.tls.load_cert_chain(KEYS / name / "client-cert.pem", KEYS / name / "client-key.pem")
+        # This is the `ETag` of the last answer that had one.
+        self.tag = "*"
         # Each volume's name, with a pattern for the call that has changed it.
         self.changes: list[tuple[str, str]] = []
 
@@ -42,8 +44,10 @@ class Caller:
         )
         try:
             head = f"{method} /v1/{path} HTTP/1.1\r\nHost: api.weir\r\nContent-Type: application/json\r\n"
-            writer.write(f"{head}Content-Length: {len(content)}\r\n\r\n".encode() + content)
+            writer.write(f"{head}If-Match: {self.tag}\r\nContent-Length: {len(content)}\r\n\r\n".encode() + content)
             head = (await reader.readuntil(b"\r\n\r\n")).decode().lower()
+            if tag := re.search(r"etag: (\S+)", head):
+                self.tag = tag[1]
             length = re.search(r"content-length: (\d+)", head)
             content = await reader.readexactly(int(length[1]) if length else 0)
             return Answer(int(head.split()[1]), json.loads(content or b"null"))
@@ -58,6 +62,8 @@ class Caller:
             with contextlib.suppress(OSError, EOFError):
                 answer = await asyncio.wait_for(self.ask(cluster.random.choice(cluster.api), request, body), patience)
                 cluster.record(records.Step(e="step", text=f"{request} {body}: {answer}", t=cluster.now()))
+                if answer.status in (412, 428):
+                    continue
                 if answer.status < 400 or not answer.body["error"]["retry"]:
                     return answer
             await asyncio.sleep(0.2 * (patience == 30))

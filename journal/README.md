@@ -121,6 +121,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role
 - [one-verdict-on-stores](one-verdict-on-stores.md): one verdict on a store, a backup and a copy
+- [preconditions](preconditions.md): why every change through the API needs the tag of an earlier answer, and what a tag is
 - [recipes](recipes.md): the chores under TLS, tried with a real libvirt, and how tests run them
 - [recorders](recorders.md): nodes keep a copy of the metadata, so that losing the store loses nothing
 - [rollback-quorum](rollback-quorum.md): why no rollback lets two gateways serve one volume, after four patches that did not do

@@ -4,7 +4,20 @@ An independent test of the API at 8cbe69bd paused a gateway for 2 s, gave a snap
 
 **Cause.** A request that has begun waits for its gateway for up to 10 s without a caller. Some changes cancel it, but the call that was still being held then began it again, with no stamp.
 
-**Fix.** That call now only reports the outcome, so a cancelled request needs its caller. That costs one more round trip. The test is `a_snapshot_that_was_given_up_is_not_begun_again_after_a_change_has_cancelled_it`.
+**The first fix** had that call only report the outcome, so a cancelled request needed its caller. But a growth, a reservation, an attach, a detach and a change that finds nothing to do cancel no request.
 
-**What is left.** A growth, a reservation, an attach, a detach and a change that finds nothing to do cancel no request. To make them do so has not been tried, and could keep a busy volume from getting its snapshot.
-`a_snapshot_that_was_given_up_is_not_taken_after_any_other_change` is expected to fail. A deletion of the snapshot calls it off, as does a detach if it has `?revision=`.
+**The fix** asks the caller. A snapshot is recorded unlisted, as before, and is listed only by a call whose [stamp](late-unguarded-requests.md) was given after its cut. Any command about the volume voids that stamp.
+A clone of a live volume takes its snapshot in the same way. One that nobody asks for again within 10 s is deleted.
+
+- Two requests may now take the same name at once, and the first to be listed wins. Otherwise a repeat would wait 10 s for the request that it repeats. It cannot adopt that one's cut, which may lack writes that were acknowledged before the repeat.
+- The rule that a changing command waits while a snapshot of its name is being taken is gone.
+- Commands of 0.3.x already ask again until they hear `Done`, so they need no change. Those of 0.3.0 have no stamps, and count as present when their call arrives.
+
+| Option | Verdict |
+|---|---|
+| Every change cancels the volume's requests | A busy volume might never get its snapshot, and a change that finds nothing to do never reaches that code |
+| List it when the cut is recorded, if a call is being held | A held call shows nothing of its caller |
+
+**Cost.** Each snapshot takes one more commit, and one more call with its stamp.
+
+**Tests.** `a_snapshot_that_was_given_up_is_not_taken_after_any_other_change` and `the_repeat_of_a_snapshot_that_was_given_up_is_cut_anew`.

@@ -7,13 +7,13 @@ A command's call could be held up on its way to the controller in the same way. 
 
 **The first fix** had the API server look once for a hang-up, and had each change of a setting name a revision. It missed all that was held up behind the server and had no revision to name, such as a creation.
 
-**The fix** is in `wire/turns`. A leader answers the first try of every change with a stamp. The sender checks that its caller is still there, and sends the change again with the stamp.
+**The fix** is in `commands/turns`. A leader answers the first try of every change with a stamp. The sender checks that its caller is still there, and sends the change again with the stamp.
 The leader acts only if no command about the same names has begun since, and otherwise gives a new stamp. A caller gives up after the last stamp, and its next command begins after that, so that command voids the stamp.
 
 - A command that finds nothing to do must void stamps too, and so must one that a cell decides while the late one goes to the directory. So the lookups of a changing command count, at both.
-- A change that waits, for a poll of clients or for another cell, checks again as it acts. A changing command that looks for a snapshot waits while that is being taken.
+- A change that waits, for a poll of clients or for another cell, checks again as it acts.
 - A stamp lasts for 5 s, and only in its term. So nothing is stored, and freed names need no record.
-- A hang-up can be lost. So the API server also sends no change after 18 s. It counts from the connection's start, which covers a request that the network has held up.
+- A hang-up can be lost, so the API server cannot speak for its caller. In 0.3.1 it sent no change after 18 s. Now the caller brings [a tag of its own](../preconditions.md).
 
 | Option | Verdict |
 |---|---|
@@ -24,17 +24,11 @@ The leader acts only if no command about the same names has begun since, and oth
 | A new call that wraps the change | An older leader would refuse every command. It ignores a payload, and acts as it always has |
 | Refusing a request if its volume has changed since the connection's last answer | Every client with a pool of connections would get refusals, and so would every request that waits through a failover |
 
-The protocol has no model. It rests on the argument above, and on a test that holds up each call of each command.
-
-**Cost.** Each change takes one more round trip, without a commit. A request that has waited for 18 s gets 503 and must be repeated. A clone whose caller hangs up may keep the size of its source until the repeat.
+**Cost.** Each change takes one more round trip, without a commit. A clone whose caller hangs up may keep the size of its source until the repeat.
 A client that closes its sending direction before the answer can be refused.
 
-**What no server can do.** If a request arrives and its hang-up does not, the server sees exactly what it sees of a caller that is waiting, and must serve that one. Only the age can tell them apart.
-So a request can still land if its hang-up is lost and its caller has waited for less than 18 s.
-The guards cover that, but for a creation. The Cinder driver's `test_nor_does_one_that_a_false_reset_has_made_the_driver_give_up_at_once` shows it, and is expected to fail. A leader or an API server of an earlier release has no stamps.
-
-**A connection that had been used** showed no age at first, as a review pointed out. We first closed each connection with its answer. That broke an outside script which keeps one open, as the manual of 0.3.0 allows.
-Counting from the last answer [missed pipelined requests](pipelined-late-request.md). So a change on a connection that has been idle until it is 18 s old gets 503 once. The test is `a_change_that_comes_long_after_its_connection_s_last_answer_must_be_repeated`.
+**What we took for impossible.** If a request arrives and its hang-up does not, the server sees exactly what it sees of a caller that is waiting. We concluded that only the age can tell them apart, and left requests
+that were given up within 18 s unprotected. That holds only if a request stands alone. It need not: it can name an earlier answer.
 
 **Tests.** `commands::interruptions::no_command_that_has_been_given_up_lands_after_later_ones` and the tests beside it, in the simulator. With real processes, the two of a caller that hangs up in `real::api::late_requests`,
 and the Cinder driver's `test_a_late_request_does_not_create_a_deleted_volume_again`.

@@ -87,8 +87,8 @@ def intercepted(handle: Callable[[str, str, Send], Json]) -> Iterator[None]:
     """Passes the method and the target of each request to `handle`, which decides when it is sent."""
     send = Api._send
 
-    def instead(api: Api, host: str, port: int, method: str, target: str, body: Any) -> Json:
-        return handle(method, target, partial(send, api, host, port, method, target, body))
+    def instead(api: Api, host: str, port: int, method: str, target: str, body: Any, tag: str | None) -> Json:
+        return handle(method, target, partial(send, api, host, port, method, target, body, tag))
 
     with patch.object(Api, "_send", instead):
         yield

@@ -6,7 +6,6 @@ import subprocess
 import sys
 import threading
 import time
-import unittest
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
@@ -16,7 +15,19 @@ from unittest.mock import patch
 
 import stand_ins
 from stand_ins import VolumeBackendAPIException, VolumeIsBusy
-from support import BACK_END, PROCESSES, DriverCase, Send, can, intercepted, qemu_io, reserve, start_driver, weir
+from support import (
+    BACK_END,
+    PROCESSES,
+    DriverCase,
+    Send,
+    can,
+    intercepted,
+    new_volume,
+    qemu_io,
+    reserve,
+    start_driver,
+    weir,
+)
 from weir_cinder.api import ANSWER_SECONDS, Json, WeirError
 from weir_cinder.driver import HAS_LEFT
 
@@ -100,15 +111,17 @@ class RaceTest(DriverCase):
         deliver(late)
         self.assertEqual(weir("volume", "show", volume.name)["snapshots"], 0)
 
+    def test_a_creation_that_was_given_up_does_not_land_after_a_deletion_that_found_nothing(self) -> None:
+        self.create()
+        volume = new_volume()
+        (late,) = self.given_up(volume.name, lambda: self.driver.create_volume(volume))
+        self.driver.delete_volume(volume)
+        self.assertEqual(late()["error"]["code"], "precondition_failed")
+        self.assertFalse(can(volume.name, "read 0 4k"))
+
     def test_a_late_request_does_not_create_a_deleted_volume_again(self) -> None:
-        self.check_late_creation(given_up_after=ANSWER_SECONDS / 2)
-
-    @unittest.expectedFailure
-    def test_nor_does_one_that_a_false_reset_has_made_the_driver_give_up_at_once(self) -> None:
-        self.check_late_creation(given_up_after=0)
-
-    def check_late_creation(self, given_up_after: float) -> None:
-        """The network holds the first try up, and the server never learns that the driver has hung up."""
+        """The network holds the first try up, and the server never learns that the driver has given it up at once."""
+        self.create()
         is_held, may_arrive, request = threading.Event(), threading.Event(), HTTPConnection.request
 
         def hold(*arguments: Any) -> None:
@@ -122,7 +135,6 @@ class RaceTest(DriverCase):
             with patch.object(HTTPConnection, "request", hold):
                 late.append(network.submit(send))
                 is_held.wait(ANSWER_SECONDS)
-            time.sleep(given_up_after)
             raise TimeoutError
 
         late: list[Future[Json]] = []
@@ -131,7 +143,7 @@ class RaceTest(DriverCase):
                 volume = self.create()
             self.driver.delete_volume(volume)
             may_arrive.set()
-            late[0].result()
+            self.assertEqual(late[0].result()["error"]["code"], "precondition_failed")
         self.assertFalse(can(volume.name, "read 0 4k"))
 
     def test_a_forced_detach_that_is_held_up_spares_a_guest_that_has_come_since(self) -> None:
@@ -331,16 +343,18 @@ class RaceTest(DriverCase):
     def test_a_deletion_spares_a_guest_that_comes_at_the_last_moment_to_a_gateway_that_falls_silent(self) -> None:
         volume = self.create()
         export = self.attach(volume, "h1")
+        refusals: list[str] = []
 
         def handle(method: str, target: str, send: Send) -> Json:
-            if method != "DELETE" or not target.partition("?")[0].endswith(("/attachments", "/h1")):
+            if refusals or method != "DELETE" or not target.partition("?")[0].endswith(("/attachments", "/h1")):
                 return send()
             self.connect_guest(export)
             os.kill(PROCESSES["g0"]["pid"], signal.SIGSTOP)
             try:
-                send()
+                refusals.append(send()["error"]["code"])
             finally:
                 os.kill(PROCESSES["g0"]["pid"], signal.SIGCONT)
+            self.assertIn(refusals[0], ("gateway_silent", "volume_in_use"))
             self.assertTrue(can(export, "read 0 4k"))
             self.connect_guest(export)
             return send()

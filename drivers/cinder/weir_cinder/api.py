@@ -1,4 +1,7 @@
-"""A client of Weir's HTTP API. It repeats a request at each server in turn, which the guards of `volume` make safe."""
+"""A client of Weir's HTTP API. It repeats a request at each server in turn, which the guards of `volume` make safe.
+
+Each change has the tag of the last answer, so that Weir refuses it if it arrives after a later one.
+"""
 
 import hashlib
 import http.client
@@ -27,6 +30,7 @@ CONNECT_SECONDS = 5.0
 # This outlasts a failover, and the wait for a dead gateway's lease.
 ANSWER_SECONDS = 40.0
 PAUSE_SECONDS = 0.2
+NEEDS_NEWER_TAG = ("precondition_required", "precondition_failed")
 
 
 class WeirError(Exception):
@@ -73,6 +77,7 @@ class Api:
         self._credentials = credentials
         self._patience_seconds = patience_seconds
         self._preferred = 0
+        self._tag: str | None = None
         self._revoked: set[int] | None = None
 
     def call(
@@ -92,7 +97,7 @@ class Api:
             host, port = self._servers[server]
             patience = self._patience_seconds
             try:
-                answer = self._send(host, port, method, target, body)
+                answer = self._send(host, port, method, target, body, None if method == "GET" else self._tag)
             except (OSError, http.client.HTTPException, ValueError) as error:
                 failure = WeirError(f"Weir's API at {host}:{port} gave no answer: {error}", "no_answer")
                 if isinstance(error, ssl.SSLError) and not isinstance(error, ssl.SSLEOFError):
@@ -106,6 +111,8 @@ class Api:
                     return answer
                 refusal = answer["error"]
                 failure = WeirError(refusal["message"], refusal["code"])
+                if failure.code in NEEDS_NEWER_TAG and time.monotonic() - began < patience:
+                    continue
                 if failure.code in wait_out:
                     patience = wait_seconds
                 # With `rejected`, it is that server which the cluster does not accept.
@@ -140,7 +147,7 @@ class Api:
             LOG.warning("cannot use %s, so the revocations stay as they were: %s", file, error)
         return self._revoked or set()
 
-    def _send(self, host: str, port: int, method: str, target: str, body: Json | None) -> Json:
+    def _send(self, host: str, port: int, method: str, target: str, body: Json | None, tag: str | None) -> Json:
         context, revoked = self._context(), self._read_revocations()
         with (
             socket.create_connection((host, port), CONNECT_SECONDS) as plain,
@@ -154,7 +161,9 @@ class Api:
             connection = http.client.HTTPConnection(host, port)
             connection.sock = secured
             text = None if body is None else json.dumps(body)
-            connection.request(method, target, text, {"Content-Type": "application/json"})
+            headers = {"Content-Type": "application/json"} | ({"If-Match": tag} if tag else {})
+            connection.request(method, target, text, headers)
             response = connection.getresponse()
+            self._tag = response.getheader("ETag", self._tag)
             answer: Json = {} if response.status == http.client.NO_CONTENT else json.load(response)
             return answer

@@ -6,7 +6,7 @@ from .api import Api, Json, plain_name, unless
 from .attachments import Attachments
 from .pools import GIB
 from .settings import Settings
-from .volume import Volume
+from .volume import Volume, call_off_creation
 
 
 @dataclass(frozen=True)
@@ -51,6 +51,7 @@ class Backend:
         volume.decide(lambda: volume.set("tenant", {"tenant": plain_name(project)}))
 
     def delete(self, name: str) -> None:
+        call_off_creation(self._api, name)
         with unless("no_such_volume"):
             volume = self.release(name)
             volume.decide(volume.delete)

@@ -1,6 +1,6 @@
 """A volume as it was last seen. Every request that changes one is made here, and names what was seen.
 
-A server that was given up on may carry out its request at any later time. The guards make Weir refuse it by then.
+The guards make Weir refuse a request whose reasons no longer hold, even if it is repeated with a newer tag.
 """
 
 from collections.abc import Callable
@@ -17,6 +17,11 @@ MAX_LOOKS = 64
 OUTDATED = ("attachments_changed", "attachment_conflict", "already_attached", "volume_changed", "overtaken")
 # No host has this key, since it is longer than any plain name.
 NOBODY = "nobody-" + "0" * 64
+
+
+def call_off_creation(api: Api, name: str) -> None:
+    """A creation that was given up can land until the next change of that name. This one finds nothing to do."""
+    api.call("DELETE", "volumes", name, "attachments", NOBODY)
 
 
 class Volume:

@@ -281,6 +281,18 @@ subtest 'a request that arrives late harms nothing that was made since' => sub {
     ok(works("lab.$disk", 'read -P 5 0 4k'), 'a rollback, a rename and a deletion');
 };
 
+subtest 'a creation that was given up does not land after a deletion that found nothing' => sub {
+    my ($request, @held) = \&HTTP::Tiny::request;
+    {
+        no warnings 'redefine';
+        local *HTTP::Tiny::request = sub(@it) { $it[1] eq 'PUT' ? do { @held = @it; die "given up\n" } : $request->(@it) };
+        is(refusal(sub { $plugin->alloc_image('weir', $scfg, 550, 'raw', 'vm-550-disk-0', 64 * 1024) }), "given up\n");
+    }
+    $plugin->free_image('weir', $scfg, 'vm-550-disk-0');
+    is($request->(@held)->{status}, 412);
+    is_deeply(disks(550), []);
+};
+
 subtest 'a rollback that would be refused is refused before any disk is touched' => sub {
     my $disk = allocate(600);
     my $check = sub { refusal(sub { $plugin->volume_rollback_is_possible($scfg, 'weir', $disk, 'fresh', []) }) };

@@ -30,6 +30,7 @@ use crate::status::Status;
 use crate::tenants::{
     AdjustQuota, Allocations, ListAllocations, ListQuotas, Quotas, SetQuota, SetTenant, TenantQuota,
 };
+use crate::turns::{AskAboutTurn, TurnVerdict};
 use crate::upgrade::{GetSoftware, ProcessReport, SwitchOn};
 use crate::volumes::{
     CapVolume, ChangeAttachments, ChangePolicy, CreateVolumes, DeleteVolumes, GrowVolume, ReserveSpace,
@@ -103,6 +104,7 @@ weir_rpc::service! {
         470: EvictClients by Operator | Platform => Answer<ClientList>,
         770: RecoverMetadata by Operator => Answer<Recovery>,
         460: DismissObjection by Operator => Outcome<bool>,
+        1640: AskAboutTurn by Operator | Platform | TenantAdmin | Backup | Reader => Answer<TurnVerdict>,
         475: FindBearers by Operator | Platform | TenantAdmin => Outcome<Vec<Bearer>>,
         471: AcceptLoss by Operator => Outcome<()>,
         2300: SignReturned by Operator => Outcome<()>,

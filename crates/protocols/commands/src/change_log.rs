@@ -9,7 +9,7 @@ use weir_wire::AdminError;
 
 use crate::admin::AdminCall;
 use crate::directory::DirectoryCall;
-use crate::guarded::{RemoveFromCell, VolumeChange};
+use crate::guarded::{RemoveFromCell, SnapshotIfUnchanged, VolumeChange};
 use crate::names::{RenameVolume, UndeleteVolume};
 use crate::snapshots::{CloneSnapshot, CreateSnapshots, RollBack, volume_name_of};
 use crate::tenants::{AdjustQuota, SetQuota, SetTenant};
@@ -61,9 +61,13 @@ impl Change {
 
     /// Returns the names for its [turn](crate::turns).
     pub fn subjects(&self) -> Vec<String> {
-        let is_rollback = self.plain_call == Some(RollBack::NAME);
-        let subject = |name: &String| if is_rollback { volume_name_of(name).into() } else { name.clone() };
-        self.names.iter().chain(&self.other_name).map(subject).collect()
+        let subjects = |name: &String| match self.plain_call {
+            Some(RollBack::NAME) => vec![volume_name_of(name).into()],
+            // Any later change of the volume stops a snapshot that has been given up.
+            Some(CreateSnapshots::NAME) => vec![name.clone(), volume_name_of(name).into()],
+            _ => vec![name.clone()],
+        };
+        self.names.iter().chain(&self.other_name).flat_map(subjects).collect()
     }
 
     fn also_about(self, name: &str) -> Self {
@@ -131,10 +135,9 @@ impl AdminCall {
             Self::ReserveSpace(call, _) => new_reservation(call),
             Self::ChangePolicy(call, _) => new_policy(call),
             Self::ChangeAttachments(call, _) => Change::of([name_of(call.volume)], attaching(&call.change)),
-            Self::CreateSnapshots(call, _) => Change::of(&call.names, flag("together", call.together)),
-            Self::SnapshotIfUnchanged(it, _) => {
-                Change::of(&it.call.names, flag("together", it.call.together))
-                    .logged_as(CreateSnapshots::NAME)
+            Self::CreateSnapshots(call, _)
+            | Self::SnapshotIfUnchanged(SnapshotIfUnchanged { call, .. }, _) => {
+                Change::of(&call.names, flag("together", call.together)).logged_as(CreateSnapshots::NAME)
             }
             Self::DeleteSnapshots(call, _) => Change::of(named(&call.snapshots), flag("force", call.force)),
             Self::RollBack(call, _) => rollback(call).logged_as(RollBack::NAME),

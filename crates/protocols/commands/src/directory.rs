@@ -17,6 +17,7 @@ use crate::names::{AwaitArrival, CheckIsStaying, DeleteAndPurge, RenameVolume, U
 use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
 use crate::tenants::{AdjustQuota, ListQuotas, Quotas, SetQuota, SetTenant};
+use crate::turns::AskAboutTurn;
 use crate::upgrade::{GetSoftware, SwitchOn};
 use crate::volumes::{CreateVolumes, DeleteVolumes, GrowVolume};
 
@@ -32,7 +33,7 @@ weir_rpc::service! {
     and as a controller does {
         Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, RenameVolume, UndeleteVolume,
         GrowVolume, SetTenant, SetQuota, ListQuotas, GetSoftware, SwitchOn, FindBearers, GetReadiness,
-        IfUnchanged, GrowIfUnchanged, AdjustQuota,
+        IfUnchanged, GrowIfUnchanged, AdjustQuota, AskAboutTurn,
     }
 }
 

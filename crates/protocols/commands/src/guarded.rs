@@ -70,7 +70,7 @@ pub struct GrowIfUnchanged {
     pub call: GrowVolume,
 }
 
-/// The volume must have the revisions when the snapshot is begun, and still that of its attachments when it is taken.
+/// The volume must have the revisions when the snapshot is begun, and still that of its attachments when it is listed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotIfUnchanged {
     pub gate: Gate<10>,

@@ -30,7 +30,8 @@ pub fn volume_name_of(name: &str) -> &str {
     name.split_once('@').map_or(name, |(volume, _)| volume)
 }
 
-/// Takes all of the snapshots or none. The caller repeats this until they are [`Creation::Done`].
+/// Takes all of the snapshots or none. The caller repeats this until they are [`Creation::Done`], since only a call that
+/// has been stamped after their cuts lists them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateSnapshots {
     /// This is drawn at random, so that a repeat of the call is not mistaken for a clash of names.

@@ -131,7 +131,7 @@ impl Client {
         let is_settled = !made.as_ref().is_err_and(|why| {
             why.class == ErrorClass::Uncertain || why.code.class().may_have_changed() || !self.is_wanted()
         });
-        let tidy = self.changing(|| true, self.delete_passing_snapshots(&wanted));
+        let tidy = self.tidying(self.delete_passing_snapshots(&wanted));
         let tidied = if is_settled { tidy.await } else { Ok(()) };
         let is_new = match made {
             // Another try that has ended meanwhile has deleted this one's snapshot.
@@ -210,7 +210,7 @@ impl Client {
             }
             _ => Ok(()),
         };
-        let mut checked_bytes = None;
+        let (mut checked_bytes, mut asked) = (None, self);
         let snapshot = if source.contains('@') {
             source.clone()
         } else {
@@ -224,11 +224,11 @@ impl Client {
                 together: false,
                 unix_seconds,
             };
-            // Nobody else has this name, so it does no harm if it is late. Half taken, it would be left behind.
-            self.changing(|| true, self.take_snapshots(&self.new_request(), take)).await?;
+            asked = self.cell_numbered(volume.cell).await?;
+            asked.take_snapshots(&self.new_request(), take).await?;
             passing
         };
-        let found = self.snapshot(&snapshot.into(), unix_seconds).await?;
+        let found = asked.snapshot(&snapshot.into(), unix_seconds).await?;
         if checked_bytes != Some(found.size_bytes) {
             check_fits(found.size_bytes, found.tenant.as_deref()).await?;
         }
@@ -238,7 +238,7 @@ impl Client {
         let is_unused = outcome.as_ref().is_err_and(|why| !why.class.may_have_changed());
         // A repeat may be under way elsewhere, so only this try's snapshot goes.
         if is_unused && !source.contains('@') && !self.is_wanted() {
-            let _ = self.changing(|| true, self.delete_snapshots(&[found.found()], true)).await;
+            let _ = self.tidying(self.delete_snapshots(&[found.found()], true)).await;
         }
         outcome
     }

@@ -31,7 +31,7 @@ pub mod tenants;
 pub mod upgrade;
 pub mod volumes;
 
-pub use client::{Client, LocalCluster};
+pub use client::{Client, LocalCluster, Tagged};
 pub use page::Page;
 pub use request::{Named, RequestId};
 use serde::Serialize;

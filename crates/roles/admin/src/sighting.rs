@@ -109,7 +109,7 @@ impl Client {
         if missed.class.is_worth_retrying() {
             return Err(missed);
         }
-        self.ask(call).await?.map_err(|why| if why.class.is_worth_retrying() { why } else { missed })
+        self.change(call).await?.map_err(|why| if why.class.is_worth_retrying() { why } else { missed })
     }
 }
 

@@ -5,7 +5,10 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use utoipa::OpenApi;
-use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder, Schema};
+use utoipa::openapi::path::{Operation, Parameter, ParameterBuilder, ParameterIn};
+use utoipa::openapi::{
+    self, Content, HeaderBuilder, Object, Ref, RefOr, Required, ResponseBuilder, Schema, Type,
+};
 use utoipa_axum::router::OpenApiRouter;
 use weir_wire::refusal;
 
@@ -18,7 +21,8 @@ use crate::input::{Holder, Id, Name};
         title = "Weir",
         version = "1",
         description = "Volumes, snapshots and attachments. Every request needs a client certificate of the cluster's \
-            authority, and can be repeated safely. `api.md` is the manual.",
+            authority, and can be repeated safely. Every change needs `If-Match`, with the `ETag` of an earlier \
+            answer. `api.md` is the manual.",
     ),
     components(schemas(Failure, Holder, Id, Name))
 )]
@@ -33,20 +37,58 @@ const FAILURES: [(&str, &str); 5] = [
     ("503", "It cannot be done now, or is not known to be done. Repeat it."),
 ];
 
+/// A change may fail in these ways too.
+const UNMET: [(&str, &str); 2] = [
+    (
+        "412",
+        "The tag in `If-Match` is outdated. If the change is still wanted, send it again with a newer one.",
+    ),
+    ("428", "It lacks `If-Match`. Send it again with this answer's `ETag`."),
+];
+
+fn text() -> Object {
+    Object::with_type(Type::String)
+}
+
+fn if_match() -> Parameter {
+    let meaning = "The `ETag` of an earlier answer. The change is refused if another of the same volume or tenant has begun since.";
+    let header = ParameterBuilder::new().name("If-Match").parameter_in(ParameterIn::Header);
+    header.required(Required::True).description(Some(meaning)).schema(Some(text())).build()
+}
+
+fn describe_answers<'a>(
+    operation: &mut Operation,
+    failures: impl Iterator<Item = &'a (&'a str, &'a str)>,
+    is_tagged: bool,
+) {
+    let answers = &mut operation.responses.responses;
+    for &(status, meaning) in failures {
+        let content = Content::new(Some(Ref::from_schema_name("Failure")));
+        let response = ResponseBuilder::new().description(meaning).content("application/json", content);
+        answers.insert(status.into(), response.build().into());
+    }
+    let has_tag =
+        |status: &str| is_tagged && (status.starts_with('2') || ["404", "412", "428"].contains(&status));
+    for (_, answer) in answers.iter_mut().filter(|(status, _)| has_tag(status)) {
+        let RefOr::T(answer) = answer else { panic!("no answer is a reference") };
+        let etag = HeaderBuilder::new()
+            .schema(Some(text()))
+            .description(Some("What to give as `If-Match` with a change."));
+        answer.headers.insert("ETag".into(), RefOr::T(etag.build()));
+    }
+}
+
 fn routes_and_document() -> (Router, openapi::OpenApi) {
     let (router, mut document) =
         OpenApiRouter::with_openapi(Frame::openapi()).merge(crate::routes::all()).split_for_parts();
-    for item in document.paths.paths.values_mut() {
-        for operation in
-            [&mut item.get, &mut item.put, &mut item.post, &mut item.delete].into_iter().flatten()
-        {
-            for (status, meaning) in FAILURES {
-                let content = Content::new(Some(Ref::from_schema_name("Failure")));
-                let response =
-                    ResponseBuilder::new().description(meaning).content("application/json", content);
-                operation.responses.responses.insert(status.into(), response.build().into());
-            }
+    for (path, item) in &mut document.paths.paths {
+        let changes = [&mut item.put, &mut item.post, &mut item.delete];
+        for change in changes.into_iter().flatten() {
+            change.parameters.get_or_insert_default().push(RefOr::T(if_match()));
+            describe_answers(change, FAILURES.iter().chain(&UNMET), true);
         }
+        let is_tagged = !["/v1/capacity", "/v1/gateways"].contains(&&**path);
+        item.get.iter_mut().for_each(|reading| describe_answers(reading, FAILURES.iter(), is_tagged));
     }
     let new_volume = document.components.as_mut().and_then(|it| it.schemas.get_mut("NewVolume"));
     let Some(RefOr::T(Schema::Object(new_volume))) = new_volume else { panic!("a new volume is an object") };

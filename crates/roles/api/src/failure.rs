@@ -49,6 +49,8 @@ impl From<AdminError> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let status = match (self.error.code, self.error.code.class()) {
+            (ErrorCode::PreconditionRequired, _) => StatusCode::PRECONDITION_REQUIRED,
+            (ErrorCode::PreconditionFailed, _) => StatusCode::PRECONDITION_FAILED,
             _ if self.error.class.is_worth_retrying() => StatusCode::SERVICE_UNAVAILABLE,
             (ErrorCode::Forbidden, _) => StatusCode::FORBIDDEN,
             (_, ErrorClass::Invalid) => StatusCode::BAD_REQUEST,

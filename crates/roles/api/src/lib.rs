@@ -9,7 +9,7 @@ mod caller;
 mod document;
 mod failure;
 mod input;
-mod patience;
+mod precondition;
 mod routes;
 mod server;
 mod transport;

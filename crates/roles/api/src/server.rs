@@ -11,7 +11,7 @@ use axum::body::{Body, to_bytes};
 use axum::response::{IntoResponse, Response};
 use futures::future::select;
 use hyper::body::Incoming;
-use hyper::header::{CONNECTION, HeaderValue};
+use hyper::header::ETAG;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper::{Request, StatusCode};
@@ -23,7 +23,7 @@ use weir_wire::refusal;
 
 use crate::caller::Callers;
 use crate::failure::Failure;
-use crate::patience::{Patience, WANTED_FOR};
+use crate::precondition::etag;
 use crate::transport::Transport;
 
 const MAX_CONNECTIONS: usize = 8192;
@@ -34,8 +34,6 @@ const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 const BODY_WITHIN: Duration = Duration::from_secs(10);
 /// A connection is closed once it has had no whole request under way for this long.
 const IDLE_FOR: Duration = Duration::from_secs(60);
-/// The answer on an older connection ends it, so that a busy caller's next change has time left.
-const KEPT_FOR: Duration = Duration::from_secs(WANTED_FOR.as_secs() / 2);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 struct Server {
@@ -75,8 +73,6 @@ impl Server {
     }
 
     async fn serve_connection(self: Rc<Self>, stream: Rc<dyn Stream>) {
-        // Any request may have been pipelined behind the first and held up, so all count as old as their connection.
-        let accepted_at = self.host.now();
         let Some((stream, caller)) = self.identify(stream).await else { return };
         let _permit = match self.quota.take(caller.clone(), MAX_CONNECTIONS_PER_CALLER) {
             Ok(permit) => permit,
@@ -85,16 +81,8 @@ impl Server {
         let idle_since = Cell::new(Some(self.host.now()));
         let service = service_fn(|request: Request<Incoming>| async {
             idle_since.set(None);
-            let patience = Patience {
-                is_change: !request.method().is_safe(),
-                stream: stream.clone(),
-                sent_at: accepted_at,
-            };
-            let mut response = self.answer(&caller, patience, request).await;
+            let response = self.answer(&caller, &stream, request).await;
             idle_since.set(Some(self.host.now()));
-            if self.host.now() - accepted_at >= KEPT_FOR {
-                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-            }
             Ok::<_, Infallible>(response)
         });
         let idle = async {
@@ -111,9 +99,14 @@ impl Server {
         select(pin!(exchange), pin!(idle)).await;
     }
 
-    async fn answer(&self, caller: &Identity, patience: Patience, request: Request<Incoming>) -> Response {
+    async fn answer(
+        &self,
+        caller: &Identity,
+        stream: &Rc<dyn Stream>,
+        request: Request<Incoming>,
+    ) -> Response {
         let (method, path) = (request.method().clone(), request.uri().path().to_owned());
-        let response = self.pass_on(caller, patience, request).await.into_response();
+        let response = self.pass_on(caller, stream, request).await.into_response();
         // The cluster logs the changes. It never hears of most that are forbidden.
         if response.status() == StatusCode::FORBIDDEN {
             tracing::warn!(target: "weir::changes", caller = caller.to_string(), %method, path, "request forbidden");
@@ -124,7 +117,7 @@ impl Server {
     async fn pass_on(
         &self,
         caller: &Identity,
-        patience: Patience,
+        stream: &Rc<dyn Stream>,
         request: Request<Incoming>,
     ) -> Result<Response, Failure> {
         let (mut head, body) = request.into_parts();
@@ -136,8 +129,10 @@ impl Server {
             );
             return Err(why.into());
         };
-        head.extensions.insert(self.callers.admit(caller, patience).await?);
-        let Ok(response) = self.router.call(Request::from_parts(head, Body::from(body))).await;
+        let session = self.callers.admit(caller, stream.clone()).await?;
+        head.extensions.insert(session.clone());
+        let Ok(mut response) = self.router.call(Request::from_parts(head, Body::from(body))).await;
+        response.headers_mut().extend(session.tag().map(|tag| (ETAG, etag(tag))));
         Ok(response)
     }
 }

@@ -143,6 +143,12 @@ impl Dispatcher {
                     Ok(leader.wait_for_version(call.version).await)
                 });
             }
+            DirectoryCall::AskAboutTurn(call, to) => {
+                let caller = to.caller().cloned();
+                self.answer(&turn, to, async move |leader| {
+                    leader.read(|_| leader.turns.answer(caller.as_ref(), &call)).await
+                });
+            }
             DirectoryCall::Ping(_, to) => self.answer(&turn, to, async |_| Ok(())),
             DirectoryCall::FindCell(call, to) => {
                 let scope = Scope::of(to.caller());

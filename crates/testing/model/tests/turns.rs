@@ -9,9 +9,13 @@ fn no_request_lands_after_a_later_one_through_failovers_and_any_delay() {
 #[test]
 fn every_planted_flaw_lets_a_request_land_late() {
     use Flaw::*;
-    for flaw in
-        [ServerTakesItsOwnTag, TurnIsCheckedOnlyOnce, TurnIsCheckedBeforeTheStamp, TagsOutliveTheTerm, LookVoidsNoStamp]
-    {
+    for flaw in [
+        ServerTakesItsOwnTag,
+        TurnIsCheckedOnlyOnce,
+        TurnIsCheckedBeforeTheStamp,
+        TagsOutliveTheTerm,
+        LookVoidsNoStamp,
+    ] {
         let checker = Turning { flaw: Some(flaw) }.checker().spawn_bfs().join();
         assert!(checker.discovery(NONE_LANDS_LATE).is_some(), "{flaw:?} does no harm");
     }

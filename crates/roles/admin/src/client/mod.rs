@@ -5,6 +5,7 @@ mod errand;
 mod lists;
 mod software;
 mod tries;
+mod turn;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -14,10 +15,11 @@ pub(crate) use cells::those_up;
 use futures::future::{join_all, select_all, select_ok};
 pub use software::Unanswered;
 use tokio::sync::OnceCell;
+pub use turn::Tagged;
 use weir_commands::admin::{DescribeVolume, GetClusterVersion, GetStatus, ListCells};
 use weir_commands::directory::ListCellStores;
 use weir_commands::status::Status;
-use weir_commands::turns::{Preface, Stamp};
+use weir_commands::turns::{AskAboutTurn, Preface, Stamp};
 use weir_core::compat::Gate;
 use weir_core::{CellId, Identity, Role};
 use weir_host::Host;
@@ -67,6 +69,8 @@ pub struct Client {
     host: Host,
     peer: Peer,
     controllers: Vec<Link>,
+    /// Every request of the API asks about its turn, which is too often to connect anew as for other recent calls.
+    links_for_turns: Vec<Link>,
     /// The one of them that has answered last.
     leader: Cell<Option<usize>>,
     local: Option<Rc<LocalCluster>>,
@@ -95,10 +99,11 @@ impl Client {
     }
 
     fn new(host: &Host, addresses: &[String], peer: Peer, local: Option<Rc<LocalCluster>>) -> Self {
-        let controllers = addresses.iter().map(|address| Link::new(host, address)).collect();
+        let controllers = Vec::from_iter(addresses.iter().map(|address| Link::new(host, address)));
         Self {
             host: host.clone(),
             peer,
+            links_for_turns: controllers.iter().map(Link::another).collect(),
             controllers,
             leader: Cell::new(None),
             local,
@@ -226,6 +231,10 @@ impl Client {
         preface: Option<Preface>,
     ) -> Result<(T, bool)> {
         self.check_may::<C>()?;
+        let preface = match preface {
+            Some(Preface::Change(None)) => Some(Preface::Change(self.first_stamp().await?)),
+            other => other,
+        };
         let tries = Tries::new(self.controllers.len(), self.leader.get());
         let outcome = self.pester(call, preface, &tries).await.map(|(reply, leader)| {
             // A cell's standbys answer that call too.
@@ -258,22 +267,26 @@ impl Client {
         let refusing = vec![Cell::new(false); self.controllers.len()];
         let started = self.host.now();
         let is_change = preface.is_some_and(Preface::is_change);
-        let stamps = vec![Cell::new(None); self.controllers.len()];
+        let prefaces = vec![Cell::new(preface); self.controllers.len()];
         let pester = async |index: usize| loop {
             // A server that lacks the call closes the connection, which must not fail the calls beside it.
             let own_link = C::IS_RECENT.then(|| self.controllers[index].another());
-            let link = own_link.as_ref().unwrap_or(&self.controllers[index]);
+            let link = match C::METHOD == AskAboutTurn::METHOD {
+                true => &self.links_for_turns[index],
+                false => own_link.as_ref().unwrap_or(&self.controllers[index]),
+            };
             let outcome = loop {
-                // This must come after the stamp has been given.
-                if is_change && !self.is_wanted() {
-                    return Some(Err(refusal!(Busy, "the request may have been given up: repeat it")));
-                }
-                let preface = if is_change { Some(Preface::Change(stamps[index].get())) } else { preface };
                 tries.note_begun(index);
-                match link.call_with(call, preface.map(Preface::payload).unwrap_or_default()).await {
+                match link
+                    .call_with(call, prefaces[index].get().map(Preface::payload).unwrap_or_default())
+                    .await
+                {
                     Ok((Err(_), payload)) if Stamp::given_with(&payload).is_some() => {
-                        stamps[index].set(Stamp::given_with(&payload));
                         tries.note_stamp(index);
+                        if let Err(why) = self.check_is_wanted().await {
+                            return Some(Err(why));
+                        }
+                        prefaces[index].set(Some(Preface::Change(Stamp::given_with(&payload))));
                     }
                     outcome => break outcome.map(|(reply, _)| reply),
                 }

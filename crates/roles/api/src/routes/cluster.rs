@@ -93,7 +93,7 @@ fn tightest<'a>(cells: impl Iterator<Item = &'a CellCapacity> + Clone) -> Vec<Ro
 /// It fails only if no cell answers.
 #[utoipa::path(get, path = "/v1/capacity", responses((status = 200, description = "The cluster's space.", body = Capacity)))]
 pub async fn get_capacity(caller: Caller, _: Asking<Nothing>) -> Reply<Capacity> {
-    let cells = caller.run(async |client| client.capacity().await).await?;
+    let cells = caller.without_tag().run(async |client| client.capacity().await).await?;
     let answers = || cells.iter().filter_map(|(_, answer)| answer.as_ref().ok());
     if let (None, Some((_, Err(why)))) = (answers().next(), cells.first()) {
         return Err(why.clone().into());
@@ -118,5 +118,7 @@ pub struct Gateways {
 /// List the gateways that are running
 #[utoipa::path(get, path = "/v1/gateways", responses((status = 200, description = "The gateways.", body = Gateways)))]
 pub async fn list_gateways(caller: Caller, _: Asking<Nothing>) -> Reply<Gateways> {
-    Ok(Json(Gateways { running: caller.run(async |client| client.running_gateways().await).await? }))
+    Ok(Json(Gateways {
+        running: caller.without_tag().run(async |client| client.running_gateways().await).await?,
+    }))
 }

@@ -170,6 +170,7 @@ pub async fn rename_volume(
     Asking(seen): Asking<Unchanged>,
     Body(new): Body<Renaming>,
 ) -> Reply<Volume> {
+    let caller = caller.renaming_to(new.name.0.clone());
     let rename = async move |client: &Client| {
         client.check_may::<RenameVolume>()?;
         if seen.id.is_some_and(|id| id.0 != new.lasting_id.0) {

@@ -161,6 +161,7 @@ pub async fn create_volume(
 ) -> Made<Volume> {
     let NewVolume { size_bytes, source, copies, stripe, shared, tenant, cell } = new;
     let tenant = tenant.map(|name| name.0).or(caller.tenant());
+    let caller = caller.cloning(source.clone());
     let create = async move |client: &weir_admin::Client| match (source, size_bytes) {
         (Some(_), _) if copies.is_some() || stripe.is_some() || cell.is_some() => {
             Err(refusal!(InvalidRequest, "a clone has the copies, the stripe and the cell of its source"))

@@ -84,13 +84,6 @@ impl<'a> Commands<'a> {
         !volumes.is_empty() && self.0.leader.borrow().as_ref().is_some_and(is_blind)
     }
 
-    pub fn is_taking_any(&self, snapshots: &[String]) -> bool {
-        let is_taking = |state: &ControllerState| {
-            snapshots.iter().any(|name| state.versions().is_taking_snapshot(state.volumes(), name))
-        };
-        self.0.leader.borrow().as_ref().is_some_and(|leader| leader.look(is_taking))
-    }
-
     /// Status is how an operator learns that every controller has the wrong store. So it is answered even then, but
     /// late enough for any other leader to be first.
     pub fn answer_on_any_store<C: Call<Reply = Answer<T>>, T: 'static>(

@@ -312,31 +312,34 @@ impl ControllerState {
 
     #[cfg(test)]
     pub fn create_snapshots(&mut self, call: &CreateSnapshots) -> Result<Creation, AdminError> {
-        self.create_snapshots_if(call, Revisions::default())
+        self.create_snapshots_if(call, Revisions::default(), self.cx.now)
     }
 
-    pub fn has_ended_snapshots(&self, call: &CreateSnapshots) -> bool {
-        self.versions.has_refused_snapshots(call.request)
-            || self.volumes.were_made_by(call.request, &call.names) != Ok(false)
-    }
-
+    /// The caller is known to have been there at `wanted_at`.
     pub fn create_snapshots_if(
         &mut self,
         call: &CreateSnapshots,
         revisions: Revisions,
+        wanted_at: weir_host::Instant,
     ) -> Result<Creation, AdminError> {
-        self.versions.create_snapshots(
+        let creation = self.versions.create_snapshots(
             &mut self.cx,
             &mut self.cell,
             &mut self.sessions,
             &mut self.volumes,
-            (call, revisions),
+            (call, revisions, wanted_at),
             |volumes, heads| {
                 heads.iter().try_for_each(|&head| self.space.check_has_room_to_share(volumes, head))?;
                 self.space.check_can_spare_garbage_of(volumes, heads)?;
                 self.space.check_can_renew_reservations(volumes, heads)
             },
-        )
+        )?;
+        // A store that lacked the listing would let a later snapshot have the name.
+        if creation == Creation::Done {
+            let listed = call.names.iter().filter_map(|name| self.volumes.named(name));
+            self.hide_until_saved(Vec::from_iter(listed.map(|it| it.record.info.id)));
+        }
+        Ok(creation)
     }
 
     pub fn meet(&mut self, call: Meet) -> Result<(), Refusal> {

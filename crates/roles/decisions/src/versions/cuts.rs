@@ -1,7 +1,8 @@
 //! Taking snapshots. Only a volume's owner can cut its log, so the controller orders the cut, and records it.
 //!
-//! A snapshot is recorded without being listed, and all those of one request are listed in the batch that records the
-//! last. Those of a request that fails, or that a failover loses, are deleted like any other snapshot.
+//! A snapshot is recorded without being listed. All those of one request are listed together, and only by a call that
+//! shows that their caller was still there after the last cut. Those of a request that fails, that is given up, or that a
+//! failover loses, are deleted like any other snapshot.
 
 use std::collections::BTreeSet;
 
@@ -43,17 +44,22 @@ pub struct TakenCut {
 }
 
 impl Versions {
-    /// Begins a request, or says what has become of it.
+    /// Begins a request, ends it, or says what has become of it.
     pub fn create_snapshots(
         &mut self,
         cx: &mut Context,
         cell: &mut CellInfo,
         sessions: &mut Sessions,
         volumes: &mut Volumes,
-        (call, revisions): (&CreateSnapshots, Revisions),
+        (call, revisions, wanted_at): (&CreateSnapshots, Revisions, Instant),
         check_room: impl FnOnce(&Volumes, &BTreeSet<VolumeId>) -> Result<(), AdminError>,
     ) -> Result<Creation, AdminError> {
-        if self.is_taking_snapshots(call.request) {
+        if let Some(request) = self.requests.remove_if_cut_by(call.request, wanted_at) {
+            // A snapshot that is dropped raises the revision of the settings, so a check of that would fail each next try too.
+            let revisions = Revisions { settings: None, ..revisions };
+            return self.list_snapshots_of(cx, volumes, request, revisions).map(|()| Creation::Done);
+        }
+        if self.requests.is_pending(call.request) {
             self.requests.note_repeat(call.request, cx.now);
             return Ok(Creation::Pending);
         }
@@ -85,18 +91,38 @@ impl Versions {
             ));
         }
         let ids = heads.into_iter().zip(cell.take_volume_ids(cx, call.names.len())?).collect();
-        let request = Request::new(call, revisions, ids, CutId(cx.rng.random()), cx.now);
+        let request = Request::new(call, ids, CutId(cx.rng.random()), cx.now);
         self.requests.add(request);
         self.send_cut_orders(cx, sessions, volumes);
         Ok(Creation::Pending)
     }
 
-    pub fn is_taking_snapshots(&self, request: u64) -> bool {
-        self.requests.is_pending(request)
+    pub fn awaits_cuts(&self, request: u64) -> bool {
+        self.requests.awaits_cuts(request)
     }
 
-    pub fn has_refused_snapshots(&self, request: u64) -> bool {
-        self.requests.failure(request).is_some()
+    fn list_snapshots_of(
+        &mut self,
+        cx: &mut Context,
+        volumes: &mut Volumes,
+        request: Request,
+        revisions: Revisions,
+    ) -> Result<(), AdminError> {
+        let names = Vec::from_iter(request.taken().map(|id| volumes[id].record.info.name.clone()));
+        // Several requests may be taking a snapshot of one name, such as one that was given up and its repeat.
+        let checked = volumes
+            .were_made_by(request.number(), &names)
+            .and_then(|_| request.heads().try_for_each(|head| check_revisions(volumes, head, revisions)));
+        if let Err(reason) = checked {
+            self.fail_request(cx, request, reason.clone());
+            return Err(reason);
+        }
+        for id in request.taken() {
+            volumes.set_listed(id, true);
+            volumes.save_volume(cx, id);
+        }
+        cx.wake();
+        Ok(())
     }
 
     fn head_to_cut(&self, volumes: &Volumes, snapshot: &str) -> Result<VolumeId, AdminError> {
@@ -111,11 +137,6 @@ impl Versions {
             )
             .volume(&info.name));
         }
-        if self.requests.is_taking(head, snapshot) {
-            return Err(
-                refusal!(Busy, "snapshot '{snapshot}' is being taken by another call").volume(snapshot)
-            );
-        }
         Ok(head)
     }
 
@@ -127,10 +148,18 @@ impl Versions {
         volumes: &mut Volumes,
     ) {
         for request in self.requests.remove_overdue(cx.now) {
-            let head = request.first_untaken().expect("a complete request is not pending");
-            let (name, seconds) = (&volumes[head].record.info.name, TIMEOUT.as_secs());
-            let reason = refusal!(SnapshotTimedOut, "no gateway took a snapshot of '{name}' within {seconds} s, so none was made: see `weir status`"
-            ).volume(name);
+            let reason = match request.first_untaken().map(|head| &volumes[head].record.info.name) {
+                Some(name) => refusal!(
+                    SnapshotTimedOut,
+                    "no gateway took a snapshot of '{name}' within {} s, so none was made: see `weir status`",
+                    TIMEOUT.as_secs()
+                )
+                .volume(name),
+                None => refusal!(
+                    SnapshotTimedOut,
+                    "the command stood still for too long, so no snapshot was made"
+                ),
+            };
             self.fail_request(cx, request, reason);
         }
         let broken = self.requests.broken_cuts(|id, epoch| volumes.check_owner(sessions, id, epoch).is_ok());
@@ -224,8 +253,7 @@ impl Versions {
         let TakenCut { cut, head, epoch, at, head_garbage, mut snapshot_garbage } = taken;
         let Some(request) = self.requests.of_cut(cut) else { return Vec::new() };
         let Some(snapshots) = request.take(head, epoch, cx.now) else { return Vec::new() };
-        // A snapshot that is dropped raises the revision of the settings, so a check of that here would fail each next try too.
-        let guarded = check_revisions(volumes, head, Revisions { settings: None, ..request.revisions });
+        let is_complete = request.is_complete();
         let (number, unix_seconds, mut passed) = (request.number(), request.unix_seconds(), Vec::new());
         for (id, name) in snapshots {
             let record = VolumeRecord {
@@ -239,10 +267,11 @@ impl Versions {
         }
         volumes.set_garbage(head, head_garbage);
         self.save_version(cx, volumes, head);
-        if let Err(reason) = guarded {
-            self.refuse_cut(cx, cut, reason);
+        if is_complete {
+            self.requests.note_complete(number);
+            cx.wake();
+            self.send_cut_orders(cx, sessions, volumes);
         }
-        self.list_complete_requests(cx, sessions, volumes);
         passed
     }
 
@@ -277,17 +306,6 @@ impl Versions {
         self.consider_for_review(volumes, id);
         self.consider_for_review(volumes, head);
         passed
-    }
-
-    fn list_complete_requests(&mut self, cx: &mut Context, sessions: &mut Sessions, volumes: &mut Volumes) {
-        for request in self.requests.remove_if(Request::is_complete) {
-            for id in request.taken() {
-                volumes.set_listed(id, true);
-                volumes.save_volume(cx, id);
-            }
-            cx.wake();
-            self.send_cut_orders(cx, sessions, volumes);
-        }
     }
 }
 

@@ -35,10 +35,6 @@ impl Versions {
         Ok(once_for_each(ids, |id| self.report_on_snapshot(volumes, id)))
     }
 
-    pub fn is_taking_snapshot(&self, volumes: &Volumes, name: &str) -> bool {
-        volumes.find(volume_name_of(name)).is_ok_and(|head| self.requests.is_taking(head, name))
-    }
-
     pub fn report_on_snapshot(&self, volumes: &Volumes, id: VolumeId) -> SnapshotReport {
         let (snapshot, freed) = (&volumes[id], self.freed_by_deleting(volumes, id));
         let volume_of = |id| volume_name_of(&volumes[id].record.info.name);

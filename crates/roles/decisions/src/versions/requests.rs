@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use weir_commands::guarded::Revisions;
 use weir_commands::snapshots::CreateSnapshots;
 use weir_core::{Epoch, VolumeId};
 use weir_host::Instant;
@@ -32,8 +31,6 @@ struct Member {
 
 pub struct Request {
     number: u64,
-    /// Its volumes had these when it began.
-    pub revisions: Revisions,
     together: bool,
     unix_seconds: u64,
     cut: CutId,
@@ -55,20 +52,13 @@ pub struct Order {
 
 impl Request {
     /// Takes the head and the new identifier for each of the call's names.
-    pub fn new(
-        call: &CreateSnapshots,
-        revisions: Revisions,
-        ids: Vec<(VolumeId, VolumeId)>,
-        cut: CutId,
-        now: Instant,
-    ) -> Self {
+    pub fn new(call: &CreateSnapshots, ids: Vec<(VolumeId, VolumeId)>, cut: CutId, now: Instant) -> Self {
         let mut members = BTreeMap::<VolumeId, Member>::new();
         for ((head, snapshot), name) in ids.into_iter().zip(&call.names) {
             members.entry(head).or_default().snapshots.push((snapshot, name.clone()));
         }
         Self {
             number: call.request,
-            revisions,
             together: call.together && members.len() > 1,
             unix_seconds: call.unix_seconds,
             cut,
@@ -102,6 +92,10 @@ impl Request {
         taken.flat_map(|member| &member.snapshots).map(|&(id, _)| id)
     }
 
+    pub fn heads(&self) -> impl Iterator<Item = VolumeId> + '_ {
+        self.members.keys().copied()
+    }
+
     pub fn first_untaken(&self) -> Option<VolumeId> {
         self.members.iter().find(|(_, member)| !member.is_taken).map(|(&id, _)| id)
     }
@@ -115,7 +109,7 @@ impl Request {
         }
         member.is_taken = true;
         self.untaken -= 1;
-        if !self.together {
+        if !self.together || self.untaken == 0 {
             self.progressed_at = now;
         }
         Some(member.snapshots.clone())
@@ -152,8 +146,8 @@ impl Request {
 pub struct Requests {
     /// The requests are in order from oldest to newest.
     pending: Vec<Request>,
-    /// The numbers of those requests. Every call that is being held looks here whenever anything happens.
-    numbers: BTreeSet<u64>,
+    /// The numbers of those that await a cut. Every call that is being held looks here whenever anything happens.
+    uncut: BTreeSet<u64>,
     /// The latest requests that failed, with the reasons.
     failures: VecDeque<(u64, AdminError)>,
 }
@@ -168,12 +162,25 @@ impl Requests {
     }
 
     pub fn add(&mut self, request: Request) {
-        self.numbers.insert(request.number);
+        self.uncut.insert(request.number);
         self.pending.push(request);
     }
 
     pub fn is_pending(&self, number: u64) -> bool {
-        self.numbers.contains(&number)
+        self.pending.iter().any(|request| request.number == number)
+    }
+
+    pub fn awaits_cuts(&self, number: u64) -> bool {
+        self.uncut.contains(&number)
+    }
+
+    pub fn note_complete(&mut self, number: u64) {
+        self.uncut.remove(&number);
+    }
+
+    /// Returns the request if its last cut had been recorded by that time.
+    pub fn remove_if_cut_by(&mut self, number: u64, time: Instant) -> Option<Request> {
+        self.remove_if(|it| it.number == number && it.is_complete() && it.progressed_at <= time).pop()
     }
 
     pub fn note_repeat(&mut self, number: u64, now: Instant) {
@@ -189,13 +196,9 @@ impl Requests {
         members.filter(|(_, member)| !member.is_taken).map(|(&id, _)| id).collect()
     }
 
-    pub fn is_taking(&self, head: VolumeId, name: &str) -> bool {
-        let members = self.pending.iter().filter_map(|request| request.members.get(&head));
-        members.flat_map(|member| &member.snapshots).any(|(_, taking)| taking == name)
-    }
-
+    /// A late report cannot spoil a request whose cuts have all been made.
     pub fn of_cut(&mut self, cut: CutId) -> Option<&mut Request> {
-        self.pending.iter_mut().find(|request| request.cut == cut)
+        self.pending.iter_mut().find(|request| request.cut == cut && !request.is_complete())
     }
 
     pub fn meeting(&self, Meet { cut, stage, .. }: Meet) -> Met {
@@ -208,7 +211,7 @@ impl Requests {
 
     pub fn remove_if(&mut self, mut is_over: impl FnMut(&Request) -> bool) -> Vec<Request> {
         let over = self.pending.extract_if(.., |request| is_over(request));
-        over.inspect(|request| _ = self.numbers.remove(&request.number)).collect()
+        over.inspect(|request| _ = self.uncut.remove(&request.number)).collect()
     }
 
     pub fn remove_those_of(&mut self, head: VolumeId) -> Vec<Request> {
@@ -247,7 +250,8 @@ impl Requests {
     /// A volume serves its requests from oldest to newest, so two groups of volumes never wait for each other.
     pub fn take_due_orders(&mut self, now: Instant) -> Vec<Order> {
         let (mut busy, mut orders) = (BTreeSet::new(), Vec::new());
-        for Request { cut, together, attempt, members, .. } in &mut self.pending {
+        let uncut = self.pending.iter_mut().filter(|request| !request.is_complete());
+        for Request { cut, together, attempt, members, .. } in uncut {
             let must_wait = *together && members.keys().any(|volume| busy.contains(volume));
             // A group may have to begin again, so it holds on to the volumes that it has taken.
             for (&volume, member) in members.iter_mut().filter(|(_, member)| *together || !member.is_taken) {

@@ -57,7 +57,7 @@ impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let only_looks = matches!(self, Self::List { .. });
         let command = self.carry_out(client, output);
-        if only_looks { command.await } else { client.changing(|| true, command).await }
+        if only_looks { command.await } else { client.changing(command).await }
     }
 
     async fn carry_out(self, client: &Client, output: Output) -> Result<()> {

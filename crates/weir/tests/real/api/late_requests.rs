@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use serde_json::Value;
 
 use super::{User, start};
-use crate::support::{Cluster, eventually, refuse, succeed};
+use crate::support::{Cluster, eventually, refuse};
 
 fn guards(volume: &Value) -> String {
     format!(
@@ -146,11 +146,10 @@ fn a_refusal_after_an_earlier_try_admits_that_something_may_have_changed() {
 #[test]
 fn a_request_without_guards_is_dropped_if_its_caller_has_hung_up_while_the_server_stood_still() {
     const CALLER: &str = r#"
-connection.request("GET", "/v1/volumes/disk")
-connection.getresponse().read()
+seen = tag()
 print(flush=True)
 sys.stdin.read()
-connection.request("DELETE", "/v1/volumes/disk")
+connection.request("DELETE", "/v1/volumes/disk", headers={"If-Match": seen})
 "#;
     let cluster = start(1, "");
     let user = User::new(&cluster, "platform", "cloud");
@@ -171,11 +170,10 @@ connection.request("DELETE", "/v1/volumes/disk")
 #[test]
 fn a_request_is_dropped_if_its_caller_hangs_up_while_the_server_waits_for_the_controller() {
     const CALLER: &str = r#"
-connection.request("GET", "/v1/volumes")
-connection.getresponse().read()
+seen = tag()
 print(flush=True)
 sys.stdin.read()
-connection.request("PUT", "/v1/volumes/disk", '{"size_bytes": 4096}', {"Content-Type": "application/json"})
+connection.request("PUT", "/v1/volumes/disk", '{"size_bytes": 4096}', {"Content-Type": "application/json", "If-Match": seen})
 time.sleep(0.5)
 "#;
     let cluster = start(1, "");
@@ -190,79 +188,39 @@ time.sleep(0.5)
     });
 }
 
-/// Nothing shows for how long the network has held such a request up.
+/// The caller's hang-up never arrives. Its requests come late, behind a reading on a connection that has been used.
 #[test]
-fn a_change_that_comes_long_after_its_connection_s_last_answer_must_be_repeated() {
+fn no_change_that_the_network_has_held_up_lands_after_a_later_one() {
     const CALLER: &str = r#"
-connection.connect()
-for method, pause in [("GET", 19), ("DELETE", 0), ("GET", 0), ("DELETE", 0)]:
-    connection.request(method, "/v1/volumes/disk")
-    answer = connection.getresponse()
-    answer.read()
-    print(answer.status, end=" ")
-    time.sleep(pause)
+seen = tag()
+print(flush=True)
+sys.stdin.read()
+def request(line, body="", more=""):
+    head = f"Host: weir\r\nIf-Match: {seen}\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n"
+    return f"{line} HTTP/1.1\r\n{head}{more}\r\n{body}".encode()
+connection.sock.sendall(
+    request("GET /v1/volumes/disk") + request("DELETE /v1/volumes/disk") + request("DELETE /v1/volumes/d%69sk")
+    + request("PUT /v1/tenants/acme/quota", '{"volumes": 1}')
+    + request("PUT /v1/volumes/gone", '{"size_bytes": 4096}', "Connection: close\r\n")
+)
+print(*[answer[:3] for answer in connection.sock.makefile().read().split("HTTP/1.1 ")[1:]])
 "#;
-    let cluster = start(1, "");
-    let user = User::new(&cluster, "platform", "cloud");
-    user.create("disk", "");
-    assert_eq!(succeed(&mut python(&cluster, &user, CALLER)).trim(), "200 503 200 204");
-}
+    for cells in [1, 2] {
+        let cluster = start(cells, "");
+        let user = User::new(&cluster, "platform", "cloud");
+        user.create("disk", "");
+        let mut caller =
+            python(&cluster, &user, CALLER).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        caller.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
 
-#[test]
-fn a_change_that_is_pipelined_behind_a_late_request_does_not_land() {
-    const CALLER: &str = r#"
-connection.connect()
-time.sleep(19)
-rest = b" /v1/volumes/disk HTTP/1.1\r\nHost: weir\r\n"
-connection.sock.sendall(b"GET" + rest + b"\r\nDELETE" + rest + b"Connection: close\r\n\r\n")
-print(connection.sock.makefile().read())
-"#;
-    let cluster = start(1, "");
-    let user = User::new(&cluster, "platform", "cloud");
-    user.create("disk", "");
-    let answers = succeed(&mut python(&cluster, &user, CALLER));
-    user.get("volumes/disk");
-    assert!(answers.starts_with("HTTP/1.1 200") && answers.contains("connection: close"), "{answers}");
-}
-
-/// The network lets the requests through one by one, so each follows the answer to the last.
-#[test]
-fn a_change_at_the_end_of_a_pipeline_that_trickles_in_does_not_land() {
-    const CALLER: &str = r#"
-connection.connect()
-rest = b" /v1/volumes/disk HTTP/1.1\r\nHost: weir\r\n"
-try:
-    for _ in range(4):
-        connection.sock.sendall(b"GET" + rest + b"\r\n")
-        time.sleep(5)
-    connection.sock.sendall(b"DELETE" + rest + b"Connection: close\r\n\r\n")
-    connection.sock.makefile().read()
-except OSError:
-    pass
-"#;
-    let cluster = start(1, "");
-    let user = User::new(&cluster, "platform", "cloud");
-    user.create("disk", "");
-    succeed(&mut python(&cluster, &user, CALLER));
-    user.get("volumes/disk");
-}
-
-#[test]
-fn a_busy_connection_is_kept_for_a_while_and_ended_before_it_is_too_old_for_a_change() {
-    const CALLER: &str = r#"
-began = time.monotonic()
-connection.connect()
-connection.auto_open = False
-connected = time.monotonic()
-while connection.sock:
-    sent = time.monotonic()
-    connection.request("GET", "/v1/volumes")
-    connection.getresponse().read()
-    assert not connection.sock or sent - connected < 10
-assert time.monotonic() - began > 8
-"#;
-    let cluster = start(1, "");
-    succeed(&mut python(&cluster, &User::new(&cluster, "platform", "cloud"), CALLER));
+        user.expect(200, &format!(r#"PUT volumes/disk {{"size_bytes": {}}}"#, 64 << 20));
+        user.expect(204, "DELETE volumes/gone");
+        cluster.run("tenant quota acme --volumes 5");
+        let statuses = String::from_utf8(caller.wait_with_output().unwrap().stdout).unwrap();
+        assert_eq!(statuses.trim(), "200 412 412 412 412");
+        assert_eq!(user.names("volumes?limit=9"), ["disk"]);
+        assert_eq!(user.get("tenants/acme")["quota"]["volumes"], 5);
+    }
 }
 
 /// Returns the command that runs a script with a `connection` to `a1`.
@@ -272,6 +230,11 @@ import http.client, ssl, sys, time
 context = ssl.create_default_context(cafile="ca-cert.pem")
 context.load_cert_chain("client-cert.pem", "client-key.pem")
 connection = http.client.HTTPSConnection(sys.argv[1], context=context)
+def tag():
+    connection.request("GET", "/v1/volumes")
+    answer = connection.getresponse()
+    answer.read()
+    return answer.headers["ETag"]
 "#;
     let mut python = Command::new("python3");
     python

@@ -4,6 +4,7 @@ mod attachments;
 mod faults;
 mod late_requests;
 mod one_step;
+mod preconditions;
 mod roles;
 mod volumes;
 
@@ -30,6 +31,13 @@ struct User<'a> {
     server: &'static str,
 }
 
+#[derive(Debug)]
+struct Answer {
+    status: u16,
+    etag: String,
+    body: Value,
+}
+
 impl<'a> User<'a> {
     fn new(cluster: &'a Cluster, role: &str, name: &str) -> Self {
         let credentials = cluster.path(&format!("{role}-{name}"));
@@ -39,7 +47,21 @@ impl<'a> User<'a> {
     }
 
     /// `line` is a method, a path below `/v1/`, and perhaps a body. Returns the status and the answer.
+    /// A change is sent again for as long as it is refused for its tag before it has begun.
     fn send(&self, line: &str) -> (u16, Value) {
+        let mut last = self.send_with(None, line);
+        let needs_tag =
+            |it: &Answer| matches!(it.status, 412 | 428) && it.body["error"]["may_have_changed"] == false;
+        eventually(line, || {
+            if needs_tag(&last) {
+                last = self.send_with(Some(&last.etag), line);
+            }
+            !needs_tag(&last)
+        });
+        (last.status, last.body)
+    }
+
+    fn send_with(&self, if_match: Option<&str>, line: &str) -> Answer {
         let mut words = line.splitn(3, ' ');
         let (method, path) = (words.next().unwrap(), words.next().unwrap());
         let address = self.cluster.process(self.server)["address"].as_str().unwrap().to_owned();
@@ -49,18 +71,18 @@ impl<'a> User<'a> {
             "--noproxy",
             "*",
             "-w",
-            "\n%{http_code}",
+            "\n%{http_code} %header{etag}",
             "-X",
             method,
         ]);
         curl.args("--cacert ca-cert.pem --cert client-cert.pem --key client-key.pem".split(' '));
         curl.args(words.next().into_iter().flat_map(|body| ["--json", body]));
+        curl.args(if_match.into_iter().flat_map(|tag| ["-H".into(), format!("If-Match: {tag}")]));
         let printed = succeed(curl.arg(format!("https://{address}/v1/{path}")));
-        let (body, status) = printed.rsplit_once('\n').unwrap();
-        (
-            status.parse().unwrap(),
-            if body.is_empty() { Value::Null } else { serde_json::from_str(body).unwrap() },
-        )
+        let (body, head) = printed.rsplit_once('\n').unwrap();
+        let (status, etag) = head.split_once(' ').unwrap_or((head, ""));
+        let body = if body.is_empty() { Value::Null } else { serde_json::from_str(body).unwrap() };
+        Answer { status: status.parse().unwrap(), etag: etag.into(), body }
     }
 
     /// Repeats a request for as long as the answer says so, as every client must.
@@ -69,7 +91,7 @@ impl<'a> User<'a> {
         let mut last = (0, Value::Null);
         eventually(line, || {
             last = self.send(line);
-            last.1["error"]["retry"] != true
+            last.1["error"]["retry"] != true && last.0 != 412
         });
         last
     }

@@ -94,6 +94,8 @@ codes! {
         Ambiguous = "ambiguous",
         /// The command destroys something, and has not been given `--yes` or a yes at its prompt.
         NotConfirmed = "not_confirmed",
+        /// A change through the HTTP API lacks the header `If-Match`.
+        PreconditionRequired = "precondition_required",
     }
     ErrorClass::NotFound => {
         /// No volume has that name.
@@ -166,6 +168,8 @@ codes! {
         Rejected = "rejected",
         /// The role of the caller's credentials does not allow that.
         Forbidden = "forbidden",
+        /// The tag in `If-Match` is outdated. If the change is still wanted, send it again with a newer one.
+        PreconditionFailed = "precondition_failed",
     }
     ErrorClass::NoRoom => {
         /// There is too little free space for the change.

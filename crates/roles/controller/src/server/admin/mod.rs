@@ -32,7 +32,7 @@ pub(super) use self::lists::HeldItems;
 use self::lists::{list_deleted, list_page, list_snapshots, list_volumes};
 pub(super) use self::nodes::pass_on;
 use self::nodes::throttle;
-use self::queries::{find, list, list_in_scope, look_up, query, query_as};
+use self::queries::{answer_about_turn, find, list, list_in_scope, look_up, query, query_as};
 use self::settings::{change_admitted, change_if_unchanged};
 use self::snapshots::{create_snapshots, delete_snapshots, roll_back};
 use super::commands::Commands;
@@ -64,12 +64,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::EvictClients(call, to) if dispatcher.may_have_lost(&call.volumes) => {
             to.reply(Err(NotActive))
         }
-        // Its caller may have given it up, and it must not appear after a deletion has found nothing.
-        AdminCall::FindSnapshots(call, to)
-            if turn.is_look_before_change() && dispatcher.is_taking_any(&call.names) =>
-        {
-            to.reply(Err(NotActive))
-        }
+        AdminCall::AskAboutTurn(call, to) => answer_about_turn(dispatcher, call, to),
         AdminCall::GetStatus(_, to) => {
             dispatcher.answer_on_any_store(to, |leader| leader.decide(ControllerState::status))
         }
@@ -175,10 +170,10 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             leader.confirmed(leader.decide(|state| state.dismiss_objection(&call.name)))
         }),
         AdminCall::CreateSnapshots(call, to) => {
-            dispatcher.answer(to, |leader| create_snapshots(leader, call, Revisions::default()))
+            dispatcher.answer(to, |leader| create_snapshots(leader, turn, call, Revisions::default()))
         }
         AdminCall::SnapshotIfUnchanged(it, to) => {
-            dispatcher.answer(to, |leader| create_snapshots(leader, it.call, it.revisions))
+            dispatcher.answer(to, |leader| create_snapshots(leader, turn, it.call, it.revisions))
         }
         AdminCall::ListSnapshots(call, to) => list_snapshots(dispatcher, call, to),
         AdminCall::FindSnapshots(call, to) => find(dispatcher, to, |state| state.find_snapshots(&call.names)),

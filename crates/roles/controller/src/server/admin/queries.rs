@@ -5,6 +5,7 @@ use std::rc::Rc;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use weir_commands::scope::Scope;
+use weir_commands::turns::AskAboutTurn;
 use weir_decisions::Output;
 use weir_decisions::state::ControllerState;
 use weir_rpc::{Call, Responder};
@@ -53,6 +54,14 @@ pub fn look_up<C: Call<Reply = Answer<T>>, T: 'static>(
     look: impl FnOnce(&mut ControllerState) -> T,
 ) {
     dispatcher.answer_query(to, |leader| leader.confirmed(if_sure_of_names(&leader, look)).map(|it| it?));
+}
+
+/// The leader of a wrong store must give no turn, since it would not hear of the later commands.
+pub fn answer_about_turn(dispatcher: &Commands, call: AskAboutTurn, to: Responder<AskAboutTurn>) {
+    let caller = to.caller().cloned();
+    dispatcher.answer_query(to, |leader| {
+        if_validated(leader.clone(), |_| leader.turns.answer(caller.as_ref(), &call))
+    });
 }
 
 /// Takes a look only if the store has been validated, and cannot be an erased one.

@@ -15,7 +15,7 @@ use super::client_polls::change_after_client_poll;
 use crate::server::evictions::once_vacated;
 use crate::server::leader::Leader;
 
-/// Snapshots that take longer are reported as pending, and the caller asks again.
+/// A call waits this long for its cuts. Its caller then asks again, whether they have been made or not.
 const HOLD_FOR_SNAPSHOTS: Duration = Duration::from_secs(1);
 /// The answer to a deletion waits this long for the heirs' reviews, so that the space is usually on its way back.
 const HOLD_FOR_REVIEWS: Duration = Duration::from_millis(500);
@@ -23,18 +23,16 @@ const OR_FORCE: &str = ", or give --force";
 
 pub async fn create_snapshots(
     leader: Rc<Leader>,
+    turn: Rc<Turn>,
     call: CreateSnapshots,
     revisions: Revisions,
 ) -> Outcome<Creation> {
-    let mut outcome = leader.decide(|state| state.create_snapshots_if(&call, revisions));
+    // A command of 0.3.0 has no stamp.
+    let wanted_at = turn.stamped_at().unwrap_or(leader.host.now());
+    let outcome = leader.decide(|state| state.create_snapshots_if(&call, revisions, wanted_at));
     if outcome == Ok(Creation::Pending) {
-        let ended =
-            leader.wake.until(|| !leader.look(|state| state.versions().is_taking_snapshots(call.request)));
+        let ended = leader.wake.until(|| !leader.look(|state| state.versions().awaits_cuts(call.request)));
         let _ = leader.host.timeout(HOLD_FOR_SNAPSHOTS, ended).await;
-        // One that a later command has cancelled is begun again only if its caller still asks.
-        if leader.look(|state| state.has_ended_snapshots(&call)) {
-            outcome = leader.decide(|state| state.create_snapshots_if(&call, revisions));
-        }
     }
     leader.confirmed(outcome).await
 }

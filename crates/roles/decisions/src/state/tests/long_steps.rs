@@ -415,6 +415,7 @@ fn a_cell_takes_only_so_many_snapshots_and_deletes_them_in_slices() {
     assert!(ask_for_snapshots(&mut rig, "w", 1).is_err(), "those that are being taken count");
     let order = rig.orders(gateway).remove(0);
     rig.cut(owned, order.id, &[]);
+    assert_eq!(ask_for_snapshots(&mut rig, "v", MAX_SNAPSHOTS), Ok(Creation::Done));
     assert_eq!(ask_for_snapshots(&mut rig, "w", 1).unwrap_err().code, ErrorCode::LimitReached);
     assert!(rig.warns("takes no more than 100000"));
 

@@ -88,6 +88,7 @@ impl Rig {
         let order = self.orders(self.cell.owner_of(head.volume).unwrap()).remove(0);
         self.cut(head, order.id, used);
         assert_eq!(self.cell.create_snapshots(&call), Ok(Creation::Done));
+        self.flush();
         self.id_of(name)
     }
 
@@ -191,6 +192,7 @@ fn no_extent_is_open_below_a_cut_or_can_be_opened_there_later() {
     rig.seal(head, open.number, SLOTS).unwrap();
     for _repeat in 0..2 {
         let Ok(CutCommitted::Done(info)) = rig.cell.commit_cut(call.clone()) else { panic!("not committed") };
+        assert_eq!(rig.cell.create_snapshots(&request(1, &["v@a"])), Ok(Creation::Done));
         assert_eq!((info.keeping.from, rig.snapshot_names().len()), (call.at, 1));
     }
     rig.flush();
@@ -239,9 +241,32 @@ fn the_snapshots_of_one_call_appear_at_once_and_a_failover_leaves_none_of_them_b
     assert_eq!(rig.cell.create_snapshots(&call), Ok(Creation::Pending));
     let second = rig.orders(gateway)[0].id;
     [v, w].into_iter().for_each(|head| rig.cut(head, second, &[]));
+    assert!(rig.snapshot_names().is_empty());
+    assert_eq!(rig.cell.create_snapshots(&call), Ok(Creation::Done));
+    rig.flush();
     rig.fail_over();
     assert_eq!(rig.cell.create_snapshots(&call), Ok(Creation::Done));
     assert_eq!(rig.snapshot_names(), ["v@a", "v@b", "w@a"]);
+}
+
+#[test]
+fn only_a_caller_that_was_there_after_the_cut_gets_its_snapshot_listed() {
+    let mut rig = rig();
+    let (gateway, head) = rig.attach(copies(3));
+    let (first, repeat, before_the_cuts) = (request(1, &["v@a"]), request(2, &["v@a"]), rig.cell.cx.now);
+    for call in [&first, &repeat] {
+        rig.cell.create_snapshots(call).unwrap();
+        rig.run(0.1);
+        let cut = rig.orders(gateway).pop().unwrap().id;
+        rig.cut(head, cut, &[]);
+    }
+    let held_up = rig.cell.create_snapshots_if(&first, Default::default(), before_the_cuts);
+    assert!(held_up == Ok(Creation::Pending) && rig.snapshot_names().is_empty());
+
+    assert_eq!(rig.cell.create_snapshots(&repeat), Ok(Creation::Done));
+    assert_eq!(rig.cell.create_snapshots(&first).unwrap_err().code, ErrorCode::NameTaken);
+    rig.run(1.0);
+    assert_eq!((rig.snapshot_names().len(), rig.cell.volumes.iter().count()), (1, 2));
 }
 
 #[test]
@@ -261,6 +286,7 @@ fn a_snapshot_that_is_under_way_gets_a_new_cap_too() {
         rig.cell.cap_volume(CapVolume { name: "v".into(), caps, seen: Default::default() }).unwrap();
         [v, w].into_iter().for_each(|head| rig.cut(head, second, &[]));
     }
+    assert_eq!(rig.cell.create_snapshots(&call), Ok(Creation::Done));
     assert_eq!(rig.cell.volumes.named("v@a").unwrap().record.info.caps, caps);
 }
 

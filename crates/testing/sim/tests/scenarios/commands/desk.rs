@@ -3,12 +3,14 @@
 use std::future::poll_fn;
 use std::num::NonZeroU64;
 use std::pin::pin;
+use std::rc::Rc;
 use std::task::Poll;
 
 use weir_admin::ensure::WantedClone;
 use weir_admin::volumes::{Attach, Create};
 use weir_admin::{Client, Named};
 use weir_commands::tenants::CapsChange;
+use weir_commands::turns::{Stamp, Subjects};
 use weir_commands::volumes::AttachMode;
 use weir_core::CellId;
 use weir_core::compat::{Added, Gate};
@@ -80,7 +82,24 @@ pub fn attaching(volume: &Named, key: &str, mode: AttachMode) -> Attach {
 
 impl Command {
     pub async fn give(self, client: &Client, volume: &Named) -> Result<(), AdminError> {
-        client.changing(|| true, Box::pin(self.carry_out(client, volume))).await
+        client.changing(Box::pin(self.carry_out(client, volume))).await
+    }
+
+    /// Gives it as an API server does, for a caller whose hang-up never arrives.
+    pub async fn request(self, client: &Rc<Client>, volume: &Named, tag: Stamp) -> Result<(), AdminError> {
+        let command = Box::pin(self.carry_out(client, volume));
+        client.in_turn(tag, self.subjects(&volume.name), || true, command).await.outcome
+    }
+
+    pub fn subjects(self, volume: &str) -> Subjects {
+        let named = |end: &str| Some(format!("{volume}{end}"));
+        match self {
+            Self::Create => Subjects { name: named("-new"), ..Subjects::default() },
+            Self::Clone => Subjects { name: named("-clone"), source: named(""), new_name: None },
+            Self::Snapshot => Subjects { name: named("@now"), ..Subjects::default() },
+            Self::Rename => Subjects { name: named(""), new_name: named("-renamed"), source: None },
+            _ => Subjects { name: named(""), ..Subjects::default() },
+        }
     }
 
     /// Whatever it makes has a name that begins with the volume's.
@@ -139,6 +158,16 @@ impl Desk {
         let cluster =
             Cluster::new(0, Shape { cells, keep_deleted: 3600 * SECOND, ..Shape::roomy(4 * cells) });
         Self { client: Client::at(&cluster.world.host(), &cluster.shape.front_addresses()), cluster }
+    }
+
+    /// Returns the client of another API server.
+    pub fn server(&self) -> Rc<Client> {
+        let addresses = self.cluster.shape.front_addresses();
+        Rc::new(Client::at(&self.cluster.world.host(), &addresses).knowing(Gate::early()))
+    }
+
+    pub fn tag(&self) -> Stamp {
+        self.cluster.wait("a tag", self.client.tag(&Subjects::default())).unwrap()
     }
 
     /// Makes a volume that has an attachment.

@@ -88,7 +88,7 @@ fn a_snapshot_that_was_given_up_is_not_begun_again_after_a_change_has_cancelled_
 }
 
 #[test]
-#[should_panic(expected = "the snapshot has been taken")]
 fn a_snapshot_that_was_given_up_is_not_taken_after_any_other_change() {
-    give_a_snapshot_up_before(Command::Reserve);
+    use Command::*;
+    [Reserve, Grow, Migrate, ForceAttach, Detach, Create].into_iter().for_each(give_a_snapshot_up_before);
 }

@@ -196,7 +196,7 @@ fn no_command_that_has_been_given_up_lands_after_later_ones() {
                     }
                 }
             };
-            let is_confirmed = cluster.wait("a later command", client.changing(|| true, later)).is_ok();
+            let is_confirmed = cluster.wait("a later command", client.changing(later)).is_ok();
             let without_passing =
                 |lines: Vec<String>| Vec::from_iter(lines.into_iter().filter(|it| !it.contains("@cloning-")));
             let before = without_passing(desk.result(&volume));
@@ -241,7 +241,7 @@ fn a_snapshot_that_is_given_up_while_it_is_being_taken_does_not_appear_after_its
     gateways().for_each(|it| it.pause());
     assert!(cluster.world.try_block_on(SECOND / 10, Command::Snapshot.give(client, &volume)).is_none());
     let snapshot = Named::from(format!("{}@now", volume.name));
-    let mut deletion = pin!(client.changing(|| true, client.ensure_snapshot_deleted(&snapshot, false)));
+    let mut deletion = pin!(client.changing(client.ensure_snapshot_deleted(&snapshot, false)));
     let early = cluster.world.try_block_on(SECOND / 10, &mut deletion);
     gateways().for_each(|it| it.resume());
     early.unwrap_or_else(|| cluster.wait("the deletion", deletion)).unwrap();

@@ -8,6 +8,7 @@ mod long_lists;
 mod new_policy;
 mod pending_names;
 mod policies;
+mod preconditions;
 mod quotas;
 mod repeated_commands;
 mod slow_store;

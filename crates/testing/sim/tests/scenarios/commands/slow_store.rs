@@ -1,14 +1,12 @@
 //! Whole commands, while every request to a metadata store takes a second.
 
-use weir_admin::Client;
 use weir_commands::tenants::QuotaChange;
 use weir_commands::volumes::AttachMode;
-use weir_core::compat::Gate;
 
 use super::desk::{COMMANDS, Command, Desk, attaching};
 use crate::SECOND;
 
-/// An API server begins no change after this many seconds.
+/// The drivers wait for longer than this.
 const WANTED_FOR: u32 = 18;
 const TRIES: usize = 3;
 
@@ -32,11 +30,13 @@ fn every_command_succeeds_within_a_few_of_an_api_server_s_tries() {
         cluster.wait("a snapshot", client.ensure_snapshot(&volume, "old", 0)).unwrap();
         cluster.stores.iter().for_each(|store| store.set_faults(|faults| faults.delay = SECOND));
         let give = |_| {
-            let host = cluster.world.host();
-            let client = Client::at(&host, &cluster.shape.front_addresses()).knowing(Gate::early());
+            let (host, server, tag) = (cluster.world.host(), desk.server(), desk.tag());
             let deadline = host.now() + WANTED_FOR * SECOND;
-            let work = Box::pin(command.carry_out(&client, &volume));
-            cluster.wait("a command", client.changing(move || host.now() < deadline, work))
+            let work = Box::pin(command.carry_out(&server, &volume));
+            let subjects = command.subjects(&volume.name);
+            cluster
+                .wait("a command", server.in_turn(tag, subjects, move || host.now() < deadline, work))
+                .outcome
         };
         let refusals = Vec::from_iter((0..TRIES).map(give).map_while(Result::err));
         if refusals.len() == TRIES {

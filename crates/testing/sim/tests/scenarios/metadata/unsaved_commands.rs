@@ -1,7 +1,7 @@
 //! A command is carried out just as the leader loses its way to the recorders. Nobody may learn of its effect.
 
 use weir_commands::admin::{DescribeVolume, GetSavedStatus, ListVolumes};
-use weir_commands::snapshots::{CloneSnapshot, CreateSnapshots, RollBack, RollbackTarget};
+use weir_commands::snapshots::{CloneSnapshot, CreateSnapshots, Creation, RollBack, RollbackTarget};
 use weir_commands::status::Status;
 use weir_commands::volumes::{CreateVolumes, DeleteVolumes};
 use weir_core::compat::Gate;
@@ -57,10 +57,13 @@ fn no_gateway_learns_an_identifier_that_is_not_saved() {
                 &cluster,
                 &RollBack { request, targets: vec![RollbackTarget { volume, snapshot }] },
             ),
-            _ => give_unsaved(
-                &cluster,
-                &CreateSnapshots { request, names, together: false, unix_seconds: 0, seen },
-            ),
+            _ => {
+                let take = CreateSnapshots { request, names, together: false, unix_seconds: 0, seen };
+                // Only the call after the cut lists it.
+                assert_eq!(cluster.ask(&take), Ok(Creation::Pending));
+                cluster.world.run_for(SECOND);
+                give_unsaved(&cluster, &take)
+            }
         }
         let found = answer_to(&cluster, &Lookup::of(name)).flatten();
         assert_eq!(found.map(|it| it.info.id), None, "{name} was shown");

@@ -189,7 +189,7 @@ sub rename_volume($class, $scfg, $storeid, $volname, $vmid, $new = undef, @) {
 }
 
 sub free_image($class, $storeid, $scfg, $volname, @) {
-    my $volume = find($scfg, $volname) // return undef;
+    my $volume = VOLUME->find_for_good(client($scfg), name_of($scfg, $volname)) // return undef;
     attachments($scfg)->change_detached($volume, DELETE => '?with_snapshots=true');
     return undef;
 }

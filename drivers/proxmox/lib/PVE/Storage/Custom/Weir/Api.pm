@@ -1,6 +1,8 @@
 package PVE::Storage::Custom::Weir::Api;
 
 # A client of Weir's HTTP API. Every request there is safe to repeat, so this repeats them at each server in turn.
+#
+# Each change has the tag of the last answer, so that Weir refuses it if it arrives after a later one.
 
 use v5.36;
 
@@ -22,8 +24,8 @@ use constant {
     UNAVAILABLE => 503,
 };
 
-# The server that has answered last, for each list of servers.
-my %preferred;
+# The server that has answered last and the last tag, for each list of servers.
+my (%preferred, %tag);
 
 sub new($class, $servers, $credentials, $patience_seconds = PATIENCE_SECONDS) {
     my @servers = map {
@@ -70,9 +72,12 @@ my sub exchange($self, @request) {
 sub call($self, $method, $path, $body = undef, %how) {
     my ($servers, $began, $waiting_since) = ($self->{servers}, clock_gettime(CLOCK_MONOTONIC));
     my $nth = $preferred{"@$servers"} // 0;
-    my %request = $body ? (content => encode_json($body), headers => { 'Content-Type' => 'application/json' }) : ();
+    my %content = $body ? (content => encode_json($body)) : ();
     for (my $failures = 0;;) {
-        my $response = exchange($self, $method, "https://$servers->[$nth]/v1/$path", \%request);
+        my %headers = $body ? ('Content-Type' => 'application/json') : ();
+        $headers{'If-Match'} = $tag{"@$servers"} if $method ne 'GET' && $tag{"@$servers"};
+        my $response = exchange($self, $method, "https://$servers->[$nth]/v1/$path", { %content, headers => \%headers });
+        $tag{"@$servers"} = $response->{headers}{etag} // $tag{"@$servers"};
         my $why = "Weir's API at $servers->[$nth] gave no answer: ";
         if ($response->{status} == NO_ANSWER) {
             $why .= $response->{content} =~ s/\s+\z//r;
@@ -82,6 +87,8 @@ sub call($self, $method, $path, $body = undef, %how) {
             my $error = $answer->{error} or return $answer;
             return undef if grep { $_ eq $error->{code} } ($how{unless} // [])->@*;
             $why = "Weir: $error->{message} ($error->{code})";
+            my $needs_newer_tag = $error->{code} =~ /^precondition_(?:required|failed)\z/;
+            next if $needs_newer_tag && clock_gettime(CLOCK_MONOTONIC) - $began < $self->{patience_seconds};
             if ($error->{code} eq ($how{wait_out} // '')) {
                 $waiting_since //= clock_gettime(CLOCK_MONOTONIC);
                 die "$why\n" if clock_gettime(CLOCK_MONOTONIC) - $waiting_since >= $how{seconds};

@@ -2,7 +2,7 @@ package PVE::Storage::Custom::Weir::Volume;
 
 # A volume as it was last seen, with the API's fields. Every change of a volume goes through here.
 #
-# A request that got no answer may still be carried out, after any number of later ones. So each names what it has seen.
+# Each request names what it has seen, so that Weir refuses it once its reasons no longer hold, even with a newer tag.
 
 use v5.36;
 
@@ -19,6 +19,14 @@ use constant {
 sub find($class, $api, $name) {
     my $fields = $api->call(GET => "volumes/$name", undef, unless => ['no_such_volume']) or return undef;
     return bless { %$fields, api => $api, name => $name }, $class;
+}
+
+# Works like `find`, and makes sure that no creation which was given up lands after it has found nothing.
+sub find_for_good($class, $api, $name) {
+    return $class->find($api, $name) // do {
+        $api->call(DELETE => "volumes/$name/attachments/call_off");
+        $class->find($api, $name);
+    };
 }
 
 my sub untainted($number) {

@@ -4,12 +4,15 @@
 //! with that, if it is still wanted. The leader acts only if no command about the same names has begun since it gave the
 //! stamp. Otherwise it gives a new one. Whoever gives up does so after the last stamp, so any later command voids it.
 //!
-//! Nothing here is durable, since a stamp is good only in the term that gave it. All of it is sent as the payloads of calls
-//! and replies. A release that knows no stamps ignores those and acts at once, so this needs no version to be switched on.
+//! A server that passes a request on cannot know whether it is still wanted. [`AskAboutTurn`] is for that.
+//!
+//! Nothing here is durable, since a stamp is good only in the term that gave it. So this needs no version to be switched on.
+
+mod book;
+mod requests;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,13 +23,13 @@ use weir_host::{Host, Instant};
 use weir_rpc::{Call, Responder};
 use weir_wire::types::{Answer, NotActive};
 
+use self::book::{Book, Entry};
+pub use self::requests::{AskAboutTurn, Subjects, TurnStep, TurnVerdict};
 use crate::scope::Scope;
 use crate::snapshots::volume_name_of;
 
 /// A change that takes longer than this to arrive is void even if no other command has come.
 const STAMP_LASTS: Duration = Duration::from_secs(5);
-/// A book that has more names is emptied, which costs each change that is under way one more try.
-const MAX_NAMES_IN_BOOK: usize = 16_384;
 
 /// What a command says of one of its calls.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,7 +54,7 @@ impl Preface {
 }
 
 /// A moment in a leader's term. The times are on its own clock.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     term_began: u64,
     given_at: u64,
@@ -74,13 +77,6 @@ pub struct Turns {
     books: RefCell<BTreeMap<Option<Identity>, Book>>,
 }
 
-#[derive(Default)]
-struct Book {
-    /// For the hash of each name, the number of the last command that was about it.
-    last_command: BTreeMap<u64, u64>,
-    emptied_at: u64,
-}
-
 /// One call's place among the commands.
 #[derive(Default)]
 pub struct Turn {
@@ -89,8 +85,13 @@ pub struct Turn {
     admitted: OnceCell<(Rc<Turns>, Option<Identity>)>,
 }
 
-fn hash(name: &str) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(name)
+fn book_of(caller: Option<&Identity>) -> Option<Identity> {
+    caller.filter(|&it| !matches!(Scope::of(Some(it)), Scope::Everything)).cloned()
+}
+
+/// A command about a snapshot is about its volume too.
+fn with_volumes<'a>(names: impl IntoIterator<Item = &'a String>) -> Vec<&'a str> {
+    names.into_iter().flat_map(|name| [name, volume_name_of(name)]).collect()
 }
 
 impl Turns {
@@ -99,17 +100,16 @@ impl Turns {
         Rc::new(Self { host: host.clone(), term_began: host.now(), commands, books })
     }
 
-    /// A command about a snapshot is about its volume too.
-    fn note_command(&self, whose: Option<Identity>, names: &[String]) {
+    fn note_command(&self, whose: Option<Identity>, note: impl FnOnce(&mut Book, u64)) {
         self.commands.update(|commands| commands + 1);
-        let (number, mut books) = (self.commands.get(), self.books.borrow_mut());
-        let book = books.entry(whose).or_default();
-        if book.last_command.len() + names.len() > MAX_NAMES_IN_BOOK {
-            *book = Book { last_command: BTreeMap::new(), emptied_at: number };
-            return;
-        }
-        let names = names.iter().flat_map(|name| [name, volume_name_of(name)]);
-        book.last_command.extend(names.map(|name| (hash(name), number)));
+        note(self.books.borrow_mut().entry(whose).or_default(), self.commands.get());
+    }
+
+    /// Returns what the common book and the caller's own say of the names.
+    fn entries(&self, whose: &Option<Identity>, names: &[impl AsRef<str>]) -> Vec<Entry> {
+        let books = self.books.borrow();
+        let books = [Some(&None), whose.is_some().then_some(whose)].map(|whose| books.get(whose?));
+        books.iter().flatten().flat_map(|book| names.iter().map(|name| book.entry(name.as_ref()))).collect()
     }
 
     fn stamp(&self) -> Stamp {
@@ -125,8 +125,9 @@ impl Turn {
         Self { preface, names: changed.or(looked_up).unwrap_or_default(), admitted: OnceCell::new() }
     }
 
-    pub fn is_look_before_change(&self) -> bool {
-        matches!(self.preface, Some(Preface::Look))
+    /// Returns when the leader gave the stamp of an admitted change. Its caller still wanted it after that.
+    pub fn stamped_at(&self) -> Option<Instant> {
+        self.stamp_of(&self.admitted.get()?.0).map(|stamp| Instant(stamp.given_at))
     }
 
     pub fn preface(&self) -> Option<Preface> {
@@ -143,11 +144,14 @@ impl Turn {
     where
         C: Call<Reply = Answer<T>>,
     {
-        let whose = to.caller().filter(|&it| !matches!(Scope::of(Some(it)), Scope::Everything)).cloned();
+        let whose = book_of(to.caller());
         let stamp = self.stamp_of(turns);
         // A repeat voids no stamp, so two changes cannot void each other's for ever.
         if stamp.is_none() && !self.names.is_empty() {
-            turns.note_command(whose.clone(), &self.names);
+            let names = with_volumes(&self.names);
+            turns.note_command(whose.clone(), |book, number| {
+                book.note_change(&names, number, Instant::default())
+            });
         }
         self.admitted.get_or_init(|| (turns.clone(), whose));
         let is_recent = stamp.is_some_and(|stamp| turns.host.now() - Instant(stamp.given_at) < STAMP_LASTS);
@@ -162,12 +166,7 @@ impl Turn {
     pub fn check(&self) -> Answer<()> {
         let (turns, whose) = self.admitted.get().ok_or(NotActive)?;
         let Some(stamp) = self.stamp_of(turns) else { return Ok(()) };
-        let has_later_command = |book: &Book| {
-            let last = |name: &String| *book.last_command.get(&hash(name)).unwrap_or(&book.emptied_at);
-            self.names.iter().any(|name| last(name) > stamp.commands)
-        };
-        let books = turns.books.borrow();
-        match [&None, whose].into_iter().filter_map(|whose| books.get(whose)).any(has_later_command) {
+        match turns.entries(whose, &self.names).iter().any(|entry| entry.last_command() > stamp.commands) {
             true => Err(NotActive),
             false => Ok(()),
         }
