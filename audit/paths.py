@@ -126,7 +126,7 @@ async def held_path(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds
         await host.request("write", *place)
         if cluster.random.random() < 0.15:
             await faults.restart(cluster.random.choice([cluster.leader(), *set(host.gateways) - {held.gateway}]), 0)
-        # The first write alone has the gateway reopen the path, which must not let the second in.
+        # The first write arrives alone, and whatever the gateway does about it must not let the second in.
         flowing.set()
         flowing.clear()
         await asyncio.sleep(cluster.random.choice([0, 0.1, 0.5]))

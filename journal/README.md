@@ -42,7 +42,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [neighbours](neighbours.md): sharing a cluster fairly, and saying where a slow request's time went
 - [nvme-hosts](nvme-hosts.md): why no NVMe host takes an attachment over from another, and how a host is recognised
 - [nvme-tls](nvme-tls.md): a key for each attachment, a second library for its handshake, and a command that cost a host a path
-- [nvme](nvme.md): NVMe/TCP with several paths, and the probe that keeps a retried write from landing late
+- [nvme](nvme.md): NVMe/TCP with several paths, and why a path is closed to keep a retried write from landing late
 - [one-busy-volume](one-busy-volume.md): other threads send for a full loop, prefetching, and the floors for large requests
 - [one-rule-for-the-end](one-rule-for-the-end.md): one function decides where a log ends
 - [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy, and spreading a stream of writes

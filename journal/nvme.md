@@ -1,9 +1,40 @@
 # NVMe/TCP, and a write that is retried on another path
-<!-- Volumes: NVMe/TCP with several paths, and the probe that keeps a retried write from landing late -->
+<!-- Volumes: NVMe/TCP with several paths, and why a path is closed to keep a retried write from landing late -->
 
 Stock OpenStack cannot attach NBD, Proxmox cannot grow a running NBD disk, and a guest with one path stops when its gateway freezes.
 NVMe/TCP mends all three. It also brings a host that retries a write on another path at once. An earlier study held a write up on one path,
 and Linux's own target let it replace acknowledged data in 3 runs of 3. [The guide](../docs/guide/nvme.md) says what was built.
+
+## The probe has gone
+
+Up to 9b51ceec, a path that was too old to write was reopened in place after a probe, as the next sections tell. Its proof rested on one line of Linux.
+A host that repeats a write on another path and keeps the first still answers the probe, and its second late write landed. NVMe's own time limits bind only hosts that obey them.
+
+So the path is now closed, as an NBD connection is, which needs nothing of the host. To keep the probe for hosts that an operator declares to be recent Linux was rejected: a wrong declaration would lose data in silence, and two ways would have to be tested for good.
+That deleted the probe, the swap of tokens inside a session, an eviction's list of former tokens, and the writes that were kept for hosts without multipath.
+
+**The way back needed one addition.** A returning preferred path is opened while the host still writes through the standby. So it would be closed at its first write, and again after each reconnect, for as long as the guest kept writing.
+It now claims before its handshake ends, which is safe at any time. To call the standby optimized instead would have left every disk on its standby after a rolling restart.
+
+**It costs** the host's reconnect delay at each change of path, at a migration's first write, and at each first overwrite of another's bytes on a shared volume. That is 1 s with the printed commands and with Proxmox, and 10 s with OpenStack unless a rule of udev lowers it.
+A host without multipath uses up one of a command's five retries each time.
+
+**Wrong guess: that the holds of whole shared volumes could go too.** Without them, one of 30 such hosts that wrote one block needed 22 tries. The hold now comes before the Connect is answered, for a host that lacked multipath when it was last here. Hosts can wait there for 40 s, in place of 5 s.
+
+### Replaced tests
+
+| Test | Successor |
+|---|---|
+| The expected failure `writes_do_not_land_if_their_host_has_repeated_them_elsewhere_and_kept_the_path` | It passes, in eight cases in place of one |
+| `an_answer_to_a_probe_that_arrives…`, `a_request_for_an_event_that_was_held_up…`, `a_host_that_does_not_answer_a_probe…`, and three planted bugs of the probe | That same test. Its host answers everything, which is the worst that those could do |
+| `a_host_changes_paths_at_the_cost_of_one_write…` | `…at_the_cost_of_one_new_connection…`, with exact counts as before |
+| `an_eviction_finds_a_host_whose_session_has_been_reopened…` | `an_eviction_finds_every_path_of_a_host…`, which also wants its reads to fail |
+| `hosts_without_multipath_that_overwrite_each_others_blocks_use_up_no_retries` | `hosts_that_overwrite_each_others_blocks_all_get_their_writes_done`. **It is weaker,** since it allows the five retries that Linux does. No path can be closed without using one |
+| `the_old_writes_of_hosts_that_connect_again…` | Its hosts have now really been connected before. Its neighbour gets its reconnect delay on top of its 1 s, and each host ends with a read, since an overwrite would close its path |
+| The expected failures `thirty_slow_hosts…` and `a_host_that_has_rested_since_its_gateway_restarted…` | Both pass. The first one's hosts have now really been connected before |
+| The seeds' check that some write was sent back | That some write on a superseded path was shut out. The checker now also knows when an NVMe path is superseded, and wants none of its writes acknowledged |
+
+The other scenarios keep their scenes, limits and demands. Their hosts connect again where they used to send a write again.
 
 ## Keeping the late write out
 
@@ -17,7 +48,7 @@ and a standby path was always opened long ago.
 | Reopen in place, and trust a keep-alive | Lands, since the keep-alive may have been held up too | | Argued |
 | Reopen in place, and then probe | Kept out | 61 to 76 ms on the model. Here the longest request took 120 to 325 ms, and 200 to 270 ms with no fault | Built |
 
-[The design](../docs/design/abandoned-writes.md#nvme-hosts) has the argument. It rests on one line of Linux, which sends the next request for an event only while the
+The argument rested on one line of Linux, which sends the next request for an event only while the
 controller is live. That was read in the patch that added the line in 2022, and in later sources. An older kernel has not been tried.
 
 **The held writes are sent back, and not carried out.** The study's model let them go on after the probe. Two things spoke against that, and it was not built:

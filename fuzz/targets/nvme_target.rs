@@ -86,12 +86,7 @@ fn check_commands(Greeted { dialect, connect, .. }: Greeted, mut buffer: BytesMu
         assert!(buffer.len() + pdu.data.len() < before);
         let io = match pdu.kind {
             Kind::Command if dialect.queue == 0 => {
-                admin.probe(&replies);
                 admin.execute(&Command(pdu.header), &replies);
-                assert!(
-                    !admin.is_probe_answered() || pdu.header[0] == 0x0c,
-                    "only a request for an event answers"
-                );
                 assert!(replies.outbox.queued_bytes() <= MAX_ANSWER_BYTES);
                 continue;
             }

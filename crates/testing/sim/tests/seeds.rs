@@ -150,12 +150,12 @@ fn clusters_that_sign_their_older_data_keep_every_promise() {
 
 #[test]
 fn nvme_hosts_with_several_paths_are_kept_every_promise() {
-    let sent_back = |seed| {
+    let shut_out = |seed| {
         let report = std::panic::catch_unwind(|| weir_sim::run_with_nvme_hosts(seed));
         let report = report.unwrap_or_else(|_| panic!("replay with: {} --nvme", replay_command(seed)));
-        report.volumes.iter().map(|tally| tally.sent_back).sum::<u64>()
+        report.volumes.iter().map(|tally| tally.shut_out).sum::<u64>()
     };
-    assert!(drawn(0..25).map(sent_back).sum::<u64>() > 0, "no session has been reopened");
+    assert!(drawn(0..25).map(shut_out).sum::<u64>() > 0, "no path has been closed for being too old");
 }
 
 #[test]

@@ -114,7 +114,7 @@ pub struct Controller {
     id: u16,
     max_transfer_bytes: u64,
     commands_sent: Cell<usize>,
-    tasks: Vec<Task>,
+    tasks: RefCell<Vec<Task>>,
 }
 
 #[derive(Default)]
@@ -184,12 +184,12 @@ impl Controller {
         Ok(new)
     }
 
-    pub fn ask_for_events(&mut self, host: &Host) {
+    pub fn ask_for_events(&self, host: &Host) {
         self.run(host, self.shared.clone().follow_events());
     }
 
     async fn add_queue(
-        &mut self,
+        &self,
         host: &Host,
         queue: Queue,
         identity: &[u8],
@@ -219,18 +219,18 @@ impl Controller {
     }
 
     /// Runs work whose end tears the controller down.
-    fn run(&mut self, host: &Host, work: impl Future<Output = Result<Infallible, HostError>> + 'static) {
+    fn run(&self, host: &Host, work: impl Future<Output = Result<Infallible, HostError>> + 'static) {
         self.run_for_queue(host, 0, work)
     }
 
     fn run_for_queue(
-        &mut self,
+        &self,
         host: &Host,
         number: u32,
         work: impl Future<Output = Result<Infallible, HostError>> + 'static,
     ) {
         let shared = self.shared.clone();
-        self.tasks.push(host.spawn_scoped(async move {
+        self.tasks.borrow_mut().push(host.spawn_scoped(async move {
             let Err(error) = work.await;
             if number == 0 || !shared.is_shutting_down.get() {
                 shared.fail(&error);

@@ -1,8 +1,4 @@
 //! One controller as its admin queue sees it: its properties, its pages and its events. Nothing here does I/O.
-//!
-//! It can also **probe** its host. A host has one request for an event outstanding, and sends the next only when that has been
-//! completed, and only on a controller that it has not torn down. So the request that follows a completion proves that
-//! the host still had the controller after that completion was sent. No other command does, since it may have been held up.
 
 use std::time::Duration;
 
@@ -42,17 +38,6 @@ pub struct Admin {
     due_notices: u32,
     event_request: Option<u16>,
     has_asked_for_events: bool,
-    probe: Probe,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Probe {
-    Idle,
-    Due,
-    Sent,
-    Answered,
-    /// The host has had several requests for events outstanding, so the next proves nothing.
-    Impossible,
 }
 
 enum Answer {
@@ -78,7 +63,6 @@ impl Admin {
             due_notices: 0,
             event_request: None,
             has_asked_for_events: false,
-            probe: Probe::Idle,
         }
     }
 
@@ -126,20 +110,8 @@ impl Admin {
         self.notify(replies);
     }
 
-    /// Asks the host to show that it still has this controller after now. The answer to an earlier probe no longer counts.
-    pub fn probe(&mut self, replies: &Replies) {
-        if self.probe != Probe::Impossible {
-            self.probe = Probe::Due;
-            self.set_path(self.path, replies);
-        }
-    }
-
     pub fn has_asked_for_events(&self) -> bool {
         self.has_asked_for_events
-    }
-
-    pub fn is_probe_answered(&self) -> bool {
-        self.probe == Probe::Answered
     }
 
     pub fn execute(&mut self, command: &Command, replies: &Replies) {
@@ -166,14 +138,10 @@ impl Admin {
         {
             self.due_notices &= !notice.bit;
             replies.complete_with(request, Status::SUCCESS, notice.result.into());
-            if self.probe == Probe::Due {
-                self.probe = Probe::Sent;
-            }
         }
     }
 
     fn answer(&mut self, command: &Command) -> Result<Answer, Status> {
-        self.has_asked_for_events |= command.opcode() == opcode::REQUEST_EVENT;
         match command.opcode() {
             _ if command.is_fused() => Err(Status::INVALID_FIELD),
             opcode::FABRICS => self.access_property(command).map(Answer::Result),
@@ -187,15 +155,9 @@ impl Admin {
             }
             // A host therefore gives a command up only by tearing the controller down.
             opcode::ABORT => Ok(Answer::Result(NOT_ABORTED)),
-            opcode::REQUEST_EVENT if self.event_request.is_some() => {
-                self.probe = Probe::Impossible;
-                Err(Status::TOO_MANY_EVENT_REQUESTS)
-            }
+            opcode::REQUEST_EVENT if self.event_request.is_some() => Err(Status::TOO_MANY_EVENT_REQUESTS),
             opcode::REQUEST_EVENT => {
-                self.event_request = Some(command.id());
-                if self.probe == Probe::Sent {
-                    self.probe = Probe::Answered;
-                }
+                (self.event_request, self.has_asked_for_events) = (Some(command.id()), true);
                 Ok(Answer::Later)
             }
             _ => Err(Status::INVALID_OPCODE),

@@ -43,7 +43,7 @@ pub(super) fn controller(subsystem: &Subsystem, id: u16) -> Vec<u8> {
     page.set(92, (NAMESPACE_CHANGED.bit | PATH_CHANGED.bit).to_le_bytes()); // OAES
     page[96] = 1; // CTRATT: hosts have identifiers of 128 bits
     page[111] = 1; // CNTRLTYPE: for I/O
-    page[259] = 0; // AERL: one request for an event at a time. The probe rests on this.
+    page[259] = 0; // AERL: one request for an event at a time
     page[260] = 0b11; // FRMW: one slot, which is read-only
     page[261] = 0b110; // LPA: the log of effects, and offsets into logs
     page[320] = 10; // KAS: a second

@@ -50,7 +50,7 @@ impl Volumes {
             };
             let (id, next) = (ConnectionId { fencing_token, attachment }, self.next_fencing_token(cx));
             let may_write = |writers: &Writers| writers.taken_over_by(id, gateway, next).is_ok();
-            // A host's other paths are reopened in place when it turns to them. Only the owner's is the one in use.
+            // A host's other paths are closed anyway when it turns to them, once this one has written. Only the owner's is the one in use.
             let is_own_path = attachment == call.writer.attachment
                 && !client.is_writer
                 && !self[call.volume].record.info.shared

@@ -1,7 +1,7 @@
 //! Keeps bytes of a shared volume free for an attachment whose write of them was refused, while it connects again.
 //!
 //! Its repeat is accepted only if nobody else writes those bytes meanwhile, so a busy writer could keep it out for ever.
-//! A client that could not show that it is still there has the whole volume held instead, so that no write of its is refused.
+//! A client that cannot afford many tries has the whole volume held instead, so that no write of its is refused.
 //! A place only makes others wait, and safety rests neither on it nor on its clock. Nothing here does I/O.
 
 use std::ops::Range;

@@ -37,6 +37,8 @@ pub struct Export {
     pub info: VolumeInfo,
     pub connection: ConnectionId,
     pub attachment: Option<Attachment>,
+    /// Whether that attachment has the volume to itself now.
+    pub is_holder: bool,
     /// Whether the client has no right to the volume once its attachment has ended.
     pub needs_attachment: bool,
     /// This is set for a snapshot, or if the volume is attached and the client has opened it by its plain name.
@@ -186,6 +188,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         info,
         connection: ConnectionId { fencing_token, attachment },
         attachment: attachments.all().find(|one| Some(one.id) == attachment).cloned(),
+        is_holder: attachments.holder.as_ref().is_some_and(|it| Some(it.id) == attachment),
         needs_attachment: matches!(right, Right::Attachments(_)),
         is_read_only,
         quota,

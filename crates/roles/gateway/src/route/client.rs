@@ -22,11 +22,6 @@ pub trait Client: Caller + Any {
 
     fn fencing_token(&self) -> FencingToken;
 
-    /// Whether the session had this token before it was reopened. An operator may know it by that one.
-    fn was_known_as(&self, _token: FencingToken) -> bool {
-        false
-    }
-
     /// Returns the tenant that the client's certificate names.
     fn tenant(&self) -> Option<String> {
         None

@@ -70,11 +70,7 @@ impl Route {
             }
             (None, _) => writers.clear(),
         }
-        let as_evicted = |writer| match (self.evicted_as.borrow().get(&writer), evicted) {
-            (Some(former), Whom::Connections(named)) if named.contains(former) => *former,
-            _ => writer,
-        };
-        writers.into_iter().map(as_evicted).map(describe).collect()
+        writers.into_iter().map(describe).collect()
     }
 
     /// Disconnects some clients. What they have queued is dropped, as if they had hung up. What has been offered to the
@@ -89,20 +85,10 @@ impl Route {
             Whom::FormerHosts(..) => "disconnecting a client whose attachment has ended",
             _ => "an operator has evicted a client",
         };
-        let (mut evicted_as, mut writers) = (self.evicted_as.take(), self.writes_under_way.writers());
-        writers.extend(self.astray_writes.borrow().writers(self.host.now()));
-        evicted_as.retain(|writer, _| writers.contains(writer));
-        let named = if let Whom::Connections(named) = whom { &named[..] } else { &[] };
-        for client in clients.iter() {
-            if let Some(&former) = named.iter().find(|&&token| client.was_known_as(token)) {
-                evicted_as.insert(client.fencing_token(), former);
-            } else if !whom.includes(&self.describe(client), client.as_host()) {
-                continue;
-            }
+        for client in clients.iter().filter(|it| whom.includes(&self.describe(it), it.as_host())) {
             tracing::warn!(volume = self.info.name, client = client.name(), "{what}");
             client.disconnect();
         }
-        self.evicted_as.replace(evicted_as);
     }
 
     /// A deleted volume that is still kept gets an owner for its background work. That gateway may have had a client of

@@ -28,7 +28,6 @@ mod transfer;
 mod writes_under_way;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -43,8 +42,8 @@ use readiness::Readiness;
 pub use routes::Routes;
 use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
+use weir_core::Epoch;
 use weir_core::compat::Added;
-use weir_core::{Epoch, FencingToken};
 use weir_engine::cell::CellClient;
 use weir_engine::volume::{Caller, IoError, LastWriters, Request, Volume, VolumeLimits, WarmPages};
 use weir_host::{Backoff, Host, Instant, Outage, Signal};
@@ -105,8 +104,6 @@ pub struct Route {
     clients: RefCell<Vec<Rc<dyn Client>>>,
     writes_under_way: WritesUnderWay,
     astray_writes: RefCell<AstrayWrites>,
-    /// For each session that an eviction has named by a former token, that token. The eviction looks for it.
-    evicted_as: RefCell<BTreeMap<FencingToken, FencingToken>>,
     permits: Permits,
     readiness: Readiness,
     bystanders: Bystanders,
@@ -157,7 +154,6 @@ impl Route {
             clients: RefCell::default(),
             writes_under_way: WritesUnderWay::default(),
             astray_writes: RefCell::default(),
-            evicted_as: RefCell::default(),
             permits: Permits::default(),
             readiness: Readiness::default(),
             bystanders: Bystanders::default(),

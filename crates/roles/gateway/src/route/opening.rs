@@ -53,6 +53,22 @@ impl Route {
         opened.map_err(|_| if self.has_moved.get() { NotOpened::Moved } else { NotOpened::Closed })
     }
 
+    /// Claims for a connection that has yet to be opened, unless the volume is owned here or no node is in reach.
+    pub async fn take_over(&self, id: ConnectionId, caller: &dyn Caller) -> Result<(), IoError> {
+        let mut pauses = 0;
+        while !matches!(self.find_owner(caller).await?, Owner::Here(_))
+            && self.cell.nodes.is_any_in_reach().await
+        {
+            let claiming = self.claiming.lock().await;
+            if caller.has_hung_up() || self.claim_for_request(Some(id)).await?.is_some() {
+                break;
+            }
+            drop(claiming);
+            self.pause(caller, &mut pauses).await?;
+        }
+        Ok(())
+    }
+
     /// Spares the writer its claim, since that connection has ended without a write. Nothing relies on the owner's hearing this.
     pub(super) fn withdraw_opening(&self, fencing_token: FencingToken, opened: Opened) {
         self.permits.withdraw_opening(fencing_token);

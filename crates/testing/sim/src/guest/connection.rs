@@ -20,7 +20,6 @@ use super::registers::{self, Registers};
 use super::volume::{Lifetime, Volume};
 use super::{Lag, Uri};
 use crate::Machine;
-use crate::history::{Moment, NEVER};
 
 /// No read is sent back to an NVMe host until one has waited this long.
 const OVERDUE_AFTER: Duration = Duration::from_secs(12);
@@ -145,8 +144,7 @@ impl Connection {
             is_attached: true,
             accepts_late_writes: false,
             opened,
-            // It may be opened again at any time, so no other connection is newer for good.
-            established: Moment { serial: NEVER.serial - 1, ..NEVER },
+            established: volume.now(),
             closed: None.into(),
         });
         let connection = Self {
@@ -264,10 +262,12 @@ impl Connection {
                 }
                 Err(SentBack) => {
                     volume.give_up(id);
-                    tally.sent_back += 1;
                     Outcome::SentBack
                 }
-                Err(AsInNbd(ClientError::Disconnected(_))) => return Outcome::Disconnected,
+                Err(AsInNbd(ClientError::Disconnected(_))) => {
+                    tally.shut_out += u64::from(is_superseded);
+                    return Outcome::Disconnected;
+                }
                 Err(AsInNbd(error)) => return failed(&volume, &error, &format!("{change:?}"), &registers),
             };
             tally.unanswered -= 1;

@@ -63,7 +63,8 @@ pub struct Tally {
     pub acknowledged: u64,
     pub refused: u64,
     pub unanswered: u64,
-    pub sent_back: u64,
+    /// The writes that were sent over a superseded connection, which was then closed.
+    pub shut_out: u64,
 }
 
 /// The lifetime of one connection.

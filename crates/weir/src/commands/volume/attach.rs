@@ -129,7 +129,7 @@ impl Attach {
             for (host, port) in nvme.portals.iter().filter_map(|portal| portal.rsplit_once(':')) {
                 let host = host.trim_matches(['[', ']']);
                 print_error(&format!(
-                    "over NVMe: nvme connect -t tcp -a {host} -s {port} -n {} --ctrl-loss-tmo=-1{tls}",
+                    "over NVMe: nvme connect -t tcp -a {host} -s {port} -n {} --ctrl-loss-tmo=-1 --reconnect-delay=1{tls}",
                     nvme.nqn
                 ));
             }

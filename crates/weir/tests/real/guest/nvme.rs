@@ -110,7 +110,7 @@ fn linux_loses_no_byte_over_two_nvme_paths_while_gateways_fail_and_held_up_write
     cluster.ensure_running();
     host.run(&both_paths);
 
-    // The first to arrive has the session reopened, and the second would land if that had been done without the probe.
+    // The second would land if the gateway took the first for a reason to let the path write again.
     host.run("put 0 old; put 2 old");
     host.paths[0].hold_up(2);
     host.run(&format!("put 0 {MARK} & put 2 {MARK} & wait; put 0 newer; put 2 newer"));

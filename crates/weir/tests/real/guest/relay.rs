@@ -15,8 +15,6 @@ const COMMAND: u8 = 4;
 const KEEP_ALIVE: u8 = 0x18;
 const FABRICS: u8 = 0x7f;
 const CONNECT: u8 = 1;
-const COMPLETION: u8 = 5;
-const PATH_CHANGED: [u8; 3] = [0x02, 0x03, 0x0c];
 
 pub struct Relay {
     pub port: u16,
@@ -42,7 +40,6 @@ struct Link {
 #[derive(Default)]
 struct Seen {
     is_cut: bool,
-    is_probed_since_cut: bool,
     has_gateway_closed: bool,
 }
 
@@ -73,16 +70,13 @@ impl Relay {
         self.state.to_hold.store(writes, SeqCst);
     }
 
-    /// Delivers the first write, and the others once the gateway has sent its probe. Returns when it has hung up.
+    /// Delivers the writes one by one. Returns when the gateway has hung up.
     pub fn let_go(&self) {
         let (held, cut) = (self.state.held.lock().unwrap().clone(), self.state.cut.lock().unwrap().clone());
         assert!(held.len() > 1, "the writes were held up");
         for (link, write) in held {
             // The gateway may have given up on the host by now.
             let _ = (&link.gateway).write_all(&write);
-            eventually("the gateway probes the host", || {
-                cut.iter().any(|link| link.seen.lock().unwrap().is_probed_since_cut)
-            });
             thread::sleep(Duration::from_millis(500));
         }
         eventually("the gateway hangs up", || {
@@ -130,9 +124,6 @@ impl State {
 impl Link {
     fn carry_answers(&self) {
         while let Ok(unit) = read_unit(&self.gateway) {
-            let mut seen = self.seen.lock().unwrap();
-            seen.is_probed_since_cut |= seen.is_cut && unit[0] == COMPLETION && unit[8..11] == PATH_CHANGED;
-            drop(seen);
             let _ = (&self.host).write_all(&unit);
         }
         self.seen.lock().unwrap().has_gateway_closed = true;

@@ -1,9 +1,4 @@
 //! Stands for a [controller](super::controller) on its volume's thread, as a queue that takes no requests.
-//!
-//! Where an NBD client would be disconnected at a write, it has the session reopened instead. Meanwhile it holds that write
-//! and all that follow, without their data. Then it has the host send them again, over whichever path it prefers by then.
-//! To carry them out here would take the volume from a gateway that the host has just gone back to. The
-//! [`Ledger`] keeps track of all that, and of the exception for hosts without multipath.
 
 use std::cell::RefCell;
 use std::pin::pin;
@@ -11,14 +6,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
-use futures::future::{LocalBoxFuture, join4, ready, select};
+use futures::future::{LocalBoxFuture, join3, ready, select};
 use weir_engine::volume::{IoError, Reply};
 use weir_engine::wait_queue::WaitQueue;
 use weir_nvme::Status;
 use weir_wire::types::nvme_hosts::Sighting;
 
 use super::ledger::Ledger;
-use crate::front::session::{Join, Queue, Rights, Session, Ticket};
+use crate::front::session::{Join, Queue, Session, Ticket};
 use crate::route::Client;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -31,7 +26,6 @@ pub enum Event {
     CheckSize(oneshot::Sender<u64>),
     /// Whether the host should keep to its other paths, since no node is in reach.
     CutOff(bool),
-    Reopen(oneshot::Sender<Rights>),
 }
 
 pub struct Association {
@@ -58,12 +52,8 @@ pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool, host: Sight
         session.add(association.clone());
         session.host().spawn(async move {
             let peer = &association.session.peer;
-            let serve = join4(
-                association.report_size(),
-                association.reopen_when_needed(),
-                association.make_way(),
-                association.answer_in_time(),
-            );
+            let serve =
+                join3(association.report_size(), association.make_way(), association.answer_in_time());
             select(pin!(peer.changed.until(|| peer.is_disconnected())), pin!(serve)).await;
         });
     })
@@ -125,17 +115,6 @@ impl Association {
             if self.ledger.may_send_back() && !may_do_better {
                 self.ledger.send_back_overdue();
             }
-        }
-    }
-
-    async fn reopen_when_needed(&self) {
-        loop {
-            self.ledger.until_reopening_is_due().await;
-            let (answer, answered) = oneshot::channel();
-            self.tell(Event::Reopen(answer));
-            let Ok(rights) = answered.await else { return self.session.peer.disconnect() };
-            self.session.reopen(rights);
-            self.ledger.note_reopened();
         }
     }
 }

@@ -23,9 +23,9 @@ use weir_nvme::{Kind, MAX_TRANSFER_BYTES, Parsed, Status, Violation, id_of_capsu
 use weir_wire::forward::Operation;
 
 use super::arrears::Arrears;
-use super::ledger::{Effect, Owed, needs_reopening};
-use super::queue::{self, IoQueue, Unread};
-use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket, with_own_data};
+use super::ledger::{Effect, Owed};
+use super::queue::{self, IoQueue, Unread, ends_path};
+use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket};
 use crate::route::Client;
 
 /// Data that is no larger is read before there is room for it, since the inbox reads that far ahead anyway.
@@ -255,16 +255,8 @@ impl Reader<'_> {
             owed,
             if operation.writes() { Effect::Writes { room_bytes } } else { Effect::Reads { offset } },
         );
-        let taken = if operation.writes() && ledger.keeps_writes() {
-            let room = reserved.or_else(|| Reservation::at_once(session, room_bytes)).ok_or(room_bytes);
-            room.map(|room| {
-                session.host().spawn(write_kept(self.queue.clone(), tag, with_own_data(&request), room))
-            })
-        } else {
-            batch.take(tag, &request, reserved)
-        };
-        if let Err(room) = taken {
-            ledger.end(tag, None);
+        if let Err(room) = batch.take(tag, &request, reserved) {
+            ledger.end(tag);
             io.data = request.data;
             return Err((io, room));
         }
@@ -403,15 +395,6 @@ impl Reader<'_> {
     }
 }
 
-async fn write_kept(queue: Rc<IoQueue>, tag: u64, request: Request, room: Reservation) {
-    let (session, route, now) = (&queue.session, queue.session.volume.route(), queue.session.host().now());
-    route.busy_poll.note_request(&route.host, now);
-    let timed_from = (!route.limits.is_capped()).then_some(now);
-    let outcome = queue.association.ledger.write(&request).await;
-    session.answer(&*queue, Ticket { tag, offset: request.offset }, (request.operation, timed_from), outcome);
-    room.hold_until_sent(queue);
-}
-
 async fn deallocate(queue: &IoQueue, tag: u64, ranges: Vec<Range<u64>>) -> Result<Reply, IoError> {
     let ledger = &queue.association.ledger;
     let is_long_and_capped = ranges.len() > 1 && queue.session.volume.route().limits.is_capped();
@@ -428,8 +411,8 @@ async fn deallocate(queue: &IoQueue, tag: u64, ranges: Vec<Range<u64>>) -> Resul
                 bytes: (end - offset) as u32,
                 data: Bytes::new(),
             };
-            let error = ledger.write(&trim).await.err();
-            failure.update(|first| error.filter(needs_reopening).or(first).or(error));
+            let error = queue.session.volume.execute(&trim).await.err();
+            failure.update(|first| error.filter(ends_path).or(first).or(error));
         };
         // Each part that has begun ends before the command does, even if another has failed.
         stream::iter(parts)

@@ -1,9 +1,7 @@
-//! One controller on the main thread: its admin queue, and the reopening of its session.
+//! One controller on the main thread, with its admin queue.
 //!
-//! An NBD client whose connection is too old to write connects again. Linux would wait 10 s to do that, and a standby path
-//! is always too old. So the session is opened again in place. That is as safe as a new connection if the host gave up none of
-//! the controller's commands before the new opening, which a probe that is sent **after** that opening shows.
-//! `docs/design/abandoned-writes.md` has the argument.
+//! A controller that is too old to write is closed, as an NBD connection is. Nothing that a host could say over it would prove
+//! that it has not repeated a write elsewhere. `docs/design/abandoned-writes.md` has the argument.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -13,37 +11,30 @@ use std::time::Duration;
 use futures::channel::mpsc;
 use futures::future::{pending, select_all};
 use futures::{FutureExt, StreamExt};
-use weir_core::{CellId, NvmeKey};
+use weir_core::NvmeKey;
 use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Signal};
 use weir_nvme::target::{Admin, Greeted, MAX_ADMIN_DATA_BYTES, Replies, Subsystem};
 use weir_nvme::{Broken, Command, Kind, Violation};
-use weir_wire::types::VolumeInfo;
 use weir_wire::types::nvme_hosts::Sighting;
-use weir_wire::types::writers::{Attachment, AttachmentId};
 
 use super::association::{self, Event};
 use super::presence::Presence;
 use super::size::SizeQuestions;
-use super::{Nvme, Path, look_up, queue};
-use crate::front::exports::Export;
-use crate::front::session::{self, Admitted, Rights};
-use crate::front::{Front, exports, opening};
+use super::{Nvme, Path, queue};
+use crate::front::session::{self, Admitted};
+use crate::front::{Front, exports};
 use crate::route::Client;
 
 /// A host gets this long beyond its own keep-alive timeout. To drop it frees memory, and no safety rests on it.
 const KEEP_ALIVE_GRACE: Duration = Duration::from_secs(10);
-/// This is well within the 30 s for which Linux waits for the writes that are held meanwhile.
-const PROBE_ANSWERED_WITHIN: Duration = Duration::from_secs(10);
-/// A host sends no keep-alives while its queues wait for this.
-const WAY_CLEARED_WITHIN: Duration = Duration::from_secs(5);
 const HANGS_UP_WITHIN: Duration = Duration::from_millis(700);
 /// A host that disconnects closes its I/O queues first, and then shuts the controller down through the admin queue.
 const OUTLASTS_SESSION_BY: Duration = Duration::from_secs(5);
 
 pub struct Controller {
     host: Host,
-    id: u16,
+    pub id: u16,
     /// This gateway's place among the attachment's.
     rank: usize,
     is_cut_off: Cell<bool>,
@@ -51,7 +42,7 @@ pub struct Controller {
     /// An attachment's key never changes.
     pub key: Option<NvmeKey>,
     admin: RefCell<Admin>,
-    /// This is raised after each command, and when the path, `queues` or `takes_queues` changes.
+    /// This is raised after each command, and when the path changes.
     commanded: Signal,
     size_questions: SizeQuestions,
     replies: Replies,
@@ -60,19 +51,15 @@ pub struct Controller {
     presence: Cell<Option<Presence>>,
     /// There is a bit for each I/O queue that has joined.
     queues: Cell<u32>,
-    takes_queues: Cell<bool>,
 }
 
 /// Serves an admin queue, and returns when its session has ended too.
 pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: Path) {
     let (front, Greeted { inbox, dialect, connect }) = (&*nvme.front, greeted);
-    let (Path { export, attachment, rank, seen, is_anothers }, (events, news)) = (path, mpsc::unbounded());
+    let (Path { export, attachment, rank, has_standby, seen, is_anothers, hold }, (events, news)) =
+        (path, mpsc::unbounded());
     let volume = export.info.clone();
-    let has_standby = export.attachment.as_ref().is_some_and(|made| rank + 1 < made.gateways().count());
     let key = export.attachment.as_ref().and_then(|made| made.nvme_key.get().copied());
-    let accepts_late_writes = export.attachment.as_ref().is_some_and(Attachment::accepts_late_writes);
-    let may_conflict = volume.shared && !export.is_read_only && !accepts_late_writes;
-    let cell = export.guard.cell.shared.id;
     let presence = Presence::report(&front.host, &export, attachment, &connect.host);
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
         return;
@@ -96,26 +83,28 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         admitted: Some(admitted).into(),
         presence: Some(presence).into(),
         queues: Cell::new(0),
-        takes_queues: false.into(),
     });
     connect.accept(&controller.replies, id);
     nvme.controllers.borrow_mut().insert((attachment, id), controller.clone());
     let present_size = async || exports::present_size(front, &volume, attachment).await;
     let is_sent_away = || nvme.is_leaving.get() && !controller.has_multipath();
+    // After a reconnect, Linux asks for no event until its old commands have ended.
+    let end_hold = async {
+        controller.commanded.until(|| controller.admin.borrow().has_asked_for_events()).await;
+        drop(hold);
+        pending().await
+    };
     // Whichever ends first ends the controller. The pump comes last, so that it sends what the others have just queued.
     let ((), _, unfinished) = select_all([
         controller.take_commands(front, inbox).boxed_local(),
-        controller.follow_session(nvme, &volume, attachment, news).boxed_local(),
-        controller
-            .let_queues_in(front, cell, &volume, attachment, may_conflict)
-            .then(|()| pending())
-            .boxed_local(),
+        controller.follow_session(nvme, news).boxed_local(),
         controller
             .size_questions
             .answer(&front.host, &controller.admin, &controller.replies, present_size)
             .boxed_local(),
         controller.commanded.until(is_sent_away).boxed_local(),
         is_anothers,
+        end_hold.boxed_local(),
         controller.replies.outbox.pump(&*stream).map(drop).boxed_local(),
     ])
     .await;
@@ -125,14 +114,12 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         stream.close();
         let _ = front.host.timeout(HANGS_UP_WITHIN, admitted.ended()).await;
     }
-    // This disconnects a session that is waiting to be reopened.
     drop(unfinished);
     nvme.controllers.borrow_mut().remove(&(attachment, id));
     nvme.controller_ended.raise();
-    controller.stop_holding_queues();
     match controller.admin.borrow().has_stopped() {
         true => nvme.former_hosts.forget(attachment, &connect.host),
-        false => nvme.former_hosts.note(attachment, &connect.host, id, key, front.host.now()),
+        false => nvme.former_hosts.note(attachment, &connect.host, &controller, front.host.now()),
     }
     drop(stream);
     if let Some(mut admitted) = admitted {
@@ -155,46 +142,10 @@ impl Controller {
     /// Whether the host may add the I/O queue of this number, which it then must.
     pub fn take_place(&self, seen: &Sighting, queue: u16) -> bool {
         let is_own = *seen == self.seen && self.admin.borrow().is_ready();
-        self.commanded.raise();
         is_own && self.queues.replace(self.queues.get() | 1 << queue) & 1 << queue == 0
     }
 
-    /// After a reconnect, Linux without multipath answers no probe until its old writes have ended, so they must not conflict.
-    /// The volume is therefore held, and the session opened again. That needs no probe, since no I/O queue has been accepted.
-    async fn let_queues_in(
-        &self,
-        front: &Front,
-        cell: CellId,
-        volume: &VolumeInfo,
-        attachment: AttachmentId,
-        may_conflict: bool,
-    ) {
-        self.commanded.until(|| self.queues.get() != 0).await;
-        let can_be_probed = || self.admin.borrow().has_asked_for_events();
-        if !may_conflict || self.has_multipath() || can_be_probed() {
-            return self.stop_holding_queues();
-        }
-        let clear_way = async {
-            let hold = opening::hold_volume(front, cell, volume.clone(), attachment).await;
-            let rights = rights_of(&open_again(front, volume, attachment).await?)?;
-            self.admitted
-                .borrow_mut()
-                .as_mut()?
-                .add_queue(front, Box::new(move |session| session.reopen(rights)));
-            Some(hold)
-        };
-        let _hold = self.host.timeout(WAY_CLEARED_WITHIN, Box::pin(clear_way)).await;
-        self.stop_holding_queues();
-        self.commanded.until(can_be_probed).await;
-    }
-
-    fn stop_holding_queues(&self) {
-        self.takes_queues.set(true);
-        self.commanded.raise();
-    }
-
-    pub async fn add_queue(&self, front: &Front, stream: Rc<dyn Stream>, greeted: Greeted) {
-        self.commanded.until(|| self.takes_queues.get()).await;
+    pub fn add_queue(&self, front: &Front, stream: Rc<dyn Stream>, greeted: Greeted) {
         let Greeted { inbox, dialect, connect } = greeted;
         let unread = queue::Unread { bytes: inbox.into_buffer(), backlog: Default::default() };
         match (stream.detach(), &mut *self.admitted.borrow_mut()) {
@@ -258,13 +209,7 @@ impl Controller {
         Ok(())
     }
 
-    async fn follow_session(
-        &self,
-        nvme: &Nvme,
-        volume: &VolumeInfo,
-        attachment: AttachmentId,
-        mut news: mpsc::UnboundedReceiver<Event>,
-    ) {
+    async fn follow_session(&self, nvme: &Nvme, mut news: mpsc::UnboundedReceiver<Event>) {
         let front = &*nvme.front;
         let follow = async {
             while let Some(event) = news.next().await {
@@ -275,10 +220,6 @@ impl Controller {
                         if self.is_cut_off.replace(is_cut_off) != is_cut_off {
                             self.report_path(nvme);
                         }
-                    }
-                    // Without an answer the association disconnects the session.
-                    Event::Reopen(answer) => {
-                        _ = self.reopen(front, volume, attachment).await.map(|it| answer.send(it))
                     }
                 }
             }
@@ -291,27 +232,4 @@ impl Controller {
         self.end_session(front);
         self.host.sleep(OUTLASTS_SESSION_BY).await;
     }
-
-    async fn reopen(&self, front: &Front, volume: &VolumeInfo, attachment: AttachmentId) -> Option<Rights> {
-        let export = open_again(front, volume, attachment).await?;
-        self.admin.borrow_mut().probe(&self.replies);
-        let answered = self.commanded.until(|| self.admin.borrow().is_probe_answered());
-        if self.host.timeout(PROBE_ANSWERED_WITHIN, answered).await.is_err() {
-            tracing::warn!(volume = volume.name, "disconnecting an NVMe host that has not answered a probe");
-            return None;
-        }
-        tracing::info!(volume = volume.name, "an NVMe host has shown that it may write through this gateway");
-        rights_of(&export)
-    }
-}
-
-async fn open_again(front: &Front, volume: &VolumeInfo, attachment: AttachmentId) -> Option<Export> {
-    let mut export =
-        look_up(front, &volume.name, attachment).await.ok().filter(|it| it.info.id == volume.id)?;
-    opening::open_for_writes(front, &mut export).await;
-    Some(export)
-}
-
-fn rights_of(export: &Export) -> Option<Rights> {
-    (!export.is_evicted()).then_some(Rights { id: export.connection, opened: export.opened })
 }

@@ -17,6 +17,7 @@ use weir_nvme::{Broken, Status};
 use weir_wire::types::writers::AttachmentId;
 
 use super::access::Proof;
+use super::controller::Controller;
 
 const MAX_REMEMBERED: usize = 4096;
 /// The host scans for namespaces as soon as it has connected.
@@ -28,6 +29,7 @@ pub struct FormerHosts(RefCell<BTreeMap<(AttachmentId, String), FormerHost>>);
 struct FormerHost {
     controller: u16,
     key: Option<NvmeKey>,
+    has_multipath: bool,
     left_at: Instant,
     was_told: bool,
     /// There is a bit for each queue that has been let in since.
@@ -35,18 +37,18 @@ struct FormerHost {
 }
 
 impl FormerHosts {
-    pub fn note(
-        &self,
-        attachment: AttachmentId,
-        host: &str,
-        controller: u16,
-        key: Option<NvmeKey>,
-        now: Instant,
-    ) {
+    pub fn note(&self, attachment: AttachmentId, host: &str, controller: &Controller, now: Instant) {
         let mut all = self.0.borrow_mut();
         all.insert(
             (attachment, host.into()),
-            FormerHost { controller, key, left_at: now, was_told: false, queues: 0 },
+            FormerHost {
+                controller: controller.id,
+                key: controller.key,
+                has_multipath: controller.has_multipath(),
+                left_at: now,
+                was_told: false,
+                queues: 0,
+            },
         );
         if all.len() > MAX_REMEMBERED {
             let oldest = all.iter().min_by_key(|(_, former)| former.left_at).map(|(name, _)| name.clone());
@@ -56,6 +58,10 @@ impl FormerHosts {
 
     pub fn forget(&self, attachment: AttachmentId, host: &str) {
         self.0.borrow_mut().remove(&(attachment, host.into()));
+    }
+
+    pub fn lacks_multipath(&self, attachment: AttachmentId, host: &str) -> bool {
+        self.0.borrow().get(&(attachment, host.into())).is_some_and(|it| !it.has_multipath)
     }
 
     pub fn key_of(&self, attachment: AttachmentId, host: &str) -> Option<NvmeKey> {

@@ -71,9 +71,13 @@ struct Path {
     attachment: AttachmentId,
     /// This gateway's place among the attachment's.
     rank: usize,
+    /// Whether the attachment names another gateway after this one.
+    has_standby: bool,
     seen: Sighting,
     /// This ends if the attachment turns out to be another host's.
     is_anothers: LocalBoxFuture<'static, ()>,
+    /// It keeps others from writing until the host's old commands have ended.
+    hold: Option<opening::Hold>,
 }
 
 impl Nvme {
@@ -131,7 +135,7 @@ impl Nvme {
         };
         let refusal = match place {
             Ok(Place::Admin(path)) => return controller::serve(&self, stream, greeted, *path).await,
-            Ok(Place::Io(controller)) => return controller.add_queue(&self.front, stream, greeted).await,
+            Ok(Place::Io(controller)) => return controller.add_queue(&self.front, stream, greeted),
             Err(refusal) => refusal,
         };
         if matches!(refusal, Refusal::NoSuchAttachment | Refusal::NoController)
@@ -160,12 +164,25 @@ impl Nvme {
         let made = export.attachment.as_ref().filter(|made| made.serves_nvme());
         let rank =
             made.and_then(|made| made.rank_of(&front.locator.config.name)).ok_or(Refusal::NotServedHere)?;
+        let has_standby = made.is_some_and(|made| rank + 1 < made.gateways().count());
         if !proof.allows(&connect.subsystem, made.and_then(|made| made.nvme_key.get())) {
             return Err(Refusal::WrongKey);
         }
         let is_anothers = binding::bind(&front.host, &export, attachment, &seen).await?.boxed_local();
+        // A host turns to its preferred path at once. If it were still writing through a standby, the new path would be closed
+        // at its first write, again and again.
+        if rank == 0 && has_standby && !self.is_leaving.get() {
+            opening::take_over(front, &export).await;
+        }
+        // Each conflict closes the path, and a host without multipath fails a write at the sixth time.
+        let may_conflict =
+            export.info.shared && !export.attachment.as_ref().is_some_and(Attachment::accepts_late_writes);
+        let hold = match may_conflict && self.former_hosts.lacks_multipath(attachment, &connect.host) {
+            true => opening::hold_volume(front, &mut export, attachment).await,
+            false => None,
+        };
         opening::open_for_writes(front, &mut export).await;
-        Ok(Path { export, attachment, rank, seen, is_anothers })
+        Ok(Path { export, attachment, rank, has_standby, seen, is_anothers, hold })
     }
 
     fn controller_for(

@@ -67,12 +67,20 @@ pub async fn terminate(host: &Host, replies: &Replies, violation: Violation) {
     let _ = host.timeout(TERMINATED_WITHIN, replies.outbox.flushed()).await;
 }
 
+pub fn ends_path(error: &IoError) -> bool {
+    matches!(error, IoError::Closed | IoError::Cancelled | IoError::ClaimAgain | IoError::Fenced)
+}
+
 impl Queue for IoQueue {
     /// Any other error that a host is sent reaches its guest after five retries with no pause. So there is none for passing
     /// trouble.
     fn answer(&self, Ticket { tag, .. }: Ticket, outcome: Result<Reply, IoError>) {
         let (replies, ledger) = (&self.replies, &self.association.ledger);
-        let Some(command) = ledger.end(tag, outcome.as_ref().err().copied()) else { return };
+        // The ledger must not have a later write begin in place of one that may yet be applied.
+        if outcome.as_ref().is_err_and(ends_path) {
+            self.session.peer.disconnect();
+        }
+        let Some(command) = ledger.end(tag) else { return };
         match outcome {
             Ok(Reply::Done) => replies.complete(command, Status::SUCCESS),
             Ok(Reply::Data(parts)) => replies.data(command, parts),
@@ -80,9 +88,7 @@ impl Queue for IoQueue {
             Err(IoError::NoSpace) => replies.complete(command, Status::CAPACITY_EXCEEDED),
             Err(IoError::Unreadable) => replies.complete(command, Status::UNREADABLE),
             Err(IoError::InDoubt) => replies.complete(command, Status::INTERNAL_ERROR),
-            Err(IoError::Closed | IoError::Cancelled | IoError::ClaimAgain | IoError::Fenced) => {
-                self.session.peer.disconnect()
-            }
+            Err(IoError::Closed | IoError::Cancelled | IoError::ClaimAgain | IoError::Fenced) => {}
         }
     }
 

@@ -1,14 +1,12 @@
 //! Admits a client whose handshake has chosen a volume, and takes its queues to that volume's thread.
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use weir_core::{FencingToken, Identity};
+use weir_core::Identity;
 use weir_engine::budget::{CellBudgets, InboxRoom, SharedBudget};
 use weir_host::net::Stream;
 use weir_host::{ConnectionPermit, Instant};
@@ -25,23 +23,12 @@ use crate::route::Opened;
 
 const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_secs(1);
 
-/// What a handshake gives a client, and [reopening](Session::reopen) gives it anew.
-#[derive(Clone, Copy)]
-pub struct Rights {
-    pub id: ConnectionId,
-    /// A session cannot write without this.
-    pub opened: Option<Opened>,
-}
-
 /// What a client has been granted. It holds for its session on every thread.
 #[derive(Clone)]
 pub struct Admission {
-    /// It has these when it comes to a thread.
-    pub(super) rights: Rights,
-    /// The session is found by this, whatever token it has since been given.
-    pub(super) first_token: FencingToken,
-    /// The tokens that the session had before its latest reopenings, newest first.
-    pub(super) former_tokens: RefCell<VecDeque<FencingToken>>,
+    pub(super) id: ConnectionId,
+    /// A session cannot write without this.
+    pub(super) opened: Option<Opened>,
     pub(super) needs_attachment: bool,
     pub identity: Option<Identity>,
     pub origin: Option<IpAddr>,
@@ -91,9 +78,8 @@ pub async fn admit(
     let (id, destination, (is_open, ended)) = (export.connection, export.destination(), oneshot::channel());
     let cell_budgets = CellBudgets::new(&export.quota.budget, &front.budget, export.info.id.cell);
     let admission = Admission {
-        rights: Rights { id, opened: export.opened },
-        first_token: id.fencing_token,
-        former_tokens: RefCell::default(),
+        id,
+        opened: export.opened,
         needs_attachment: export.needs_attachment,
         identity: stream.peer().cloned(),
         origin: stream.origin(),

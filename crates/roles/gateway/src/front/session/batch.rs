@@ -85,7 +85,7 @@ impl<'a> Batch<'a> {
 }
 
 /// A request that may wait for long must keep no more memory than has been reserved for it.
-pub fn with_own_data(request: &Request) -> Request {
+fn with_own_data(request: &Request) -> Request {
     let data = match request.data.len() {
         ..=SHARING_WRITE_BYTES => Bytes::copy_from_slice(&request.data),
         _ => request.data.clone(),

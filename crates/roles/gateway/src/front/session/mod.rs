@@ -16,8 +16,8 @@ mod write_groups;
 use std::any::Any;
 use std::rc::Rc;
 
-pub use admission::{Admission, Admitted, Rights, admit};
-pub use batch::{Batch, with_own_data};
+pub use admission::{Admission, Admitted, admit};
+pub use batch::Batch;
 use futures::future::LocalBoxFuture;
 pub use peer::Peer;
 pub use reservation::Reservation;
@@ -29,9 +29,6 @@ use weir_host::Host;
 use write_groups::WriteGroups;
 
 use crate::route::{Client, ClientSession, Route};
-
-/// Each reopening takes a lookup and a probe, so far fewer fit between an eviction's list and its order.
-const MAX_FORMER_TOKENS: usize = 4096;
 
 /// Begins to serve a queue on its session's thread. It must [add](Session::add) the queue to the session.
 pub type Join = Box<dyn FnOnce(Rc<Session>) + Send>;
@@ -76,30 +73,17 @@ pub struct Session {
 impl Session {
     fn open(route: Rc<Route>, admission: Admission) -> Rc<Self> {
         Rc::new_cyclic(|session| {
-            let Rights { id, opened } = admission.rights;
+            let Admission { id, opened, .. } = admission;
             let peer = Rc::new(Peer::new(admission, session.clone()));
             let volume = ClientSession::open(route, id, opened, peer.clone());
             Self { peer, volume, write_groups: WriteGroups::default() }
         })
     }
 
-    fn find(route: &Route, first_token: FencingToken) -> Option<Rc<Self>> {
+    fn find(route: &Route, token: FencingToken) -> Option<Rc<Self>> {
         route.find_client(|client: &dyn Any| {
-            client
-                .downcast_ref::<Peer>()
-                .filter(|peer| peer.admission.first_token == first_token)?
-                .session
-                .upgrade()
+            client.downcast_ref::<Peer>().filter(|peer| peer.fencing_token() == token)?.session.upgrade()
         })
-    }
-
-    /// Goes on as if the client had connected again with these `rights`. No write may be under way, and the client must have
-    /// shown, after they were granted, that it had given up none of its requests.
-    pub fn reopen(&self, rights: Rights) {
-        let mut former_tokens = self.peer.admission.former_tokens.borrow_mut();
-        former_tokens.push_front(self.peer.rights.replace(rights).id.fencing_token);
-        former_tokens.truncate(MAX_FORMER_TOKENS);
-        self.volume.reopen(rights.id, rights.opened);
     }
 
     /// Returns its first queue of this type.

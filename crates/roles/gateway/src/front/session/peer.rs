@@ -12,12 +12,11 @@ use weir_host::{Instant, Signal};
 use weir_wire::types::nvme_hosts::Sighting;
 use weir_wire::types::writers::{AttachmentId, ConnectionId};
 
-use super::{Admission, Join, Queue, Rights, Session};
+use super::{Admission, Join, Queue, Session};
 use crate::route::{Client, Resume};
 
 pub struct Peer {
     pub admission: Admission,
-    pub(super) rights: Cell<Rights>,
     pub budget: Budget,
     /// Its queues wait for room in one line, or one with small requests would keep a larger one out.
     pub(super) line_for_room: WaitQueue,
@@ -35,7 +34,6 @@ impl Peer {
     pub(super) fn new(admission: Admission, session: Weak<Session>) -> Self {
         let (budget, line_for_room, changed, queues, is_paused, is_disconnected) = Default::default();
         Self {
-            rights: admission.rights.into(),
             admission,
             budget,
             line_for_room,
@@ -89,19 +87,15 @@ impl Client for Peer {
     }
 
     fn attachment(&self) -> Option<AttachmentId> {
-        self.rights.get().id.attachment
+        self.admission.id.attachment
     }
 
     fn as_host(&self) -> Option<ConnectionId> {
-        self.admission.needs_attachment.then(|| self.rights.get().id)
+        self.admission.needs_attachment.then_some(self.admission.id)
     }
 
     fn fencing_token(&self) -> FencingToken {
-        self.rights.get().id.fencing_token
-    }
-
-    fn was_known_as(&self, token: FencingToken) -> bool {
-        self.admission.former_tokens.borrow().contains(&token)
+        self.admission.id.fencing_token
     }
 
     fn tenant(&self) -> Option<String> {
@@ -158,8 +152,7 @@ impl Client for Peer {
             let leaving = Vec::from_iter(queues.iter().map(|queue| queue.detach()));
             self.disconnect();
             let joins: Vec<Join> = join_all(leaving).await.into_iter().collect::<Option<_>>()?;
-            let mut admission = self.admission.clone();
-            admission.rights = self.rights.get();
+            let admission = self.admission.clone();
             let resume: Resume = Box::new(move |route| {
                 let session = Session::open(route, admission);
                 joins.into_iter().for_each(|join| join(session.clone()));

@@ -25,7 +25,7 @@ pub struct Tenure {
     cell: Rc<Membership>,
     volume: VolumeInfo,
     attachment: AttachmentId,
-    first_token: FencingToken,
+    fencing_token: FencingToken,
 }
 
 /// A cell is listed for as long as it has a task that asks it.
@@ -39,7 +39,7 @@ impl Tenures {
             attachment: export.connection.attachment.filter(|_| export.needs_attachment)?,
             cell: export.guard.cell.clone(),
             volume: export.info.clone(),
-            first_token: export.connection.fencing_token,
+            fencing_token: export.connection.fencing_token,
         });
         let (cell, mut by_cell) = (tenure.cell.shared.id, self.0.borrow_mut());
         if !by_cell.contains_key(&cell) {
@@ -70,7 +70,7 @@ impl Tenures {
             for tenure in
                 living.iter().filter(|it| ended.contains(&it.attachment) && Rc::strong_count(it) > 1)
             {
-                let token = tenure.first_token;
+                let token = tenure.fencing_token;
                 tracing::info!(
                     volume = tenure.volume.name,
                     "disconnecting a client whose attachment has ended"

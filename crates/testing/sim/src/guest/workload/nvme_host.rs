@@ -1,8 +1,7 @@
 //! A VM on an NVMe host, which has a path through each gateway of its attachment.
 //!
 //! When a request is overdue it tears the path down, and at once writes the same blocks again over the next, as Linux does.
-//! Now and then one of its connections is held up, and what it has sent there arrives bit by bit long afterwards. That may be
-//! writes, or the answer to a probe.
+//! Now and then one of its connections is held up, and what it has sent there arrives bit by bit long afterwards.
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,5 +1,7 @@
 //! NVMe hosts with the defaults of Linux, which gives a command 30 s, and without multipath five more tries.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,13 +13,14 @@ use weir_nvme::Status;
 use weir_nvme::host::{Controller, HostError, Options};
 use weir_nvme::target::PathState;
 use weir_sim::Machine::{self, Gateway};
-use weir_sim::{Cluster, Uri};
+use weir_sim::{Cluster, Uri, Volume};
 use weir_wire::types::usage::Caps;
 
 use crate::SECOND;
 use crate::writers::nvme::{attach, attached, grow, unchecked};
 
 const KIB: u32 = 1024;
+const RECONNECT_DELAY: Duration = SECOND;
 
 fn connect(cluster: &Cluster, uri: &Uri, options: Options) -> Controller {
     unchecked(cluster, uri.gateway, &uri.nqn(), options).unwrap()
@@ -45,6 +48,87 @@ async fn insist<T, F: Future<Output = Result<T, HostError>>>(
             outcome => return (outcome.unwrap(), retries),
         }
     }
+}
+
+/// A path that is connected again once it has been closed, as by Linux with `--reconnect-delay=1`.
+struct Reconnecting<'a> {
+    cluster: &'a Cluster,
+    uri: Uri,
+    options: Options,
+    controller: futures::lock::Mutex<Rc<Controller>>,
+    /// Without multipath, Linux asks for no event until the commands that it has had to repeat have ended.
+    repeated: Cell<usize>,
+    owes_request_for_event: Cell<bool>,
+}
+
+impl<'a> Reconnecting<'a> {
+    fn new(cluster: &'a Cluster, uri: &Uri, options: Options) -> Self {
+        Self {
+            cluster,
+            uri: uri.clone(),
+            options,
+            controller: Rc::new(connect(cluster, uri, options)).into(),
+            repeated: Cell::new(0),
+            owes_request_for_event: Cell::new(false),
+        }
+    }
+
+    async fn live(&self) -> Rc<Controller> {
+        let (host, mut controller) = (self.cluster.world.host(), self.controller.lock().await);
+        while controller.is_closed() {
+            host.sleep(RECONNECT_DELAY).await;
+            let options = Options { asks_for_events: self.options.has_multipath, ..self.options };
+            let address = Gateway(self.uri.gateway).nvme_address();
+            if let Ok(new) = Controller::connect(&host, &address, &self.uri.nqn(), options).await {
+                self.owes_request_for_event.set(!options.asks_for_events);
+                *controller = new.into();
+            }
+        }
+        controller.clone()
+    }
+
+    /// Sends a command until it succeeds. Returns its result, and how often it was sent again.
+    async fn insist<T, F: Future<Output = Result<T, HostError>>>(
+        &self,
+        send: impl Fn(&Controller) -> F,
+    ) -> (T, usize) {
+        let mut retries = 0;
+        loop {
+            let controller = self.live().await;
+            let answer = self.cluster.world.host().timeout(30 * SECOND, send(&controller)).await;
+            match answer.expect("Linux would tear the path down") {
+                Err(HostError::Failed(Status::PATH_ERROR) | HostError::Disconnected(_)) => {
+                    self.repeated.update(|count| count + usize::from(retries == 0));
+                    retries += 1;
+                }
+                outcome => {
+                    self.repeated.update(|count| count - usize::from(retries > 0));
+                    if self.repeated.get() == 0 && self.owes_request_for_event.take() {
+                        controller.ask_for_events(&self.cluster.world.host());
+                    }
+                    return (outcome.unwrap(), retries);
+                }
+            }
+        }
+    }
+
+    async fn write(&self, offset: u64, data: Bytes) -> usize {
+        self.insist(|it| it.write(offset, data.clone())).await.1
+    }
+
+    async fn read(&self, offset: u64, bytes: u32) -> Bytes {
+        self.insist(|it| it.read(offset, bytes)).await.0
+    }
+}
+
+/// Connects a host to an attachment of its own of a shared volume.
+fn sharer<'a>(
+    cluster: &'a Cluster,
+    volume: &Rc<Volume>,
+    gateway: usize,
+    options: Options,
+) -> Reconnecting<'a> {
+    Reconnecting::new(cluster, &attach(cluster, volume, &[gateway], AttachMode::Exclusive)[0], options)
 }
 
 #[track_caller]
@@ -93,19 +177,18 @@ fn write_through_standby(cluster: &Cluster, uris: &[Uri]) -> Controller {
 fn reads_go_on_without_controllers_however_long_writes_wait() {
     for (seed, (writes, bytes)) in (0..).zip([(1, 4 * KIB), (500, 256 * KIB)]) {
         let (cluster, _, uris) = attached(seed, false);
-        let path = connect(&cluster, &uris[0], Options { queues: 4, ..Options::default() });
-        let read = || within(&cluster, 40 * SECOND, insist(&cluster, || path.read(0, 4 * KIB))).0;
+        let path = Reconnecting::new(&cluster, &uris[0], Options { queues: 4, ..Options::default() });
+        let read = || within(&cluster, 40 * SECOND, path.read(0, 4 * KIB));
         let _standby = write_through_standby(&cluster, &uris);
         read();
         cluster.world.run_for(10 * SECOND);
         cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).crash());
         let data = filled(7, bytes);
-        let mut written =
-            join_all((0..writes).map(|_| insist(&cluster, || path.write(0, data.clone())))).boxed_local();
+        let mut written = join_all((0..writes).map(|_| path.write(0, data.clone()))).boxed_local();
         let reads = async {
             for _ in 0..100 {
                 cluster.world.host().sleep(SECOND).await;
-                insist(&cluster, || path.read(0, 4 * KIB)).await;
+                path.read(0, 4 * KIB).await;
             }
         };
         let first = within(&cluster, 140 * SECOND, select(reads.boxed_local(), &mut written));
@@ -148,17 +231,18 @@ fn a_waiting_write_does_not_cost_a_host_without_multipath_its_path() {
 fn a_write_that_has_been_sent_back_does_not_land_on_later_ones_of_either_path() {
     for (seed, nth) in (0..8).map(|seed| (seed, seed as usize % 2)) {
         let (cluster, _, uris) = attached(seed, seed >= 4);
-        let paths = [0, 1].map(|nth| connect(&cluster, &uris[nth], Options::default()));
+        let paths = [0, 1].map(|nth| Reconnecting::new(&cluster, &uris[nth], Options::default()));
         let _standby = write_through_standby(&cluster, &uris);
-        cluster.wait("a read", paths[0].read(0, 4 * KIB)).unwrap();
+        cluster.wait("a read", paths[0].read(0, 4 * KIB));
         cluster.world.run_for(10 * SECOND);
         crate::cut_off(&cluster, Gateway(0));
         cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).pause());
-        let first = within(&cluster, 30 * SECOND, paths[0].write(0, filled(1, 4 * KIB)));
+        let first =
+            within(&cluster, 30 * SECOND, async { paths[0].live().await.write(0, filled(1, 4 * KIB)).await });
         assert_eq!(first, Err(HostError::Failed(Status::PATH_ERROR)));
         let later = async {
             for byte in [1, 2] {
-                insist(&cluster, || paths[nth].write(0, filled(byte, 4 * KIB))).await;
+                paths[nth].write(0, filled(byte, 4 * KIB)).await;
             }
         };
         match nth {
@@ -168,7 +252,7 @@ fn a_write_that_has_been_sent_back_does_not_land_on_later_ones_of_either_path() 
         cluster.wait("later writes", later);
         cluster.heal();
         cluster.world.run_for(20 * SECOND);
-        assert_eq!(cluster.wait("a read", paths[nth].read(0, 4 * KIB)), Ok(filled(2, 4 * KIB)));
+        assert_eq!(cluster.wait("a read", paths[nth].read(0, 4 * KIB)), filled(2, 4 * KIB));
     }
 }
 
@@ -243,9 +327,8 @@ fn a_contended_write_gets_its_turn_although_its_repeat_lies_behind_capped_reads(
     let (cluster, volume, _) = attached(0, true);
     grow(&cluster, 512);
     let options = Options { queues: 1, ..Options::default() };
-    let [busy, reader] = [0, 0]
-        .map(|it| connect(&cluster, &attach(&cluster, &volume, &[it], AttachMode::Exclusive)[0], options));
-    let write = async |path: &Controller| insist(&cluster, || path.write(0, filled(1, 4 * KIB))).await;
+    let [busy, reader] = [0, 0].map(|it| sharer(&cluster, &volume, it, options));
+    let write = async |path: &Reconnecting| path.write(0, filled(1, 4 * KIB)).await;
     cluster.wait("a write", write(&busy));
     let caps = Caps::new(None, u64::from(4096 * KIB).try_into().ok());
     cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
@@ -253,7 +336,7 @@ fn a_contended_write_gets_its_turn_although_its_repeat_lies_behind_capped_reads(
         loop {
             match nth {
                 0 => _ = write(&busy).await,
-                _ => _ = insist(&cluster, || reader.read(1 << 20, 1024 * KIB)).await,
+                _ => _ = reader.read(1 << 20, 1024 * KIB).await,
             }
         }
     };
@@ -317,26 +400,32 @@ fn discards_of_many_ranges_end_one_after_another_under_a_cap() {
 }
 
 #[test]
-fn hosts_without_multipath_that_overwrite_each_others_blocks_use_up_no_retries() {
-    for seed in 0..4 {
+fn hosts_that_overwrite_each_others_blocks_all_get_their_writes_done() {
+    for seed in 0..8 {
         let (cluster, volume, _) = attached(seed, true);
-        let options = Options { has_multipath: false, ..Options::default() };
-        let hosts = [0, 1].map(|it| {
-            connect(&cluster, &attach(&cluster, &volume, &[it], AttachMode::Exclusive)[0], options)
-        });
-        let job = async |path: &Controller| {
+        let options = Options { has_multipath: seed < 4, ..Options::default() };
+        let hosts = [0, 1].map(|it| sharer(&cluster, &volume, it, options));
+        let job = async |path: &Reconnecting<'_>| {
             let mut rng = cluster.world.host().rng();
             for nth in 0..40 {
                 let offset = u64::from(rng.random_range(0..64) * 4 * KIB);
-                let ((), retries) = match nth % 8 {
-                    0 => insist(&cluster, || path.trim(&[(offset, 4 * KIB)])).await,
-                    _ => insist(&cluster, || path.write(offset, filled(nth, 4 * KIB))).await,
+                let retries = match nth % 8 {
+                    0 => path.insist(|it| it.trim(&[(offset, 4 * KIB)])).await.1,
+                    _ => path.write(offset, filled(nth, 4 * KIB)).await,
                 };
-                assert_eq!(retries, 0, "seed {seed}");
+                assert!(options.has_multipath || retries <= 5, "Linux would fail a write in seed {seed}");
             }
         };
         cluster.wait("the writes", join_all(hosts.iter().cycle().take(32).map(job)));
     }
+}
+
+/// Returns the attachment of a host without multipath whose connection has just been lost.
+fn lost_path(cluster: &Cluster, volume: &Rc<Volume>) -> Uri {
+    let uri = attach(cluster, volume, &[0], AttachMode::Exclusive).remove(0);
+    drop(connect(cluster, &uri, Options { has_multipath: false, ..Options::default() }));
+    cluster.world.run_for(SECOND);
+    uri
 }
 
 #[test]
@@ -344,40 +433,38 @@ fn the_old_writes_of_hosts_that_connect_again_end_beside_a_busy_neighbour_before
     for seed in 0..8 {
         let (cluster, volume, _) = attached(seed, true);
         let (host, options) = (cluster.world.host(), Options { has_multipath: false, ..Options::default() });
-        let attach_at = |gateway| attach(&cluster, &volume, &[gateway], AttachMode::Exclusive).remove(0);
-        let neighbour = connect(&cluster, &attach_at(seed as usize % 2), options);
-        let overwrite = || insist(&cluster, || neighbour.write(0, filled(1, 256 * KIB)));
+        let neighbour = sharer(&cluster, &volume, seed as usize % 2, Options::default());
+        let overwrite = || neighbour.write(0, filled(1, 256 * KIB));
         cluster.wait("a write", overwrite());
         let come_back = async |uri: Uri| {
             let options = Options { queues: 4, asks_for_events: false, ..options };
-            let mut path =
-                Controller::connect(&host, &Gateway(0).nvme_address(), &uri.nqn(), options).await?;
+            let path = Controller::connect(&host, &Gateway(0).nvme_address(), &uri.nqn(), options).await?;
             host.sleep(SECOND / 10).await;
             try_join_all((0..64).map(|nth| path.write((nth * 4 * KIB).into(), filled(2, 4 * KIB)))).await?;
             path.ask_for_events(&host);
             host.sleep(SECOND).await;
-            path.write(0, filled(2, 4 * KIB)).await
+            path.read(0, 4 * KIB).await
         };
-        let hosts = try_join_all([0, 0].map(attach_at).map(&come_back));
+        let hosts = try_join_all([(); 2].map(|()| lost_path(&cluster, &volume)).map(&come_back));
         let keep_busy = async {
             loop {
-                host.timeout(SECOND, overwrite()).await.expect("the volume is held for too long");
+                host.timeout(SECOND + RECONNECT_DELAY, overwrite())
+                    .await
+                    .expect("the volume is held for too long");
             }
         };
         within(&cluster, 5 * SECOND, select(hosts, keep_busy.boxed_local())).factor_first().0.unwrap();
     }
 }
 
-// Each holds the volume in its turn, and none waits for longer than 5 s.
 #[test]
-#[should_panic(expected = "a host has been dropped")]
 fn thirty_slow_hosts_without_multipath_connect_again_together_to_a_shared_volume() {
     let (cluster, volume, _) = attached(0, true);
     let host = cluster.world.host();
     let options = Options { has_multipath: false, asks_for_events: false, ..Options::default() };
-    let uris = [0; 30].map(|it| attach(&cluster, &volume, &[it], AttachMode::Exclusive).remove(0));
+    let uris = [(); 30].map(|()| lost_path(&cluster, &volume));
     let come_back = async |uri: Uri| {
-        let mut path = Controller::connect(&host, &Gateway(0).nvme_address(), &uri.nqn(), options).await?;
+        let path = Controller::connect(&host, &Gateway(0).nvme_address(), &uri.nqn(), options).await?;
         host.sleep(SECOND / 4).await;
         path.write(0, filled(2, 4 * KIB)).await?;
         path.ask_for_events(&host);
@@ -386,16 +473,24 @@ fn thirty_slow_hosts_without_multipath_connect_again_together_to_a_shared_volume
     within(&cluster, 60 * SECOND, try_join_all(uris.map(&come_back))).expect("a host has been dropped");
 }
 
-// The conflict reopens its session, and only a controller gives a fencing token.
+#[test]
+fn thirty_hosts_without_multipath_that_have_connected_together_write_one_block_of_a_shared_volume() {
+    let (cluster, volume, _) = attached(0, true);
+    let hosts = [0; 30]
+        .map(|it| sharer(&cluster, &volume, it, Options { has_multipath: false, ..Options::default() }));
+    let retries =
+        within(&cluster, 60 * SECOND, join_all(hosts.iter().map(|it| it.write(0, filled(2, 4 * KIB)))));
+    assert!(retries.iter().all(|&it| it <= 5), "Linux would fail a write: {retries:?}");
+}
+
+// The conflict closes its path, and only a controller gives a fencing token.
 #[test]
 #[should_panic(expected = "the overwrite waits")]
 fn hosts_of_a_shared_volume_overwrite_each_others_blocks_without_controllers() {
     let (cluster, volume, _) = attached(0, true);
-    let hosts = [0, 0].map(|it| {
-        connect(&cluster, &attach(&cluster, &volume, &[it], AttachMode::Exclusive)[0], Options::default())
-    });
+    let hosts = [0, 0].map(|it| sharer(&cluster, &volume, it, Options::default()));
     let can_write = |host: usize, block: u32| {
-        let write = insist(&cluster, || hosts[host].write((block * 4 * KIB).into(), filled(1, 4 * KIB)));
+        let write = hosts[host].write((block * 4 * KIB).into(), filled(1, 4 * KIB));
         cluster.world.try_block_on(60 * SECOND, write).is_some()
     };
     (0..4).for_each(|nth| assert!(can_write(nth % 2, nth as u32 % 2)));
@@ -408,26 +503,21 @@ fn hosts_of_a_shared_volume_overwrite_each_others_blocks_without_controllers() {
 fn check_writes_in_an_outage_after_a_restart(shared: bool, owner: usize) {
     let (cluster, _, uris) = attached(0, shared);
     cluster.wait("a read", crate::plain_client(&cluster, owner, "disk").read(0, 4 * KIB)).unwrap();
-    let mut path = connect(&cluster, &uris[0], Options::default());
+    let path = Reconnecting::new(&cluster, &uris[0], Options::default());
     let _standby = (!shared).then(|| connect(&cluster, &uris[1], Options::default()));
-    cluster.wait("a write", insist(&cluster, || path.write(0, filled(1, 4 * KIB))));
+    cluster.wait("a write", path.write(0, filled(1, 4 * KIB)));
     cluster.stop_gateway(owner);
     cluster.world.run_for(20 * SECOND);
     cluster.ensure_running(Gateway(owner));
     cluster.world.run_for(SECOND);
-    if path.is_closed() {
-        path = connect(&cluster, &uris[0], Options::default());
-    }
-    cluster.wait("a read", path.read(0, 4 * KIB)).unwrap();
+    cluster.wait("a read", path.read(0, 4 * KIB));
     cluster.world.run_for(40 * SECOND);
     cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).crash());
-    let write = insist(&cluster, || path.write(0, filled(2, 4 * KIB)));
+    let write = path.write(0, filled(2, 4 * KIB));
     cluster.world.try_block_on(60 * SECOND, write).expect("the write waits");
 }
 
-// Its standby has become the owner, and only an owner claims ahead.
 #[test]
-#[should_panic(expected = "the write waits")]
 fn a_host_that_has_rested_since_its_gateway_restarted_writes_without_controllers() {
     check_writes_in_an_outage_after_a_restart(false, 0);
 }
@@ -487,22 +577,21 @@ fn is_warned_of(cluster: &Cluster) -> bool {
 fn a_gateway_that_reaches_no_node_sends_its_host_on_and_keeps_it_away_until_it_does() {
     for (seed, shared) in (0..4).map(|seed| (seed, seed % 2 == 1)) {
         let (cluster, _, uris) = attached(seed, shared);
-        let [first, second] = [0, 1].map(|nth| connect(&cluster, &uris[nth], Options::default()));
-        let write =
-            async |path: &Controller, byte| insist(&cluster, || path.write(0, filled(byte, 4 * KIB))).await;
-        cluster.wait("a write", write(&first, 1));
+        let first = connect(&cluster, &uris[0], Options::default());
+        let second = Reconnecting::new(&cluster, &uris[1], Options::default());
+        cluster.wait("a write", first.write(0, filled(1, 4 * KIB))).unwrap();
         cluster.world.run_for(10 * SECOND);
         keep_from_nodes(&cluster, 0);
         within(&cluster, 10 * SECOND, async {
             assert!(matches!(first.write(0, filled(2, 4 * KIB)).await, Err(HostError::Disconnected(_))));
-            write(&second, 3).await;
+            second.write(0, filled(3, 4 * KIB)).await;
         });
 
         let first = connect(&cluster, &uris[0], Options::default());
         let state = || cluster.wait("a log", first.path_state()).unwrap();
         for _ in 0..40 {
             assert_eq!(state(), PathState::Inaccessible);
-            within(&cluster, SECOND, write(&second, 3));
+            within(&cluster, SECOND, second.write(0, filled(3, 4 * KIB)));
             cluster.world.run_for(SECOND);
         }
         assert!(is_warned_of(&cluster));
@@ -517,10 +606,8 @@ fn a_gateway_that_reaches_no_node_sends_its_host_on_and_keeps_it_away_until_it_d
 fn an_owner_that_reaches_no_node_gives_a_shared_volume_to_a_gateway_that_does() {
     for seed in 0..4 {
         let (cluster, volume, _) = attached(seed, true);
-        let [idle, busy] = [0, 1].map(|it| {
-            connect(&cluster, &attach(&cluster, &volume, &[it], AttachMode::Exclusive)[0], Options::default())
-        });
-        let write = async |path: &Controller| insist(&cluster, || path.write(0, filled(1, 4 * KIB))).await;
+        let [idle, busy] = [0, 1].map(|it| sharer(&cluster, &volume, it, Options::default()));
+        let write = async |path: &Reconnecting| path.write(0, filled(1, 4 * KIB)).await;
         [&idle, &busy].into_iter().for_each(|path| _ = cluster.wait("a write", write(path)));
         cluster.world.run_for(10 * SECOND);
         keep_from_nodes(&cluster, 0);

@@ -53,15 +53,16 @@ fn once_a_migration_s_target_has_written_its_source_reads_nothing_even_if_the_co
 }
 
 #[test]
-fn an_eviction_finds_a_host_whose_session_has_been_reopened_since_it_was_listed() {
-    for shared in [false, true] {
+fn an_eviction_finds_every_path_of_a_host_that_has_written_since_it_was_listed() {
+    for (shared, nth) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
         let (cluster, volume, uris) = attached(0, shared);
         let paths = [0, 1].map(|gateway| connect(&cluster, gateway, &uris));
         let volumes = vec![cluster.report_on(&volume).info.id];
         let listed = cluster.ask(&ListClients { volumes: volumes.clone() }).clients;
-        assert!(paths.iter().all(|path| can_write(&cluster, path)));
+        assert!(can_write(&cluster, &paths[nth]));
         let whom = Whom::Connections(listed.iter().filter_map(|(_, client)| client.fencing_token).collect());
         cluster.ask(&EvictClients { volumes, whom });
+        assert!(paths.iter().all(|path| cluster.wait("a read", path.read(0, BLOCK)).is_err()));
         assert!(!paths.iter().any(|path| can_write(&cluster, path)));
     }
 }

@@ -1,5 +1,6 @@
 //! NVMe hosts with several paths. A write that a host gave up on must not land on what it wrote next over another.
 
+use std::ops::Deref;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -38,8 +39,28 @@ pub fn patient() -> Options {
     Options { keep_alive: 600 * SECOND, ..Options::default() }
 }
 
-fn both<'a>(cluster: &'a Cluster, volume: &Rc<Volume>, uris: &[Uri]) -> [Guest<'a>; 2] {
-    [0, 1].map(|nth| cluster.connect_over_nvme(volume, &uris[nth], patient()).unwrap())
+/// One of a host's paths, which it connects again once that has been closed.
+struct Path<'a> {
+    guest: Guest<'a>,
+    connect: Box<dyn Fn() -> Guest<'a> + 'a>,
+}
+
+impl<'a> Deref for Path<'a> {
+    type Target = Guest<'a>;
+
+    fn deref(&self) -> &Guest<'a> {
+        &self.guest
+    }
+}
+
+fn path<'a>(cluster: &'a Cluster, volume: &Rc<Volume>, uri: &Uri) -> Path<'a> {
+    let (volume, uri) = (volume.clone(), uri.clone());
+    let connect = Box::new(move || cluster.connect_over_nvme(&volume, &uri, patient()).unwrap());
+    Path { guest: connect(), connect }
+}
+
+fn both<'a>(cluster: &'a Cluster, volume: &Rc<Volume>, uris: &[Uri]) -> [Path<'a>; 2] {
+    [0, 1].map(|nth| path(cluster, volume, &uris[nth]))
 }
 
 pub fn unchecked(
@@ -62,13 +83,15 @@ pub fn give_up_absent_hosts(cluster: &Cluster, volume: &Volume) {
     cluster.ask(&EvictClients { volumes, whom: Whom::Connections(Vec::new()) });
 }
 
-/// Returns how often the write was sent back.
-fn write_insistently(guest: &Guest, block: u32) -> usize {
-    let outcomes = Vec::from_iter(
-        (0..5).map(|_| guest.try_write(block..block + 1)).take_while(|&it| it != Outcome::Done),
-    );
-    assert!(outcomes.len() < 5 && outcomes.iter().all(|&it| it == Outcome::SentBack), "{outcomes:?}");
-    outcomes.len()
+/// Returns whether the host had to connect again.
+fn write_insistently(path: &mut Path, block: u32) -> bool {
+    let outcome = path.try_write(block..block + 1);
+    if outcome != Outcome::Done {
+        assert_eq!(outcome, Outcome::Disconnected);
+        path.guest = (path.connect)();
+        path.write(block..block + 1);
+    }
+    outcome != Outcome::Done
 }
 
 /// Each of these arrives by itself, once the I/O queue lets it go.
@@ -83,13 +106,13 @@ fn read_back_later(cluster: &Cluster, volume: &Rc<Volume>) {
 }
 
 #[test]
-fn a_host_changes_paths_at_the_cost_of_one_write_that_is_sent_back_and_status_does_not_warn() {
+fn a_host_changes_paths_at_the_cost_of_one_new_connection_and_status_does_not_warn() {
     for shared in [false, true] {
         let (cluster, volume, uris) = attached(0, shared);
-        let paths = both(&cluster, &volume, &uris);
-        write_insistently(&paths[0], 0);
-        for path in paths.iter().cycle().skip(1).take(6) {
-            assert_eq!([write_insistently(path, 0), write_insistently(path, 1)], [1, 0]);
+        let mut paths = both(&cluster, &volume, &uris);
+        write_insistently(&mut paths[0], 0);
+        for nth in [1, 0, 1, 0, 1, 0] {
+            assert_eq!([0, 1].map(|block| write_insistently(&mut paths[nth], block)), [true, false]);
             paths.iter().for_each(|path| path.verify(0..2));
         }
         cluster.world.run_for(5 * SECOND);
@@ -97,19 +120,32 @@ fn a_host_changes_paths_at_the_cost_of_one_write_that_is_sent_back_and_status_do
     }
 }
 
-/// The first write to arrive has the session reopened. Without the probe, the second would land under the new token.
+#[test]
+fn a_host_that_keeps_writing_through_a_standby_goes_back_to_its_preferred_path_at_the_first_try() {
+    for (seed, shared) in (0..4).map(|seed| (seed, seed % 2 == 1)) {
+        let (cluster, volume, uris) = attached(seed, shared);
+        let standby = path(&cluster, &volume, &uris[1]);
+        standby.write(0..1);
+        let mut preferred = path(&cluster, &volume, &uris[0]);
+        // Linux has not turned to the new path yet.
+        standby.try_write(0..1);
+        assert!(!write_insistently(&mut preferred, 1), "seed {seed}");
+    }
+}
+
+/// The second write would land if the first made the gateway let the path write again.
 #[test]
 fn writes_that_were_held_up_on_a_path_that_was_given_up_do_not_land() {
     for (seed, shared) in (0..8).map(|seed| (seed, seed % 2 == 1)) {
         let (cluster, volume, uris) = attached(seed, shared);
-        let [first, second] = both(&cluster, &volume, &uris);
+        let [mut first, mut second] = both(&cluster, &volume, &uris);
         // In half of the runs it is the standby that is given up, at its first writes.
-        write_insistently(if seed < 4 { &first } else { &second }, 9);
+        write_insistently(if seed < 4 { &mut first } else { &mut second }, 9);
         let lags = first.lags().to_vec();
         leave_writes(&first, 0..4);
         lags[0].hold();
         drop(first);
-        (0..4).for_each(|block| _ = write_insistently(&second, block));
+        (0..4).for_each(|block| _ = write_insistently(&mut second, block));
         for _ in 0..4 {
             lags[1].let_one_go();
             cluster.world.run_for(SECOND);
@@ -125,14 +161,16 @@ fn writes_that_a_host_gave_up_while_it_was_connecting_again_do_not_land() {
     for seed in 0..4 {
         let (cluster, volume, uris) = attached(seed, true);
         let options = Options { has_multipath: false, asks_for_events: false, ..patient() };
+        drop(cluster.connect_over_nvme(&volume, &uris[0], options));
+        cluster.world.run_for(SECOND);
         let first = cluster.connect_over_nvme(&volume, &uris[0], options).unwrap();
         let others = attach(&cluster, &volume, &[1], AttachMode::Exclusive);
-        let neighbour = cluster.connect_over_nvme(&volume, &others[0], patient()).unwrap();
+        let mut neighbour = path(&cluster, &volume, &others[0]);
         let lags = first.lags().to_vec();
         leave_writes(&first, [0, 0, 1, 2]);
         lags[0].hold();
         drop(first);
-        (0..3).for_each(|block| _ = write_insistently(&neighbour, block));
+        (0..3).for_each(|block| _ = write_insistently(&mut neighbour, block));
         for _ in 0..4 {
             lags[1].let_one_go();
             cluster.world.run_for(SECOND);
@@ -142,64 +180,17 @@ fn writes_that_a_host_gave_up_while_it_was_connecting_again_do_not_land() {
     }
 }
 
-/// The answer shows only that the host was there after the reopening. What it wrote elsewhere since must still count.
-#[test]
-fn an_answer_to_a_probe_that_arrives_after_the_host_has_moved_on_lets_no_write_land() {
-    for (seed, shared) in (0..4).map(|seed| (seed, seed % 2 == 1)) {
-        let (cluster, volume, uris) = attached(seed, shared);
-        let [first, second] = both(&cluster, &volume, &uris);
-        write_insistently(&first, 9);
-        let lags = second.lags().to_vec();
-        lags[0].hold();
-        second.leave_write(0..1);
-        cluster.wait_until("the host has answered the probe", || lags[0].held() > 0);
-        leave_writes(&second, 1..4);
-        drop(second);
-        (0..4).for_each(|block| _ = write_insistently(&first, block));
-        for lag in [0, 1, 1, 1] {
-            lags[lag].let_one_go();
-            cluster.world.run_for(SECOND);
-        }
-        first.verify(0..4);
-        read_back_later(&cluster, &volume);
-    }
-}
-
-/// The host answered a notice of growth before it gave up. That request is still on its way when the probe is due.
-#[test]
-fn a_request_for_an_event_that_was_held_up_does_not_count_as_an_answer() {
-    let (cluster, volume, uris) = attached(0, false);
-    let [first, second] = both(&cluster, &volume, &uris);
-    write_insistently(&first, 9);
-    let lags = first.lags().to_vec();
-    lags[0].hold();
-    grow(&cluster, 2 * BLOCKS);
-    cluster.wait_until("the host asks for the size", || lags[0].held() > 0);
-    lags[0].let_one_go();
-    cluster.wait_until("the host asks for the next event", || {
-        first.controller().size_bytes() == u64::from(2 * BLOCKS * BLOCK) && lags[0].held() > 0
-    });
-    leave_writes(&first, 0..2);
-    drop(first);
-    (0..2).for_each(|block| _ = write_insistently(&second, block));
-    for lag in [1, 0, 1] {
-        lags[lag].let_one_go();
-        cluster.world.run_for(SECOND);
-    }
-    second.verify(0..2);
-}
-
 #[test]
 fn writes_in_the_sockets_of_a_frozen_gateway_do_not_land_when_it_wakes() {
     for (seed, shared) in (0..4).map(|seed| (seed, seed % 2 == 1)) {
         let (cluster, volume, uris) = attached(seed, shared);
-        let [first, second] = both(&cluster, &volume, &uris);
-        write_insistently(&first, 9);
+        let [mut first, mut second] = both(&cluster, &volume, &uris);
+        write_insistently(&mut first, 9);
         cluster.process(Gateway(0)).pause();
         (0..4).for_each(|block| first.leave_write(block..block + 1));
         first.lags().iter().for_each(|lag| lag.hold());
         drop(first);
-        (0..4).for_each(|block| _ = write_insistently(&second, block));
+        (0..4).for_each(|block| _ = write_insistently(&mut second, block));
         cluster.process(Gateway(0)).resume();
         read_back_later(&cluster, &volume);
     }
@@ -209,39 +200,29 @@ fn writes_in_the_sockets_of_a_frozen_gateway_do_not_land_when_it_wakes() {
 #[test]
 fn a_gateway_that_is_cut_off_from_its_cell_sends_its_host_on_unless_it_is_the_last() {
     let (cluster, volume, uris) = attached(0, false);
-    let [first, second] = both(&cluster, &volume, &uris);
+    let [mut first, mut second] = both(&cluster, &volume, &uris);
     let cut_off = |gateway: &str| {
         let controllers = (0..cluster.shape.controllers).map(Machine::Controller);
         for other in controllers.chain((0..4).map(Machine::Node)).chain((0..3).map(Gateway)) {
             cluster.world.partition(gateway, &other.to_string());
         }
     };
-    write_insistently(&first, 0);
+    write_insistently(&mut first, 0);
     cut_off("g0");
     assert_eq!(cluster.world.try_block_on(9 * SECOND, first.begin_write(0..1)), Some(Outcome::Disconnected));
     drop(first);
-    write_insistently(&second, 0);
+    write_insistently(&mut second, 0);
     cut_off("g1");
     assert_eq!(cluster.world.try_block_on(30 * SECOND, second.begin_write(0..1)), None);
 }
 
 #[test]
-fn a_host_that_does_not_answer_a_probe_is_disconnected() {
+fn the_target_of_a_migration_takes_over_and_its_source_is_refused_for_good() {
     let (cluster, volume, uris) = attached(0, false);
-    let [first, second] = both(&cluster, &volume, &uris);
-    write_insistently(&first, 0);
-    second.lags()[0].hold();
-    assert_eq!(second.try_write(0..1), Outcome::Disconnected);
-    assert_eq!(write_insistently(&first, 0), 0);
-}
-
-#[test]
-fn the_target_of_a_migration_takes_over_with_no_new_connection_and_its_source_is_refused_for_good() {
-    let (cluster, volume, uris) = attached(0, false);
-    let [source, _] = both(&cluster, &volume, &uris);
-    let [target, _] = both(&cluster, &volume, &attach(&cluster, &volume, &[2, 1], AttachMode::Migrate));
-    write_insistently(&source, 0);
-    write_insistently(&target, 0);
+    let [mut source, _] = both(&cluster, &volume, &uris);
+    let [mut target, _] = both(&cluster, &volume, &attach(&cluster, &volume, &[2, 1], AttachMode::Migrate));
+    write_insistently(&mut source, 0);
+    write_insistently(&mut target, 0);
     assert_eq!(source.try_write(0..1), Outcome::Disconnected);
     assert!(cluster.connect_over_nvme(&volume, &uris[0], patient()).is_none());
     target.verify(0..1);
@@ -251,14 +232,13 @@ fn the_target_of_a_migration_takes_over_with_no_new_connection_and_its_source_is
 fn a_host_that_only_reads_is_disconnected_on_every_path_however_its_attachment_has_ended() {
     for mode in [None, Some(AttachMode::Force), Some(AttachMode::Migrate)] {
         let (cluster, volume, uris) = attached(0, false);
-        let paths = both(&cluster, &volume, &uris);
-        // So both sessions have been reopened, under other fencing tokens than their first.
-        [0, 1, 0].into_iter().for_each(|nth| _ = write_insistently(&paths[nth], 0));
+        let mut paths = both(&cluster, &volume, &uris);
+        [0, 1, 0].into_iter().for_each(|nth| _ = write_insistently(&mut paths[nth], 0));
         match mode {
             None => cluster.wait("a detach", cluster.orchestrator_of(&volume).detach()).unwrap(),
             Some(mode) => {
-                let [next, _] = both(&cluster, &volume, &attach(&cluster, &volume, &[2, 1], mode));
-                write_insistently(&next, 0);
+                let [mut next, _] = both(&cluster, &volume, &attach(&cluster, &volume, &[2, 1], mode));
+                write_insistently(&mut next, 0);
             }
         }
         cluster.world.run_for(2 * SECOND);
@@ -272,11 +252,11 @@ fn a_host_that_only_reads_is_disconnected_on_every_path_however_its_attachment_h
 fn a_host_whose_attachment_has_ended_just_before_the_controllers_fail_stops_reading() {
     for seed in 0..4 {
         let (cluster, volume, uris) = attached(seed, false);
-        let [first, second] = both(&cluster, &volume, &uris);
-        write_insistently(&first, 0);
+        let [mut first, second] = both(&cluster, &volume, &uris);
+        write_insistently(&mut first, 0);
         cluster.world.run_for(10 * SECOND + seed as u32 * 250 * MILLISECOND);
-        let [next, _] = both(&cluster, &volume, &attach(&cluster, &volume, &[1, 2], AttachMode::Force));
-        write_insistently(&next, 0);
+        let [mut next, _] = both(&cluster, &volume, &attach(&cluster, &volume, &[1, 2], AttachMode::Force));
+        write_insistently(&mut next, 0);
         cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).lose_power());
         cluster.world.run_for(10 * SECOND);
         next.verify(0..1);
@@ -423,8 +403,8 @@ fn a_bad_command_gets_an_error_and_changes_nothing() {
 #[test]
 fn a_host_can_write_to_a_new_size_only_once_that_would_outlast_the_store() {
     let (cluster, volume, uris) = attached(0, false);
-    let path = cluster.connect_over_nvme(&volume, &uris[0], patient()).unwrap();
-    write_insistently(&path, 0);
+    let path = path(&cluster, &volume, &uris[0]);
+    path.write(0..1);
     let old_bytes = path.controller().size_bytes();
     let write_beyond = || cluster.wait("a write", path.controller().write(old_bytes, vec![1; 4096].into()));
     (0..cluster.shape.nodes()).for_each(|node| crate::cut_off(&cluster, weir_sim::Machine::Node(node)));
@@ -447,8 +427,8 @@ fn a_growth_that_is_not_saved_stays_hidden_after_a_failover() {
         let cluster = Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(7) });
         let volume = crate::replicated(&cluster, 2, BLOCKS);
         let uris = attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive);
-        let paths = both(&cluster, &volume, &uris);
-        write_insistently(&paths[0], 0);
+        let mut paths = both(&cluster, &volume, &uris);
+        write_insistently(&mut paths[0], 0);
         cluster.world.run_for(5 * SECOND);
         let sizes = || paths.each_ref().map(|path| path.controller().size_bytes());
         let (old_bytes, saved) = (sizes()[0], cluster.stores[0].image());
@@ -487,8 +467,8 @@ fn every_path_learns_of_a_growth_after_changes_that_were_lost_with_the_store() {
     for seed in 0..4 {
         let cluster = Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
         let volume = crate::replicated(&cluster, 2, BLOCKS);
-        let paths = both(&cluster, &volume, &attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive));
-        write_insistently(&paths[0], 0);
+        let mut paths = both(&cluster, &volume, &attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive));
+        write_insistently(&mut paths[0], 0);
         cluster.world.run_for(30 * SECOND);
         // An owner that had heard of them would have the leader pass the lost revisions.
         cluster.process(Gateway(0)).pause();
@@ -512,26 +492,29 @@ fn every_path_learns_of_a_growth_after_changes_that_were_lost_with_the_store() {
     }
 }
 
-// K22: unlike a recent Linux, this host gives writes up without ending their controller, which still answers a probe.
+/// Unlike a recent Linux, this host gives writes up without ending their controller, which goes on answering everything.
 #[test]
-#[should_panic(expected = "a late write has landed")]
 fn writes_do_not_land_if_their_host_has_repeated_them_elsewhere_and_kept_the_path() {
-    let (cluster, volume, uris) = attached(0, false);
-    let [first, second] = both(&cluster, &volume, &uris);
-    write_insistently(&first, 9);
-    first.lags()[1].hold();
-    let given_up = [0, 1].map(|block| {
-        let write = first.begin_write(block..block + 1);
-        cluster.world.run_for(MILLISECOND);
-        write
-    });
-    (0..2).for_each(|block| _ = write_insistently(&second, block));
-    for write in given_up {
-        first.lags()[1].let_one_go();
-        assert_ne!(
-            cluster.world.try_block_on(5 * SECOND, write),
-            Some(Outcome::Done),
-            "a late write has landed"
-        );
+    for case in 0..8 {
+        let [shared, is_standby, has_written] = [1, 2, 4].map(|bit| case & bit != 0);
+        let (cluster, volume, uris) = attached(case, shared);
+        let mut paths = both(&cluster, &volume, &uris);
+        paths.rotate_left(is_standby.into());
+        let [mut first, mut second] = paths;
+        write_insistently(if has_written { &mut first } else { &mut second }, 9);
+        first.lags()[1].hold();
+        let given_up = [0, 1].map(|block| {
+            let write = first.begin_write(block..block + 1);
+            cluster.world.run_for(MILLISECOND);
+            write
+        });
+        (0..2).for_each(|block| _ = write_insistently(&mut second, block));
+        for write in given_up {
+            first.lags()[1].let_one_go();
+            let outcome = cluster.world.try_block_on(5 * SECOND, write);
+            assert_ne!(outcome, Some(Outcome::Done), "a late write has landed in case {case}");
+        }
+        drop(first);
+        read_back_later(&cluster, &volume);
     }
 }
