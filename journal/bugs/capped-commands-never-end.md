@@ -32,3 +32,19 @@ An independent test at e0e66f8a found both.
 
 **The first is only partly mended.** Held commands get in as the host sends them again, in any order. In that test, 79 of 1,024 reads were still open after 120 s, in place of 766. Release 0.3.0 has none.
 To send back only the oldest, as many as fit and one more, left 110. A fix would have to keep room for a particular command. `a_read_that_its_host_repeats_late_gets_its_turn_at_a_cap` is expected to fail. One command that needs over 25 s of its cap still never ends.
+
+## A ticket keeps the command's place
+
+Both were left because a repeat began anew. A command that is sent back under a cap now leaves a **ticket** in the cap's line, and its repeat passes free once that has been paid (`front/nvme/tickets.rs`).
+A command that had begun is its own ticket. The repeat is still carried out afresh, so it cannot get old bytes. That deleted `window.rs`, and the line of discards.
+
+We had meant to advertise queues and command sizes that the cap serves in 10 s, and to reset controllers when a cap falls. That fails in three ways:
+
+- Linux allocates a controller's tags only at its first connect (`nvme_tcp_configure_io_queues`). So a reset neither shortens its queues nor lengthens them again.
+- The hosts of a shared volume have one cap, and each would be told that it has all of it.
+- A short queue would also have limited what a burst can do.
+
+**Cost.** While the line is over 5 s long, a write's data is sent at least twice, and again every 12 s. A command that was sent back after it had begun is carried out twice, and pays once.
+Before `weir upgrade finish`, a gateway that does not own the volume cannot tell the owner of a ticket, so its repeats wait in the line again.
+
+**Tests.** `a_read_that_its_host_repeats_late_gets_its_turn_at_a_cap` now passes. `commands_that_each_need_a_minute_of_their_cap_end_in_that_time_and_no_sooner` and `every_command_of_four_full_queues_ends_in_its_turn…` are new.

@@ -1,7 +1,9 @@
 //! An entry of a submission queue, and one of a completion queue.
 
+use crate::SECTOR_BYTES;
 use crate::Status;
 use crate::layout::Fields;
+use crate::layout::{ZEROES_MAY_DEALLOCATE, opcode};
 
 pub const COMMAND_BYTES: usize = 64;
 const USES_DESCRIPTORS: u8 = 0x40;
@@ -51,6 +53,19 @@ impl Command {
         self.0.u16_at(2)
     }
 
+    pub fn work(&self) -> Work {
+        let (opcode, sectors) = (self.opcode(), u32::from(self.word(12) as u16) + 1);
+        let (sector, requests, bytes) = match opcode {
+            opcode::WRITE_ZEROES if self.word(12) & ZEROES_MAY_DEALLOCATE != 0 => (self.words(10), 1, 0),
+            opcode::READ | opcode::WRITE | opcode::WRITE_ZEROES => {
+                (self.words(10), 1, sectors * SECTOR_BYTES as u32)
+            }
+            opcode::MANAGE_DATASET => (0, u16::from(self.word(10) as u8) + 1, 0),
+            _ => (0, 0, 0),
+        };
+        Work { opcode, sector, requests, bytes }
+    }
+
     pub(crate) fn is_fused(&self) -> bool {
         self.0[1] & FUSED != 0
     }
@@ -90,6 +105,16 @@ impl Command {
             _ => Err(Status::INVALID_DATA_POINTER),
         }
     }
+}
+
+/// What a command of an I/O queue asks for, as far as that shows without its data. Its repeat has the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Work {
+    opcode: u8,
+    sector: u64,
+    /// It takes so many requests of a volume, which each move so many bytes.
+    pub requests: u16,
+    pub bytes: u32,
 }
 
 pub struct Completion {

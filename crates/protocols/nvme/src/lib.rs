@@ -14,9 +14,9 @@ mod pdu;
 mod status;
 pub mod target;
 
-pub use command::Command;
+pub use command::{Command, Work};
 pub use identity::KeyIdentity;
-pub use pdu::{Broken, Digests, Kind, Parsed, Pdu, Violation, id_of_capsule};
+pub use pdu::{Broken, Digests, Kind, Parsed, Pdu, Violation, command_of_capsule};
 pub use status::Status;
 
 /// With any other size, OpenStack's connector waits 10 s to see that a volume has grown.

@@ -124,9 +124,9 @@ pub struct Digests {
     pub data: bool,
 }
 
-/// Returns the identifier of the command at the front of `buffer`, whose header has been [parsed](Parsed::NeedsData).
-pub fn id_of_capsule(buffer: &[u8]) -> u16 {
-    buffer.u16_at(COMMON_BYTES + 2)
+/// Returns the command at the front of `buffer`, whose header has been [parsed](Parsed::NeedsData).
+pub fn command_of_capsule(buffer: &[u8]) -> crate::Command {
+    crate::Command(*buffer[COMMON_BYTES..].first_chunk().expect("its header is whole"))
 }
 
 impl Digests {

@@ -81,6 +81,20 @@ pub struct Forward {
     pub operation: Operation,
     pub offset: u64,
     pub bytes: u32,
+    /// Without it, payment is due.
+    pub payment: Added<11, Payment>,
+}
+
+/// What a request owes its volume's caps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Payment {
+    #[default]
+    Due,
+    /// It only pays, for one later request of this size. It has the form of a request for block status.
+    Only {
+        bytes: u32,
+    },
+    Made,
 }
 
 /// A connection's client has gone, so those of its requests that are still waiting may be interrupted.

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use weir_core::compat::Added;
 use weir_format::record::Record;
-use weir_wire::forward::Operation;
+use weir_wire::forward::{Operation, Payment};
 
 use super::{Caller, IoError, Reply, Request, Volume};
 use crate::blocks::BLOCK;
@@ -86,8 +86,13 @@ impl Volume {
         if end - offset > MAX_COMPARED_BYTES {
             return Ok(false);
         }
-        let read =
-            Request { operation: Operation::Read, offset, bytes: (end - offset) as u32, data: Bytes::new() };
+        let read = Request {
+            operation: Operation::Read,
+            offset,
+            bytes: (end - offset) as u32,
+            data: Bytes::new(),
+            payment: Payment::Due,
+        };
         let Reply::Data(parts) = self.carry_out(&read, caller.clone()).await? else { return Ok(false) };
         let present = parts.concat();
         let within =

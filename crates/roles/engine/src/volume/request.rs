@@ -14,7 +14,7 @@ use tokio::sync::{RwLockReadGuard, SemaphorePermit};
 use weir_format::protection::Plain;
 use weir_host::Instant;
 use weir_wire::forward::outline::Source;
-use weir_wire::forward::{Operation, Span, Writer};
+use weir_wire::forward::{Operation, Payment, Span, Writer};
 use weir_wire::types::slow::{SLOW, Stage};
 
 use super::Volume;
@@ -37,6 +37,7 @@ pub struct Request {
     pub bytes: u32,
     /// This is empty unless the request is a write.
     pub data: Bytes,
+    pub payment: Payment,
 }
 
 impl Request {
@@ -286,6 +287,9 @@ impl Volume {
         caller: Rc<dyn Caller>,
         arrived: Instant,
     ) -> Result<Reply, IoError> {
+        if let Payment::Only { bytes } = request.payment {
+            return Box::pin(self.wait_for_caps(1, bytes.into(), &*caller)).await.map(|_| Reply::Done);
+        }
         // Block status is not a guest's I/O, and is left out of the figures.
         let moved_bytes = match request.operation {
             Operation::Read | Operation::Write | Operation::Zero => Some(u64::from(request.bytes)),
@@ -298,7 +302,7 @@ impl Volume {
         let paid_bytes = if is_long_zeroing { 0 } else { moved_bytes.unwrap_or(0) };
         let charge = Charge {
             operation: request.operation,
-            requests: u64::from(!request.is_probe()),
+            requests: u64::from(!request.is_probe() && request.payment == Payment::Due),
             bytes: paid_bytes,
         };
         let is_capped = self.ownership.limits.is_capped();
@@ -312,7 +316,7 @@ impl Volume {
             Operation::Outline(level) => Box::pin(self.outline(level, range)).await.map(Reply::Outline),
             Operation::Open(_) => Ok(Reply::Done),
             Operation::Zero if is_long_zeroing => {
-                Box::pin(self.zero_in_parts(range, &caller, &mut capped_for)).await.map(|()| Reply::Done)
+                Box::pin(self.zero_in_parts(request, &caller, &mut capped_for)).await.map(|()| Reply::Done)
             }
             Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),
             Operation::Trim => Box::pin(self.trim(range, &caller)).await.map(|()| Reply::Done),
@@ -361,13 +365,13 @@ impl Volume {
     /// Each part is held back, and measured, as a write of its own would be.
     async fn zero_in_parts(
         &self,
-        range: Range<u64>,
+        request: &Request,
         caller: &Rc<dyn Caller>,
         capped_for: &mut Duration,
     ) -> Result<(), IoError> {
-        for part in parts_of_zeroing(range) {
+        for part in parts_of_zeroing(request.range()) {
             let (began, bytes) = (self.ownership.host.now(), part.end - part.start);
-            if self.ownership.limits.is_capped() {
+            if self.ownership.limits.is_capped() && request.payment == Payment::Due {
                 *capped_for += self.wait_for_caps(0, bytes, &**caller).await?;
             }
             let network_bytes = self.network_bytes(Operation::Zero, bytes);

@@ -16,8 +16,8 @@ use compare::{Comparison, Outlined};
 use weir_engine::blocks::BLOCK;
 use weir_engine::map::outline::parts_of;
 use weir_engine::volume::{IoError, Reply, Request};
-use weir_wire::forward::Operation;
 use weir_wire::forward::outline::{Level, Source};
+use weir_wire::forward::{Operation, Payment};
 
 use crate::route::ClientSession;
 
@@ -74,7 +74,15 @@ impl<F: AsyncFn(Request) -> Result<Reply, IoError>> Outlined for Snapshot<F> {
         if offset < end {
             let (operation, bytes) = (Operation::Outline(level), (end - offset) as u32);
             let count = parts_of(level, &(blocks.start..end.div_ceil(BLOCK))).count();
-            sources = match (self.ask)(Request { operation, offset, bytes, data: Bytes::new() }).await? {
+            sources = match (self.ask)(Request {
+                operation,
+                offset,
+                bytes,
+                data: Bytes::new(),
+                payment: Payment::Due,
+            })
+            .await?
+            {
                 Reply::Outline(sources) if sources.len() == count => sources,
                 // Only another gateway can answer anything else.
                 _ => return Err(IoError::Closed),

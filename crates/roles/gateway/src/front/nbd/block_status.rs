@@ -6,7 +6,7 @@ use bytes::Bytes;
 use weir_engine::budget::MAX_SPANS;
 use weir_engine::volume::{Caller, IoError, Reply, Request};
 use weir_nbd::Context;
-use weir_wire::forward::Operation;
+use weir_wire::forward::{Operation, Payment};
 
 use super::connection::Connection;
 
@@ -19,7 +19,13 @@ pub async fn answer(
 ) -> Result<(), IoError> {
     let (session, peer) = (&connection.session.volume, &*connection.session.peer);
     let (host, most_spans) = (connection.session.host(), if only_one { 1 } else { MAX_SPANS });
-    let request = Request { operation: Operation::BlockStatus, offset, bytes, data: Bytes::new() };
+    let request = Request {
+        operation: Operation::BlockStatus,
+        offset,
+        bytes,
+        data: Bytes::new(),
+        payment: Payment::Due,
+    };
     let mut answers = Vec::new();
     for context in connection.dialect.contexts() {
         let spans = match context {

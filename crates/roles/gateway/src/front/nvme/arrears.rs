@@ -7,7 +7,7 @@ use std::time::Duration;
 use weir_host::Instant;
 
 /// A command may have waited through the spell before as well, and Linux gives it 30 s.
-const LONGEST: Duration = Duration::from_secs(12);
+pub const LONGEST: Duration = Duration::from_secs(12);
 /// A socket can be empty for a moment although its host has more to send.
 const EMPTY_AFTER: Duration = Duration::from_millis(100);
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures::channel::{mpsc, oneshot};
 use futures::future::{LocalBoxFuture, join3, ready, select};
 use weir_engine::volume::{IoError, Reply};
-use weir_engine::wait_queue::WaitQueue;
 use weir_nvme::Status;
 use weir_wire::types::nvme_hosts::Sighting;
 
@@ -34,8 +33,6 @@ pub struct Association {
     /// Whether the attachment names another gateway after this one.
     has_standby: bool,
     pub ledger: Ledger,
-    /// Under a cap, discards of many ranges go one after another. If they took turns, none might end in time.
-    pub discards: WaitQueue,
 }
 
 /// This must join before the controller's I/O queues.
@@ -47,7 +44,6 @@ pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool, host: Sight
             events: Some(events).into(),
             has_standby,
             ledger: Ledger::new(session.clone()),
-            discards: WaitQueue::default(),
         });
         session.add(association.clone());
         session.host().spawn(async move {

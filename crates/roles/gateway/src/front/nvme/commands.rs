@@ -4,7 +4,6 @@
 //! behind more commands. Those then wait in a backlog, which the size of the queue bounds. A queue that stays
 //! [behind](Arrears) for so long that its commands might time out is read to its end, and they are all sent back.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::ops::Range;
@@ -14,17 +13,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
-use futures::{StreamExt, stream};
 use weir_engine::blocks::cut_at_multiples;
 use weir_engine::budget::{LEAST_REQUEST_BYTES, room_for};
 use weir_engine::volume::{IoError, Reply, Request};
 use weir_nvme::target::{Action, Io, Transfers};
-use weir_nvme::{Kind, MAX_TRANSFER_BYTES, Parsed, Status, Violation, id_of_capsule};
-use weir_wire::forward::Operation;
+use weir_nvme::{Command, Kind, MAX_TRANSFER_BYTES, Parsed, Status, Violation, Work, command_of_capsule};
+use weir_wire::forward::{Operation, Payment};
 
 use super::arrears::Arrears;
 use super::ledger::{Effect, Owed};
-use super::queue::{self, IoQueue, Unread, ends_path};
+use super::queue::{self, IoQueue, Unread};
+use super::tickets;
 use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket};
 use crate::route::Client;
 
@@ -34,10 +33,6 @@ const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_millis(100);
 /// Data that has been asked for may hold the very room that a large capsule in front of it lacks. No known host sends both.
 const ROOM_BESIDE_TRANSFERS_WITHIN: Duration = Duration::from_secs(15);
 const TRIMMED_AT_ONCE_BYTES: u64 = 1 << 30;
-/// A discard has no more ranges. One after another, each would wait through the whole line at a cap.
-const TRIMS_IN_LINE: u64 = 256;
-/// Other commands must still get through the line in time.
-const MOST_SECONDS_IN_LINE: u64 = 2;
 
 enum Stop {
     Halted(Halt),
@@ -193,7 +188,7 @@ impl Reader<'_> {
             let held_back = match self.reserved.take() {
                 None if self.queue.session.peer.is_paused() => (io, Err(Halt::Paused)),
                 None if self.is_shedding() => {
-                    self.queue.association.ledger.hold(self.owed(io.command.id()));
+                    self.queue.association.ledger.hold(self.owed(&io.command));
                     continue;
                 }
                 reserved => match self.start(batch, io, size_bytes, reserved) {
@@ -220,11 +215,12 @@ impl Reader<'_> {
         reserved: Option<Reservation>,
     ) -> Result<(), (Io, u64)> {
         let (session, ledger) = (&self.queue.session, &self.queue.association.ledger);
-        let (action, owed) = (io.decode(size_bytes), self.owed(io.command.id()));
+        let (action, owed) = (io.decode(size_bytes), self.owed(&io.command));
+        let (work, payment) = (owed.work, ledger.payment_for(owed.work));
         let is_held = match action {
-            Action::Read { offset, .. } => ledger.holds_read_at(offset),
+            Action::Read { offset, .. } => ledger.holds_read_at(offset, work),
             Action::Complete(_) => false,
-            _ => ledger.holds_writes(),
+            _ => ledger.holds_write(work),
         };
         let (operation, offset, bytes) = match action {
             _ if is_held => {
@@ -248,7 +244,7 @@ impl Reader<'_> {
                 return Ok(());
             }
         };
-        let request = Request { operation, offset, bytes, data: std::mem::take(&mut io.data) };
+        let request = Request { operation, offset, bytes, data: std::mem::take(&mut io.data), payment };
         // Less has been reserved for a command that was past the end until a growth.
         let room_bytes = reserved.as_ref().map_or_else(|| room_for(operation, bytes), Reservation::bytes);
         let tag = ledger.begin(
@@ -256,10 +252,11 @@ impl Reader<'_> {
             if operation.writes() { Effect::Writes { room_bytes } } else { Effect::Reads { offset } },
         );
         if let Err(room) = batch.take(tag, &request, reserved) {
-            ledger.end(tag);
+            ledger.end(tag, false);
             io.data = request.data;
             return Err((io, room));
         }
+        ledger.confirm(work);
         Ok(())
     }
 
@@ -276,12 +273,13 @@ impl Reader<'_> {
                 room.hold_until_sent(queue);
             }
             Action::Deallocate(ranges) => {
-                let tag = queue
-                    .association
-                    .ledger
-                    .begin(self.owed(id), Effect::Writes { room_bytes: LEAST_REQUEST_BYTES });
+                let (ledger, work) = (&self.queue.association.ledger, io.command.work());
+                let tag =
+                    ledger.begin(self.owed(&io.command), Effect::Writes { room_bytes: LEAST_REQUEST_BYTES });
+                let payment = ledger.payment_for(work);
+                ledger.confirm(work);
                 self.queue.session.host().spawn(async move {
-                    let outcome = deallocate(&queue, tag, ranges).await;
+                    let outcome = deallocate(&queue, tag, ranges, (work, payment)).await;
                     queue.answer(Ticket { tag, offset: 0 }, outcome);
                     room.hold_until_sent(queue);
                 });
@@ -326,12 +324,13 @@ impl Reader<'_> {
     }
 
     async fn read_capsule(&mut self, bytes: usize, data_bytes: u64) -> Result<(), Halt> {
+        let command = command_of_capsule(&self.intake.inbox.buffer);
         let room = match Reservation::resume(&self.queue.session, data_bytes) {
-            _ if self.drops_writes() => None,
+            _ if self.drops_write(command.work()) => None,
             Some(room) => Some(room),
             None => self.reserve(data_bytes).await?,
         };
-        let Some(room) = room else { return self.skip_capsule(bytes).await };
+        let Some(room) = room else { return self.skip_capsule(&command, bytes).await };
         self.reserved_for_capsule = Some(match self.transfers.count() {
             0 => self.intake.fill_reserved(bytes, room).await?,
             _ => self.fill_for_transfers(bytes).await.map(|()| room)?,
@@ -340,20 +339,20 @@ impl Reader<'_> {
     }
 
     /// Holds the command at the front of the inbox. That needs no room, since its data is dropped as it comes.
-    async fn skip_capsule(&mut self, bytes: usize) -> Result<(), Halt> {
-        let owed = self.owed(id_of_capsule(&self.intake.inbox.buffer));
+    async fn skip_capsule(&mut self, command: &Command, bytes: usize) -> Result<(), Halt> {
+        let owed = self.owed(command);
         let ledger = &self.queue.association.ledger;
         self.intake.inbox.skip(bytes).await?;
         self.note_command();
         ledger.hold(owed);
-        if !self.drops_writes() {
+        if !self.drops_write(command.work()) {
             ledger.send_back_held();
         }
         Ok(())
     }
 
-    fn drops_writes(&self) -> bool {
-        self.is_shedding() || self.queue.association.ledger.holds_writes()
+    fn drops_write(&self, work: Work) -> bool {
+        self.is_shedding() || self.queue.association.ledger.holds_write(work)
     }
 
     fn note_command(&mut self) {
@@ -361,9 +360,9 @@ impl Reader<'_> {
         self.arrears.iter_mut().for_each(Arrears::note_command);
     }
 
-    fn owed(&self, id: u16) -> Owed {
+    fn owed(&self, command: &Command) -> Owed {
         let since = self.arrears.as_ref().map_or_else(|| self.queue.session.host().recently(), |it| it.since);
-        Owed { replies: self.queue.replies.clone(), id, since }
+        Owed { replies: self.queue.replies.clone(), id: command.id(), work: command.work(), since }
     }
 
     fn fall_behind(&mut self) -> &mut Arrears {
@@ -395,33 +394,25 @@ impl Reader<'_> {
     }
 }
 
-async fn deallocate(queue: &IoQueue, tag: u64, ranges: Vec<Range<u64>>) -> Result<Reply, IoError> {
-    let ledger = &queue.association.ledger;
-    let is_long_and_capped = ranges.len() > 1 && queue.session.volume.route().limits.is_capped();
-    let cap = queue.session.volume.route().limits.info().caps_in_force().ops_per_second;
-    let in_line = cap.map_or(u64::MAX, |it| it.get().saturating_mul(MOST_SECONDS_IN_LINE)).min(TRIMS_IN_LINE);
-    let trims = async {
-        let failure = Cell::new(None);
-        let parts = ranges.into_iter().flat_map(|it| cut_at_multiples(it, TRIMMED_AT_ONCE_BYTES));
-        let parts = parts.take_while(|_| ledger.is_owed(tag) && failure.get().is_none());
-        let trim = async |Range { start: offset, end }| {
-            let trim = Request {
-                operation: Operation::Trim,
-                offset,
-                bytes: (end - offset) as u32,
-                data: Bytes::new(),
-            };
-            let error = queue.session.volume.execute(&trim).await.err();
-            failure.update(|first| error.filter(ends_path).or(first).or(error));
-        };
-        // Each part that has begun ends before the command does, even if another has failed.
-        stream::iter(parts)
-            .for_each_concurrent(if is_long_and_capped { in_line as usize } else { 1 }, &trim)
-            .await;
-        failure.get().map_or(Ok(Reply::Done), Err)
-    };
-    match is_long_and_capped {
-        true => queue.association.discards.go_through(trims).await,
-        false => trims.await,
+/// Under a cap it pays for all its ranges first. One after another, each would wait through the whole line.
+async fn deallocate(
+    queue: &IoQueue,
+    tag: u64,
+    ranges: Vec<Range<u64>>,
+    (work, mut payment): (Work, Payment),
+) -> Result<Reply, IoError> {
+    if payment == Payment::Due && ranges.len() > 1 && queue.session.volume.route().limits.is_capped() {
+        tickets::pay(&queue.session, work).await?;
+        payment = Payment::Made;
     }
+    let parts = ranges.into_iter().flat_map(|it| cut_at_multiples(it, TRIMMED_AT_ONCE_BYTES));
+    for Range { start: offset, end } in parts.take_while(|_| queue.association.ledger.is_owed(tag)) {
+        let (operation, bytes) = (Operation::Trim, (end - offset) as u32);
+        queue
+            .session
+            .volume
+            .execute(&Request { operation, offset, bytes, data: Bytes::new(), payment })
+            .await?;
+    }
+    Ok(Reply::Done)
 }

@@ -6,6 +6,8 @@
 //!
 //! A command that has begun goes on after it has been sent back, as an **orphan**. To other paths that is a write which the host
 //! has given up. On this one, no write begins until it has ended.
+//!
+//! Under a cap, an orphan is its repeat's [ticket](super::tickets), and a command that is held gets one.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
@@ -14,9 +16,13 @@ use std::time::Duration;
 
 use weir_host::Instant;
 use weir_nvme::target::Replies;
-use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status};
+use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status, Work};
 
-use super::window::Window;
+use weir_wire::forward::Payment;
+
+use super::arrears;
+use super::association::Association;
+use super::tickets::{self, Tickets};
 use crate::front::session::Session;
 use crate::route::Client;
 
@@ -25,12 +31,13 @@ const MAX_HELD: usize = MAX_IO_QUEUES as usize * MAX_QUEUE_ENTRIES as usize;
 /// The session has this much in flight while it holds commands, so that it does not move to another thread.
 const HOLDING_BYTES: u64 = 1;
 const OVERDUE_AFTER: Duration = Duration::from_secs(25);
-/// A command that ends this soon widens its window. The line may then double twice before that is noticed.
-const PROMPT_WITHIN: Duration = Duration::from_secs(5);
+/// A host that repeats its commands needs no more.
+const MAX_TICKETS: usize = 2 * MAX_HELD;
 
 pub struct Owed {
     pub replies: Rc<Replies>,
     pub id: u16,
+    pub work: Work,
     /// It may have been in its socket since then.
     pub since: Instant,
 }
@@ -41,20 +48,24 @@ pub enum Effect {
     Writes { room_bytes: u64 },
 }
 
+enum Begun {
+    Owed(Owed),
+    Orphan { is_ticket_for: Option<Work> },
+}
+
 pub struct Ledger {
     session: Rc<Session>,
     /// This is known once the first I/O queue has joined.
     pub has_multipath: OnceCell<bool>,
     last_tag: Cell<u64>,
-    /// The commands that have begun, by their tags. Nothing is owed for an orphan.
-    begun: RefCell<BTreeMap<u64, (Option<Owed>, Effect)>>,
+    /// The commands that have begun, by their tags.
+    begun: RefCell<BTreeMap<u64, (Begun, Effect)>>,
     /// These will not be carried out, and their data is not kept.
     held: RefCell<Vec<Owed>>,
     orphaned_writes: Cell<usize>,
     /// A repeat of one of these is held, or the repeats of a read that waits for long would take all the room.
     offsets_of_orphaned_reads: RefCell<Vec<u64>>,
-    reads: Window,
-    writes: Window,
+    tickets: Tickets,
 }
 
 impl Ledger {
@@ -67,8 +78,7 @@ impl Ledger {
             held: RefCell::default(),
             orphaned_writes: Cell::default(),
             offsets_of_orphaned_reads: RefCell::default(),
-            reads: Window::default(),
-            writes: Window::default(),
+            tickets: Tickets::default(),
         }
     }
 
@@ -81,108 +91,112 @@ impl Ledger {
         self.has_multipath() && self.session.volume.route().cell.leased_session().is_some()
     }
 
-    pub fn holds_writes(&self) -> bool {
-        self.orphaned_writes.get() > 0 || self.writes.turns_away()
+    pub fn holds_write(&self, work: Work) -> bool {
+        self.orphaned_writes.get() > 0 || self.tickets.holds(work, self.session.host().recently())
     }
 
-    pub fn holds_read_at(&self, offset: u64) -> bool {
-        self.reads.turns_away() || self.offsets_of_orphaned_reads.borrow().contains(&offset)
-    }
-
-    fn window_of(&self, effect: Effect) -> &Window {
-        match effect {
-            Effect::Reads { .. } => &self.reads,
-            Effect::Writes { .. } => &self.writes,
-        }
+    pub fn holds_read_at(&self, offset: u64, work: Work) -> bool {
+        self.offsets_of_orphaned_reads.borrow().contains(&offset) && !self.tickets.is_paid(work)
+            || self.tickets.holds(work, self.session.host().recently())
     }
 
     fn is_capped(&self) -> bool {
         self.session.volume.route().limits.is_capped()
     }
 
-    fn leave_window(&self, command: &Owed, window: &Window) {
-        window.leave();
-        if !window.is_limited() {
-            return;
-        }
-        if !self.is_capped() {
-            window.lift();
-        } else if self.session.host().now() - command.since < PROMPT_WITHIN {
-            window.widen();
-        }
-        if window.has_room_again() {
-            self.send_back_held();
-        }
+    pub fn payment_for(&self, work: Work) -> Payment {
+        if self.tickets.is_paid(work) { Payment::Made } else { Payment::Due }
     }
 
-    /// Returns the command's tag.
+    /// Returns the command's tag. It must then be either [confirmed](Self::confirm) or ended.
     pub fn begin(&self, command: Owed, effect: Effect) -> u64 {
-        self.window_of(effect).enter();
         self.last_tag.update(|tag| tag + 1);
-        self.begun.borrow_mut().insert(self.last_tag.get(), (Some(command), effect));
+        self.begun.borrow_mut().insert(self.last_tag.get(), (Begun::Owed(command), effect));
         self.last_tag.get()
     }
 
+    /// Call this once a command has been given room.
+    pub fn confirm(&self, work: Work) {
+        self.tickets.redeem(work);
+    }
+
     pub fn is_owed(&self, tag: u64) -> bool {
-        self.begun.borrow()[&tag].0.is_some()
+        matches!(self.begun.borrow()[&tag].0, Begun::Owed(_))
     }
 
     /// Returns the command's identifier, unless it has been sent back.
-    pub fn end(&self, tag: u64) -> Option<u16> {
-        let (owed, effect) = self.begun.borrow_mut().remove(&tag).expect("a command ends once");
-        owed.iter().for_each(|command| self.leave_window(command, self.window_of(effect)));
+    pub fn end(&self, tag: u64, has_succeeded: bool) -> Option<u16> {
+        let (begun, effect) = self.begun.borrow_mut().remove(&tag).expect("a command ends once");
+        let ticket = match begun {
+            Begun::Owed(command) => return Some(command.id),
+            Begun::Orphan { is_ticket_for } => is_ticket_for,
+        };
+        ticket.inspect(|&work| self.tickets.end_wait(work, has_succeeded.then(|| self.session.host().now())));
         match effect {
-            _ if owed.is_some() => {}
             Effect::Reads { offset } => {
-                self.offsets_of_orphaned_reads.borrow_mut().retain(|&other| other != offset);
-                self.send_back_held();
+                self.offsets_of_orphaned_reads.borrow_mut().retain(|&it| it != offset)
             }
             Effect::Writes { room_bytes } => {
                 self.session.peer.budget.count_again(room_bytes);
                 self.orphaned_writes.update(|count| count - 1);
-                if !self.holds_writes() {
-                    self.send_back_held();
-                }
             }
         }
-        Some(owed?.id)
+        if matches!(effect, Effect::Reads { .. }) || self.orphaned_writes.get() == 0 {
+            self.send_back_held();
+        }
+        None
     }
 
     pub fn hold(&self, command: Owed) {
-        let (peer, count) = (&self.session.peer, self.held.borrow().len());
+        let (peer, count, work) = (&self.session.peer, self.held.borrow().len(), command.work);
         if count >= MAX_HELD || peer.is_disconnected() {
             return peer.disconnect();
         }
         if count == 0 {
             peer.budget.take(HOLDING_BYTES);
         }
+        let lacks_ticket =
+            || self.held.borrow().iter().filter(|it| it.work == work).count() >= self.tickets.count(work);
+        if (self.is_capped() || self.tickets.total() > 0)
+            && lacks_ticket()
+            && self.tickets.total() < MAX_TICKETS
+            && let Some(association) = self.session.queue::<Association>()
+        {
+            self.tickets.add(work, command.since);
+            self.session.host().spawn(async move { association.ledger.pay_ticket(work).await });
+        }
         self.held.borrow_mut().push(command);
     }
 
-    fn take_held(&self) -> Vec<Owed> {
-        let held = self.held.take();
-        if !held.is_empty() {
-            self.session.peer.budget.give_back(HOLDING_BYTES);
-        }
-        held
+    async fn pay_ticket(&self, work: Work) {
+        let outcome = tickets::pay(&self.session, work).await;
+        self.tickets.end_wait(work, outcome.is_ok().then(|| self.session.host().now()));
+        let mut is_first = true;
+        self.take_held(|it| it.work == work && std::mem::take(&mut is_first)).into_iter().for_each(send_back);
     }
 
-    /// A write that comes again too early is held again.
+    fn take_held(&self, mut is_chosen: impl FnMut(&Owed) -> bool) -> Vec<Owed> {
+        let taken = Vec::from_iter(self.held.borrow_mut().extract_if(.., |it| is_chosen(it)));
+        if !taken.is_empty() && self.held.borrow().is_empty() {
+            self.session.peer.budget.give_back(HOLDING_BYTES);
+        }
+        taken
+    }
+
+    /// Those whose tickets are still in line stay. A write that comes again too early is held again.
     pub fn send_back_held(&self) {
-        self.take_held().into_iter().for_each(send_back);
+        self.take_held(|it| !self.tickets.is_in_line(it.work)).into_iter().for_each(send_back);
     }
 
     pub fn send_back_overdue(&self) {
         let now = self.session.host().now();
-        let is_overdue = |command: &Owed| now - command.since >= OVERDUE_AFTER;
-        for (owed, effect) in self.begun.borrow().values().filter(|_| self.is_capped()) {
-            if owed.as_ref().is_some_and(is_overdue) {
-                self.window_of(*effect).narrow();
+        for (begun, effect) in self.begun.borrow_mut().values_mut() {
+            let Begun::Owed(command) = begun else { continue };
+            if now - command.since < OVERDUE_AFTER {
+                continue;
             }
-        }
-        for (owed, effect) in self.begun.borrow_mut().values_mut() {
-            let Some(command) = owed.take_if(|command| is_overdue(command)) else { continue };
-            self.window_of(*effect).leave();
+            let is_ticket_for = self.is_capped().then_some(command.work);
+            is_ticket_for.inspect(|&work| self.tickets.add(work, command.since));
             match *effect {
                 Effect::Reads { offset } => self.offsets_of_orphaned_reads.borrow_mut().push(offset),
                 Effect::Writes { room_bytes } => {
@@ -190,16 +204,17 @@ impl Ledger {
                     self.session.peer.budget.set_aside(room_bytes);
                 }
             }
-            send_back(command);
+            command.replies.complete(command.id, Status::PATH_ERROR);
+            *begun = Begun::Orphan { is_ticket_for };
         }
-        if self.held.borrow().iter().any(is_overdue) {
-            self.send_back_held();
-        }
+        let held_for = if self.is_capped() { arrears::LONGEST } else { OVERDUE_AFTER };
+        self.take_held(|it| now - it.since >= held_for).into_iter().for_each(send_back);
+        self.tickets.drop_unclaimed(now);
     }
 
     /// Call this when the session has been disconnected.
     pub fn close(&self) {
-        self.take_held();
+        self.take_held(|_| true);
     }
 }
 

@@ -15,7 +15,7 @@ mod presence;
 mod queue;
 mod refusal;
 mod size;
-mod window;
+mod tickets;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

@@ -67,7 +67,7 @@ pub async fn terminate(host: &Host, replies: &Replies, violation: Violation) {
     let _ = host.timeout(TERMINATED_WITHIN, replies.outbox.flushed()).await;
 }
 
-pub fn ends_path(error: &IoError) -> bool {
+fn ends_path(error: &IoError) -> bool {
     matches!(error, IoError::Closed | IoError::Cancelled | IoError::ClaimAgain | IoError::Fenced)
 }
 
@@ -80,7 +80,7 @@ impl Queue for IoQueue {
         if outcome.as_ref().is_err_and(ends_path) {
             self.session.peer.disconnect();
         }
-        let Some(command) = ledger.end(tag) else { return };
+        let Some(command) = ledger.end(tag, outcome.is_ok()) else { return };
         match outcome {
             Ok(Reply::Done) => replies.complete(command, Status::SUCCESS),
             Ok(Reply::Data(parts)) => replies.data(command, parts),

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use weir_engine::budget::{UNRESERVED_REPLY_BYTES, room_for};
 use weir_engine::volume::{IoError, Reply, Request, Volume};
 use weir_host::Instant;
-use weir_wire::forward::Operation;
+use weir_wire::forward::{Operation, Payment};
 
 use super::{Queue, Reservation, Session, Ticket};
 
@@ -95,8 +95,13 @@ fn with_own_data(request: &Request) -> Request {
 
 impl Unanswered {
     async fn read(self, volume: Rc<Volume>, bytes: u32) {
-        let request =
-            Request { operation: Operation::Read, offset: self.ticket.offset, bytes, data: Bytes::new() };
+        let request = Request {
+            operation: Operation::Read,
+            offset: self.ticket.offset,
+            bytes,
+            data: Bytes::new(),
+            payment: Payment::Due,
+        };
         match volume.read_unhindered(&request, &*self.reservation.session.peer, self.arrived).await {
             Err(IoError::Closed) => {
                 drop(volume);

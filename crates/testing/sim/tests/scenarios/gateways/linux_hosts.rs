@@ -350,11 +350,65 @@ fn later_reads_do_not_keep_passing_those_that_are_held_for_a_cap() {
     check_no_read_starves(None);
 }
 
-// Held commands are all sent back at once, and the first to come again get the room.
 #[test]
-#[should_panic(expected = "a read starves")]
 fn a_read_that_its_host_repeats_late_gets_its_turn_at_a_cap() {
     check_no_read_starves(Some(127));
+}
+
+#[test]
+fn commands_that_each_need_a_minute_of_their_cap_end_in_that_time_and_no_sooner() {
+    for (gateway, max_capsule_bytes) in [(0, usize::MAX), (0, 8 << 10), (1, usize::MAX)] {
+        let (cluster, volume, uris) = attached(0, true);
+        grow(&cluster, 2048);
+        let owners = connect(&cluster, &uris[0], Options::default());
+        cluster.wait("a read", owners.read(0, 4 * KIB)).unwrap();
+        let uri = &attach(&cluster, &volume, &[gateway], AttachMode::Exclusive)[0];
+        let path = connect(&cluster, uri, Options { max_capsule_bytes, ..Options::default() });
+        let caps = Caps::new(4.try_into().ok(), u64::from(100 * KIB).try_into().ok());
+        cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+        cluster.world.run_for(2 * SECOND);
+        let (bytes, ranges) = (6000 * KIB, [(7 << 20, 4 * KIB); 240]);
+        let commands = [
+            insist(&cluster, || path.write(0, filled(7, bytes))).map(drop).boxed_local(),
+            insist(&cluster, || path.read(0, bytes))
+                .map(|it| assert!(it.0 == filled(7, bytes)))
+                .boxed_local(),
+            insist(&cluster, || path.zero(0, bytes, true)).map(drop).boxed_local(),
+            insist(&cluster, || path.trim(&ranges)).map(drop).boxed_local(),
+        ];
+        for mut command in commands {
+            assert!(cluster.world.try_block_on(58 * SECOND, &mut command).is_none(), "it has passed the cap");
+            within(&cluster, 7 * SECOND, command);
+        }
+    }
+}
+
+#[test]
+fn every_command_of_four_full_queues_ends_in_its_turn_under_a_cap_that_takes_minutes_for_them() {
+    let (cluster, _, uris) = attached(0, false);
+    grow(&cluster, 4096);
+    let path = connect(&cluster, &uris[0], Options { queues: 4, ..Options::default() });
+    cap(&cluster, 10);
+    let (host, done) = (cluster.world.host(), Cell::new(0));
+    let job = async |nth: u64| {
+        loop {
+            let command = insist(&cluster, || async {
+                host.sleep(SECOND / 20 * u32::from(nth % 7 == 0)).await;
+                match nth % 2 {
+                    0 => path.read(nth * 16384, 16 * KIB).await.map(drop),
+                    _ => path.write(nth * 16384, filled(1, 16 * KIB)).await,
+                }
+            });
+            host.timeout(200 * SECOND, command).await.expect("a command starves");
+            done.update(|count| count + 1);
+        }
+    };
+    cluster.world.try_block_on(400 * SECOND, join_all((0..1000).map(&job)));
+    assert!(
+        (3600..4100).contains(&done.get()),
+        "the cap allows 4,000 commands, and {} have ended",
+        done.get()
+    );
 }
 
 fn check_no_read_starves(late_job: Option<u64>) {
