@@ -96,7 +96,7 @@ sub identity() {
         my $path = IDENTITY . "/host$part";
         if (read_line($path) eq '') {
             my $new = $identity{id} ? "nqn.2014-08.org.nvmexpress:uuid:$identity{id}" : read_line('/proc/sys/kernel/random/uuid');
-            mkdir(IDENTITY);
+            mkdir($_) for '/etc', IDENTITY;
             open(my $file, '>', $path) or die "cannot make $path: $!\n";
             print($file "$new\n") && $file->flush() && $file->sync() or die "cannot write $path: $!\n";
         }
