@@ -16,6 +16,8 @@ That deleted the probe, the swap of tokens inside a session, an eviction's list 
 **The way back needed one addition.** A returning preferred path is opened while the host still writes through the standby. So it would be closed at its first write, and again after each reconnect, for as long as the guest kept writing.
 It now claims before its handshake ends, which is safe at any time. To call the standby optimized instead would have left every disk on its standby after a rolling restart.
 
+**So did a migration whose source never stops writing.** The audit's trial `paths` had its target starve for 60 and 75 s, since a host repeats its write some time after its Connect. The source's claims now wait for 2 s once such a target is back.
+
 **It costs** the host's reconnect delay at each change of path, at a migration's first write, and at each first overwrite of another's bytes on a shared volume. That is 1 s with the printed commands and with Proxmox, and 10 s with OpenStack unless a rule of udev lowers it.
 A host without multipath uses up one of a command's five retries each time.
 

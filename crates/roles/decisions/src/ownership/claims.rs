@@ -8,6 +8,7 @@ use weir_host::Instant;
 use weir_wire::control::{
     AskForHandOver, Claim, Claimed, LookedUp, Lookup, Notification, Refusal, Release, Standing,
 };
+use weir_wire::types::writers::Attachment;
 
 use super::fences::FORMER_OWNERS;
 use super::{Sessions, Volumes};
@@ -16,6 +17,10 @@ use crate::records::{Tenure, VolumeRecord, Writers};
 
 /// A released volume is kept this long for the writer that asked for it, or readers could take it back for ever.
 const KEPT_FOR_WRITER: Duration = Duration::from_secs(1);
+/// Linux connects again after 10 s by default.
+const TARGET_AWAITED_FOR: Duration = Duration::from_secs(15);
+/// Its write follows its Connect far sooner.
+const SOURCE_HELD_FOR: Duration = Duration::from_secs(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 pub enum ClaimDecision {
@@ -122,11 +127,31 @@ impl Volumes {
             claim.writer.filter(|writer| !info.is_snapshot && (!info.shared || writer.attachment.is_some()));
         let needs_ownership = writer.is_some() && !info.shared;
         let (gateway, next_fencing_token) = (&sessions[&session].record.name, self.next_fencing_token(cx));
+        let target = writers
+            .attachments
+            .successors
+            .iter()
+            .find(|it| writer.is_some_and(|own| own.attachment == Some(it.id)));
         let take_over = |writer| writers.taken_over_by(writer, gateway, next_fencing_token);
         let new_writers = match writer.map(take_over).transpose() {
             Ok(new_writers) => new_writers.filter(|new_writers| new_writers != writers),
-            Err(refusal) => return ClaimDecision::Answer(Claimed::Refused(refusal)),
+            Err(refusal) => {
+                if target.is_some_and(Attachment::serves_nvme) {
+                    self.volume_mut(id).target_refused_at = Some(cx.now);
+                }
+                return ClaimDecision::Answer(Claimed::Refused(refusal));
+            }
         };
+        // A source that kept writing would otherwise outdate each new connection of the target before that had repeated its write.
+        if writer.is_some()
+            && target.is_none()
+            && !writers.attachments.successors.is_empty()
+            && let Some((refused_at, opened_at)) = volume.target_refused_at.zip(volume.looked_up_at)
+            && (refused_at..refused_at + TARGET_AWAITED_FOR).contains(&opened_at)
+            && cx.now - opened_at < SOURCE_HELD_FOR
+        {
+            return ClaimDecision::Answer(Claimed::Wait);
+        }
         let is_kept_for_another = volume.wanted.is_some_and(|(by, until)| by != session && cx.now < until);
 
         if let Some(owner) = self.owner_of(sessions, id).filter(|&owner| owner != session) {

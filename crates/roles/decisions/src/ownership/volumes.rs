@@ -53,6 +53,8 @@ pub struct Volume {
     pub(super) looked_up_at: Option<Instant>,
     /// When a deletion found it without clients and demanded a fence, unless it has been looked up since.
     pub(super) unused_since: Option<Instant>,
+    /// When the NVMe host of a migration's target last had to connect again for its first write.
+    pub(super) target_refused_at: Option<Instant>,
     pub refused_host: Option<Box<RefusedHost>>,
     /// Its extents below this number may have been opened by others than its present owner.
     pub(super) inherited_below: ExtentNumber,
@@ -418,6 +420,7 @@ impl Volumes {
             granted_at: None,
             looked_up_at: None,
             unused_since: None,
+            target_refused_at: None,
             refused_host: None,
             inherited_below: ExtentNumber(0),
             scanned_bytes: 0,

@@ -619,6 +619,29 @@ fn a_former_host_that_comes_back_after_its_refusal_is_shown_once_that_its_disk_i
     }
 }
 
+/// A host that has been given up for dead may do that.
+#[test]
+fn the_target_of_a_migration_takes_the_disk_from_a_source_that_never_stops_writing() {
+    for (gateway, reconnect_delay) in [(0, SECOND), (2, SECOND), (2, 10 * SECOND)] {
+        let (cluster, volume, uris) = attached(0, false);
+        let (host, source) = (cluster.world.host(), connect(&cluster, &uris[0], Options::default()));
+        let nqn = attach(&cluster, &volume, &[gateway], AttachMode::Migrate)[0].nqn();
+        let keep_writing = async { while source.write(0, filled(1, 4 * KIB)).await.is_ok() {} };
+        let try_to_write = async || {
+            let path = Controller::connect(&host, &Gateway(gateway).nvme_address(), &nqn, Options::default())
+                .await?;
+            host.sleep(SECOND / 2).await;
+            path.write(0, filled(2, 4 * KIB)).await
+        };
+        let take_over = async {
+            assert!(try_to_write().await.is_err(), "the source has written since the target connected");
+            host.sleep(reconnect_delay).await;
+            try_to_write().await.expect("the target starves");
+        };
+        cluster.wait("the migration", join(keep_writing, take_over));
+    }
+}
+
 fn keep_from_nodes(cluster: &Cluster, gateway: usize) {
     (0..cluster.shape.nodes()).for_each(|node| cluster.partition(Gateway(gateway), Machine::Node(node)));
 }
