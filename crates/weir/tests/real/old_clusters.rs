@@ -7,7 +7,7 @@ use serde_json::Value;
 use weir_core::size::MIB;
 
 use crate::support::{Cluster, eventually, items, succeed};
-use crate::upgrades::{checksums_under, log_of};
+use crate::upgrades::{THIS_RELEASE, checksums_under, last_release, log_of};
 
 const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples/old-cluster.tar.xz");
 
@@ -22,6 +22,18 @@ fn unpack(version: u8) -> Cluster {
         let address = format!("127.{}.{b}.{}", a.max(1), c.clamp(1, 254));
         *manifest = manifest.to_string().replace(manifest["ip"].as_str().unwrap(), &address).parse().unwrap();
     });
+    cluster
+}
+
+/// Has the last release switch the cluster of 0.2.0. No gateway runs meanwhile, so all data stays as it was written.
+fn unpack_and_switch_to_version_10() -> Cluster {
+    let cluster = unpack(9);
+    cluster.install(last_release());
+    cluster.run("up --detach c0 n0 n1 n2 n3 n4 n5 n6 n7");
+    finish_upgrade(&cluster);
+    cluster.run("volume create after-the-switch --size 1MiB");
+    cluster.run("down");
+    cluster.install(THIS_RELEASE);
     cluster
 }
 
@@ -58,7 +70,7 @@ fn finish_upgrade(cluster: &Cluster) {
 
 #[test]
 fn what_the_first_two_releases_wrote_opens_whole_and_outlasts_the_upgrade_and_a_loss() {
-    let cluster = unpack(9);
+    let cluster = unpack_and_switch_to_version_10();
     cluster.run("up --detach");
     cluster.run("volume undelete deleted");
     assert_matches_its_images(&cluster);
@@ -94,12 +106,13 @@ fn assert_outlasts_a_crash_and_a_loss(cluster: &Cluster) {
 
 #[test]
 fn what_the_first_two_releases_wrote_reads_the_same_once_it_has_been_refitted() {
-    let cluster = unpack(9);
-    cluster.run("up --detach");
+    let cluster = unpack_and_switch_to_version_10();
+    cluster.run("up --detach c0 n0 n1 n2 n3 n4 n5 n6 n7");
     let stored_bytes = || -> u64 {
         items(&cluster.json("extents")).iter().map(|extent| extent["piece_bytes"].as_u64().unwrap()).sum()
     };
     let before = stored_bytes();
+    cluster.run("up --detach");
     finish_upgrade(&cluster);
     cluster.await_status("the extents have been refitted", |status| {
         stored_bytes() != before && !status["warnings"].to_string().contains("only once")
@@ -112,13 +125,14 @@ fn what_the_first_two_releases_wrote_reads_the_same_once_it_has_been_refitted() 
 
 #[test]
 fn what_the_first_two_releases_wrote_is_signed_once_the_cluster_has_credentials() {
-    let cluster = unpack(9);
+    let cluster = unpack_and_switch_to_version_10();
     change_manifest(&cluster, |manifest| manifest["spec"]["tls"] = true.into());
-    cluster.run("up --detach");
+    cluster.run("up --detach c0 n0 n1 n2 n3 n4 n5 n6 n7");
     let has_unsigned_data = |status: &Value| {
         items(&status["warnings"]).iter().any(|warning| warning.to_string().contains("no signatures yet"))
     };
     cluster.await_status("status tells of unsigned data", has_unsigned_data);
+    cluster.run("up --detach");
     finish_upgrade(&cluster);
     cluster.await_status("all data is signed", |status| !has_unsigned_data(status));
     cluster.run("volume undelete deleted");
@@ -128,7 +142,11 @@ fn what_the_first_two_releases_wrote_is_signed_once_the_cluster_has_credentials(
 
 #[test]
 fn a_cluster_that_has_skipped_a_release_is_told_which_to_install_and_keeps_its_disks_unchanged() {
-    let cluster = unpack(8);
+    [8, 9].into_iter().for_each(assert_is_turned_away);
+}
+
+fn assert_is_turned_away(version: u8) {
+    let cluster = unpack(version);
     let disks = || ["slow", "flash"].map(|tier| checksums_under(&cluster.path("cluster/n0").join(tier)));
     let before = disks();
     for name in ["c0", "n0"] {
@@ -136,7 +154,8 @@ fn a_cluster_that_has_skipped_a_release_is_told_which_to_install_and_keeps_its_d
         cluster.command(&format!("up --detach {name}")).output().unwrap();
         eventually("it stops", || !cluster.is_alive(name));
         let log = log_of(&cluster, name);
-        assert!(log.contains("still at version 8") && log.contains("a release that has version 9"), "{log}");
+        assert!(log.contains(&format!("still at version {version}")), "{log}");
+        assert!(log.contains(&format!("a release that has version {}", version + 1)), "{log}");
     }
     assert_eq!(disks(), before);
 }

@@ -1,4 +1,4 @@
-//! Upgrading a loaded cluster to the build of `samples/next-release.patch`, going back, and going forward for good.
+//! Upgrading a loaded cluster from the last release, going back, and going forward for good.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,25 +10,22 @@ use weir_core::compat::VERSION;
 
 use crate::support::{Cluster, Load, eventually, items, refuse, spec, succeed};
 
-const NEXT: u8 = VERSION + 1;
-const THIS_RELEASE: Option<&Path> = None;
-/// What the next release's nodes log when they first get its new field.
-const NEW_APPENDS: &str = "appends say how many entries they have";
+const LAST: u8 = VERSION - 1;
+pub const THIS_RELEASE: Option<&Path> = None;
 
-fn next_release() -> Option<&'static Path> {
+pub fn last_release() -> Option<&'static Path> {
     static BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
-        let mut build =
-            Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-next-release"));
-        // Some build scripts watch these, and would run again both now and at the next ordinary build.
-        let describes_this_crate =
-            |name: &String| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
-        std::env::vars()
-            .map(|(name, _)| name)
-            .filter(describes_this_crate)
-            .for_each(|name| _ = build.env_remove(name));
-        succeed(build.args((!cfg!(debug_assertions)).then_some("--release"))).trim().into()
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/last-release");
+        succeed(&mut Command::new(script)).trim().into()
     });
     Some(&BINARY)
+}
+
+fn start_with_last_release(spec: &str) -> Cluster {
+    let cluster = Cluster::unstarted(spec);
+    cluster.install(last_release());
+    succeed(cluster.command("up --detach --spec").arg(cluster.path("spec.toml")));
+    cluster
 }
 
 /// Restarts each process in turn with the release, and sees that writes go on in every mixture. So do reads of the
@@ -61,17 +58,17 @@ pub fn log_of(cluster: &Cluster, name: &str) -> String {
 
 fn has_both_numbers(text: &str) -> bool {
     let has = |line: &str, version: u8| line.contains(&format!("version {version}"));
-    text.lines().any(|line| has(line, VERSION) && has(line, NEXT) && line.contains("install a release"))
+    text.lines().any(|line| has(line, LAST) && has(line, VERSION) && line.contains("install a release"))
 }
 
-/// Starts a process that is down with this release, which must refuse to run.
-fn assert_this_release_stops(cluster: &Cluster, name: &str) {
-    cluster.install(THIS_RELEASE);
+/// Starts a process that is down with the last release, which must refuse to run.
+fn assert_last_release_stops(cluster: &Cluster, name: &str) {
+    cluster.install(last_release());
     // This may return before the process has read anything.
     cluster.command(&format!("up --detach {name}")).output().unwrap();
     eventually("it stops", || !cluster.is_alive(name));
     assert!(has_both_numbers(&log_of(cluster, name)), "{name}");
-    cluster.install(next_release());
+    cluster.install(THIS_RELEASE);
 }
 
 pub fn checksums_under(path: &Path) -> Vec<(PathBuf, u32)> {
@@ -83,8 +80,7 @@ pub fn checksums_under(path: &Path) -> Vec<(PathBuf, u32)> {
 
 #[test]
 fn a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_client() {
-    let next = next_release();
-    let cluster = Cluster::start(&spec(
+    let cluster = start_with_last_release(&spec(
         "metadata = \"etcd\"\ntls = true\ngateways = 2\nencode_after = \"2s\"",
         &[128; 5],
     ));
@@ -93,30 +89,29 @@ fn a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_cl
     let load = Load::start(&cluster, "", "");
 
     // Half way. The gateways are the first, although the documents have them last: any order must do.
-    roll(&cluster, &load, next, "g0 n0 c0 n1 c1 n2");
+    roll(&cluster, &load, THIS_RELEASE, "g0 n0 c0 n1 c1 n2");
     let shown = cluster.run("status");
-    assert!(shown.contains(&format!("(version {NEXT}) runs on c0, c1, g0, n0, n1 and 1 more")), "{shown}");
+    assert!(shown.contains(&format!("(version {VERSION}) runs on c0, c1, g0, n0, n1 and 1 more")), "{shown}");
     let refusal = refuse(&mut cluster.command("upgrade finish"));
     for behind in ["controller c2", "node n3", "node n4", "gateway g1"] {
-        assert!(refusal.contains(&format!("{behind} (version {VERSION}")), "{refusal}");
+        assert!(refusal.contains(&format!("{behind} (version {LAST}")), "{refusal}");
     }
-    roll(&cluster, &load, next, "c2 n3 n4 g1");
-    await_all_at(&cluster, NEXT, 10);
+    roll(&cluster, &load, THIS_RELEASE, "c2 n3 n4 g1");
+    await_all_at(&cluster, VERSION, 10);
 
     // All have the new release, and it is still not used. What it writes now, the old one reads.
     assert!(cluster.run("status").contains("`weir upgrade finish` switches"));
-    assert!(refuse(&mut cluster.command("volume note old hello")).contains(&format!("needs version {NEXT}")));
     cluster.store("new", 4, "");
     cluster.run("snapshot create load-0@between");
-    roll(&cluster, &load, THIS_RELEASE, "c0 c1 c2 n0 n1 n2 n3 n4 g0 g1");
-    await_all_at(&cluster, VERSION, 10);
+    roll(&cluster, &load, last_release(), "c0 c1 c2 n0 n1 n2 n3 n4 g0 g1");
+    await_all_at(&cluster, LAST, 10);
     ["old", "new"].into_iter().for_each(|volume| cluster.verify("g1", volume));
 
     // Forward again. Those that are away count too.
-    roll(&cluster, &load, next, "c0 c1 c2 n0 n1 n2 n3 g0 g1");
+    roll(&cluster, &load, THIS_RELEASE, "c0 c1 c2 n0 n1 n2 n3 g0 g1");
     cluster.kill(&["n4"]);
     eventually("the node is named", || {
-        refuse(&mut cluster.command("upgrade finish")).contains(&format!("node n4 (version {VERSION}, away)"))
+        refuse(&mut cluster.command("upgrade finish")).contains(&format!("node n4 (version {LAST}, away)"))
     });
     cluster.ensure_running();
     let active = cluster.json("status")["active_controller"].take();
@@ -126,80 +121,69 @@ fn a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_cl
     assert!(
         refuse(&mut cluster.command("upgrade finish")).contains(&format!("cannot tell what {address} runs"))
     );
-    let nodes = ["n0", "n1", "n2", "n3", "n4"];
-    assert!(nodes.iter().all(|node| !log_of(&cluster, node).contains(NEW_APPENDS)));
-    assert_eq!(cluster_version(&cluster), VERSION);
+    assert_eq!(cluster_version(&cluster), LAST);
 
     let finished = cluster.json(&format!("upgrade finish --without {address}"));
-    assert_eq!(finished, json!({ "cluster_version": NEXT, "previous_version": VERSION }));
-    cluster.run("volume note load-1 hello");
-    eventually("the new field is sent", || {
-        nodes.iter().any(|node| log_of(&cluster, node).contains(NEW_APPENDS))
-    });
+    assert_eq!(finished, json!({ "cluster_version": VERSION, "previous_version": LAST }));
+    cluster.store("newest", 4, "");
 
     // From now on the old release refuses, or is refused, and changes nothing.
-    assert_this_release_stops(&cluster, standby);
+    assert_last_release_stops(&cluster, standby);
     cluster.ensure_running();
-    cluster.install(THIS_RELEASE);
+    cluster.install(last_release());
     for line in ["status", "restart n0", "volume delete new --force"] {
         assert!(has_both_numbers(&refuse(&mut cluster.command(line))), "{line}");
     }
-    cluster.install(next);
+    cluster.install(THIS_RELEASE);
     // A node that has come back has heard of the version, and has had time to store it.
-    roll(&cluster, &load, next, "n0 c0 c1 c2");
+    roll(&cluster, &load, THIS_RELEASE, "n0 c0 c1 c2");
     cluster.kill(&["n0"]);
     let disks = checksums_under(&cluster.directory("n0"));
-    assert_this_release_stops(&cluster, "n0");
+    assert_last_release_stops(&cluster, "n0");
     assert_eq!(checksums_under(&cluster.directory("n0")), disks);
     cluster.ensure_running();
     cluster.await_redundancy(&[]);
 
-    assert_eq!(cluster.json("volume show load-1")["note"], "hello");
-    assert_eq!(cluster_version(&cluster), NEXT);
+    assert_eq!(cluster_version(&cluster), VERSION);
     load.finish();
-    ["old", "new"].into_iter().for_each(|volume| cluster.verify("g0", volume));
+    ["old", "new", "newest"].into_iter().for_each(|volume| cluster.verify("g0", volume));
     cluster.run("snapshot rollback old@before --yes");
     cluster.verify("g1", "old");
 
     cluster.kill(&["g1"]);
-    cluster.install(THIS_RELEASE);
+    cluster.install(last_release());
     cluster.run("up --detach g1");
     eventually("the old gateway is refused", || has_both_numbers(&log_of(&cluster, "g1")));
 }
 
 #[test]
 fn several_cells_and_their_directory_are_switched_on_together() {
-    let next = next_release();
-    let cluster = Cluster::start(&spec("cells = 2\ngateways = 2", &[128; 8]));
+    let cluster = start_with_last_release(&spec("cells = 2\ngateways = 2", &[128; 8]));
     cluster.store("old", 4, "--cell 0");
     let load = Load::start(&cluster, "", "");
     let others = "c0 n0 n1 n2 n3 n4 n5 n6 n7 g0 g1";
 
-    roll(&cluster, &load, next, &format!("d0 {others}"));
+    roll(&cluster, &load, THIS_RELEASE, &format!("d0 {others}"));
     cluster.store("new", 4, "--cell 1");
     assert!(refuse(&mut cluster.command("upgrade finish")).contains("controller c1"));
     let one_cell = format!("upgrade finish --cluster {}", cluster.process("c0")["address"].as_str().unwrap());
     assert!(refuse(&mut cluster.command(&one_cell)).contains("ask the cluster's directory"));
 
-    roll(&cluster, &load, THIS_RELEASE, "d0");
-    roll(&cluster, &load, next, "c1");
+    roll(&cluster, &load, last_release(), "d0");
+    roll(&cluster, &load, THIS_RELEASE, "c1");
     cluster.run("volume create mixed --size 1MiB");
     assert!(refuse(&mut cluster.command("upgrade finish")).contains("directory"));
-    assert_eq!(cluster_version(&cluster), VERSION);
+    assert_eq!(cluster_version(&cluster), LAST);
 
-    roll(&cluster, &load, next, "d0");
+    roll(&cluster, &load, THIS_RELEASE, "d0");
     cluster.run("upgrade finish");
     assert!(cluster.run("upgrade finish").contains("already"));
-    for volume in ["old", "new"] {
-        cluster.run(&format!("volume note {volume} hello"));
-    }
+    assert_eq!(cluster_version(&cluster), VERSION);
+    cluster.store("newest", 4, "");
     cluster.kill(&["d0"]);
-    assert_this_release_stops(&cluster, "d0");
+    assert_last_release_stops(&cluster, "d0");
     cluster.ensure_running();
     load.await_progress();
     load.finish();
-    for volume in ["old", "new"] {
-        cluster.verify("g1", volume);
-        assert_eq!(cluster.json(&format!("volume show {volume}"))["note"], "hello");
-    }
+    ["old", "new", "newest"].into_iter().for_each(|volume| cluster.verify("g1", volume));
 }
