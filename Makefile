@@ -13,7 +13,7 @@ export WEIR_FIRST_SEED ?= $(DRAWN)
 WEIR := target/release/weir --cluster $(CLUSTER)
 PYTHON_TOOLS := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/weir/python-tools/bin
 
-.PHONY: run hints stop test test-python quick samples fuzz build deb
+.PHONY: run hints stop test test-rust lint test-python quick samples fuzz build deb
 
 # Starts eight unequal nodes on this machine, with a volume. Whatever is there already is kept.
 run: build
@@ -40,16 +40,23 @@ hints:
 stop:
 	@[ ! -e $(CLUSTER)/cluster.json ] || $(WEIR) down
 
-test: fuzz/Cargo.lock test-python
-	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
-	cd fuzz && cargo fmt --check && cargo clippy --target-dir ../target -- -D warnings
-	cargo test --workspace --locked --no-fail-fast; outcome=$$?; \
+test:
+	scripts/install-tools
+	$(MAKE) --no-print-directory --jobs --keep-going test-rust lint test-python
+
+test-rust:
+	cargo nextest run --workspace --locked --cargo-profile suite; outcome=$$?; \
 	  echo "Property cases from $(PROPTEST_RNG_SEED), seeds from $(WEIR_FIRST_SEED). To repeat: make test DRAW=$(DRAWN)"; exit $$outcome
+	cargo test --quiet --workspace --locked --profile suite --doc
+
+# It has a folder of its own, so that it runs beside the tests' build.
+lint: fuzz/Cargo.lock
+	cargo fmt --all --check
+	cargo clippy --quiet --workspace --all-targets --locked --target-dir target/lint -- -D warnings
+	cd fuzz && cargo fmt --check && cargo clippy --quiet --target-dir ../target/lint -- -D warnings
 
 # Ruff finds the Python in the tree. The audit's trials need root and hours, so only its checker is tested here.
 test-python:
-	scripts/install-tools
 	$(PYTHON_TOOLS)/ruff format --check
 	$(PYTHON_TOOLS)/ruff check
 	$(PYTHON_TOOLS)/mypy $$($(PYTHON_TOOLS)/ruff check --show-files)
@@ -57,10 +64,9 @@ test-python:
 	scripts/index-journal --check
 	scripts/check-links .
 
-# Leaves out the tests with real processes, the models, the random seeds, and the slowest of the others.
+# Leaves out the tests with real processes, the models, the random seeds and the scenarios.
 quick:
-	cargo test --workspace --exclude weir --exclude weir-model --locked --no-fail-fast --tests -- \
-	  $$(sed 's/^/--skip /' scripts/slow-tests.txt)
+	cargo nextest run --workspace --locked --profile quick
 
 # Writes the samples of this version's messages and formats. See docs/design/changing-formats.md first.
 samples:
