@@ -11,7 +11,7 @@ An independent review of 4c34823a listed every loss, wait and refusal that the j
 | K5 | One lost row took every instance of a summary | [Fixed](bugs/summaries-in-one-row.md) |
 | K6 | Under 4+1, a rotten slot of garbage and a dead node cost a live block | No fix exists. The row has two unknown slots and one equation. Garbage takes part in that equation, and to [guess it](lost-slots.md#results-on-real-processes) could give wrong bytes |
 | K7, K8 | A node took writes on disks that were hidden or deleted | [Fixed](bugs/hidden-disks-take-writes.md) |
-| K9 | One liar can change the end of a log that was open when the cluster got credentials | [No fix exists for 2 copies](bugs/unsigned-data.md#what-is-left). For 3 it is open, with an expected failure |
+| K9 | One liar can change the end of a log that was open when the cluster got credentials | [Fixed](bugs/unsigned-data.md#the-end-of-an-unsigned-log): the log waits unless all its copies agree |
 | K10, K118 | A liar is believed if no other piece is at hand, and a degraded unsigned stripe that disagrees stays so | [No fix exists](bugs/unsigned-data.md#what-is-left) |
 | K11 | An abort, or a 33rd migration, took a running guest's disk | [Mended as far as Weir can know](bugs/abort-beside-a-lingering-source.md) |
 | K12 | A late request without guards did harm | [Mended, unless its hang-up is lost too](bugs/late-unguarded-requests.md) |

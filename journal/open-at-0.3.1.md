@@ -8,7 +8,6 @@
 - In version 9, the first grant after a controller's first restart waits for 5 s. Release 0.3.0 does the same.
 - By reading, a spindle's room for the metadata cannot grow once that spindle is full.
 - Seed 410002556 of `--outages` still fails, because its client [does not repeat a read that was sent back](bugs/late-append-uses-up-credit.md#a-read-that-was-sent-back).
-- Under [a fix that was not kept](bugs/returning-disks.md#a-look-after-the-write), a read behind a firewall got no answer in one seed. That has not been traced.
 
 Independent tests at 4f884d3a left these, and nobody has followed them up:
 
@@ -24,8 +23,6 @@ Independent tests at 4f884d3a left these, and nobody has followed them up:
 
 Independent tests of the last fixes, at e0e66f8a and 8cbe69bd, left these by reading:
 
-- An encoding may count as the last reading of old pieces.
-- The check for last copies does not cover an old copy that has been read, so `weir node forget` or `weir disk remove` of a worn node may need no flag.
 - A host's shutdown is dropped while a controller of 0.3.0 leads.
 - An interrupted `weir snapshot create` may land late, as a request to the API does.
 

@@ -93,6 +93,11 @@ A client's read that begins after the sync, and passes the checksum of an older 
 The new timing made seed 1047 of `a_power_cut_and_damage_in_one_place…` fail, through an older hole. In a journal too small for summaries, a closed segment could have the only record of an open piece that had been destaged, until the next checkpoint.
 Rot in that frame left a copy that looked empty and intact. Such records are now logged again whenever their segment closes, as lengths were already.
 
+### The read that got no answer
+
+An earlier attempt at this look was given up, partly because the last read of `two_failure_domains_behind_one_firewall…` got no answer in seed 1. It did so again, and in seeds 9, 11 and 14 of the first 30.
+In all four, an extent of 2 copies had both behind the firewall, and status said so with `too_few_pieces`. The test meant to avoid that, but looked only at the first of its five extents. The look had merely changed where the others were placed.
+
 ### Replaced tests
 
 | Test | Its successor |
@@ -101,3 +106,4 @@ Rot in that frame left a copy that looked empty and intact. Such records are now
 | `a_small_append_waits_for_flash_once_and_a_large_one_twice` | It counted durable steps by delaying every request. It now delays all but reads, and expects the same numbers |
 | `injected_latency_slows_an_unthrottled_node…` | It expects exactly two delays for a probe, where it expected exactly one |
 | `hundreds_of_trickling_pieces…` | The limit of 33% now leaves out the looks, which have a limit of their own: a quarter of the rest. **In sum that allows more than before,** by what the looks cost |
+| `two_failure_domains_behind_one_firewall…` | It hides the same pair as before, unless that has both copies of some extent, and then the next pair. Its seeds, times and assertion are the same |

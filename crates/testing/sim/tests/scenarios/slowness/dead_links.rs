@@ -169,8 +169,12 @@ fn hide_two_nodes_that_reach_each_other(nodes_per_machine: usize) {
         let guest = cluster.attach(&volume, 0);
         guest.write(0..256);
         let homes = cluster.first_extent_nodes();
-        // With both copies behind the firewall, nobody could rebuild them.
-        let rack = [homes[0], homes[0] ^ if homes[1] == homes[0] ^ 1 { 2 } else { 1 }].map(Node);
+        // With both copies of any extent behind the firewall, nobody could rebuild them.
+        let extents = cluster.extents();
+        let has_both = |rack: &[Machine; 2]| {
+            extents.iter().any(|extent| rack.iter().all(|node| extent.nodes.contains(&node.to_string())))
+        };
+        let rack = (1..8).map(|bits| [homes[0], homes[0] ^ bits].map(Node)).find(|it| !has_both(it)).unwrap();
         let others = cluster.shape.machines().into_iter().filter(|it| matches!(it, Gateway(_) | Node(_)));
         for other in others.filter(|other| !rack.contains(other)) {
             rack.iter().for_each(|&node| cluster.partition(other, node));
