@@ -148,10 +148,10 @@ impl<M: Clone + Ord> Roster<M> {
         self.panels().all(|panel| panel.members.len() - panel.count(&denies_it) < panel.warned())
     }
 
-    /// Whether the rest could still recall every lease if this member were given up too. Otherwise those that have been given
-    /// up are a quorum, for all that they know.
-    pub fn recalls_lease_without(&self, member: &M) -> bool {
-        self.panels().all(|panel| panel.count(|other| other != member) >= panel.warned())
+    /// Whether the members that are left could recall every lease. Otherwise those that have been given up are a quorum,
+    /// for all that they know.
+    pub fn recalls_every_lease(&self) -> bool {
+        self.panels().all(|panel| panel.members().count() >= panel.warned())
     }
 
     /// Returns whether that has changed anything.

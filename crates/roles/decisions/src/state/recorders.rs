@@ -1,6 +1,7 @@
 //! Keeps the recorders' part in step with the nodes and the cell: whom to call, when the store is validated, and who records.
 
 use std::collections::BTreeSet;
+use std::slice::from_ref;
 use std::time::Duration;
 
 use weir_core::compat::Gate;
@@ -254,21 +255,35 @@ impl ControllerState {
     }
 
     /// A silent recorder may be running, and extending leases by the roll that it has.
-    pub(super) fn check_leases_can_be_recalled_without(&self, name: &str) -> Result<(), AdminError> {
-        match self.recording().roster().is_none_or(|roster| roster.recalls_lease_without(&name.into())) {
-            true => Ok(()),
-            false => Err(refusal!(
+    fn check_leases_can_be_recalled_without(&self, names: &[String]) -> Result<(), AdminError> {
+        let Some(mut roster) = self.recording().roster().cloned() else { return Ok(()) };
+        let may_run = |name: &String| match self.nodes.named(name) {
+            Ok(id) => !self.nodes[id].record.forgotten && !self.awaits_lost_copy_on(id),
+            Err(_) => false,
+        };
+        let (running, stopped): (Vec<_>, Vec<_>) = names.iter().partition(|name| may_run(name));
+        stopped.into_iter().for_each(|name| _ = roster.give_up(name));
+        match running.into_iter().find(|name| roster.give_up(name) && !roster.recalls_every_lease()) {
+            None => Ok(()),
+            Some(name) => Err(refusal!(
                 NodeDown,
-                "{name} and the recorders that have been given up are a quorum, which could still let a gateway serve older \
+                "{name} and the other recorders that are given up are a quorum, which could still let a gateway serve older \
                  bytes: bring {name} back, or stop it for good and run `weir node forget {name}`"
             )
             .node(name)),
         }
     }
 
+    /// Gives up the copies of all these nodes, or of none. A command that is repeated would take a part for the whole.
+    pub(super) fn give_up_copies(&mut self, names: &[String]) -> Result<(), AdminError> {
+        self.check_leases_can_be_recalled_without(names)?;
+        names.iter().for_each(|name| self.nodes.recording.give_up(&mut self.cx, Gate::ALWAYS, name));
+        Ok(())
+    }
+
     pub(super) fn may_dismiss_silent_recorder(&self, id: NodeId) -> bool {
         let name = &self.nodes[id].record.profile.name;
-        self.awaits_silent_recorder(id) && self.check_leases_can_be_recalled_without(name).is_ok()
+        self.awaits_silent_recorder(id) && self.check_leases_can_be_recalled_without(from_ref(name)).is_ok()
     }
 
     /// Takes an operator's word that the store lacks nothing which the node's copy had, and returns whether it was needed.
@@ -276,12 +291,10 @@ impl ControllerState {
     pub(super) fn dismiss_lost_copy(&mut self, name: &str) -> Result<bool, AdminError> {
         let is_awaited = |&id: &NodeId| self.awaits_lost_copy_on(id) || self.awaits_silent_recorder(id);
         let id = self.nodes.named(name).ok().filter(is_awaited).filter(|_| self.check_store().is_ok());
-        let Some(id) = id else { return Ok(false) };
-        if !self.awaits_lost_copy_on(id) {
-            self.check_leases_can_be_recalled_without(name)?;
+        if id.is_some() {
+            self.give_up_copies(&[name.into()])?;
         }
-        self.give_up_copy_on(id);
-        Ok(true)
+        Ok(id.is_some())
     }
 
     pub(super) fn give_up_copy_on(&mut self, id: NodeId) {

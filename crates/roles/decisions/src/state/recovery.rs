@@ -52,16 +52,12 @@ impl ControllerState {
         recent.map_or(&[], |(_, names)| names)
     }
 
-    pub fn recover_metadata(&mut self, RecoverMetadata { gate, without }: RecoverMetadata) -> Recovery {
+    pub fn recover_metadata(&mut self, RecoverMetadata { without, .. }: RecoverMetadata) -> Recovery {
         if self.is_validated() {
             // The store lacks nothing, so giving these up costs nothing and lets the others save.
             let is_needed = self.recording().is_stalled() || !self.nodes.has_witnesses_at_hand(self.cx.now);
-            for name in without.iter().filter(|_| is_needed) {
-                let may_run = self.nodes.named(name).is_ok_and(|id| !self.nodes[id].record.forgotten);
-                if may_run && let Err(why) = self.check_leases_can_be_recalled_without(name) {
-                    return Recovery::Impossible(why.to_string());
-                }
-                self.nodes.recording.give_up(&mut self.cx, gate, name);
+            if is_needed && let Err(why) = self.give_up_copies(&without) {
+                return Recovery::Impossible(why.to_string());
             }
             return if self.knows_all_names() { Recovery::Whole } else { Recovery::WaitingFor(Vec::new()) };
         }
