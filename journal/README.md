@@ -107,6 +107,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 ## Control and operation
 
 - [cells](cells.md): growing past one controller
+- [cold-starts](cold-starts.md): why a cell waits for absent nodes or an operator's word after a blackout, and what that costs
 - [controller-owners](controller-owners.md): the controller's state as owners that guard their invariants, and what stays shared
 - [credit](credit.md): gateways open extents by themselves while no controller answers
 - [dead-links](dead-links.md): relays that only copy bytes, and a leader that gives way to one that more nodes reach
@@ -352,6 +353,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [What one seed in a thousand found](bugs/rare-seeds.md)
 - [Without controllers, a reader stopped if its volume had no owner](bugs/reader-without-an-owner.md)
 - [Clones that were only read stopped all writes](bugs/reading-clones-stops-writes.md)
+- [A recovery said that the metadata was whole](bugs/recovery-says-whole.md)
 - [A recovery kept asking for names that it had been given](bugs/recovery-without-two-never-ends.md)
 - [Refusals and lists confirmed changes that a recovery undid](bugs/refusal-confirms-unsaved-change.md)
 - [A write that no witnesses could save was never refused (P21)](bugs/refusals-without-witnesses.md)

@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: Blocks are lost, or may be. `weir status` says which, and what could bring them back.
 
+      - alert: WeirAwaitsGoOn
+        expr: max without (instance) (weir_cell_warning{code="awaits_go_on"}) == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Volumes wait for {{ $labels.about }}, which may know of later writes. If it will not come back soon, run `weir go-on --without {{ $labels.about }}`. `weir status` has the command with every name."
+
       - alert: WeirGuestsWait
         expr: >
           max without (instance, about) (weir_cell_warning{code=~"too_few_pieces|reads_wait|log_end_unknown|log_copy_unplaced|loss_awaits_acceptance|volume_cannot_open|names_(clash|unchecked)|wrong_store|store_(rolled_back|recovering|unvalidated)|writes_(await|lack)_witnesses|changes_unsaved|attaching_awaits_witnesses|gateway_waits|writes_paused|lease_not_renewed"}) == 1

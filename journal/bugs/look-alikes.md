@@ -27,7 +27,7 @@ An objection only withholds a validation, so no step of the model has changed.
 
 ## Wrong answers
 
-These are left, each with an expected failure. In each row, every disk and message that any running process can see is the same in both runs. So they act alike in both, and a wait in the first breaks a promise in the second.
+0.3.1 left these, each with an expected failure. 0.4.0 [gives up the twins' promises](../cold-starts.md) and waits, so all five tests pass. In each row, every disk and message that any running process can see is the same in both runs. So they act alike in both, and a wait in the first breaks a promise in the second.
 
 | The run that goes wrong | Its twin | What the twin is promised |
 |---|---|---|

@@ -139,6 +139,8 @@ enum Command {
     Ca(commands::ca::Command),
     /// Put this machine into a cluster, and start its services
     Join(install::Join),
+    /// Stop waiting for nodes that have not come back after a blackout
+    GoOn(commands::go_on::Args),
     /// Back up and restore the metadata
     #[command(subcommand)]
     Metadata(commands::metadata::Command),
@@ -261,6 +263,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Api(role) => role.run(host, output).await,
         Command::Ca(command) => command.run(&Cli::command(), output),
         Command::Join(join) => join.run(output),
+        Command::GoOn(args) => args.run(&client()?, output).await,
         Command::Metadata(command) => command.run(&host, target(), output).await,
         Command::Plan(args) => args.run(client, output).await,
         Command::Assign(args) => args.run(output),

@@ -2,6 +2,7 @@
 //!
 //! It may touch memory only, and uses neither time nor randomness.
 
+mod after_blackout;
 mod bitmap;
 pub mod compat;
 mod expiry;
@@ -24,6 +25,7 @@ pub mod spindle;
 mod stripe;
 mod urgency;
 
+pub use after_blackout::AfterBlackout;
 pub use bitmap::{BitmapShape, MalformedBitmap, SlotBitmap, SlotBitmapBuilder};
 pub use expiry::Expiry;
 pub use heat::{Heat, Promotion};

@@ -30,8 +30,10 @@ pub struct Roster<M> {
 /// What a new leader has heard from a recorder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hearing {
-    /// It is silent, or has no copy.
+    /// It is silent, or has a copy that cannot be read.
     Nothing,
+    /// It has answered that it has no copy, or an operator has said not to wait for it.
+    Blank,
     /// It has a copy, but that may have gone back while the recorder was stopped.
     AfterRestart,
     Certain,
@@ -99,9 +101,15 @@ impl<M: Clone + Ord> Panel<M> {
     }
 
     fn has_heard_enough(&self, hearing: impl Fn(&M) -> Hearing) -> bool {
-        let unheard = self.count(|member| hearing(member) == Hearing::Nothing);
+        let unheard = self.count(|member| matches!(hearing(member), Hearing::Nothing | Hearing::Blank));
         let gone_back = self.count(|member| hearing(member) == Hearing::AfterRestart).min(self.may_go_back());
         unheard == 0 || unheard + self.given_up.len() + gone_back < self.savers()
+    }
+
+    fn is_cold(&self, hearing: impl Fn(&M) -> Hearing) -> bool {
+        let certain = self.count(|member| hearing(member) == Hearing::Certain);
+        self.members.len() - certain >= self.savers()
+            && self.members().any(|member| hearing(member) == Hearing::Nothing)
     }
 }
 
@@ -123,7 +131,14 @@ impl<M: Clone + Ord> Roster<M> {
         self.panels().all(|panel| panel.is_saved(&has_it))
     }
 
-    /// Whether some recorder that has been heard has each change that was ever saved under this roster.
+    /// Whether a silent member may be the only one that still has the last change, because no member of the quorum that saved
+    /// it need have kept running. See [`AfterBlackout`](crate::AfterBlackout).
+    pub fn is_cold(&self, hearing: impl Fn(&M) -> Hearing) -> bool {
+        self.panels().any(|panel| panel.is_cold(&hearing))
+    }
+
+    /// Whether some recorder that has been heard has each change that was ever saved under this roster, unless more disks
+    /// have gone back than the roster outlasts.
     pub fn has_heard_enough(&self, hearing: impl Fn(&M) -> Hearing) -> bool {
         self.panels().all(|panel| panel.has_heard_enough(&hearing))
     }
@@ -136,6 +151,11 @@ impl<M: Clone + Ord> Roster<M> {
     /// Whether a gateway has a lease, if these recorders have extended it.
     pub fn gives_lease(&self, agrees: impl Fn(&M) -> bool) -> bool {
         self.is_saved(agrees)
+    }
+
+    /// The same, once no leader has renewed the lease for a long time. Any one recorder can then recall it.
+    pub fn gives_late_lease(&self, agrees: impl Fn(&M) -> bool) -> bool {
+        self.members().into_iter().all(agrees)
     }
 
     /// Whether a gateway can have no lease from the recorders, if it has none from these.
@@ -226,6 +246,21 @@ mod tests {
             assert!(roster.has_heard_enough(heard_if(without(lost), Hearing::Certain)), "{roster:?}");
             assert!(roster.may_run_ahead(without(lost)), "{roster:?}");
             assert!(roster.is_saved(without(if domains < 5 { 1 } else { 2 })), "{roster:?}");
+        }
+    }
+
+    #[test]
+    fn a_start_is_cold_only_if_a_member_is_silent_and_a_quorum_has_failed() {
+        use Hearing::*;
+        for (roster, domains, each) in rosters().filter(|&(_, domains, each)| domains * each <= 7) {
+            for number in 0..4u32.pow(domains * each) {
+                let hearing = |member: &u32| {
+                    [Nothing, Blank, AfterRestart, Certain][(number >> (2 * member) & 3) as usize]
+                };
+                let is_any_silent = (0..domains * each).any(|member| hearing(&member) == Nothing);
+                let may_all_have_forgotten = roster.is_saved(|member| hearing(member) != Certain);
+                assert_eq!(roster.is_cold(hearing), is_any_silent && may_all_have_forgotten);
+            }
         }
     }
 

@@ -20,7 +20,7 @@ use crate::names::{
     UndeleteVolume,
 };
 use crate::pages::{ListSnapshotPage, ListVolumePage};
-use crate::recovery::{AcceptLoss, RecoverMetadata, Recovery, RejoinNode, SignReturned};
+use crate::recovery::{AcceptLoss, BeginCell, GoOn, RecoverMetadata, Recovery, RejoinNode, SignReturned};
 use crate::seen::{Bearer, FindBearers};
 use crate::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
@@ -103,6 +103,8 @@ weir_rpc::service! {
         458: ListAllocations by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Allocations>,
         470: EvictClients by Operator | Platform => Answer<ClientList>,
         770: RecoverMetadata by Operator => Answer<Recovery>,
+        1360: GoOn by Operator => Answer<Recovery>,
+        1361: BeginCell by Operator => Outcome<()>,
         460: DismissObjection by Operator => Outcome<bool>,
         1640: AskAboutTurn by Operator | Platform | TenantAdmin | Backup | Reader => Answer<TurnVerdict>,
         475: FindBearers by Operator | Platform | TenantAdmin => Outcome<Vec<Bearer>>,

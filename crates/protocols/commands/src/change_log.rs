@@ -181,7 +181,8 @@ impl AdminCall {
             }
             Self::DismissObjection(call, _) => Change::of([&call.name], ""),
             Self::RecoverMetadata(call, _) => Change::of(&call.without, ""),
-            Self::StartScrub(..) => Change::default(),
+            Self::GoOn(call, _) => Change::of(&call.without, ""),
+            Self::StartScrub(..) | Self::BeginCell(..) => Change::default(),
             _ => return None,
         })
     }

@@ -14,6 +14,20 @@ pub struct RecoverMetadata {
     pub without: Vec<String>,
 }
 
+/// An operator's word that the cell is to go on without these nodes, although they may know of later writes. A gateway's name
+/// says that it has stopped. The reply comes at once. Repeat the call until it is [`Recovery::Whole`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GoOn {
+    pub gate: Gate<10>,
+    pub without: Vec<String>,
+}
+
+/// An operator's word that a cell without volumes is new, and not one whose store has been erased.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BeginCell {
+    pub gate: Gate<10>,
+}
+
 /// How far the recovery of a store has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Recovery {

@@ -5,11 +5,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::Serialize;
 use weir_commands::admin::{DismissObjection, FinishRestore, GetStatus};
-use weir_commands::recovery::{RecoverMetadata, Recovery};
+use weir_commands::recovery::{BeginCell, GoOn, RecoverMetadata, Recovery};
 use weir_commands::tenants::ListQuotas;
 use weir_core::CellId;
-use weir_core::compat::{ClusterVersion, Gate};
-use weir_wire::{Warning, WarningCode, refusal};
+use weir_core::compat::Gate;
+use weir_rpc::Call;
+use weir_wire::types::Answer;
+use weir_wire::{ErrorCode, Warning, WarningCode, refusal};
 
 use crate::{Client, Result};
 
@@ -33,6 +35,11 @@ pub struct Recovered {
     pub recovered: bool,
     /// These name the volumes that may have lost writes, because the nodes could not supply everything.
     pub doubts: Vec<Warning>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Begun {
+    pub begun: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -62,7 +69,8 @@ impl Client {
             cells = vec![*one_of(&cells, order.cell)?];
         }
         let recoveries = cells.iter().map(async |&(number, cell)| {
-            let outcome = cell.recover_cell(order, |recovery| tell(number, recovery)).await;
+            let call = RecoverMetadata { gate: Gate::ALWAYS, without: order.without.clone() };
+            let outcome = cell.recover_cell(&call, order.patience, |recovery| tell(number, recovery)).await;
             outcome.map_err(|why| {
                 number
                     .into_iter()
@@ -77,13 +85,54 @@ impl Client {
         Ok(Recovered { recovered: true, doubts })
     }
 
-    async fn recover_cell(&self, order: &Recover, tell: impl Fn(&Recovery)) -> Result<Vec<Warning>> {
-        // An old store cannot say which version its cell has reached.
-        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("this release has recorders");
-        let call = RecoverMetadata { gate, without: order.without.clone() };
+    /// Has a cell go on without these nodes after a cold start. Returns once it has taken that word.
+    pub async fn go_on(&self, order: &Recover) -> Result<Recovered> {
+        let cell = *one_of(&self.cells().await?, order.cell)?;
+        let call = GoOn { gate: Gate::ALWAYS, without: order.without.clone() };
+        let doubts =
+            cell.recover_cell(&call, order.patience, |_| ()).await.map_err(|why| match why.code {
+                ErrorCode::RecoveryWaits => {
+                    why.reworded(|why| format!("{why}. If that is not enough, see `weir metadata recover`"))
+                }
+                _ => why,
+            })?;
+        Ok(Recovered { recovered: true, doubts })
+    }
+
+    /// Says that a cell is new, or that all are. A cell that has had volumes is left as it is.
+    pub async fn begin_cells(&self, cell: Option<CellId>) -> Result<Begun> {
+        let mut cells = self.cells().await?;
+        if cell.is_some() {
+            cells = vec![*one_of(&cells, cell)?];
+        }
+        let begin = async |cell: &Client| cell.change(&BeginCell { gate: Gate::ALWAYS }).await?;
+        join_all(cells.into_iter().map(begin)).await.into_iter().collect::<Result<()>>()?;
+        Ok(Begun { begun: true })
+    }
+
+    /// An operator's first volume begins a whole cluster. One cell begins by itself as it takes that volume.
+    pub async fn begin_cells_if_all_are_new(&self) -> Result<()> {
+        if self.check_may::<BeginCell>().is_err() || self.cells().await?.len() == 1 {
+            return Ok(());
+        }
+        let is_new = async |cell: &Client| {
+            Ok(cell.ask(&GetStatus).await?.warning(WarningCode::CellNotBegun).is_some())
+        };
+        if self.ask_each_briefly(POLL_INTERVAL, is_new).await?.iter().all(|it| matches!(it, Ok(true))) {
+            self.begin_cells(None).await?;
+        }
+        Ok(())
+    }
+
+    async fn recover_cell<C: Call<Reply = Answer<Recovery>>>(
+        &self,
+        call: &C,
+        patience: Duration,
+        tell: impl Fn(&Recovery),
+    ) -> Result<Vec<Warning>> {
         let (mut last, mut since, mut is_told) = (Recovery::Whole, self.host().now(), false);
         loop {
-            let recovery = self.ask(&call).await?;
+            let recovery = self.ask(call).await?;
             if recovery == Recovery::Whole {
                 let mut warnings = self.ask(&GetStatus).await?.warnings;
                 warnings.retain(|warning| warning.code == WarningCode::LossAwaitsAcceptance);
@@ -101,7 +150,7 @@ impl Client {
                 Recovery::Impossible(why) if waited >= OBSTACLE_COUNTS_AFTER => {
                     return Err(refusal!(StoreRefused, "the metadata cannot be recovered: {why}"));
                 }
-                _ if waited < order.patience => self.host().sleep(POLL_INTERVAL).await,
+                _ if waited < patience => self.host().sleep(POLL_INTERVAL).await,
                 Recovery::WaitingFor(names) if !names.is_empty() => {
                     let why = refusal!(
                         RecoveryWaits,

@@ -142,6 +142,17 @@ impl CellInfo {
         self.record.next_volume == 0
     }
 
+    /// Whether this is known to be no erased store, to which blank nodes have come before the cell's own.
+    pub fn is_begun(&self) -> bool {
+        !self.has_never_had_volumes() || self.record.is_begun.get().is_some() || self.is_known_to_be_new()
+    }
+
+    pub fn begin(&mut self, cx: &mut Context, gate: Gate<11>) {
+        self.record.is_begun = Added::new(gate, ());
+        self.save(cx);
+        cx.wake();
+    }
+
     pub fn save(&self, cx: &mut Context) {
         match self.stops_older_leaders {
             true => cx.put(Key::Cell, &self.record.with_objection_of_doubts()),

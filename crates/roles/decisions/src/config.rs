@@ -4,8 +4,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_core::CellId;
 use weir_core::compat::ClusterVersion;
+use weir_core::{AfterBlackout, CellId};
 use weir_placement::RepairModel;
 use weir_wire::control::NodeProfile;
 
@@ -20,6 +20,7 @@ pub struct Config {
     pub has_directory: bool,
     /// How long a node may be away before its pieces are rebuilt.
     pub rebuild_after: Duration,
+    pub after_blackout: AfterBlackout,
     /// How long an extent stays replicated after its last write.
     pub encode_after: Duration,
     /// How long a volume that is deleted from now on can be brought back.
@@ -57,6 +58,7 @@ impl Config {
             cell: CellId(0),
             has_directory: false,
             rebuild_after: Duration::from_secs(600),
+            after_blackout: AfterBlackout::default(),
             encode_after: Duration::from_secs(600),
             failure_domain: None,
             keep_deleted: Duration::from_secs(86_400),

@@ -13,7 +13,7 @@
 use stateright::{Model, Property};
 use weir_core::log_end::{Answer, FencedCopy, Trust};
 use weir_core::{NodeId, Panel, Roster};
-use weir_wire::types::credit::are_all_notes_taken;
+use weir_wire::types::credit::{are_all_notes_taken, are_notes_cold};
 
 pub const REPLAYS_ALL: &str = "the next owner knows of every extent that is ever written";
 const USES_LAST_CREDIT: &str = "the next owner finds an extent of the last credit";
@@ -39,6 +39,8 @@ pub enum Flaw {
     ShowsAnUnsavedCredit,
     /// The gateway takes a new grant of its own volume, though it has made a note since it asked.
     TakesAnOvertakenGrant,
+    /// A cold start does not wait for the silent holders.
+    GoesOnAfterABlackout,
 }
 
 #[derive(Clone, Debug)]
@@ -47,6 +49,8 @@ pub struct Crediting {
     holders: Vec<Roster<NodeId>>,
     /// How many extents the gateway asks for or opens.
     extents: u8,
+    /// In place of one restart there is a blackout, in which all notebooks may go back but for one that has every note.
+    pub has_blackout: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -121,6 +125,7 @@ pub enum Step {
     Save,
     LoseStore,
     Restart { holder: usize, keeps_notes: bool, trust: Trust },
+    BlackOut { spared: usize },
 }
 
 impl Gateway {
@@ -164,6 +169,7 @@ impl Crediting {
         Self {
             holders: holders.iter().map(|it| Roster { present: panel(it), next: None }).collect(),
             extents,
+            has_blackout: false,
             flaw: None,
         }
     }
@@ -196,7 +202,10 @@ impl Crediting {
             })
         };
         state.store.credit.is_some_and(|(credit, taken)| {
-            are_all_notes_taken(&self.holders[self.asked_about(credit)], taken.into(), answer_of)
+            let holders = &self.holders[self.asked_about(credit)];
+            let waits = self.has_blackout && !self.has(Flaw::GoesOnAfterABlackout);
+            are_all_notes_taken(holders, taken.into(), answer_of)
+                && !(waits && are_notes_cold(holders, answer_of))
         })
     }
 
@@ -231,6 +240,10 @@ impl Model for Crediting {
             steps.extend(self.holders_of(credit).map(|holder| Step::Append { credit, holder }));
         }
         for holder in self.holders_of(0).filter(|_| !state.has_restarted) {
+            if self.has_blackout {
+                steps.push(Step::BlackOut { spared: holder });
+                continue;
+            }
             let disks = [(true, Trust::Intact), (false, Trust::Intact), (false, Trust::Harmed)];
             steps.extend(disks.map(|(keeps_notes, trust)| Step::Restart { holder, keeps_notes, trust }));
         }
@@ -326,6 +339,15 @@ impl Model for Crediting {
             Step::Save => state.saved = *store,
             Step::LoseStore => {
                 (*store, state.heard, state.has_lost_store) = (state.saved, Default::default(), true)
+            }
+            Step::BlackOut { spared } => {
+                let notebooks = &mut state.notebooks[0];
+                notebooks.iter().all(|copy| copy.notes <= notebooks[spared].notes).then_some(())?;
+                for (holder, copy) in notebooks.iter_mut().enumerate() {
+                    let notes = if holder == spared { copy.notes } else { 0 };
+                    *copy = Notebook { notes, is_fenced: false, after_restart: Some(Trust::Intact), ..*copy };
+                }
+                (state.has_restarted, state.heard) = (true, Default::default());
             }
             Step::Restart { holder, keeps_notes, trust } => {
                 state.has_restarted = true;

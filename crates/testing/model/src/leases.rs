@@ -34,6 +34,10 @@ pub enum Flaw {
     RecordersIgnoreTheRoster,
     /// The leader counts the answer of a recorder that has spared its former roll.
     CountsASparedRoll,
+    /// The leader ends a session at once although it has forgotten a quorum.
+    DoesNotWaitForAStrandedGateway,
+    /// A gateway takes a quorum's lease however long ago a leader has renewed it.
+    NeverNeedsAll,
 }
 
 #[derive(Clone, Debug)]
@@ -45,6 +49,8 @@ pub struct Leasing {
     pub has_restart: bool,
     /// Whether any order that recalls nobody may spare the former roll.
     pub may_spare: bool,
+    /// The recorders that an operator may forget while they run. Neither they nor the gateway hear of that.
+    pub forgotten: Vec<usize>,
     pub flaw: Option<Flaw>,
 }
 
@@ -93,6 +99,9 @@ pub struct State {
     /// Who has agreed in the gateway's present round.
     agreed: [bool; MAX_RECORDERS],
     is_leased: bool,
+    has_forgotten: bool,
+    /// How far the gateway's silence has come towards the time from which it needs all recorders.
+    lateness: Word,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +118,8 @@ pub enum Step {
     TakeOver,
     Restart { recorder: usize },
     Tick,
+    Forget,
+    FallSilentForLong,
 }
 
 fn number(name: &str) -> usize {
@@ -127,7 +138,14 @@ impl Leasing {
             stages.push(Roster { present: panel(first), next: Some(panel(second)) });
             stages.push(Roster { present: panel(second), next: None });
         }
-        Self { stages, has_two_leaders: true, has_restart: true, may_spare: false, flaw: None }
+        Self {
+            stages,
+            has_two_leaders: true,
+            has_restart: true,
+            may_spare: false,
+            forgotten: Vec::new(),
+            flaw: None,
+        }
     }
 
     /// Has the change end with the first panel again.
@@ -218,6 +236,14 @@ impl Leasing {
         })
     }
 
+    fn is_over_without_forgotten(&self, state: &State) -> bool {
+        let mut roster = self.stages[0].clone();
+        self.forgotten.iter().for_each(|recorder| _ = roster.give_up(&recorder.to_string()));
+        let has_waited = state.lateness == Word::Over || self.has(Flaw::DoesNotWaitForAStrandedGateway);
+        roster.recalls_lease(|name| state.leader.since_recall[number(name)] == Word::Over)
+            && (roster.recalls_every_lease() || has_waited)
+    }
+
     fn is_over(&self, stage: u8, words: [Word; MAX_RECORDERS]) -> bool {
         let is_excused = |recorder| self.has(Flaw::RecallsAtOneRecorderTooFew) && recorder == 0;
         self.stages[usize::from(stage)]
@@ -246,7 +272,9 @@ impl Model for Leasing {
         if self.has_restart && state.nodes.iter().all(|node| node.run == 0) {
             steps.extend(self.members(0).map(|recorder| Step::Restart { recorder }));
         }
-        let may_end = self.is_over(leader.stage, leader.since_recall) || self.has(Flaw::ConcludesFromSilence);
+        let may_end = self.is_over(leader.stage, leader.since_recall)
+            || self.has(Flaw::ConcludesFromSilence)
+            || state.has_forgotten && self.is_over_without_forgotten(state);
         let may_change = match leader.stage {
             0 => self.stages.len() > 1,
             1 if self.stages[2] == self.stages[0] => true,
@@ -262,6 +290,8 @@ impl Model for Leasing {
             (Step::ChangeRoster, may_change),
             (Step::TakeOver, self.has_two_leaders && state.deposed.is_none()),
             (Step::Tick, true),
+            (Step::Forget, !self.forgotten.is_empty()),
+            (Step::FallSilentForLong, !self.forgotten.is_empty() && state.lateness == Word::Nothing),
         ];
         steps.extend(possible.into_iter().filter(|&(_, is_possible)| is_possible).map(|(step, _)| step));
     }
@@ -275,8 +305,11 @@ impl Model for Leasing {
                 self.with_holder(&mut state.nodes[recorder], |holder| holder.extend(NOW, &call))
                     .then_some(())?;
                 state.agreed[recorder] = true;
+                let (roster, agrees) =
+                    (&self.stages[usize::from(state.known_stage)], |it: &String| state.agreed[number(it)]);
+                let needs_all = state.lateness != Word::Nothing && !self.has(Flaw::NeverNeedsAll);
                 state.is_leased |=
-                    self.stages[usize::from(state.known_stage)].gives_lease(|it| state.agreed[number(it)]);
+                    roster.gives_lease(agrees) && (!needs_all || roster.gives_late_lease(agrees));
             }
             Step::LearnRoster => (state.known_stage, state.agreed) = (leader.stage, Default::default()),
             Step::Order { recorder, spares } => {
@@ -300,7 +333,7 @@ impl Model for Leasing {
             Step::Confirm => leader.runs = runs,
             Step::BeginRecall => leader.is_recalling = true,
             Step::Revive => {
-                leader.is_recalling = false;
+                (leader.is_recalling, state.lateness) = (false, Word::Nothing);
                 if !self.has(Flaw::CountsAnEarlierRecall) {
                     leader.since_recall = Default::default();
                 }
@@ -319,8 +352,14 @@ impl Model for Leasing {
                 let has_recalled_lease = !self.has(Flaw::ARestartForgetsLeases);
                 state.nodes[recorder] = Node { run: 1, has_recalled_lease, ..Node::default() };
             }
+            Step::Forget => state.has_forgotten = true,
+            Step::FallSilentForLong => state.lateness = Word::OverAfterATick,
             Step::Tick => {
-                let words = leader.since_recall.iter_mut().chain(&mut leader.since_change);
+                let words = leader
+                    .since_recall
+                    .iter_mut()
+                    .chain(&mut leader.since_change)
+                    .chain([&mut state.lateness]);
                 words.filter(|word| **word == Word::OverAfterATick).for_each(|word| *word = Word::Over);
                 state
                     .nodes

@@ -42,6 +42,8 @@ pub enum Flaw {
     AbsenceIsIgnored,
     /// A blank recorder is filled by a leader that too few others still obey.
     FillsAnyBlankRecorder,
+    /// A cold start does not wait for the silent recorders.
+    GoesOnAfterABlackout,
 }
 
 #[derive(Clone, Debug)]
@@ -57,6 +59,9 @@ pub struct Recording {
     pub has_two_stores: bool,
     pub old_disks: u8,
     pub blank_disks: u8,
+    /// Any number of disks may go back, together with the store, in a blackout that ends every leader. One recorder is left
+    /// with the last saved change.
+    pub has_blackout: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -120,6 +125,7 @@ pub struct State {
     replaced_stores: u8,
     old_disks: u8,
     blank_disks: u8,
+    has_had_blackout: bool,
     has_validated_too_little: bool,
     has_forked: bool,
 }
@@ -136,6 +142,7 @@ pub enum Step {
     ReplaceStore { entry: u8 },
     GoBack { recorder: usize, keeps_copy: bool },
     Wipe { recorder: usize },
+    BlackOut { gone_back: Group },
 }
 
 impl State {
@@ -232,10 +239,17 @@ impl Recording {
         let disk = state.disks[recorder];
         match disk.copy {
             _ if !group.has(recorder) => Hearing::Nothing,
-            None if !self.has(Flaw::BlankRecordersCount) => Hearing::Nothing,
+            None if !self.has(Flaw::BlankRecordersCount) => Hearing::Blank,
             Some(_) if disk.has_restarted && !self.has(Flaw::RestartsAreIgnored) => Hearing::AfterRestart,
             _ => Hearing::Certain,
         }
+    }
+
+    /// Without a blackout, the search shows what holds even in a cell that is to go on after one.
+    fn has_heard_enough(&self, state: &State, roster: &Roster<usize>, group: Group) -> bool {
+        let hearing = |&recorder: &usize| self.hearing(state, group, recorder);
+        let waits = self.has_blackout && !self.has(Flaw::GoesOnAfterABlackout);
+        roster.has_heard_enough(hearing) && !(waits && roster.is_cold(hearing))
     }
 
     fn best_copy(&self, state: &State, recorders: impl Iterator<Item = usize>) -> Option<u8> {
@@ -251,7 +265,7 @@ impl Recording {
         let roster = self.roster(state.entry(tip).stage);
         let asked = || (0..MAX_RECORDERS).filter(|&recorder| group.has(recorder));
         let is_validated = asked().all(|recorder| roster.members().contains(&recorder))
-            && roster.has_heard_enough(|&recorder| self.hearing(state, group, recorder))
+            && self.has_heard_enough(state, &roster, group)
             && state.includes(tip, self.best_copy(state, asked())?);
         let highest = asked().map(|recorder| state.disks[recorder].promise.0).max()?;
         let vote = ((highest + 1).max(state.entry(tip).terms * BALLOTS_PER_TERM), term);
@@ -339,7 +353,7 @@ impl Recording {
         let best = self.best_copy(state, (0..MAX_RECORDERS).filter(|&recorder| group.has(recorder)))?;
         let roster =
             self.roster(if self.has(Flaw::RecoversByTheFirstRoster) { 0 } else { state.entry(best).stage });
-        roster.has_heard_enough(|&recorder| self.hearing(state, group, recorder)).then_some(best)
+        self.has_heard_enough(state, &roster, group).then_some(best)
     }
 }
 
@@ -361,6 +375,9 @@ impl Model for Recording {
             let others = (0..state.entries.len() as u8)
                 .filter(|&entry| entry != state.stores[0] || self.has_two_stores);
             steps.extend(others.map(|entry| Step::ReplaceStore { entry }));
+        }
+        if self.has_blackout && !state.has_had_blackout {
+            steps.extend(self.groups().map(|gone_back| Step::BlackOut { gone_back }));
         }
         for recorder in 0..self.recorders() {
             if state.old_disks < self.old_disks {
@@ -420,6 +437,19 @@ impl Model for Recording {
                 state.disks[recorder] = Disk { promise, copy, has_restarted: true };
                 state.old_disks += 1;
                 state.leaders.iter_mut().for_each(|leader| self.notice_absence(leader));
+            }
+            Step::BlackOut { gone_back } => {
+                for recorder in 0..self.recorders() {
+                    let disk = if gone_back.has(recorder) {
+                        self.first_disk(recorder)
+                    } else {
+                        state.disks[recorder]
+                    };
+                    state.disks[recorder] = Disk { has_restarted: true, ..disk };
+                }
+                let best = self.best_copy(&state, 0..self.recorders())?;
+                state.includes(best, state.saved).then_some(())?;
+                (state.leaders, state.has_had_blackout) = (Vec::new(), true);
             }
             Step::Wipe { recorder } => {
                 state.disks[recorder] = Disk::default();

@@ -29,6 +29,20 @@ fn no_extent_is_lost_among_four_holders() {
 }
 
 #[test]
+fn a_cold_start_loses_no_extent_while_one_holder_has_its_note_unless_it_goes_on() {
+    let mut model = Crediting::new(&[&[0, 1, 2, 3]], 1);
+    model.has_blackout = true;
+    assert_holds(model.clone());
+    model.flaw = Some(Flaw::GoesOnAfterABlackout);
+    model
+        .checker()
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery(REPLAYS_ALL);
+}
+
+#[test]
 fn no_extent_is_lost_when_a_credit_with_other_holders_follows() {
     assert_holds(changing());
 }

@@ -18,6 +18,12 @@ fn sparing() -> Leasing {
     model
 }
 
+fn forgetting_a_quorum() -> Leasing {
+    let mut model = three();
+    (model.forgotten, model.has_restart) = (vec![0, 1], false);
+    model
+}
+
 fn assert_holds(model: Leasing) {
     let checker = model.checker().threads(4).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
@@ -27,6 +33,11 @@ fn assert_holds(model: Leasing) {
 #[test]
 fn a_session_that_has_ended_has_no_lease_through_a_failover_and_an_old_disk() {
     assert_holds(three());
+}
+
+#[test]
+fn a_session_that_has_ended_has_no_lease_from_a_quorum_that_was_forgotten_while_it_ran() {
+    assert_holds(forgetting_a_quorum());
 }
 
 #[test]
@@ -66,7 +77,10 @@ fn every_planted_flaw_leaves_an_ended_session_its_lease() {
     ];
     let in_a_change = [DropsTheOldPanelEarly, RecordersIgnoreTheRoster].map(|flaw| (flaw, changing()));
     let in_a_change = in_a_change.into_iter().chain([(CountsASparedRoll, sparing())]);
-    for (flaw, mut model) in in_one_panel.map(|flaw| (flaw, three())).into_iter().chain(in_a_change) {
+    let stranding = [DoesNotWaitForAStrandedGateway, NeverNeedsAll].map(|flaw| (flaw, forgetting_a_quorum()));
+    for (flaw, mut model) in
+        in_one_panel.map(|flaw| (flaw, three())).into_iter().chain(in_a_change).chain(stranding)
+    {
         model.flaw = Some(flaw);
         let checker = model.checker().finish_when(HasDiscoveries::AnyFailures);
         let path = checker.spawn_bfs().join().discovery(ENDS_FOR_GOOD);

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use weir_core::compat::Added;
-use weir_core::log_end::{Answer, Decision, End, Trust, decide};
+use weir_core::log_end::{Answer, Decision, End, Trust, decide, end_without};
 use weir_wire::node::Fenced;
 
 /// One more slot was sent, and may have reached any of the copies.
@@ -72,4 +72,34 @@ fn no_lie_of_a_node_shortens_a_signed_log() {
     let lengths = |kept| lengths(&fates, kept);
     assert_eq!(lengths(|end| end.longest_slots), [ACKNOWLEDGED, ACKNOWLEDGED + 1].into());
     assert!(lengths(|end| end.slots).contains(&0), "the longest copy need not have been kept");
+}
+
+/// Every node has restarted. The silent ones may be sound, and any number of the others may have gone back.
+#[test]
+fn a_cold_start_shortens_no_log_that_any_copy_has_unless_that_copy_is_excused() {
+    let answers = [said(0, Trust::Intact), said(0, Trust::Harmed), said(ACKNOWLEDGED, Trust::Intact)];
+    let fates =
+        Vec::from_iter(answers.map(|it| Answer::Fenced(it.into())).into_iter().chain([Answer::Silent]));
+    let mut goes_on_wrongly = false;
+    for (number, excused) in (0..fates.len().pow(3)).flat_map(|number| (0..8).map(move |it| (number, it))) {
+        let answers = [0, 1, 2].map(|nth| fates[number / fates.len().pow(nth) % fates.len()]);
+        let is_excused = |nth: usize| excused >> nth & 1 == 1;
+        let may_have_it =
+            |nth: usize| answers[nth].fenced().map_or(!is_excused(nth), |it| it.slots == ACKNOWLEDGED);
+        if (0..3).any(may_have_it) {
+            assert!(
+                end_without(decide, &answers, is_excused).is_none_or(|end| end.slots == ACKNOWLEDGED),
+                "{answers:?}"
+            );
+            goes_on_wrongly |= matches!(decide(&answers), Decision::Wait(Some(End { slots: 0, .. })));
+        }
+        let is_all_heard = (0..3).all(|nth| answers[nth] != Answer::Silent || is_excused(nth));
+        let is_any_intact = answers.iter().filter_map(Answer::fenced).any(|it| it.is_believed());
+        assert_eq!(
+            end_without(decide, &answers, is_excused).is_some(),
+            is_all_heard && is_any_intact,
+            "{answers:?}"
+        );
+    }
+    assert!(goes_on_wrongly, "a cell that is to go on takes that risk");
 }

@@ -13,6 +13,7 @@ fn among(recorders: usize) -> Recording {
         has_two_stores: false,
         old_disks: 0,
         blank_disks: 0,
+        has_blackout: false,
         flaw: None,
     }
 }
@@ -28,6 +29,10 @@ fn shrinking() -> Recording {
 
 fn with_two_stores(recorders: usize) -> Recording {
     Recording { has_two_stores: true, replaced_stores: 1, ..among(recorders) }
+}
+
+fn in_a_blackout(recorders: usize) -> Recording {
+    Recording { commits: 2, replaced_stores: 1, has_blackout: true, ..among(recorders) }
 }
 
 fn assert_holds(model: Recording) {
@@ -46,6 +51,11 @@ fn three_recorders_keep_what_was_saved_with_an_old_or_a_blank_disk() {
 #[test]
 fn four_recorders_keep_what_was_saved_with_an_old_and_a_blank_disk() {
     assert_holds(Recording { commits: 2, replaced_stores: 0, old_disks: 1, blank_disks: 1, ..among(4) });
+}
+
+#[test]
+fn a_cold_start_finds_what_was_saved_however_many_disks_have_gone_back() {
+    assert_holds(in_a_blackout(4));
 }
 
 #[test]
@@ -97,6 +107,7 @@ fn each_planted_flaw_loses_what_was_saved() {
             Recording { panels: (vec![0, 1], Some(vec![1])), ..shrinking() },
             KEEPS_SAVED,
         ),
+        (Flaw::GoesOnAfterABlackout, in_a_blackout(4), KEEPS_SAVED),
         (Flaw::RecoversByTheFirstRoster, changing(), RECOVERS_ALL),
         (Flaw::AbsenceIsIgnored, with_old_disk(3), SAVES_ONE_HISTORY),
         (Flaw::FillsAnyBlankRecorder, Recording { blank_disks: 1, ..with_two_stores(3) }, SAVES_ONE_HISTORY),

@@ -23,6 +23,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use weir_commands::admin::{ListExtents, ThrottleNode};
+use weir_core::AfterBlackout;
 use weir_host::Task;
 use weir_metastore::store::Image;
 use weir_wire::types::disk::DiskAction;
@@ -191,7 +192,16 @@ impl<'a> Nemesis<'a> {
         self.cluster.heal();
         self.cluster.resume_all();
         self.harmed.iter().for_each(|&node| self.cluster.destroy(node));
+        if self.cluster.shape.after_blackout == AfterBlackout::Wait {
+            let gone = self.harmed.iter().map(|&node| Machine::Node(node).to_string());
+            let _operator = self.cluster.keep_going_on_without(gone.collect());
+            self.read_everything_back();
+        }
         self.cluster.forget_all(self.harmed.iter().copied());
+        self.read_everything_back();
+    }
+
+    fn read_everything_back(&mut self) {
         self.with_volumes_and_snapshots(|Self { cluster, rng, .. }, volumes, snapshots| {
             let mut any_gateway = || rng.random_range(0..cluster.shape.gateways);
             volumes.iter().for_each(|volume| cluster.read_back(volume, any_gateway()));

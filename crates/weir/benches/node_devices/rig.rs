@@ -58,6 +58,7 @@ impl Rig {
                 heat_half_life: Duration::from_secs(60),
                 max_extent_slots: PIECE_SLOTS,
                 rebuild_after: Default::default(),
+                after_blackout: Default::default(),
             };
             let metadata_version =
                 MetadataVersion { store: StoreId(1), revision: 1, term_nonce: TermNonce(1) };

@@ -6,6 +6,7 @@ pub mod ca;
 mod caps;
 pub mod disk;
 pub mod extents;
+pub mod go_on;
 pub mod metadata;
 pub mod node;
 pub mod plan;

@@ -64,6 +64,7 @@ impl Line {
         );
         self.flag("state-dir", manifest.root().join(format!("state/{member}")));
         self.flags("rebuild-after", spec.rebuild_after.map(text));
+        self.flags("after-blackout", spec.after_blackout.map(|it| it.name()));
         self.flags("encode-after", spec.encode_after.map(text));
         self.flags("failure-domain", spec.failure_domain.map(|level| level.name()));
         // A local cluster is small and for trials, so it gives the room of a deleted volume back at once.

@@ -13,7 +13,7 @@ use serde::de::{self, Deserializer, SeqAccess, Visitor};
 use serde::{Deserialize, Serialize};
 use weir_controller::FailureDomain;
 use weir_core::size::Size;
-use weir_core::{CellId, Labels};
+use weir_core::{AfterBlackout, CellId, Labels};
 use weir_placement::{Candidate, assign_cells};
 
 use super::member::{Member, Role};
@@ -38,6 +38,9 @@ pub struct Spec {
     pub failure_domain: Option<FailureDomain>,
     #[serde(with = "humantime_serde")]
     pub rebuild_after: Option<Duration>,
+    /// This takes the same values as `weir controller --after-blackout`, and counts for more than `WEIR_AFTER_BLACKOUT`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after_blackout: Option<AfterBlackout>,
     #[serde(with = "humantime_serde")]
     pub encode_after: Option<Duration>,
     #[serde(with = "humantime_serde")]
@@ -70,6 +73,7 @@ impl Default for Spec {
             cells: NonZeroU16::MIN,
             failure_domain: None,
             rebuild_after: None,
+            after_blackout: None,
             encode_after: None,
             keep_deleted: None,
             throttle: true,

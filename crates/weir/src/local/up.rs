@@ -70,6 +70,10 @@ impl Up {
             // Named members may lack the rest of the cluster, and could then never join it.
             if self.names.is_empty() && !newcomers.is_empty() {
                 launch.until_joined(&newcomers).await?;
+                // A store that is empty at any later start has been erased.
+                if manifest.spec.members().all(|member| newcomers.contains(&member)) {
+                    manifest.client(host)?.begin_cells(None).await?;
+                }
             }
             anyhow::Ok(())
         };

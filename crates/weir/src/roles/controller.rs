@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use weir_controller::{Config, FailureDomain, Memory};
-use weir_core::{CellId, Role};
+use weir_core::{AfterBlackout, CellId, Role};
 use weir_host::Host;
 use weir_observe::Dashboard;
 use weir_wire::types::ProcessRole;
@@ -37,6 +37,12 @@ pub struct Controller {
     /// How long a node may be away before its pieces are rebuilt [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     rebuild_after: Option<Duration>,
+    // With go-on, a blackout from which a node does not return needs no operator. It is off because the cell then serves older
+    // bytes if the disks of two other nodes have gone back too. Turn it on where disks are never put back from images, and nobody is
+    // on call. See journal/cold-starts.md.
+    /// Whether to wait for `weir go-on` if a node that may know of later writes is still away after a blackout
+    #[arg(long, env = "WEIR_AFTER_BLACKOUT", default_value = "wait", value_name = "wait|go-on")]
+    after_blackout: AfterBlackout,
     /// How long data stays replicated after its last write [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     encode_after: Option<Duration>,
@@ -75,6 +81,7 @@ impl Controller {
         let config = Config {
             advertise: self.common.advertised()?,
             rebuild_after: self.rebuild_after.unwrap_or(usual.rebuild_after),
+            after_blackout: self.after_blackout,
             encode_after: self.encode_after.unwrap_or(usual.encode_after),
             keep_deleted: self.keep_deleted.unwrap_or(usual.keep_deleted),
             failure_domain: self.failure_domain,

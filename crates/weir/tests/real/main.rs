@@ -7,6 +7,7 @@ mod catalogue;
 mod cells;
 mod changes;
 mod clients;
+mod cold_starts;
 mod commands;
 mod deployed;
 mod disks;

@@ -53,8 +53,8 @@ pub enum Trust {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
     End(End),
-    /// A silent copy must be heard. If an end is given, it holds once the silent copies' nodes are lost. A node that is
-    /// only slow to boot is no fault, and must not be passed over.
+    /// A silent copy must be heard, or an operator must say to [go on without it](end_without). If an end is given, a cell that
+    /// is to [go on](crate::AfterBlackout::GoOn) takes it once the silent copies' nodes are lost.
     Wait(Option<End>),
     /// No copy is silent, and the end is still not proved. This is what is left, if an operator accepts the loss.
     NeedsOperator(End),
@@ -100,4 +100,18 @@ pub fn decide(answers: &[Answer]) -> Decision {
         (_, _, true) => Decision::Wait(None),
         (_, _, false) => Decision::NeedsOperator(longest),
     }
+}
+
+/// Returns the end, if the `rule` can tell it without the silent copies that an operator has excused. They are given by their
+/// places in the layout. That word never stands in for an intact copy.
+pub fn end_without(
+    rule: fn(&[Answer]) -> Decision,
+    answers: &[Answer],
+    is_excused: impl Fn(usize) -> bool,
+) -> Option<End> {
+    let heard = answers.iter().enumerate().map(|(nth, &answer)| match answer {
+        Answer::Silent if is_excused(nth) => Answer::MarkedLost,
+        answer => answer,
+    });
+    if let Decision::End(end) = rule(&Vec::from_iter(heard)) { Some(end) } else { None }
 }

@@ -155,7 +155,9 @@ fn every_warning_reaches_an_alert_in_half_an_hour() {
 
 #[test]
 fn a_volume_that_cannot_be_read_is_a_page_within_minutes() {
-    for code in [WarningCode::TooFewPieces, WarningCode::ReadsWait, WarningCode::NamesClash] {
+    for code in
+        [WarningCode::TooFewPieces, WarningCode::ReadsWait, WarningCode::NamesClash, WarningCode::AwaitsGoOn]
+    {
         expect_alert_of_warning(code.name(), &scrape_warning(code), "page", 3);
     }
 }

@@ -18,6 +18,7 @@ mod volumes;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_core::AfterBlackout;
 use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{Expiry, ExtentNumber, SessionId, VolumeId};
 use weir_rpc::Call;
@@ -31,7 +32,7 @@ pub use self::volumes::*;
 use crate::control::credit_revision::{Editions, ReviseCredit};
 use crate::control::loss::ReportLoss;
 use crate::control::refit::Refitted;
-use crate::control::rejoin::{CannotRejoin, RecordedDisks, WhichDisks};
+use crate::control::rejoin::{CannotRejoin, RecordedDisks, ReportBlank, WhichDisks};
 use crate::control::spares::{GetReadiness, Readiness, ReportSpares};
 use crate::control::versions::{
     CommitCut, CutCommitted, FinishFlatten, Meet, Met, Review, Squeeze, Squeezed,
@@ -55,6 +56,7 @@ weir_rpc::service! {
         1760: Remind by Controller => Answer<Option<Reminded>>,
         740: WhichDisks by Node as name => Answer<Option<RecordedDisks>>,
         1340: CannotRejoin by Node as name => Answer<()>,
+        1362: ReportBlank by Node as name => Answer<()>,
         310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,
         311: Renew by Gateway => Answer<Result<Renewal, Refusal>>,
         312: Lookup by Gateway => Answer<Option<LookedUp>>,
@@ -146,9 +148,15 @@ pub struct Settings {
     pub max_extent_slots: u32,
     /// How long a node is away before it is lost.
     pub rebuild_after: Added<9, Duration>,
+    pub after_blackout: Added<11, AfterBlackout>,
 }
 
 impl Settings {
+    /// Whether a log that has had a cold start waits for an operator's word. Before version 11, that word cannot reach a gateway.
+    pub fn awaits_word_on_logs(&self) -> bool {
+        self.after_blackout.get() == Some(&AfterBlackout::Wait)
+    }
+
     /// Whether one stripe can hold the survivors of an old extent together with the last second of a busy log.
     pub fn has_long_extents(&self) -> bool {
         self.max_extent_slots >= 1024

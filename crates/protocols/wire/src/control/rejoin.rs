@@ -18,6 +18,14 @@ pub struct WhichDisks {
     pub found: DiskId,
 }
 
+/// A node that keeps waiting says this too, if it has read all its disks and they are blank. It then has no copy of the metadata,
+/// and a cold start does not wait for it. A controller of the last release hangs up on this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportBlank {
+    pub gate: Gate<10>,
+    pub name: String,
+}
+
 /// The reply to [`WhichDisks`]. There is none for a name that is new or has been forgotten, which may join with any disks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordedDisks {

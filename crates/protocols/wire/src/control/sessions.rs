@@ -219,6 +219,8 @@ pub struct NodeView {
     pub is_reported_late: Added<10, bool>,
     /// This tells how much load the other nodes must take if it is gone around.
     pub spindles: Added<10, u32>,
+    /// An operator has said that logs go on without the node's pieces below this one, for as long as those are silent.
+    pub excused_below: Added<11, PieceId>,
 }
 
 /// How much room the cell has.

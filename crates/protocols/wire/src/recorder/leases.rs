@@ -18,6 +18,10 @@ use weir_host::Instant;
 use super::Mandate;
 use crate::types::{LEASE, LEASE_MARGIN};
 
+/// A gateway that no leader has answered for this long needs [every recorder's agreement](Roster::gives_late_lease). So a quorum
+/// that an operator has forgotten while it runs keeps no lease alive for longer.
+pub const UNANIMOUS_AFTER: Duration = Duration::from_secs(3600);
+
 /// Asks for a lease, which the gateway counts from when it sent this. The reply says whether the recorder agrees.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Extend {

@@ -9,7 +9,9 @@ mod rules;
 
 use std::time::Duration;
 
-pub use leases::{Delegate, Delegated, Extend, Holder, HolderRun, Orders, Recall, RecallAll, Roll};
+pub use leases::{
+    Delegate, Delegated, Extend, Holder, HolderRun, Orders, Recall, RecallAll, Roll, UNANIMOUS_AFTER,
+};
 pub use rules::{Kept, Recorder, Target, Write};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;

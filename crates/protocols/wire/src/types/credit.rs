@@ -210,6 +210,16 @@ pub fn start_of_note(slot: &[u8]) -> Option<&[u8]> {
     (slot::tag_of(slot) == Some(&NOTE_TAG)).then(|| &slot[..NOTE_BYTES])
 }
 
+/// Whether a silent holder may be the only one that still has the last notes. See [`Roster::is_cold`].
+pub fn are_notes_cold(holders: &Roster<NodeId>, answer_of: impl Fn(NodeId) -> Answer) -> bool {
+    holders.is_cold(|&holder| match answer_of(holder) {
+        Answer::Silent => Hearing::Nothing,
+        Answer::Fenced(copy) if copy.trust == Trust::Authoritative => Hearing::Certain,
+        Answer::Fenced(copy) if copy.is_believed() => Hearing::AfterRestart,
+        Answer::Fenced(_) | Answer::MarkedLost => Hearing::Blank,
+    })
+}
+
 /// Whether no quorum has a note beyond those that have been `taken`, or ever will, given the holders' answers to fences.
 pub fn are_all_notes_taken(
     holders: &Roster<NodeId>,

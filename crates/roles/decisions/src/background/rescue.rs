@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::log_end::{Answer, Decision, End, decide, decide_unsigned};
-use weir_core::{Epoch, ExtentId, Layout, Piece, PieceId, Scheme};
+use weir_core::log_end::{Answer, Decision, End, decide, decide_unsigned, end_without};
+use weir_core::{Epoch, ExtentId, Layout, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Damage, Nodes};
 use weir_wire::node::log_end::{asked_for, has_waited_out};
@@ -46,6 +46,8 @@ struct Rescue {
     doubt: Option<(Vec<bool>, Instant)>,
     /// The names of their nodes.
     awaited: String,
+    /// Those nodes, if an operator's word on them would end the wait.
+    excusable: Vec<NodeId>,
     /// The slot that the worker of the last job has said that no copy supplies.
     unreadable_at: Option<u32>,
 }
@@ -85,6 +87,10 @@ impl Repairs {
     pub fn doubted_extents(&self) -> impl Iterator<Item = (&ExtentId, Option<&str>)> {
         let doubted = self.rescues.all.iter().filter(|(_, rescue)| rescue.doubt.is_some());
         doubted.map(|(id, _)| (id, self.rescues.awaited_by(*id)))
+    }
+
+    pub fn excusable_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.rescues.all.values().flat_map(|rescue| rescue.excusable.iter().copied())
     }
 
     pub fn note_unreadable(&mut self, id: ExtentId, at: u32) {
@@ -188,15 +194,27 @@ impl Repairs {
             rescue.unreadable_at.filter(|at| unacknowledged.contains(at)).filter(is_rotten).unwrap_or(longest)
         };
         let is_unvouched = env.cx.secrets.is_some() && extent.key.get().is_none();
-        let decision = if is_unvouched { decide_unsigned(&answers) } else { decide(&answers) };
+        let rule = if is_unvouched { decide_unsigned } else { decide };
+        let is_excused = |nth: usize| {
+            env.nodes[pieces[nth].node]
+                .record
+                .excused_below
+                .get()
+                .is_some_and(|&below| pieces[nth].id < below)
+        };
+        let decision = end_without(rule, &answers, is_excused).map_or_else(|| rule(&answers), Decision::End);
         let end = match decision {
             Decision::End(end) => Some(end),
-            Decision::Wait(once_lost) => once_lost.filter(|_| has_waited),
+            Decision::Wait(once_lost) => {
+                once_lost.filter(|_| has_waited && !env.space.settings().awaits_word_on_logs())
+            }
             Decision::NeedsOperator(_) => None,
         };
         let end = end.map(|end| (end.slots, kept_slots(end)));
         let awaited = silent().filter(|_| end.is_none()).map(|index| env.nodes[pieces[index].node].name());
         rescue.awaited = awaited.collect::<Vec<_>>().join(", ");
+        let would_word_do = end.is_none() && end_without(rule, &answers, |_| true).is_some();
+        rescue.excusable = silent().filter(|_| would_word_do).map(|index| pieces[index].node).collect();
         rescue.doubt = (!matches!(decision, Decision::End(_))).then(|| (are_silent.clone(), doubted_since));
         let is_given_up =
             |index: usize| replies[index].has_failed || env.nodes.must_move(extent, pieces[index]);

@@ -185,6 +185,7 @@ impl Membership {
             drained_disks: Added::default(),
             disk_list: Added::default(),
             presumed_machine: self.machine_at_address_of(&beat.profile).map(presume).unwrap_or_default(),
+            excused_below: Added::default(),
         };
         let id = self.add_node(cx, record, NodeState::Suspect);
         self.save_node(cx, id);

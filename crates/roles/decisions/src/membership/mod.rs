@@ -293,6 +293,7 @@ impl Membership {
             in_maintenance: node.record.maintenance.is_some(),
             is_reported_late: Added::if_switched_on(cluster_version, node.is_reported_late()),
             spindles: Added::if_switched_on(cluster_version, node.record.profile.spindles),
+            excused_below: node.record.excused_below,
         };
         self.iter().map(view).collect()
     }

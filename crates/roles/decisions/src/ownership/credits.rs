@@ -13,7 +13,9 @@ use weir_host::Instant;
 use weir_wire::control::credit_revision::{Editions, OfferId};
 use weir_wire::node::{Fence, Holding};
 use weir_wire::types::Extent;
-use weir_wire::types::credit::{Credit, Group, MAX_NOTES_PER_CALL, Note, ReadNotes, are_all_notes_taken};
+use weir_wire::types::credit::{
+    Credit, Group, MAX_NOTES_PER_CALL, Note, ReadNotes, are_all_notes_taken, are_notes_cold,
+};
 
 use super::Sessions;
 use crate::context::{Context, NodeCommand, SaveTicket};
@@ -148,6 +150,11 @@ impl OpenCredit {
         };
         let Credit { holders, notes, .. } = &self.record.credit;
         self.record.is_ending && are_all_notes_taken(holders, *notes, answer_of)
+    }
+
+    /// Whether a silent holder may be the only one that still has the last notes.
+    pub fn is_cold(&self) -> bool {
+        are_notes_cold(&self.record.credit.holders, |node| self.answer_of(node))
     }
 
     /// Whether a whole quorum has lost its notebooks, which is more than any policy survives.

@@ -24,6 +24,7 @@ mod renaming;
 mod reservations;
 mod sessions;
 mod shutdowns;
+mod stranded;
 mod succession;
 mod tenants;
 mod traffic;

@@ -91,6 +91,10 @@ impl Sessions {
         }
     }
 
+    pub(super) fn has_heard_of_roster(&self, now: Instant, id: SessionId, serial: u64) -> bool {
+        self[&id].steady_for(now).is_some() && self[&id].notifications.heard_roster == serial
+    }
+
     /// Only the gateways that are renewing count.
     pub fn have_all_heard_of_roster(&self, now: Instant, serial: u64) -> bool {
         self.values().all(|it| it.steady_for(now).is_none() || it.notifications.heard_roster == serial)

@@ -36,7 +36,9 @@ impl Sessions {
                         recalled.push(id);
                     }
                 }
-                Extension::BeingRecalled(serial) if recording.has_recalled_since(cx.now, serial) => {
+                Extension::BeingRecalled(serial)
+                    if recording.has_recalled_since(cx.now, serial) && !session.may_be_stranded(cx.now) =>
+                {
                     session.lease.extension = Extension::Impossible;
                     cx.wake();
                 }

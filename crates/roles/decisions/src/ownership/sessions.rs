@@ -186,6 +186,7 @@ impl Sessions {
             address: join.address,
             client_address: join.client_address,
             run: join.succession.run,
+            stranded: Default::default(),
         };
         cx.put(Key::Session(id), &record);
         self.all.insert(id, Session::new(record, Lease::new(cx.now), cx.now));

@@ -21,7 +21,7 @@ use delegation::Delegation;
 pub use delegation::DueRoll;
 pub use reports::{Reports, Unverified};
 use weir_core::compat::Gate;
-use weir_core::{Hearing, MetadataVersion, Panel, Roster};
+use weir_core::{AfterBlackout, Hearing, MetadataVersion, Panel, Roster};
 use weir_host::Instant;
 use weir_wire::recorder::{Ballot, Pace};
 
@@ -194,10 +194,17 @@ impl Recording {
 
     /// Takes the next steps of a term whose store lacks nothing that any recorder has shown. Until the cell has recorders,
     /// call this only once its witnesses have validated the store.
-    pub fn advance(&mut self, cx: &Context) {
+    pub fn advance(&mut self, cx: &Context, excused: &[String]) {
         let (store, reports) = (cx.metadata_version.store, &self.reports);
         let has_heard_enough = |ballot| {
-            self.roster.iter().all(|roster| roster.has_heard_enough(|it| reports.hearing(it, store, ballot)))
+            let hearing = |name: &String| match reports.hearing(name, store, ballot) {
+                Hearing::Nothing if excused.contains(name) => Hearing::Blank,
+                hearing => hearing,
+            };
+            let goes_on = cx.config.after_blackout == AfterBlackout::GoOn;
+            self.roster
+                .iter()
+                .all(|roster| roster.has_heard_enough(hearing) && (goes_on || !roster.is_cold(hearing)))
         };
         if self.stage == Stage::Asking && has_heard_enough(None) {
             let number = (reports.highest_ballot() + 1).max(cx.term.0.saturating_mul(BALLOTS_PER_TERM));

@@ -55,6 +55,8 @@ pub struct Reports {
     all: BTreeMap<String, Report>,
     /// The nodes that call this controller, whether or not it accepts them.
     callers: BTreeMap<String, Caller>,
+    /// When each node last said that its disks are blank. Such a node waits to rejoin, and takes no calls.
+    blank: BTreeMap<String, Instant>,
     /// For each recorder, a revision that it is to reach, and when that was set.
     goals: BTreeMap<String, (u64, Instant)>,
     /// The labels whose copies have turned out to be something else.
@@ -68,6 +70,7 @@ pub struct Reports {
 impl Reports {
     /// Returns whether the node is new.
     pub fn note_caller(&mut self, now: Instant, name: &str, address: &str, may_have_copy: bool) -> bool {
+        self.blank.remove(name);
         self.shows_a_cell_with_copies |= may_have_copy;
         if let Some(caller) = self.callers.get_mut(name) {
             address.clone_into(&mut caller.address);
@@ -82,6 +85,12 @@ impl Reports {
             failures: None,
         };
         self.callers.len() < MAX_NODES && self.callers.insert(name.into(), caller).is_none()
+    }
+
+    pub fn note_blank(&mut self, now: Instant, name: String) {
+        if self.blank.len() < MAX_NODES {
+            self.blank.insert(name, now);
+        }
     }
 
     pub fn callers(&self) -> impl Iterator<Item = &String> {
@@ -130,6 +139,7 @@ impl Reports {
     /// Drops what is known of the nodes that no longer call, or are no longer called.
     pub fn prune(&mut self, now: Instant, is_called: impl Fn(&String) -> bool) {
         self.callers.retain(|_, caller| now - caller.called_at < CALLER_COUNTS_FOR);
+        self.blank.retain(|_, said_at| now - *said_at < CALLER_COUNTS_FOR);
         self.all.retain(|name, _| is_called(name));
         self.goals.retain(|name, _| is_called(name));
         self.unverified.retain(|name, _| is_called(name));
@@ -239,6 +249,12 @@ impl Reports {
         let counts = self.label_of(name).is_some_and(|label| label.version.store == store)
             && ballot.is_none_or(|ballot| self.has_promised(name, ballot));
         match self.all.get(name).filter(|_| counts) {
+            None if self.has_shown_all(name)
+                && self.label_of(name).is_none_or(|it| it.version.store != store) =>
+            {
+                Hearing::Blank
+            }
+            None if self.blank.contains_key(name) && !self.has_answered(name) => Hearing::Blank,
             None => Hearing::Nothing,
             Some(report) if report.has_restarted => Hearing::AfterRestart,
             Some(_) => Hearing::Certain,

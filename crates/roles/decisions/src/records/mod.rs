@@ -78,6 +78,8 @@ pub struct CellRecord {
     pub quota_revision: Added<9, u64>,
     /// An operator has finished the last restore, and given up the pieces below this that the store never issued.
     pub given_up_below: Added<9, PieceId>,
+    /// An operator has said that the cell is new, and not one whose store has been erased.
+    pub is_begun: Added<11, ()>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +108,8 @@ pub struct NodeRecord {
     pub disk_list: Added<10, DiskList>,
     /// The machine of the member at whose address it joined. It counts while the node has no label of its own.
     pub presumed_machine: Added<11, String>,
+    /// An operator has said that logs go on without its pieces below this one, for as long as those are silent.
+    pub excused_below: Added<11, PieceId>,
 }
 
 impl NodeRecord {
@@ -156,6 +160,15 @@ pub struct SessionRecord {
     pub address: String,
     pub client_address: String,
     pub run: Option<RunId>,
+    pub stranded: Added<11, Stranded>,
+}
+
+/// A quorum of recorders has been forgotten, and may still be extending the session's lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stranded {
+    /// Its gateway needs [all recorders](weir_wire::recorder::UNANIMOUS_AFTER) after a while, and one is left that refuses.
+    ForAWhile,
+    ForGood,
 }
 
 /// It outlives its session, and so names the gateway itself.

@@ -147,6 +147,7 @@ impl SpaceAccounts {
                 heat_half_life: Duration::ZERO,
                 max_extent_slots: 1,
                 rebuild_after: Default::default(),
+                after_blackout: Default::default(),
             },
             domains: 0,
             deficit_bytes: 0,

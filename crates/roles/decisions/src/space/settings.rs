@@ -28,5 +28,6 @@ pub(super) fn derive_settings(
         heat_half_life: cx.config.heat_half_life.unwrap_or(derived),
         max_extent_slots,
         rebuild_after: Added::always(cx.config.rebuild_after),
+        after_blackout: Added::if_switched_on(cell.cluster_version(), cx.config.after_blackout),
     }
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use weir_commands::admin::Unready;
 use weir_core::log_end::Answer;
-use weir_core::{ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, Policy, SessionId, VolumeId, slot};
+use weir_core::{
+    AfterBlackout, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, Policy, SessionId, VolumeId, slot,
+};
 use weir_wire::control::Refusal;
 use weir_wire::node::{Fenced, NodeError};
 use weir_wire::types::credit::{Credit, CreditNews, Group, HandIn, MAX_NOTES_PER_CALL, Note, ReadNotes};
@@ -238,7 +240,10 @@ impl ControllerState {
         let has_handed_in =
             self.steady_for(session).is_some_and(|it| it.min(now - open.noted_at) >= SETTLED_AFTER);
         let is_in_doubt = open.may_have_lost_notes() && !is_of_backup && !has_handed_in;
+        let awaits_word =
+            self.cx.config.after_blackout == AfterBlackout::Wait && open.is_cold() && !has_handed_in;
         if !open.has_all_notes(now, &self.nodes)
+            || awaits_word
             || is_in_doubt && !self.sessions.is_about_to_end(now, session)
         {
             return;
@@ -262,6 +267,19 @@ impl ControllerState {
         self.sessions.end_if_dead(&mut self.cx, &mut self.volumes, session);
         self.credits.review_at = self.cx.now;
         self.give_credits_once_all_have_changed();
+    }
+
+    /// Takes an operator's word that no credit is to wait for this holder, unless its gateway still runs and knows the notes itself.
+    pub(super) fn excuse_holder(&mut self, node: NodeId) {
+        let is_held_up = |(&id, open): (&SessionId, &OpenCredit)| {
+            let has_no_gateway = self.steady_for(id).is_none() && !self.nodes[node].answers(self.cx.now);
+            let is_holder = open.silent_holders().any(|it| it == node);
+            (is_holder && (open.record.is_ending || has_no_gateway)).then_some(id)
+        };
+        for id in Vec::from_iter(self.credits.iter().filter_map(is_held_up)) {
+            self.credits.begin_to_end(&mut self.cx, id);
+            self.credits.give_up_holder(&mut self.cx, id, node);
+        }
     }
 
     pub(super) fn end_credits_of_dying_sessions(&mut self) {

@@ -28,8 +28,8 @@ impl ControllerState {
         if may_be_erased && !self.cell.is_known_to_be_new() {
             return Err(refusal!(
                 StoreRefused,
-                "nodes of three failure domains have yet to join it, so its metadata store may have been erased. Start its \
-                 nodes, or if they are gone for good, run `weir metadata dismiss {}`",
+                "it has not been begun, so its metadata store may have been erased. Start its nodes. If it is new, then run \
+                 `weir metadata begin --cell {cell}`. If its nodes are gone for good, run `weir metadata dismiss {}`",
                 self.cell.name_of_former_self()
             )
             .cell(cell));

@@ -26,6 +26,7 @@ impl ControllerState {
         }
         let is_in_grace = self.nodes.may_lack_a_lease();
         let may_give_roll = self.has_had_volumes() && !is_in_grace && self.recording().may_give_rolls();
+        self.sessions.review_stranded(&mut self.cx, &self.nodes.recording);
         let recalled = self.sessions.review_recalls(&mut self.cx, &self.nodes.recording);
         let roll = if may_give_roll { self.sessions.call_the_roll() } else { None };
         // A restored store has forgotten sessions, and cannot name them.

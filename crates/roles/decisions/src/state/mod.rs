@@ -7,6 +7,7 @@
 mod background;
 mod beginning;
 mod calls;
+mod cold_start;
 mod credit;
 mod credit_review;
 mod directory;

@@ -5,7 +5,7 @@ use std::slice::from_ref;
 use std::time::Duration;
 
 use weir_core::compat::Gate;
-use weir_core::{NodeId, Panel};
+use weir_core::{AfterBlackout, NodeId, Panel};
 use weir_wire::control::{Heartbeat, NodeProfile};
 use weir_wire::recorder::{Ballot, Delegated, Label, Standing};
 use weir_wire::{AdminError, refusal};
@@ -49,6 +49,13 @@ impl ControllerState {
                 && beat.seen.is_some_and(|seen| counts(seen.store));
             let is_new = self.nodes.recording.reports.note_caller(self.cx.now, name, address, may_have_copy);
             self.cx.wake_if(is_new);
+        }
+    }
+
+    pub fn note_blank_node(&mut self, name: String) {
+        if !self.is_validated() && name.len() <= MAX_TEXT_BYTES {
+            self.nodes.recording.reports.note_blank(self.cx.now, name);
+            self.review_validation();
         }
     }
 
@@ -121,7 +128,8 @@ impl ControllerState {
         if !self.recording().has_ballot() && self.may_have_heard_only_forgotten_recorders() {
             return;
         }
-        self.nodes.recording.advance(&self.cx);
+        let excused = self.excused_nodes();
+        self.nodes.recording.advance(&self.cx, &excused);
         self.nodes.review_grace_period(&mut self.cx, &self.cell);
         self.change_roster();
     }
@@ -300,7 +308,13 @@ impl ControllerState {
     pub(super) fn give_up_copy_on(&mut self, id: NodeId) {
         if let Some(gate) = self.recorders_gate() {
             let name = self.nodes[id].name().to_owned();
+            let may_strand = self.recording().members().contains(&name)
+                && self.cx.config.after_blackout == AfterBlackout::Wait;
             self.nodes.recording.give_up(&mut self.cx, gate, &name);
+            let roster = self.nodes.recording.roster().filter(|_| may_strand);
+            if let Some((roster, gate)) = roster.zip(Gate::open(self.cell.cluster_version()).ok()) {
+                self.sessions.note_given_up_recorders(&mut self.cx, gate, roster);
+            }
         }
     }
 }

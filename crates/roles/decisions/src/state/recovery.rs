@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_commands::recovery::{RecoverMetadata, Recovery};
-use weir_core::{Hearing, MetadataVersion, PieceId, Restoration, Roster, StoreId};
+use weir_core::{AfterBlackout, Hearing, MetadataVersion, PieceId, Restoration, Roster, StoreId};
 use weir_host::Instant;
 use weir_wire::recorder::Label;
 
@@ -30,11 +30,15 @@ pub struct RecoveryState {
     sure_history: History,
     restoration: Option<Restoration>,
     left_out: Option<(Instant, Vec<String>)>,
+    /// The nodes that an operator has said to [go on without](super::cold_start).
+    excused: Option<(Instant, Vec<String>)>,
+    /// The silent recorders of the best copy, if only that word is lacking for it to be taken.
+    pub(super) excusable: Vec<String>,
 }
 
 impl RecoveryState {
     pub fn new(sure_history: History, restoration: Option<Restoration>) -> Self {
-        Self { sure_history, restoration, left_out: None }
+        Self { sure_history, restoration, left_out: None, excused: None, excusable: Vec::new() }
     }
 }
 
@@ -50,6 +54,16 @@ impl ControllerState {
     pub fn left_out(&self) -> &[String] {
         let recent = self.recovery.left_out.as_ref().filter(|(at, _)| self.cx.now - *at < LEFT_OUT_FOR);
         recent.map_or(&[], |(_, names)| names)
+    }
+
+    pub(super) fn excuse_recorders(&mut self, names: Vec<String>) {
+        self.recovery.excused = Some((self.cx.now, names));
+    }
+
+    /// To leave a node out is to excuse it too.
+    pub(super) fn excused_nodes(&self) -> Vec<String> {
+        let recent = self.recovery.excused.iter().filter(|(at, _)| self.cx.now - *at < LEFT_OUT_FOR);
+        recent.flat_map(|(_, names)| names).chain(self.left_out()).cloned().collect()
     }
 
     pub fn recover_metadata(&mut self, RecoverMetadata { without, .. }: RecoverMetadata) -> Recovery {
@@ -120,10 +134,18 @@ impl ControllerState {
                 Recovery::WaitingFor(self.unheard_recorders())
             }
             (None, Some(_)) if !hiding.is_empty() => Recovery::WaitingFor(hiding),
-            (None, Some(objector)) => Recovery::Impossible(format!(
-                "{objector} has seen changes that no copy has so far. Start the other nodes, or give those changes up \
-                 with --without {objector}"
-            )),
+            (None, Some(objector)) => {
+                let roster = self.recording().roster();
+                let mut names =
+                    roster.map_or(Vec::new(), |it| self.awaited_among(it, self.cx.metadata_version.store));
+                names.retain(|name| name != objector);
+                names.insert(0, objector.clone());
+                Recovery::Impossible(format!(
+                    "{objector} has seen changes that no copy has so far. Start the other nodes, or give those changes up \
+                     with --without {}",
+                    names.join(",")
+                ))
+            }
             (None, None) => {
                 let unheard = self.unheard_recorders();
                 let is_in_vain = |name: &&String| {
@@ -191,8 +213,9 @@ impl ControllerState {
     }
 
     fn unheard_among(&self, roster: &Roster<String>, store: StoreId) -> Vec<String> {
-        let is_unheard =
-            |name: &&String| self.recording().reports.hearing(name, store, None) == Hearing::Nothing;
+        let is_unheard = |name: &&String| {
+            matches!(self.recording().reports.hearing(name, store, None), Hearing::Nothing | Hearing::Blank)
+        };
         roster.members().into_iter().filter(is_unheard).cloned().collect()
     }
 
@@ -240,10 +263,22 @@ impl ControllerState {
         }
     }
 
-    fn suffices(&self, roster: &Roster<String>, store: StoreId, without: &[String]) -> bool {
+    pub(super) fn suffices(&self, roster: &Roster<String>, store: StoreId, without: &[String]) -> bool {
         let mut roster = roster.clone();
         without.iter().for_each(|name| _ = roster.give_up(name));
         roster.has_heard_enough(|name| self.recording().reports.hearing(name, store, None))
+    }
+
+    /// Returns the members that have not said what they have, and that a recovery waits for until an operator names them.
+    /// The others may all have been given up by a leader that went on with only these.
+    fn awaited_among(&self, roster: &Roster<String>, store: StoreId) -> Vec<String> {
+        let (reports, excused) = (&self.recording().reports, self.excused_nodes());
+        let is_awaited = |name: &&String| {
+            self.cx.config.after_blackout == AfterBlackout::Wait
+                && reports.hearing(name, store, None) == Hearing::Nothing
+                && !excused.contains(name)
+        };
+        roster.members().into_iter().filter(is_awaited).cloned().collect()
     }
 
     fn heard_under(&self, roster: &Roster<String>, store: StoreId) -> Heard {
@@ -289,7 +324,12 @@ impl ControllerState {
         let version = label.version;
         let (heard, unheard) = match &copy.roster {
             Some(roster) => {
-                (self.heard_under(roster, version.store), self.unheard_among(roster, version.store))
+                let (heard, awaited) =
+                    (self.heard_under(roster, version.store), self.awaited_among(roster, version.store));
+                let unheard = self.unheard_among(roster, version.store);
+                let lacks_only_word = heard == Heard::Enough && !awaited.is_empty();
+                self.recovery.excusable = if lacks_only_word { unheard.clone() } else { Vec::new() };
+                (if awaited.is_empty() { heard } else { Heard::TooFew }, unheard)
             }
             None => {
                 let unheard = self.yet_to_show(copy.nodes.iter());
@@ -334,7 +374,10 @@ impl ControllerState {
             Heard::Enough if self.awaits_more_recorders() => self.heard_but_for(&self.unheard_recorders()),
             heard => heard,
         };
-        self.follow_verdict(None, heard)
+        let store = self.cx.metadata_version.store;
+        let awaits_any =
+            self.recording().roster().is_some_and(|it| !self.awaited_among(it, store).is_empty());
+        self.follow_verdict(None, if awaits_any { Heard::TooFew } else { heard })
     }
 
     pub(super) fn facts_of_store(&self) -> StoreFacts {

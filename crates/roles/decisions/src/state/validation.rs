@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_commands::snapshots::volume_name_of;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::{Epoch, MetadataVersion, NodeId, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::control::{Claimed, Lookup, Notification, Purpose};
@@ -51,10 +51,19 @@ impl ControllerState {
         self.is_validated() && (self.has_nodes() || self.have_all_nodes_called())
     }
 
-    /// Whether the store can tell that it is no erased one. Blank nodes join any store, and a policy survives two such domains.
+    /// Whether the store is known to be no erased one. Blank nodes join any store, so only an operator can say that it is new.
+    /// An erased store begins with this release's version, so one of the last has been the cell's for longer.
     pub fn knows_all_names(&self) -> bool {
         let domains = || BTreeSet::from_iter(self.nodes.iter().map(|(_, node)| &node.domain)).len();
-        !self.cell.has_never_had_volumes() || domains() > 2
+        self.cell.is_begun() || Gate::<11>::open(self.cell.cluster_version()).is_err() && domains() > 2
+    }
+
+    pub fn begin_cell(&mut self) -> Result<(), AdminError> {
+        if !self.knows_all_names() {
+            let gate = Gate::open(self.cell.cluster_version())?;
+            self.cell.begin(&mut self.cx, gate);
+        }
+        Ok(())
     }
 
     pub fn has_had_volumes(&self) -> bool {

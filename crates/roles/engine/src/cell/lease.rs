@@ -5,6 +5,7 @@ use std::time::Duration;
 use weir_core::{Policy, SessionId};
 use weir_host::Instant;
 use weir_wire::control::{HEARTBEAT_INTERVAL, LeaseGrant};
+use weir_wire::recorder::UNANIMOUS_AFTER;
 use weir_wire::types::SHORT_LEASE;
 
 /// A leader that takes longer over a renewal would hold a write up for longer than a dead one does.
@@ -54,6 +55,11 @@ impl Lease {
     /// Returns when the next renewal is overdue, which is halfway through the lease that the last one gave.
     pub fn overdue_at(&self) -> Instant {
         self.renewed.map_or(Instant::default(), |(sent_at, lasts)| sent_at + lasts / 2)
+    }
+
+    /// Whether an extension that is asked for now needs every recorder's agreement.
+    pub fn needs_unanimity(&self, now: Instant) -> bool {
+        now - self.sent_at >= UNANIMOUS_AFTER
     }
 
     pub fn was_just_renewed(&self, now: Instant) -> bool {

@@ -72,6 +72,7 @@ impl CellClient {
             heat_half_life: Duration::MAX,
             max_extent_slots: 0,
             rebuild_after: Default::default(),
+            after_blackout: Default::default(),
         };
         let space = Space {
             write_admission: [WriteAdmission::Paused; 2],

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
 use weir_core::ExtentNumber;
-use weir_core::log_end::{Answer, Decision, End, decide, decide_unsigned};
+use weir_core::log_end::{Answer, Decision, End, decide, decide_unsigned, end_without};
 use weir_format::protection::{Protected, Protection};
 use weir_host::Instant;
 use weir_wire::control::Describe;
@@ -71,6 +71,7 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
     let mut answers = Vec::new();
     let (mut is_needed, mut presumed_at) = (false, None);
     let is_unvouched = ownership.cell.distrusts_nodes && extent.key.get().is_none();
+    let rule = if is_unvouched { decide_unsigned } else { decide };
     let (End { slots: found, longest_slots, may_cut_from }, is_proven) = loop {
         answers.resize(copies.len(), Answer::Silent);
         let asked = copies.iter().zip(&answers).map(async |(copy, &answer)| match answer {
@@ -81,7 +82,7 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
         });
         let outcomes = join_all(asked).await;
         answers = outcomes.iter().map(|outcome| outcome.unwrap_or(Answer::Silent)).collect();
-        let decision = if is_unvouched { decide_unsigned(&answers) } else { decide(&answers) };
+        let decision = rule(&answers);
         if let Decision::End(end) = decision {
             break (end, true);
         }
@@ -107,7 +108,13 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
             continue;
         }
         let silent = copies.iter().zip(&outcomes).filter_map(|(copy, outcome)| Some((copy, outcome.err()?)));
+        if let Some(end) = end_without(rule, &answers, |nth| copies[nth].node.is_excused(copies[nth].piece)) {
+            let volume = &ownership.info.name;
+            tracing::warn!(volume, extent = %extent.number, "ending the log without a copy, at an operator's word");
+            break (end, true);
+        }
         if let Decision::Wait(Some(end)) = decision
+            && !ownership.cell.settings().awaits_word_on_logs()
             && has_waited_out_silence(
                 ownership,
                 &copies,
@@ -119,11 +126,15 @@ pub async fn end_extent(ownership: &Ownership, extents: &Extents, loss: &Loss, e
             tracing::warn!(volume, extent = %extent.number, "ending the log by two copies, since the third is lost");
             break (end, true);
         }
+        let would_word_do = end_without(rule, &answers, |_| true).is_some();
+        let excusable = silent.clone().filter(|_| would_word_do).map(|(copy, _)| copy.node.name());
         let awaited = silent.map(|(OpenCopy { node, .. }, silence)| {
             format!("without {}: {}", node.name(), silence.remedy(node))
         });
         let awaited = awaited.collect::<Vec<_>>().join("; nor ");
-        ownership.report_wait(warning!(LogEndUnknown, "cannot tell where its log ends {awaited}"));
+        ownership.report_wait(
+            warning!(LogEndUnknown, "cannot tell where its log ends {awaited}").nodes(excusable),
+        );
         ownership.host.sleep(RETRY).await;
     };
 
@@ -196,7 +207,9 @@ fn has_waited_out_silence(
     let asked_for = asked_for(answers).saturating_add(ownership.host.now() - answered_by);
     let is_still_awaited = |OpenCopy { node, piece, .. }: &OpenCopy| {
         let is_over = has_waited_out(node.note_awaited(*piece, limit), asked_for, limit);
-        !(is_over || node.is_lost() && (others_are_long_back || asked_for >= limit))
+        !(is_over
+            || node.is_excused(*piece)
+            || node.is_lost() && (others_are_long_back || asked_for >= limit))
     };
     each().filter(|&(copy, &answer)| answer == Answer::Silent && is_still_awaited(copy)).count() == 0
 }

@@ -85,12 +85,14 @@ fn keep_links(cell: &Membership, rosters: &[Roster<String>], links: &mut BTreeMa
 /// An answer counts however late it is, so rounds overlap.
 async fn extend(cell: Rc<Membership>, caution: Rc<Caution>, asked: Vec<(String, Rc<Link>)>, call: Extend) {
     let (host, sent_at, mut agreed) = (&cell.host, cell.host.now(), BTreeSet::new());
+    let needs_all = cell.lease().is_none_or(|lease| lease.needs_unanimity(sent_at));
     let ask =
         async |(name, link): (String, Rc<Link>)| matches!(link.call(&call).await, Ok(true)).then_some(name);
     let mut answers: FuturesUnordered<_> = asked.into_iter().map(ask).collect();
     while let Ok(Some(answer)) = host.timeout(sent_at + LEASE - host.now(), answers.next()).await {
         if answer.is_some_and(|name| agreed.insert(name))
             && call.roster.gives_lease(|name| agreed.contains(name))
+            && (!needs_all || call.roster.gives_late_lease(|name| agreed.contains(name)))
         {
             if host.now() - sent_at > LATE_AFTER {
                 caution.note_lateness(host.now());

@@ -171,7 +171,11 @@ impl Membership {
 
     pub(super) fn set_recorders(&self, roster: Option<Roster<String>>) {
         let (now, mut rosters) = (self.host.now(), self.recorders.borrow_mut());
-        rosters.retain(|(known, named_at)| Some(known) != roster.as_ref() && now - *named_at < LEASE);
+        // The leader could not recall a lease from the recorders that have been given up.
+        let keeps_former = roster.as_ref().is_none_or(Roster::recalls_every_lease);
+        rosters.retain(|(known, named_at)| {
+            keeps_former && Some(known) != roster.as_ref() && now - *named_at < LEASE
+        });
         rosters.extend(roster.map(|roster| (roster, now)));
     }
 

@@ -116,6 +116,7 @@ impl Rig {
                 heat_half_life: HALF_LIFE,
                 max_extent_slots: 256,
                 rebuild_after: Default::default(),
+                after_blackout: Default::default(),
             };
             responder.reply(Ok(Ok(HeartbeatReply {
                 restoration: Default::default(),

@@ -78,6 +78,7 @@ impl Cluster {
             has_directory: shape.cells > 1,
             keep_deleted: shape.keep_deleted,
             rebuild_after: shape.rebuild_after,
+            after_blackout: shape.after_blackout,
             heat_half_life: shape.heat_half_life,
             encode_after: shape.encode_after,
             checks_jobs: self.checks_jobs.get(),

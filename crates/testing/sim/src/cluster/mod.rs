@@ -1,5 +1,6 @@
 //! A running cluster, and what can be done to its machines.
 
+mod cold_starts;
 mod controller_disks;
 mod disks;
 mod fleet;
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub use cold_starts::{give_word_in_advance, give_word_when_asked};
 use futures::channel::oneshot;
 pub use machine::Machine;
 pub use shape::Shape;
@@ -91,6 +93,11 @@ impl Cluster {
         };
         cluster.heal_but_for(later);
         cluster.wait_for_nodes(later);
+        cluster.start_operators_if_wanted();
+        // A single cell is begun by its first volume.
+        let is_whole = |&cell: &usize| later.iter().all(|&node| cluster.shape.cell_of(node) != cell);
+        let cells = (0..cluster.shape.cells).filter(|_| cluster.shape.cells > 1);
+        cells.filter(is_whole).for_each(|cell| cluster.begin_cell(cell));
         cluster
     }
 

@@ -9,7 +9,7 @@ use weir_commands::admin::{
     DismissObjection, ExtentReport, ForgetNode, GetStatus, ListExtents, ListVolumes, StartScrub,
 };
 use weir_commands::names::{ListDeleted, PurgeVolumes};
-use weir_commands::recovery::{AcceptLoss, RecoverMetadata, Recovery};
+use weir_commands::recovery::{AcceptLoss, BeginCell, RecoverMetadata, Recovery};
 use weir_commands::status::Status;
 use weir_commands::volumes::VolumeReport;
 use weir_core::compat::Gate;
@@ -146,6 +146,11 @@ impl Cluster {
     #[track_caller]
     pub fn restore_store_from_itself(&self) {
         self.restore_cell_from_itself(0);
+    }
+
+    #[track_caller]
+    pub fn begin_cell(&self, cell: usize) {
+        self.ask_cell(cell, &BeginCell { gate: Gate::ALWAYS }).expect("the cell has this release's version");
     }
 
     /// Gives `weir metadata dismiss` whenever the first cell waits for a recorder that has lost its copy, as a small one does

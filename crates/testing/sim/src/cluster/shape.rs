@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use weir_core::AfterBlackout;
 use weir_core::compat::ClusterVersion;
 use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
@@ -44,6 +45,7 @@ pub struct Shape {
     pub max_extent_slots: u32,
     pub keep_deleted: Duration,
     pub rebuild_after: Duration,
+    pub after_blackout: AfterBlackout,
     pub encode_after: Duration,
     /// By default the controller chooses it.
     pub heat_half_life: Option<Duration>,
@@ -84,6 +86,7 @@ impl Shape {
             max_extent_slots: 64,
             keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(5),
+            after_blackout: super::cold_starts::usual_setting(),
             encode_after: Duration::from_secs(3600),
             heat_half_life: None,
             checks_jobs: false,
@@ -145,6 +148,8 @@ impl Shape {
             max_extent_slots: if tight { rng.one_of([16, 32]) } else { rng.one_of([16, 64, 256]) },
             keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(rng.one_of([2, 5, 20])),
+            // This takes no number from the seed's sequence, so that recorded seeds keep their faults.
+            after_blackout: rng.clone().one_of([AfterBlackout::Wait, AfterBlackout::GoOn]),
             encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
             heat_half_life: None,
             checks_jobs: false,

@@ -47,6 +47,7 @@ impl Create {
         let policy = policy_of(copies, stripe.as_deref())?;
         let create =
             volumes::Create { names, size_bytes: size.0, policy, shared, tenant, cell: cell.map(CellId) };
+        client.begin_cells_if_all_are_new().await?;
         let made = client.create_volumes(&client.new_request(), create).await?;
         let said = format!("Created {}: {size}, {policy}.", some_of(&made.created));
         output.show(&made, || with_uri(client, &made.created, said))

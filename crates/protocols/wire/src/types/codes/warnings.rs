@@ -28,6 +28,8 @@ codes! {
         StoreMustBeKept = "store_must_be_kept",
         /// Too few nodes have confirmed that the metadata store is current.
         StoreUnvalidated = "store_unvalidated",
+        /// The cell or some volumes wait for nodes or a gateway that may know of later writes. The message has the `weir go-on` that ends the wait.
+        AwaitsGoOn = "awaits_go_on",
         /// Too few nodes can save a change to the metadata, so no command is confirmed.
         ChangesUnsaved = "changes_unsaved",
         /// Too few nodes can save a new extent or writer, so writes wait.
@@ -88,7 +90,7 @@ codes! {
         NodesUnchecked = "nodes_unchecked",
         /// Nodes that are up and are needed as recorders keep failing to take a copy of the metadata.
         NodesNotRecording = "nodes_not_recording",
-        /// The cell has never had a volume and has too few nodes for one, or its metadata store has been erased.
+        /// The cell is new and has not been begun, or its metadata store has been erased.
         CellNotBegun = "cell_not_begun",
         /// Many nodes vanished at once, so only the most urgent repairs are made for a while.
         RepairHeldOff = "repair_held_off",

@@ -165,6 +165,11 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::RecoverMetadata(call, to) => {
             dispatcher.answer_on_any_store(to, |leader| leader.decide(|state| state.recover_metadata(call)))
         }
+        // If this is lost before it has been saved, the cell only waits again.
+        AdminCall::GoOn(call, to) => {
+            dispatcher.answer_on_any_store(to, |leader| leader.decide(|state| state.go_on(call.without)))
+        }
+        AdminCall::BeginCell(_, to) => answer(dispatcher, to, ControllerState::begin_cell),
         // No node can save this before it has been made. If it is lost, the cell only stops again.
         AdminCall::DismissObjection(call, to) => dispatcher.answer_as(Output::EndOfWait, to, |leader| {
             leader.confirmed(leader.decide(|state| state.dismiss_objection(&call.name)))

@@ -68,6 +68,7 @@ impl ControllerState {
         warnings.extend(self.late_node_warnings());
         warnings.extend(self.expiries.warnings(self.cx.now));
         warnings.extend(self.striping_warning());
+        warnings.extend(self.go_on_warning(&warnings));
         warnings
     }
 

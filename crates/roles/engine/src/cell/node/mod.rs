@@ -259,6 +259,11 @@ impl Node {
         self.viewed(|view| view.forgotten)
     }
 
+    /// Whether an operator has said that a log is not to wait for this copy.
+    pub fn is_excused(&self, piece: PieceId) -> bool {
+        self.viewed(|view| view.excused_below.get().is_some_and(|&below| piece < below))
+    }
+
     pub fn takes_appends_as(&self, incarnation: Incarnation) -> bool {
         self.viewed(|view| {
             view.state == NodeState::Up && !view.is_cordoned && view.incarnation == incarnation

@@ -887,6 +887,7 @@ fn leave_cell_1_one_blank_node(cluster: &Cluster) {
 
 #[test]
 fn an_erased_cell_that_a_blank_node_has_joined_gives_up_no_name_and_is_recovered() {
+    weir_sim::give_word_in_advance();
     let cluster = two_cells();
     assert!(create(&cluster, "a", 0) && create(&cluster, "b", 1));
     leave_cell_1_one_blank_node(&cluster);
@@ -920,7 +921,7 @@ fn an_erased_cell_that_three_blank_nodes_have_joined_gives_up_no_name_and_is_rec
 }
 
 #[test]
-fn a_new_cell_holds_up_no_other_while_its_nodes_join_and_needs_no_command() {
+fn a_new_cell_holds_up_no_other_while_its_nodes_join_and_takes_volumes_once_it_is_begun() {
     let cluster = Cluster::new(1, Shape { cells: 3, gateways: 1, ..Shape::roomy(12) });
     cluster.world.run_for(10 * SECOND);
     cluster.black_out();
@@ -932,6 +933,9 @@ fn a_new_cell_holds_up_no_other_while_its_nodes_join_and_needs_no_command() {
     assert!(create(&cluster, "a", 0));
     assert_eq!(opens(&cluster, "a"), Some(true));
     cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+    assert!(!create(&cluster, "b", 2), "an erased store has passed for a new one");
+    cluster.begin_cell(2);
     cluster.wait_until("the cell to take a volume", || create(&cluster, "b", 2));
 }
 
@@ -972,4 +976,8 @@ fn a_quota_that_another_directory_has_overtaken_is_not_confirmed() {
     cluster.heal();
     cluster.wait("an answer", answer).unwrap().or_else(|_| cluster.ask_front(&call)).unwrap();
     assert_eq!(cluster.ask_front(&ListQuotas)["blue"], call.quota, "the quota that was confirmed");
+}
+
+again_at_a_word! {
+    an_erased_cell_that_a_blank_node_has_joined_gives_up_no_name_and_is_recovered,
 }

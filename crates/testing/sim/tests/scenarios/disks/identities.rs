@@ -173,6 +173,7 @@ fn a_controller_of_another_cluster_at_the_address_of_a_dead_one_is_passed_over()
 #[test]
 fn a_controller_takes_no_call_that_is_meant_for_another_clusters() {
     let cluster = Cluster::new(1, patient(4));
+    cluster.begin_cell(0);
     let controllers = Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
     let ask = || cluster.wait("an answer", controllers.try_each(&ListNames, SECOND));
     cluster.wait_until("a controller to answer", || ask().is_ok());

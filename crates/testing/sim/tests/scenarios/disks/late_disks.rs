@@ -10,6 +10,7 @@ use crate::{SECOND, replicated};
 /// A spindle that turns up costs its node an incarnation, and a node vouches only for its latest.
 #[test]
 fn a_volume_with_three_copies_serves_without_one_node_although_the_spindles_of_the_others_came_late() {
+    weir_sim::give_word_in_advance();
     for spindles in [4, 12] {
         let shape = Shape { spindles, rebuild_after: 600 * SECOND, ..Shape::of_mebibytes(&[96; 5]) };
         let cluster = Cluster::new(1, shape);
@@ -75,4 +76,8 @@ fn the_simulated_operator_gives_up_no_late_disk_of_a_node_that_was_once_rolled_b
         let disks = cluster.disks_of(0);
         assert!(disks.iter().any(|disk| disk.state == DiskState::Missing), "{disks:?}");
     }
+}
+
+again_at_a_word! {
+    a_volume_with_three_copies_serves_without_one_node_although_the_spindles_of_the_others_came_late,
 }

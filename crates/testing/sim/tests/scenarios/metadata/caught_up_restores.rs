@@ -46,6 +46,7 @@ fn a_volume_whose_checkpoint_has_been_cleaned_or_encoded_since_the_backup_is_who
 
 #[test]
 fn a_volume_that_was_being_written_goes_on_without_a_node_that_stays_away() {
+    weir_sim::give_word_in_advance();
     let cluster = busy_volume(1);
     let away = cluster.extents()[1].nodes[0][1..].parse().unwrap();
     restore_fresh_backup(&cluster);
@@ -176,6 +177,7 @@ fn a_restore_needs_no_acceptance_if_a_node_of_the_open_extents_is_late() {
 
 #[test]
 fn a_restore_needs_no_acceptance_if_the_nodes_of_the_open_extents_answer_in_turns() {
+    weir_sim::give_word_in_advance();
     let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(8) });
     cluster.create_volume("disk", 256, Policy::new(2, None).unwrap(), false);
     write(&cluster, 0..4, NEW);
@@ -215,4 +217,9 @@ fn the_controller_needs_no_acceptance_to_end_open_extents_itself_after_a_restore
     cluster.wait_until("the empty extent to go", || cluster.extents().len() < extents);
     run_all_for(&cluster, SECOND);
     assert_eq!(read(&cluster, 0), Some(NEW));
+}
+
+again_at_a_word! {
+    a_restore_needs_no_acceptance_if_the_nodes_of_the_open_extents_answer_in_turns,
+    a_volume_that_was_being_written_goes_on_without_a_node_that_stays_away,
 }

@@ -115,6 +115,7 @@ fn a_backup_from_before_the_upgrade_waits_for_the_copies_until_they_are_shown_or
 
 #[test]
 fn a_backup_that_lacks_nothing_is_not_doubted_for_a_node_that_missed_its_last_term() {
+    weir_sim::give_word_in_advance();
     let cluster = with_old_block(Cluster::before_upgrade(1, patient(5)));
     cluster.black_out();
     cluster.heal_but_for(&[4]);
@@ -253,4 +254,8 @@ fn copies_that_were_given_up_never_pass_for_whole_in_an_empty_store() {
         Summary::of(&back_up(&cluster).records).unwrap()
     });
     assert!({ states }.find(|it| it.volumes > 0).unwrap().is_rolled_back);
+}
+
+again_at_a_word! {
+    a_backup_that_lacks_nothing_is_not_doubted_for_a_node_that_missed_its_last_term,
 }

@@ -112,6 +112,7 @@ fn a_node_whose_maintenance_had_just_ended_is_waited_for() {
 
 #[test]
 fn a_node_that_is_wiped_as_soon_as_it_has_been_drained_is_not_waited_for() {
+    weir_sim::give_word_in_advance();
     for seed in 0..8 {
         let (cluster, volume) = cluster_with_a_volume(seed);
         cluster.attach(&volume, 0).write(0..8);
@@ -401,6 +402,7 @@ fn goes_on_until_the_late_node_exposes_it(go_back: impl Fn() -> (Cluster, Rc<Vol
 
 #[test]
 fn two_of_five_nodes_that_go_back_with_the_store_are_exposed_by_the_third_that_had_saved_the_write() {
+    weir_sim::give_word_in_advance();
     goes_on_until_the_late_node_exposes_it(|| {
         let (cluster, volume, images) = black_out_after_a_write(20 * SECOND, 3, 5, 3, 1, |_| ());
         (0..2).for_each(|node| cluster.roll_back(node, &images[node]));
@@ -451,6 +453,7 @@ fn status_blames_no_node_that_runs_for_that_wait() {
 
 #[test]
 fn only_a_cell_of_three_waits_for_one_node_after_a_blackout_and_only_until_it_is_forgotten() {
+    weir_sim::give_word_in_advance();
     for (nodes, copies) in [(4, 2), (4, 3), (5, 3)] {
         let (cluster, volume, _) = black_out_and_lose_a_node_without_data(nodes, copies);
         assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND), "{nodes} nodes, {copies} copies");
@@ -473,6 +476,7 @@ fn disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_declared_l
 #[test]
 fn forgotten_nodes_that_agree_with_an_old_store_and_an_old_disk_are_exposed_by_the_other_node_that_was_left()
 {
+    weir_sim::give_word_in_advance();
     goes_on_until_the_late_node_exposes_it(|| {
         let (cluster, volume) = cluster_with_a_volume(1);
         let mut images = Vec::new();
@@ -656,4 +660,8 @@ fn writes_go_on_with_a_node_in_maintenance_and_as_many_dead_as_the_policy_surviv
         let outcome = cluster.world.try_block_on(10 * SECOND, guest.begin_write(0..8));
         assert_eq!(outcome, Some(Outcome::Done), "{nodes} nodes");
     }
+}
+
+again_at_a_word! {
+    a_node_that_is_wiped_as_soon_as_it_has_been_drained_is_not_waited_for,
 }

@@ -1,4 +1,4 @@
-//! Each of these runs looks, to all that takes part in it, like another in which the cell must do just what it does.
+//! Each of these runs looks, to all that takes part in it, like a harmless one, so the cell must wait for whoever could tell.
 //! `journal/bugs/look-alikes.md` names the other run.
 
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use weir_core::compat::Gate;
 use weir_nbd::Client;
 use weir_sim::Machine::{self, Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
+use weir_wire::WarningCode;
 use weir_wire::recorder::Remembered;
 
 use super::recovery::{erase_in_a_blackout, patient, recover};
@@ -74,6 +75,29 @@ fn assert_serves_nothing_older_without(cluster: &Cluster, late: &[usize]) {
     assert!(first.is_none_or(|it| it == NEW), "{first:?} is served");
 }
 
+fn assert_goes_on_with_the_newer_bytes_once_it_has(cluster: &Cluster, late: usize) {
+    assert_eq!(cluster.advised_word(), Some(vec![Node(late).to_string()]), "{:?}", cluster.status().warnings);
+    cluster.heal();
+    assert_eq!(first_byte(cluster), Some(NEW));
+}
+
+/// Those two kept running, and know nothing of the write.
+#[test]
+fn no_older_bytes_are_served_if_the_two_nodes_that_missed_the_write_were_only_frozen() {
+    let (cluster, client) = written(1, 2);
+    (3..5).for_each(|node| cluster.process(Node(node)).pause());
+    let (store, disks) = (cluster.stores[0].image(), [0, 1].map(|node| (node, cluster.image_of(node))));
+    let remembered = cluster.controllers_disks().clone();
+    write(&cluster, &client, NEW);
+    for machine in cluster.shape.machines().into_iter().filter(|it| !matches!(it, Node(3 | 4))) {
+        cluster.process(machine).lose_power();
+    }
+    cluster.stores[0].replace(store);
+    disks.iter().for_each(|(node, image)| cluster.roll_back(*node, image));
+    *cluster.controllers_disks() = remembered;
+    assert_serves_nothing_older_without(&cluster, &[2]);
+}
+
 #[test]
 fn no_older_bytes_are_served_if_two_of_five_nodes_go_back_with_the_store_and_a_third_is_late() {
     let (cluster, _) = two_of_five_gone_back(1, 2);
@@ -117,7 +141,7 @@ fn a_controller_s_objection_is_given_up_as_the_recovery_advises_and_leaves_the_v
     let (cluster, _) = two_of_five_gone_back(3, 3);
     assert_serves_nothing_older_without(&cluster, &[2]);
     let advice = recover(&cluster, &[]).to_string();
-    let without = vec![advice.split_once("--without ").expect(&advice).1.into()];
+    let without = advice.split_once("--without ").expect(&advice).1.split(',').map(String::from).collect();
     let call = RecoverMetadata { gate: Gate::early(), without };
     cluster.wait_until("the store to be used", || cluster.ask(&call) == Recovery::Whole);
     assert_eq!(first_byte(&cluster), None);
@@ -154,13 +178,12 @@ fn two_recorders_that_a_cell_of_two_copies_waits_for_can_be_given_up_and_leave_t
     }
 }
 
-/// Look-alikes
 #[test]
-#[should_panic(expected = "older bytes are served")]
 fn no_older_bytes_are_served_if_the_controllers_state_goes_back_with_all_that() {
     let (cluster, old) = two_of_five_gone_back(1, 2);
     *cluster.controllers_disks() = old;
     assert_serves_nothing_older_without(&cluster, &[2]);
+    assert_goes_on_with_the_newer_bytes_once_it_has(&cluster, 2);
 }
 
 /// This is the twin of a blackout that destroys two of five nodes.
@@ -182,9 +205,7 @@ fn no_older_bytes_are_served_if_one_node_goes_back_with_the_controller_s_machine
     assert_serves_nothing_older_without(&cluster, &[1, 2]);
 }
 
-/// Look-alikes
 #[test]
-#[should_panic(expected = "older bytes are served")]
 fn no_older_bytes_are_served_if_two_holders_of_a_dead_gateway_s_notes_go_back_and_the_third_is_late() {
     let (cluster, client) = written(1, 2);
     [Controller(0), Node(3), Node(4)].into_iter().for_each(|it| cluster.process(it).lose_power());
@@ -194,12 +215,11 @@ fn no_older_bytes_are_served_if_two_holders_of_a_dead_gateway_s_notes_go_back_an
     disks.iter().for_each(|(node, image)| cluster.roll_back(*node, image));
     cluster.heal_but_for(&[2]);
     cluster.world.run_for(SECOND);
-    assert_reads_nothing_older(&cluster, &plain_client(&cluster, 1, "disk"));
+    assert_eq!(first_byte(&cluster), None, "older bytes are served");
+    assert_goes_on_with_the_newer_bytes_once_it_has(&cluster, 2);
 }
 
-/// Look-alikes
 #[test]
-#[should_panic(expected = "older bytes are served")]
 fn no_older_bytes_are_served_if_two_copies_of_a_write_go_back_and_the_third_is_away_until_it_is_lost() {
     let cluster = Cluster::new(1, Shape::roomy(7));
     replicated(&cluster, 3, 8);
@@ -211,12 +231,11 @@ fn no_older_bytes_are_served_if_two_copies_of_a_write_go_back_and_the_third_is_a
     cluster.black_out();
     disks.iter().for_each(|(node, image)| cluster.roll_back(*node, image));
     assert_serves_nothing_older_without(&cluster, &homes[2..]);
+    assert_goes_on_with_the_newer_bytes_once_it_has(&cluster, homes[2]);
 }
 
-/// Look-alikes
-#[test]
-#[should_panic(expected = "older bytes are served")]
-fn no_older_bytes_are_served_beside_a_quorum_of_recorders_that_is_forgotten_while_it_runs() {
+/// Returns a client of the first gateway, which is cut off together with five of the seven recorders that have been forgotten.
+fn stranded_with_a_forgotten_quorum() -> (Cluster, Client) {
     let cluster = Cluster::new(1, patient(10));
     replicated(&cluster, 3, 8);
     let stranded = plain_client(&cluster, 0, "disk");
@@ -231,13 +250,35 @@ fn no_older_bytes_are_served_beside_a_quorum_of_recorders_that_is_forgotten_whil
     cluster.world.run_for(20 * SECOND);
     // The stranded gateway may have used its credit.
     accept_loss(&cluster);
+    (cluster, stranded)
+}
+
+#[test]
+fn no_older_bytes_are_served_beside_a_quorum_of_recorders_that_is_forgotten_while_it_runs() {
+    let (cluster, stranded) = stranded_with_a_forgotten_quorum();
+    cluster.process(Controller(0)).lose_power();
+    cluster.ensure_running(Controller(0));
+    let (host, address) = (cluster.world.host(), Gateway(1).nbd_address());
+    let try_to_write = async || {
+        Client::connect(&host, &address, "disk").await.ok()?.write(0, vec![NEW; 4096].into()).await.ok()
+    };
+    assert_eq!(cluster.world.try_block_on(60 * SECOND, try_to_write()).flatten(), None);
+    assert_eq!(cluster.advised_word(), Some(vec!["g0".into()]));
+    cluster.world.run_for(3900 * SECOND);
     write(&cluster, &plain_client(&cluster, 1, "disk"), NEW);
     assert_reads_nothing_older(&cluster, &stranded);
 }
 
-/// Look-alikes
 #[test]
-#[should_panic(expected = "the volume is denied")]
+fn a_gateway_that_has_died_with_a_forgotten_quorum_gives_up_its_volumes_at_an_operator_s_word() {
+    let (cluster, _) = stranded_with_a_forgotten_quorum();
+    cluster.process(Gateway(0)).lose_power();
+    cluster.go_on();
+    write(&cluster, &plain_client(&cluster, 1, "disk"), NEW);
+    assert_eq!(first_byte(&cluster), Some(NEW));
+}
+
+#[test]
 fn three_blank_nodes_on_an_erased_store_deny_no_volume() {
     let cluster = Cluster::new(1, patient(8));
     replicated(&cluster, 3, 8);
@@ -246,6 +287,10 @@ fn three_blank_nodes_on_an_erased_store_deny_no_volume() {
     erase_in_a_blackout(&cluster, &Vec::from_iter(3..8));
     cluster.world.run_for(10 * SECOND);
     assert!(cluster.try_ask(&ListVolumes).is_none_or(|listed| listed.len() == 1), "the volume is denied");
+    assert!(cluster.status().warning(WarningCode::CellNotBegun).is_some());
+    cluster.heal();
+    cluster.wait_until("the recovery", || recover(&cluster, &[0, 1, 2]) == Recovery::Whole);
+    assert_eq!(cluster.volumes().len(), 1);
 }
 
 #[test]
@@ -262,15 +307,54 @@ fn three_blank_nodes_on_an_erased_store_deny_no_volume_while_any_controller_reme
     }
 }
 
-/// Few recorders
 #[test]
-#[should_panic(expected = "nothing is served")]
-fn five_nodes_serve_three_copies_unaided_after_a_blackout_that_destroys_two() {
+fn five_nodes_serve_three_copies_at_an_operator_s_word_after_a_blackout_that_destroys_two() {
     let cluster = Cluster::new(1, Shape::roomy(5));
     let volume = replicated(&cluster, 3, 8);
     cluster.attach(&volume, 0).write(0..8);
     cluster.close_volumes();
     cluster.black_out();
     cluster.heal_but_for(&[0, 1]);
-    assert!(is_read_within(&cluster, &volume, 0, 60 * SECOND), "nothing is served");
+    assert!(!is_read_within(&cluster, &volume, 0, 60 * SECOND));
+    cluster.go_on();
+    assert!(is_read_within(&cluster, &volume, 0, 20 * SECOND), "nothing is served");
+}
+
+/// Three of five recorders are frozen, and an operator leaves out two, so that the other two save a write alone.
+#[test]
+fn recorders_that_were_left_out_recover_no_store_by_themselves() {
+    let (cluster, client) = written(1, 2);
+    (0..3).for_each(|node| cluster.process(Node(node)).pause());
+    cluster.world.run_for(15 * SECOND);
+    assert_eq!(recover(&cluster, &[0, 1]), Recovery::Whole);
+    write(&cluster, &client, NEW);
+    for machine in cluster.shape.machines().into_iter().filter(|it| !matches!(it, Node(0..3))) {
+        cluster.process(machine).lose_power();
+    }
+    cluster.stores[0].replace(Default::default());
+    cluster.erase_controllers_disks();
+    assert_serves_nothing_older_without(&cluster, &[3, 4]);
+    assert_eq!(recover(&cluster, &[]), Recovery::WaitingFor(vec!["n3".into(), "n4".into()]));
+    cluster.heal();
+    assert_eq!(first_byte(&cluster), Some(NEW));
+}
+
+#[test]
+fn a_recovery_that_would_leave_out_a_quorum_is_refused_each_time_and_leaves_out_nobody() {
+    let cluster = Cluster::new(1, patient(7));
+    replicated(&cluster, 2, 8);
+    (0..5).for_each(|node| cluster.process(Node(node)).pause());
+    cluster.world.run_for(15 * SECOND);
+    for _ in 0..10 {
+        assert!(matches!(recover(&cluster, &[0, 1, 2, 3, 4]), Recovery::Impossible(_)));
+        cluster.world.run_for(SECOND);
+    }
+}
+
+again_with_the_word_in_advance! {
+    any_one_controller_that_remembers_the_write_exposes_that_store,
+    no_older_bytes_are_served_if_one_node_goes_back_with_the_controller_s_machine_and_two_are_late,
+    no_older_bytes_are_served_if_two_of_five_nodes_go_back_with_the_store_and_a_third_is_late,
+    two_recorders_that_a_cell_of_two_copies_waits_for_can_be_given_up_and_leave_the_volume_in_doubt,
+    a_controller_s_objection_is_given_up_as_the_recovery_advises_and_leaves_the_volume_in_doubt,
 }

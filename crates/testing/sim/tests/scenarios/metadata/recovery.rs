@@ -208,6 +208,7 @@ fn an_erased_store_answers_no_call_about_volumes_that_it_never_had() {
 
 #[test]
 fn an_erased_store_denies_no_attachment_although_the_controllers_have_forgotten_too() {
+    weir_sim::give_word_in_advance();
     for blank_nodes in [0, 2] {
         let cluster = Cluster::new(1, patient(8));
         written(&cluster, 3);
@@ -234,6 +235,7 @@ fn an_erased_store_denies_no_attachment_although_the_controllers_have_forgotten_
 
 #[test]
 fn what_a_repair_has_built_while_nothing_could_be_saved_is_deleted_after_a_recovery() {
+    weir_sim::give_word_in_advance();
     let cluster = Cluster::new(1, Shape::roomy(7));
     let volume = replicated(&cluster, 2, 2000);
     // With this, the cell does not wait for two recorders after a blackout.
@@ -253,6 +255,7 @@ fn what_a_repair_has_built_while_nothing_could_be_saved_is_deleted_after_a_recov
 
 #[test]
 fn what_a_repair_has_built_between_two_recoveries_is_deleted() {
+    weir_sim::give_word_in_advance();
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 2, 2000);
     // With this, the cell does not wait for two recorders.
@@ -293,6 +296,7 @@ fn a_store_from_before_the_upgrade_is_caught_up() {
 
 #[test]
 fn recovery_waits_for_enough_recorders_and_names_them() {
+    weir_sim::give_word_in_advance();
     let cluster = Cluster::new(1, patient(7));
     let volume = written(&cluster, 3);
     erase_in_a_blackout(&cluster, &[1, 3, 5]);
@@ -472,6 +476,7 @@ fn of_two_live_stores_one_goes_on_and_no_write_is_lost() {
 
 #[test]
 fn twelve_nodes_in_four_domains_serve_after_a_blackout_without_two_that_hold_nothing() {
+    weir_sim::give_word_in_advance();
     for seed in 0..8 {
         let cluster = Cluster::new(seed, Shape { nodes_per_machine: 3, ..patient(12) });
         let volume = written(&cluster, 3);
@@ -592,6 +597,7 @@ fn with_blank_nodes_on_an_erased_store() -> (Cluster, Rc<Volume>) {
 
 #[test]
 fn an_erased_store_gives_no_empty_list_although_the_controllers_have_forgotten_too() {
+    weir_sim::give_word_in_advance();
     let (cluster, _) = with_blank_nodes_on_an_erased_store();
     assert!(cluster.try_ask(&ListVolumes).is_none());
     assert!(cluster.try_ask(&ListNames).is_none() && warns(&cluster, WarningCode::CellNotBegun));
@@ -602,6 +608,7 @@ fn an_erased_store_gives_no_empty_list_although_the_controllers_have_forgotten_t
 
 #[test]
 fn an_erased_store_that_only_blank_nodes_have_joined_denies_no_volume_and_is_not_called_whole() {
+    weir_sim::give_word_in_advance();
     let (cluster, volume) = with_blank_nodes_on_an_erased_store();
     let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
     let connected =
@@ -614,6 +621,7 @@ fn an_erased_store_that_only_blank_nodes_have_joined_denies_no_volume_and_is_not
 
 #[test]
 fn blank_nodes_that_joined_an_erased_store_rejoin_the_recovered_one_as_any_blank_node_does() {
+    weir_sim::give_word_in_advance();
     for restarts in [false, true] {
         let (cluster, volume) = with_blank_nodes_on_an_erased_store();
         (0..2).filter(|_| restarts).for_each(|node| cluster.restart(Node(node)));
@@ -696,6 +704,7 @@ fn leaving_out_nodes_names_the_way_out_for_a_store_from_before_the_cell_had_reco
 /// The first leader keeps one recorder and a reader. The leader of a second store has the other two, and a writer.
 #[test]
 fn a_leader_that_is_left_with_one_of_three_recorders_lets_nobody_read_what_a_second_store_has_replaced() {
+    weir_sim::give_word_in_advance();
     let cluster = Cluster::new(1, Shape { controllers: 2, ..patient(3) });
     let volume = written(&cluster, 2);
     let first = cluster.active_controller();
@@ -728,6 +737,7 @@ fn a_store_that_is_erased_as_soon_as_the_upgrade_is_finished_is_recovered() {
 
 #[test]
 fn a_gateway_whose_client_waits_through_the_recovery_does_not_keep_to_the_store_that_blank_nodes_joined() {
+    weir_sim::give_word_in_advance();
     for delay in 0..8 {
         let (cluster, volume) = with_blank_nodes_on_an_erased_store();
         let host = cluster.world.host();
@@ -745,6 +755,7 @@ fn a_gateway_whose_client_waits_through_the_recovery_does_not_keep_to_the_store_
 
 #[test]
 fn a_node_that_has_closed_its_disks_says_at_once_that_it_can_show_no_copy() {
+    weir_sim::give_word_in_advance();
     let (cluster, _) = with_blank_nodes_on_an_erased_store();
     (2..8).for_each(|node| cluster.ensure_running(Node(node)));
     let link =
@@ -755,4 +766,18 @@ fn a_node_that_has_closed_its_disks_says_at_once_that_it_can_show_no_copy() {
         cluster.world.try_block_on(SECOND / 2, canvass).expect("it answers").unwrap().err()
     }));
     assert!(answers.contains(&Some(RecorderError::NoDisk)));
+}
+
+again_at_a_word! {
+    a_gateway_whose_client_waits_through_the_recovery_does_not_keep_to_the_store_that_blank_nodes_joined,
+    a_leader_that_is_left_with_one_of_three_recorders_lets_nobody_read_what_a_second_store_has_replaced,
+    a_node_that_has_closed_its_disks_says_at_once_that_it_can_show_no_copy,
+    an_erased_store_denies_no_attachment_although_the_controllers_have_forgotten_too,
+    an_erased_store_gives_no_empty_list_although_the_controllers_have_forgotten_too,
+    an_erased_store_that_only_blank_nodes_have_joined_denies_no_volume_and_is_not_called_whole,
+    blank_nodes_that_joined_an_erased_store_rejoin_the_recovered_one_as_any_blank_node_does,
+    recovery_waits_for_enough_recorders_and_names_them,
+    twelve_nodes_in_four_domains_serve_after_a_blackout_without_two_that_hold_nothing,
+    what_a_repair_has_built_between_two_recoveries_is_deleted,
+    what_a_repair_has_built_while_nothing_could_be_saved_is_deleted_after_a_recovery,
 }

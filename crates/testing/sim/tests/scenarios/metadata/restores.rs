@@ -300,6 +300,7 @@ fn status_does_not_advise_to_accept_the_loss_of_a_volume_that_is_still_deleted()
 /// Each write has a higher byte than the last.
 #[test]
 fn whatever_happens_after_the_backup_no_block_reads_as_older_bytes() {
+    weir_sim::give_word_in_advance();
     let seeds = std::env::var("WEIR_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let (cluster, mut rng) = (settled_volume(seed), SmallRng::seed_from_u64(seed));
@@ -336,4 +337,8 @@ fn whatever_happens_after_the_backup_no_block_reads_as_older_bytes() {
             assert!(read(&cluster, block).is_none_or(|byte| byte >= known), "seed {seed}, block {block}");
         }
     }
+}
+
+again_at_a_word! {
+    whatever_happens_after_the_backup_no_block_reads_as_older_bytes,
 }

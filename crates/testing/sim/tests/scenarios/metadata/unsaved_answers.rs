@@ -69,6 +69,7 @@ fn a_log_that_was_sealed_while_the_leader_ran_ahead_is_cut_after_the_store_is_lo
 /// Of the two recorders that learn of the repair, one stays away and the other comes back with an older disk.
 #[test]
 fn an_owner_gives_up_a_repair_that_was_lost_with_the_store() {
+    weir_sim::give_word_in_advance();
     for seed in 0..4 {
         let cluster = Cluster::new(seed, Shape::roomy(4));
         let volume = replicated(&cluster, 2, 64);
@@ -291,6 +292,7 @@ fn skipped_epochs_do_not_make_the_first_write_to_a_shared_volume_seem_late() {
 /// The second gateway only forwards under the grant that is lost. The next epoch is a lower one in about half of the seeds.
 #[test]
 fn a_gateway_that_forwarded_under_a_lost_epoch_lets_no_late_write_land() {
+    weir_sim::give_word_in_advance();
     for seed in 0..8 {
         let cluster =
             Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, gateways: 3, ..Shape::roomy(7) });
@@ -321,6 +323,7 @@ fn a_gateway_that_forwarded_under_a_lost_epoch_lets_no_late_write_land() {
 /// of the seeds.
 #[test]
 fn a_handshake_that_was_to_tell_the_owner_of_a_lost_epoch_ends() {
+    weir_sim::give_word_in_advance();
     for seed in 0..8 {
         let cluster =
             Cluster::new(seed, Shape { rebuild_after: 3600 * SECOND, gateways: 3, ..Shape::roomy(7) });
@@ -422,4 +425,10 @@ fn a_volume_whose_growth_is_not_saved_takes_a_new_reader() {
     let grow = GrowVolume { name: "disk".into(), size_bytes: 2 << 20, seen: Default::default() };
     assert_eq!(cluster.try_ask(&grow), None);
     assert!(cluster.try_attach(&volume, 0, 60 * SECOND).is_some(), "the volume takes no client");
+}
+
+again_at_a_word! {
+    a_gateway_that_forwarded_under_a_lost_epoch_lets_no_late_write_land,
+    a_handshake_that_was_to_tell_the_owner_of_a_lost_epoch_ends,
+    an_owner_gives_up_a_repair_that_was_lost_with_the_store,
 }

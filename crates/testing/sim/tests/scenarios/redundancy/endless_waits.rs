@@ -129,6 +129,7 @@ fn says(cluster: &Cluster, words: &str) -> bool {
 /// The survivor has restarted, and so might have gone back unnoticed. Only the operator can give up the other copy.
 #[test]
 fn a_volume_with_two_copies_is_read_and_repaired_after_a_blackout_that_one_node_does_not_survive() {
+    weir_sim::give_word_in_advance();
     let cluster = Cluster::new(1, Shape::roomy(7));
     let (volume, dead, survivor) = black_out_for_good(&cluster);
     let guest = cluster.attach(&volume, 1);
@@ -152,6 +153,7 @@ fn a_volume_with_two_copies_is_read_and_repaired_after_a_blackout_that_one_node_
 /// Nothing can vouch for the spare, so that takes the operator's word too.
 #[test]
 fn the_last_writes_outlive_both_their_nodes_if_the_second_dies_while_the_first_is_awaited() {
+    weir_sim::give_word_in_advance();
     for has_gateways in [true, false] {
         let cluster = Cluster::new(1, Shape::roomy(7));
         let (volume, dead, survivor) = black_out_for_good(&cluster);
@@ -175,6 +177,7 @@ fn the_last_writes_outlive_both_their_nodes_if_the_second_dies_while_the_first_i
 
 #[test]
 fn the_awaited_node_is_believed_when_it_returns_after_a_survivor_that_had_gone_back_was_copied() {
+    weir_sim::give_word_in_advance();
     for has_gateways in [true, false] {
         let cluster = Cluster::new(1, Shape::roomy(7));
         let volume = replicated(&cluster, 2, 64);
@@ -215,6 +218,7 @@ fn the_last_writes_of_a_dead_gateway_are_repaired_though_no_other_gateway_runs()
 /// The copies may differ in length, and a node may be away too. Afterwards any one of the copies is enough.
 #[test]
 fn the_last_writes_before_a_blackout_are_repaired_though_no_gateway_returns() {
+    weir_sim::give_word_in_advance();
     for seed in 0..24 {
         let (cluster, copies) = (Cluster::new(seed, Shape::roomy(7)), 2 + seed as u8 % 2);
         let volume = replicated(&cluster, copies, 64);

@@ -53,6 +53,7 @@ fn assert_status_says_that_it_waits_for(cluster: &Cluster, node: usize) {
 /// Two disks that have gone back cannot be told from a write that was never made, so the third node is waited for.
 #[test]
 fn a_volume_waits_for_an_absent_node_with_its_last_writes_and_says_so_and_goes_on_when_it_is_back() {
+    weir_sim::give_word_in_advance();
     for copies in [2, 3] {
         let cluster = Cluster::new(0, shape_with_slow_loss(1));
         let (volume, homes) = black_out_under_load(&cluster, copies);
@@ -102,6 +103,7 @@ fn a_volume_with_three_copies_serves_within_fifteen_seconds_once_the_absent_node
 
 #[test]
 fn a_volume_with_three_copies_serves_once_the_absent_node_is_lost_and_loses_nothing_when_it_returns() {
+    weir_sim::give_word_in_advance();
     for seed in 0..24 {
         let shape = Shape { rebuild_after: LOST_AFTER, ..shape_with_slow_loss([1, 3][seed as usize % 2]) };
         let cluster = Cluster::new(seed, shape);
@@ -123,6 +125,7 @@ fn a_volume_with_three_copies_serves_once_the_absent_node_is_lost_and_loses_noth
 /// The controller still hears from the node, which is therefore never lost.
 #[test]
 fn a_volume_with_three_copies_serves_when_every_node_returns_but_no_gateway_can_reach_one() {
+    weir_sim::give_word_in_advance();
     let cluster = Cluster::new(1, Shape { rebuild_after: LOST_AFTER, ..shape_with_slow_loss(1) });
     let (volume, homes) = black_out_under_load(&cluster, 3);
     let (cut_off, machines) = (Node(homes[0]), cluster.shape.machines());
@@ -140,6 +143,7 @@ fn a_volume_with_three_copies_serves_when_every_node_returns_but_no_gateway_can_
 /// Each owner is asked for the volume long before it could have waited out the absence by itself.
 #[test]
 fn a_client_that_keeps_changing_gateways_is_served_after_a_blackout_without_a_node_or_its_journal() {
+    weir_sim::give_word_in_advance();
     for seed in 0..8 {
         let shape = Shape { rebuild_after: LOST_AFTER, gateways: 3, ..shape_with_slow_loss(1) };
         let cluster = Cluster::new(seed, shape);
@@ -161,6 +165,7 @@ fn a_client_that_keeps_changing_gateways_is_served_after_a_blackout_without_a_no
 /// No gateway runs for as long as the wait takes, and no controller leads for as long.
 #[test]
 fn the_wait_for_a_third_copy_ends_on_time_though_gateways_change_and_restart() {
+    weir_sim::give_word_in_advance();
     const WAIT: Duration = Duration::from_secs(90);
     for seed in 0..6 {
         let cluster =
@@ -212,6 +217,7 @@ fn torn_appends_and_unwritten_extents_need_no_operator_while_one_copy_is_unharme
 
 #[test]
 fn a_volume_with_three_copies_serves_when_every_node_returns_but_one_disk_stays_away_for_as_long() {
+    weir_sim::give_word_in_advance();
     for (seed, path) in (0..12).zip(["slow/spindle-0", "slow/spindle-1", "flash/journal"].into_iter().cycle())
     {
         let cluster =
@@ -260,6 +266,7 @@ fn a_volume_with_three_copies_serves_within_fifteen_seconds_without_a_spindle_th
 
 #[test]
 fn a_volume_waits_for_an_absent_disk_with_its_last_writes_and_says_so_and_goes_on_when_that_is_given_up() {
+    weir_sim::give_word_in_advance();
     let cluster = Cluster::new(0, Shape { spindles: 2, ..shape_with_slow_loss(1) });
     let (volume, homes) = black_out_under_load(&cluster, 3);
     cluster.disks[homes[0]].get("flash/journal").unwrap().unplug();
@@ -298,6 +305,7 @@ fn two_copies_that_are_rolled_back_unnoticed_lose_nothing_if_the_third_returns_w
 
 #[test]
 fn a_volume_waits_and_says_for_which_node_unless_two_copies_are_intact() {
+    weir_sim::give_word_in_advance();
     for (copies, rebuild_after) in [(2, 600 * SECOND), (3, 600 * SECOND), (2, LOST_AFTER), (3, LOST_AFTER)] {
         // With fewer nodes, the whole cell would wait for the two that it lacks.
         let cluster = Cluster::new(1, Shape { rebuild_after, ..Shape::roomy(3 + usize::from(copies)) });
@@ -333,4 +341,12 @@ fn nodes_that_a_blackout_has_destroyed_are_forgotten_without_insistence_while_a_
     homes[..2].iter().for_each(|&node| cluster.destroy(node));
     cluster.heal();
     cluster.read_back(&volume, 0);
+}
+
+again_at_a_word! {
+    a_client_that_keeps_changing_gateways_is_served_after_a_blackout_without_a_node_or_its_journal,
+    a_volume_with_three_copies_serves_once_the_absent_node_is_lost_and_loses_nothing_when_it_returns after super::LOST_AFTER,
+    a_volume_with_three_copies_serves_when_every_node_returns_but_no_gateway_can_reach_one after super::LOST_AFTER,
+    a_volume_with_three_copies_serves_when_every_node_returns_but_one_disk_stays_away_for_as_long after super::LOST_AFTER,
+    the_wait_for_a_third_copy_ends_on_time_though_gateways_change_and_restart after 90 * crate::SECOND,
 }

@@ -58,6 +58,7 @@ fn start_gateway(cluster: &Cluster) {
 
 #[test]
 fn a_bad_sector_in_a_write_that_only_one_copy_has_stops_nothing_even_if_another_node_is_dead() {
+    weir_sim::give_word_in_advance();
     for dead in [0, 1] {
         with_and_without_checks(|cluster| {
             let (disk, nodes) = black_out_during_a_write(cluster, 3);
@@ -71,6 +72,7 @@ fn a_bad_sector_in_a_write_that_only_one_copy_has_stops_nothing_even_if_another_
 
 #[test]
 fn a_copy_whose_node_knows_of_a_bad_sector_still_says_where_the_log_ends() {
+    weir_sim::give_word_in_advance();
     for restarts in [false, true] {
         with_and_without_checks(|cluster| {
             let (disk, nodes) = black_out_during_a_write(cluster, 3);
@@ -99,6 +101,7 @@ fn a_log_is_replayed_although_each_copy_has_a_bad_sector_in_another_block() {
 
 #[test]
 fn the_end_is_decided_again_if_its_only_holder_fails_after_the_fence() {
+    weir_sim::give_word_in_advance();
     for is_whole_node in [true, false] {
         with_and_without_checks(|cluster| {
             let (disk, nodes) = black_out_during_a_write(cluster, 3);
@@ -128,4 +131,10 @@ fn a_log_with_no_owner_is_repaired_although_a_write_that_only_one_copy_has_is_on
         start_gateway(cluster);
         assert!(disk.unreadable().is_empty());
     });
+}
+
+again_at_a_word! {
+    the_end_is_decided_again_if_its_only_holder_fails_after_the_fence,
+    a_copy_whose_node_knows_of_a_bad_sector_still_says_where_the_log_ends,
+    a_bad_sector_in_a_write_that_only_one_copy_has_stops_nothing_even_if_another_node_is_dead,
 }

@@ -118,6 +118,7 @@ fn a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant() {
 /// The first gateway only forwards under the grant that is lost. Its own epoch is a lower one in about half of the seeds.
 #[test]
 fn a_gateway_that_forwarded_under_a_lost_epoch_serves_a_volume_that_it_was_granted_unawares() {
+    weir_sim::give_word_in_advance();
     for seed in 0..8 {
         let shape = Shape { rebuild_after: 3600 * SECOND, gateways: 3, ..Shape::roomy(7) };
         let (cluster, volume, session) = find_session_in(Cluster::new(seed, shape));
@@ -139,4 +140,8 @@ fn a_gateway_that_forwarded_under_a_lost_epoch_serves_a_volume_that_it_was_grant
         drop(readers);
         assert!(is_read_within(&cluster, &volume, 1, 20 * SECOND), "seed {seed}");
     }
+}
+
+again_at_a_word! {
+    a_gateway_that_forwarded_under_a_lost_epoch_serves_a_volume_that_it_was_granted_unawares,
 }

@@ -308,6 +308,7 @@ fn an_accepted_loss_costs_only_the_slots_that_are_gone() {
 
 #[test]
 fn a_node_with_a_last_copy_is_forgotten_only_on_insistence_and_can_be_taken_back() {
+    weir_sim::give_word_in_advance();
     let stage = black_out_after_a_write(1, 2);
     let Stage { cluster, homes, .. } = &stage;
     stage.power_on_all_but(homes);

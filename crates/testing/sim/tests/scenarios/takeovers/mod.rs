@@ -1,6 +1,7 @@
 //! A volume's log passes to a new owner.
 
 mod blackout;
+mod cold_starts;
 mod credit;
 mod early_outages;
 mod extended_leases;

@@ -162,6 +162,7 @@ fn a_takeover_takes_the_longest_copy_and_brings_it_to_the_full_count_before_serv
 
 #[test]
 fn a_takeover_waits_and_says_why_while_the_only_copy_in_reach_may_be_short() {
+    weir_sim::give_word_in_advance();
     let (cluster, volume, homes) = with_a_copy_rolled_back();
     cluster.heal();
     cluster.process(Node(homes[1])).lose_power();
@@ -180,6 +181,7 @@ fn a_takeover_waits_and_says_why_while_the_only_copy_in_reach_may_be_short() {
 
 #[test]
 fn giving_a_node_up_is_advised_only_once_it_has_been_waited_for_in_vain() {
+    weir_sim::give_word_in_advance();
     let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(4) });
     let volume = replicated(&cluster, 2, 8);
     cluster.attach(&volume, 0).write(0..8);

@@ -1,0 +1,141 @@
+//! The operator's word that ends a wait after a [cold start](weir_core::AfterBlackout), and the warning that asks for it.
+//!
+//! The store, a dead gateway's credit and each open log may all wait for the same silent node. One word covers them, and gives up
+//! none of the node's data. It holds only for what exists when it is given, so the next blackout needs another.
+
+use std::collections::BTreeSet;
+
+use weir_commands::recovery::{RecoverMetadata, Recovery};
+use weir_core::NodeId;
+use weir_core::compat::Gate;
+use weir_wire::types::codes::Subject;
+use weir_wire::{AdminError, Warning, WarningCode, refusal, warning};
+
+use super::ControllerState;
+
+impl ControllerState {
+    pub fn go_on(&mut self, without: Vec<String>) -> Recovery {
+        if let Err(why) = self.take_word(&without) {
+            return Recovery::Impossible(why.to_string());
+        }
+        // Those that are left may be too few to save a change.
+        let absent = without
+            .into_iter()
+            .filter(|name| self.is_validated() && self.nodes.named(name).is_ok_and(|id| self.is_absent(id)));
+        self.recover_metadata(RecoverMetadata { gate: Gate::ALWAYS, without: absent.collect() })
+    }
+
+    fn take_word(&mut self, without: &[String]) -> Result<(), AdminError> {
+        let is_known = |name: &&String| {
+            self.nodes.named(name).is_ok() || self.sessions.client_address_of(name).is_some()
+        };
+        if let Some(name) = without.iter().find(|name| !is_known(name)).filter(|_| self.is_validated()) {
+            return Err(refusal!(NoSuchNode, "there is no node '{name}'").node(name));
+        }
+        if !self.is_validated() {
+            self.excuse_recorders(without.to_vec());
+            self.review_validation();
+            self.dismiss_recorders_if_needed(without)?;
+        }
+        if self.is_validated() && self.have_all_nodes_called() {
+            let nodes = without.iter().filter_map(|name| self.nodes.named(name).ok());
+            Vec::from_iter(nodes.filter(|&id| self.is_absent(id))).into_iter().for_each(|id| self.excuse(id));
+            let stopped =
+                self.sessions.stranded_gateways(self.cx.now).filter(|(_, name)| without.contains(name));
+            for id in Vec::from_iter(stopped.map(|(id, _)| id)) {
+                self.sessions.end_stranding(&mut self.cx, id);
+            }
+            self.go_on_ending_credits();
+        }
+        Ok(())
+    }
+
+    /// In a small cell even one disk that has gone back would make a quorum with the silent nodes. The word then says that the
+    /// store is current all the same.
+    fn dismiss_recorders_if_needed(&mut self, without: &[String]) -> Result<(), AdminError> {
+        let Some(roster) = self.recording().roster() else { return Ok(()) };
+        let is_needed =
+            !self.suffices(roster, self.cx.metadata_version.store, &[]) || self.awaits_more_recorders();
+        let unheard = self.unheard_recorders();
+        if is_needed && self.awaits_validation() && unheard.iter().all(|name| without.contains(name)) {
+            self.give_up_copies(&unheard)?;
+            self.review_validation();
+        }
+        Ok(())
+    }
+
+    fn awaits_validation(&self) -> bool {
+        !self.is_validated() && self.check_store().is_ok() && self.have_all_nodes_called()
+    }
+
+    /// Whether the node or one of its disks is away, if only for a gateway.
+    fn is_absent(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        let mut waits = self.sessions.values().flat_map(|session| &session.waits);
+        let is_named =
+            |it: &Warning| it.code == WarningCode::LogEndUnknown && it.is_about(Subject::Node, node.name());
+        !node.record.forgotten
+            && (!node.answers(self.cx.now)
+                || node.disks.reports.iter().any(|disk| disk.state.is_lost())
+                || waits.any(is_named))
+    }
+
+    fn excuse(&mut self, id: NodeId) {
+        self.excuse_holder(id);
+        let Ok(gate) = Gate::open(self.cell.cluster_version()) else { return };
+        tracing::warn!(node = self.nodes[id].name(), "logs go on without a node, at an operator's word");
+        self.nodes.excuse(&mut self.cx, gate, id, self.space.next_piece_id());
+        self.describe_node(id);
+    }
+
+    /// The warnings of logs and credits are among the `others`, and name the nodes that they wait for.
+    pub(super) fn go_on_warning(&self, others: &[Warning]) -> Option<Warning> {
+        let is_recovering = matches!(self.cell.recovery(), Some(Recovery::WaitingFor(_)));
+        let mut nodes = BTreeSet::new();
+        if is_recovering && self.have_all_nodes_called() {
+            nodes.extend(self.recovery.excusable.iter().cloned());
+        } else if self.awaits_validation() && self.nodes.has_recorders() {
+            nodes.extend(self.unheard_recorders());
+            let may_hold_logs =
+                |&id: &NodeId| self.is_absent(id) && !self.open_incarnations_of(id).is_empty();
+            let holders =
+                Vec::from_iter(self.nodes.ids().filter(|_| !nodes.is_empty()).filter(may_hold_logs));
+            nodes.extend(holders.into_iter().map(|id| self.nodes[id].name().into()));
+        } else if self.is_validated() && Gate::<11>::open(self.cell.cluster_version()).is_ok() {
+            let logs = others.iter().filter(|warning| warning.code == WarningCode::LogEndUnknown);
+            let named =
+                logs.flat_map(|it| it.names(Subject::Node)).filter_map(|name| self.nodes.named(name).ok());
+            let absent = named.chain(self.repairs.excusable_nodes()).filter(|&id| self.is_absent(id));
+            nodes.extend(absent.map(|id| self.nodes[id].name().into()));
+        }
+        let gateways =
+            BTreeSet::from_iter(self.sessions.stranded_gateways(self.cx.now).map(|(_, name)| name));
+        let (names, why) = match (nodes.is_empty(), gateways.is_empty()) {
+            (false, _) => (
+                Vec::from_iter(nodes.iter().map(String::as_str)),
+                "may know of later writes than the nodes that answer. Bring back those nodes and their disks. To go on without what \
+                 only they know",
+            ),
+            (true, false) => (
+                Vec::from_iter(gateways.iter().map(|name| name.as_str())),
+                "may still serve its volumes, if it is cut off with the nodes that have been forgotten. Start it, or let it reach the \
+                 controller. That risk also ends 65 minutes after its last call, unless every recorder was forgotten. If you have \
+                 made sure that it has stopped",
+            ),
+            (true, true) => return None,
+        };
+        let cell =
+            if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
+        let warning = warning!(
+            AwaitsGoOn,
+            "Volumes wait, because {} {why}, run `weir go-on --without {}{cell}`.",
+            names.join(", "),
+            names.join(",")
+        );
+        Some(if nodes.is_empty() {
+            gateways.iter().fold(warning, Warning::gateway)
+        } else {
+            warning.nodes(&nodes)
+        })
+    }
+}

@@ -1,0 +1,147 @@
+//! What waits for a node that stays away after a blackout, what does not, and what an operator's word covers.
+
+use std::rc::Rc;
+
+use weir_sim::Machine::{Controller, Gateway, Node};
+use weir_sim::{Cluster, Shape, Volume};
+use weir_wire::WarningCode;
+
+use crate::metadata::recovery::recorders;
+use crate::{SECOND, copies, is_read_within, replicated};
+
+fn names(nodes: &[usize]) -> Option<Vec<String>> {
+    Some(nodes.iter().map(|&node| Node(node).to_string()).collect())
+}
+
+fn holders_of(cluster: &Cluster, volume: &Volume) -> Vec<String> {
+    let id = cluster.report_on(volume).info.id;
+    cluster.extents().into_iter().filter(|it| it.id.volume == id).flat_map(|it| it.nodes).collect()
+}
+
+/// Returns a node that is no recorder, a volume whose open log it holds, and another whose log it does not.
+fn black_out_with_a_plain_node(count: u8) -> (Cluster, usize, Rc<Volume>, Rc<Volume>) {
+    let cluster = Cluster::new(1, Shape::roomy(12));
+    let volumes =
+        Vec::from_iter((0..8).map(|nth| cluster.create_volume(&format!("v{nth}"), 8, copies(count), false)));
+    let guests = Vec::from_iter(volumes.iter().map(|volume| cluster.attach(volume, 0)));
+    guests.iter().for_each(|guest| guest.write(0..8));
+    cluster.world.run_for(2 * SECOND);
+    let recorders = recorders(&cluster);
+    let with_volumes = |node: usize| {
+        let find = |holds| {
+            volumes.iter().find(|it| holders_of(&cluster, it).contains(&Node(node).to_string()) == holds)
+        };
+        Some((node, find(true)?.clone(), find(false)?.clone()))
+    };
+    let (node, held, other) =
+        (0..12).filter(|node| !recorders.contains(node)).find_map(with_volumes).unwrap();
+    cluster.black_out();
+    drop(guests);
+    cluster.heal_but_for(&[node]);
+    (cluster, node, held, other)
+}
+
+#[test]
+fn only_the_volumes_whose_logs_an_absent_node_holds_wait_and_their_logs_are_copied_meanwhile() {
+    for count in [2, 3] {
+        let (cluster, node, held, other) = black_out_with_a_plain_node(count);
+        assert!(is_read_within(&cluster, &other, 1, 15 * SECOND));
+        assert!(!is_read_within(&cluster, &held, 1, 120 * SECOND), "it has gone on without that node");
+        assert_eq!(cluster.advised_word(), names(&[node]));
+        assert!(holders_of(&cluster, &held).len() > count.into(), "no spare has been made");
+
+        cluster.go_on();
+        cluster.restart(Controller(0));
+        cluster.attach(&held, 1).verify(0..8);
+        cluster.settle();
+        assert!(cluster.status().warning(WarningCode::AwaitsGoOn).is_none());
+        cluster.heal();
+        cluster.settle_and_scrub();
+        cluster.read_back(&held, 0);
+    }
+}
+
+#[test]
+fn redundancy_returns_at_the_word_although_no_gateway_runs() {
+    let (cluster, node, held, _) = black_out_with_a_plain_node(3);
+    (0..2).for_each(|gateway| cluster.process(Gateway(gateway)).lose_power());
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(cluster.advised_word(), names(&[node]));
+    cluster.go_on();
+    cluster.wait_until("the repair", || cluster.status().degraded_bytes == 0);
+    cluster.heal_but_for(&[node]);
+    cluster.read_back(&held, 0);
+}
+
+#[test]
+fn one_word_covers_the_store_the_credit_and_the_log_and_no_later_blackout() {
+    for count in [2, 3] {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(5) });
+        let volume = replicated(&cluster, count, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(3 * SECOND);
+        let away = cluster.first_extent_nodes()[0];
+        for _ in 0..2 {
+            cluster.black_out();
+            cluster.heal_but_for(&[away]);
+            assert!(!is_read_within(&cluster, &volume, 1, 60 * SECOND), "it has gone on without that node");
+            assert_eq!(cluster.advised_word(), names(&[away]));
+            cluster.go_on();
+            assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND), "{:?}", cluster.status().warnings);
+            cluster.heal();
+            cluster.settle();
+        }
+    }
+}
+
+#[test]
+fn a_node_that_comes_back_blank_has_been_heard() {
+    for nodes in 4..=8 {
+        let cluster = Cluster::new(1, Shape::roomy(nodes));
+        let volume = replicated(&cluster, 2, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        let home = cluster.first_extent_nodes()[0];
+        cluster.black_out();
+        cluster.destroy(home);
+        cluster.heal();
+        assert!(is_read_within(&cluster, &volume, 1, 20 * SECOND), "{nodes} nodes");
+    }
+}
+
+#[test]
+fn a_blank_node_has_been_heard_before_anybody_lets_it_rejoin_and_one_without_disks_has_not() {
+    for (is_blank, is_erased) in [(true, false), (true, true), (false, false), (false, true)] {
+        let cluster = Cluster::new(1, Shape::roomy(7));
+        let volume = replicated(&cluster, 3, 8);
+        cluster.attach(&volume, 0).write(0..8);
+        cluster.close_volumes();
+        cluster.black_out();
+        for drive in ["slow", "flash"].into_iter().flat_map(|tier| cluster.drives_of(0, tier)) {
+            if is_blank { drive.wipe() } else { drive.unplug() }
+        }
+        if is_erased {
+            cluster.stores[0].replace(Default::default());
+        }
+        cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
+        assert_eq!(is_read_within(&cluster, &volume, 1, 30 * SECOND), is_blank, "erased: {is_erased}");
+    }
+}
+
+#[test]
+fn two_dead_nodes_need_no_word_although_the_controller_and_the_gateway_fail_with_them() {
+    for nodes in 5..=8 {
+        let cluster = Cluster::new(1, Shape::roomy(nodes));
+        let volume = replicated(&cluster, 3, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(3 * SECOND);
+        let dead = &cluster.first_extent_nodes()[..2];
+        for machine in [Controller(0), Gateway(0), Node(dead[0]), Node(dead[1])] {
+            cluster.process(machine).lose_power();
+        }
+        cluster.heal_but_for(dead);
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "{nodes} nodes");
+    }
+}
