@@ -70,7 +70,7 @@ groups:
 
       - alert: WeirGuestsWait
         expr: >
-          max without (instance, about) (weir_cell_warning{code=~"too_few_pieces|reads_wait|log_end_unknown|log_copy_unplaced|loss_awaits_acceptance|volume_cannot_open|names_(clash|unchecked)|wrong_store|store_(rolled_back|recovering|unvalidated)|writes_(await|lack)_witnesses|changes_unsaved|attaching_awaits_witnesses|gateway_waits|writes_paused|lease_not_renewed"}) == 1
+          max without (instance, about) (weir_cell_warning{code=~"too_few_pieces|reads_wait|log_end_unknown|log_copy_unplaced|loss_awaits_acceptance|volume_cannot_open|names_(clash|unchecked)|wrong_store|store_(rolled_back|recovering|unvalidated)|writes_lack_witnesses|changes_unsaved|attaching_awaits_witnesses|gateway_waits|writes_paused|lease_not_renewed"}) == 1
         for: 2m
         labels: { severity: page }
         annotations:

@@ -19,7 +19,7 @@ mod rounds;
 mod seal;
 pub mod store;
 
-pub use backup::{Backup, OlderLeaders, Overwrite, Records, RestoreError, backup, last_restore, restore};
+pub use backup::{Backup, Overwrite, Records, RestoreError, backup, last_restore, restore};
 pub use copy::{
     CopyEnd, CopyError, CopyReader, MAX_FRAME_BYTES, WholeCopy, is_genuine_promise, sign_promise,
 };

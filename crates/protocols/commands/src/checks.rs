@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::size::{Size, TIB};
-use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Identity, Role, is_plain_name};
 use weir_wire::{AdminError, refusal};
 
@@ -16,14 +14,6 @@ pub(crate) const MAX_NAMES_PER_CALL: usize = 100_000;
 
 /// QEMU mirrors a disk only into one of exactly its size, which is any number of these.
 const SECTOR_BYTES: u64 = 512;
-
-/// Gateways of version 9 would leave out a last block that the volume has only in part.
-pub fn check_is_served(size_bytes: u64, cluster_version: ClusterVersion) -> Result<(), AdminError> {
-    if !size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
-        Gate::<10>::open(cluster_version)?;
-    }
-    Ok(())
-}
 
 pub fn check_size(size_bytes: u64) -> Result<(), AdminError> {
     if (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(SECTOR_BYTES) {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::num::{NonZeroU32, NonZeroU64};
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_wire::types::usage::Caps;
 use weir_wire::{AdminError, refusal};
@@ -118,15 +118,14 @@ impl CapsChange {
         self.ops_per_second.is_none() || self.bytes_per_second.is_none() || self.burst_seconds.is_none()
     }
 
-    /// Only a burst needs the `gate`.
-    pub fn applied_to(self, caps: Caps, gate: Result<Gate<10>, AdminError>) -> Result<Caps, AdminError> {
+    pub fn applied_to(self, caps: Caps) -> Result<Caps, AdminError> {
         let burst_seconds = match self.burst_seconds {
             None => caps.burst_seconds,
             Some(None) => Added::default(),
             Some(Some(seconds)) if seconds.get() > Caps::MAX_BURST_SECONDS => {
                 return Err(refusal!(InvalidRequest, "a burst is at most a day's worth"));
             }
-            Some(Some(seconds)) => Added::new(gate?, seconds),
+            Some(Some(seconds)) => Added::always(seconds),
         };
         Ok(Caps {
             ops_per_second: self.ops_per_second.unwrap_or(caps.ops_per_second),
@@ -147,15 +146,13 @@ pub struct AdjustQuota {
 
 impl AdjustQuota {
     /// Returns the call that makes this change to these `quotas`.
-    pub fn merged(&self, quotas: &Quotas, version: ClusterVersion) -> Result<SetQuota, AdminError> {
-        let (old, gate) =
-            (quotas.get(&self.tenant).copied().unwrap_or_default(), || Ok(Gate::open(version)?));
-        let caps =
-            self.default_caps.applied_to(old.default_caps.get().copied().unwrap_or_default(), gate())?;
+    pub fn merged(&self, quotas: &Quotas) -> Result<SetQuota, AdminError> {
+        let old = quotas.get(&self.tenant).copied().unwrap_or_default();
+        let caps = self.default_caps.applied_to(old.default_caps.get().copied().unwrap_or_default())?;
         let quota = TenantQuota {
             volumes: self.quota.volumes.unwrap_or(old.volumes),
             size_bytes: self.quota.size_bytes.unwrap_or(old.size_bytes),
-            default_caps: if caps == Caps::default() { Added::default() } else { Added::new(gate()?, caps) },
+            default_caps: if caps == Caps::default() { Added::default() } else { Added::always(caps) },
         };
         Ok(SetQuota { tenant: self.tenant.clone(), quota })
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use weir_commands::admin::{GetProvisioned, GetStatus, Provisioned};
+use weir_core::compat::Gate;
 use weir_core::{CellId, Policy};
 
 use crate::{Client, Result};
@@ -31,7 +32,7 @@ pub struct Free {
 impl Client {
     /// Asks all cells at once. Each may fail by itself.
     pub async fn capacity(&self) -> Result<Vec<(CellId, Result<CellCapacity>)>> {
-        let call = GetProvisioned { gate: self.gate().await? };
+        let call = GetProvisioned { gate: Gate::ALWAYS };
         let ask = async |cell: &Client| {
             let (status, provisioned) = join(cell.ask(&GetStatus), cell.ask(&call)).await;
             let status = status?;

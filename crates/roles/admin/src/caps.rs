@@ -5,7 +5,6 @@ use weir_commands::guarded::VolumeChange;
 pub use weir_commands::tenants::CapsChange;
 use weir_commands::tenants::QuotaChange;
 use weir_commands::volumes::CapVolume;
-use weir_core::compat::Gate;
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::usage::Caps;
 
@@ -28,9 +27,8 @@ pub struct DefaultCapsSet {
 
 impl Client {
     pub async fn cap_volume(&self, volume: &Named, change: CapsChange) -> Result<Capped> {
-        let gate = if change.burst_seconds.flatten().is_some() { self.gate().await? } else { Gate::early() };
         let plan = |info: &mut VolumeInfo| {
-            info.caps = change.applied_to(info.caps, Ok(gate))?;
+            info.caps = change.applied_to(info.caps)?;
             Ok(VolumeChange::Caps(CapVolume {
                 name: info.name.clone(),
                 caps: info.caps,

@@ -282,12 +282,7 @@ impl Client {
 
     pub(super) async fn announce_growth(&self, volume: &VolumeInfo) -> Result<()> {
         let cell = self.cell_numbered(volume.id.cell).await?;
-        let call = match cell.gate().await {
-            Ok(gate) => AnnounceVolume { gate, volume: volume.id },
-            // There are only NBD clients then, which learn the size when they connect.
-            Err(why) if why.code == ErrorCode::NeedsUpgrade => return Ok(()),
-            Err(why) => return Err(why),
-        };
+        let call = AnnounceVolume { gate: Gate::ALWAYS, volume: volume.id };
         let deadline = self.host().now() + ANNOUNCED_WITHIN;
         loop {
             match cell.ask(&call).await?? {

@@ -19,7 +19,7 @@ impl Client {
     }
 }
 
-pub(crate) async fn in_cell(cell: &Client) -> Result<Vec<Extent>> {
+async fn in_cell(cell: &Client) -> Result<Vec<Extent>> {
     let (mut extents, mut after) = (Vec::new(), None);
     loop {
         let page = cell.ask(&ListExtents { after }).await?;

@@ -1,7 +1,6 @@
 //! Finds a node in a status, and says why a name is not found.
 
 use weir_commands::status::{NodeReport, Status};
-use weir_wire::types::ProcessRole;
 use weir_wire::{AdminError, WarningCode, refusal};
 
 use crate::Result;
@@ -28,11 +27,6 @@ pub(crate) fn unknown_node<'a>(statuses: impl IntoIterator<Item = &'a Status>, n
 
 pub(crate) fn no_such_volume(name: &str) -> AdminError {
     refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name)
-}
-
-/// Whether the active controller understands version 10, even if that has not been switched on.
-pub(crate) fn is_led_by_this_release(status: &Status) -> bool {
-    status.upgrade.processes.iter().any(|it| it.role == ProcessRole::Controller && it.software.version >= 10)
 }
 
 #[cfg(test)]

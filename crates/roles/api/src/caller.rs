@@ -43,14 +43,14 @@ impl Callers {
         if !identity.role().gives_commands() {
             return Err(refusal!(Forbidden, "{identity} may not use the API").into());
         }
-        let (gate, host) = (self.own.gate().await?, self.own.host());
+        let host = self.own.host();
         let mut clients = self.clients.borrow_mut();
         clients.retain(|_, (made, _)| host.now() - *made < CLIENT_LASTS);
         if clients.len() >= MAX_CLIENTS && !clients.contains_key(identity) {
             let oldest = clients.values().map(|&(made, _)| made).min();
             clients.retain(|_, (made, _)| Some(*made) != oldest);
         }
-        let connect = || Client::at(&host.clone().acting_for(identity.clone()), &self.cluster).knowing(gate);
+        let connect = || Client::at(&host.clone().acting_for(identity.clone()), &self.cluster);
         let (_, client) = clients.entry(identity.clone()).or_insert_with(|| (host.now(), Rc::new(connect())));
         Ok(Session(SendWrapper::new(Rc::new(Exchange {
             client: client.clone(),

@@ -4,7 +4,6 @@
 //! store had come. If one of them has seen more than this store holds, all grants, repairs and deletions stop.
 //! Their word has no proof, so an operator can dismiss it.
 
-mod backup_faith;
 mod directory;
 
 use std::collections::BTreeMap;
@@ -13,14 +12,13 @@ use std::time::Duration;
 use weir_commands::directory::Permit;
 use weir_commands::recovery::Recovery;
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
-use weir_core::{CellId, MetadataVersion, PieceId, Restoration, SessionId, StoreId, VolumeId};
+use weir_core::{CellId, MetadataVersion, PieceId, SessionId, StoreId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 use weir_wire::{AdminError, Warning, refusal, warning};
 
-use self::backup_faith::BackupFaith;
 use crate::context::Context;
-use crate::records::{CellRecord, DOUBTS, Key};
+use crate::records::{CellRecord, Key};
 
 /// A caller that knows another store may just be in the wrong cell, so it counts only while it keeps calling.
 const CALLER_COUNTS_FOR: Duration = Duration::from_secs(10);
@@ -39,15 +37,9 @@ pub type History = Box<dyn Fn(MetadataVersion) -> bool>;
 pub struct CellInfo {
     record: CellRecord,
     history: History,
-    /// This is kept while a cell without recorders has an unfinished restore, and until its store is validated.
-    backup: Option<BackupFaith>,
-    restoration: Option<Restoration>,
     highest_revision_shown: u64,
     /// What callers had seen before this term, by their names.
     versions_shown: BTreeMap<String, MetadataVersion>,
-    /// Whether the stored record has the objection of [`DOUBTS`], which `record` never has.
-    stops_older_leaders: bool,
-    has_given_up_pieces: bool,
     /// The identifiers of volumes and snapshots that the present step has taken.
     new_ids: Vec<VolumeId>,
     /// How far the recovery has come, if a node has a copy with something that this store lacks.
@@ -77,12 +69,7 @@ pub struct CellInfo {
 
 impl CellInfo {
     /// Begins a term. If the store is empty, this creates the cell.
-    pub fn new(
-        cx: &mut Context,
-        stored: Option<CellRecord>,
-        history: History,
-        restoration: Option<Restoration>,
-    ) -> Self {
+    pub fn new(cx: &mut Context, stored: Option<CellRecord>, history: History) -> Self {
         let is_new = stored.is_none();
         let mut record = stored.unwrap_or(CellRecord {
             id: cx.config.cell,
@@ -92,19 +79,13 @@ impl CellInfo {
         // A history that the store has lost may have given the next numbers to gateways that still use them. The
         // term's nonce is random, so this skips over them.
         record.next_session += cx.metadata_version.term_nonce.0 % (1 << 32);
-        // Later on, a change may be known only from the recorders' copies, and not from any version that a node shows.
-        let has_witnesses = Gate::<10>::open(record.cluster_version).is_err();
-        let backup = restoration.map(|it| it.backup);
         let mut cell = Self {
-            stops_older_leaders: record.remove_objector(DOUBTS),
             former_store: None,
-            backup: backup.filter(|_| record.has_unfinished_restore() && has_witnesses).map(BackupFaith::new),
             record,
             history,
-            restoration,
             highest_revision_shown: 0,
             versions_shown: BTreeMap::new(),
-            has_given_up_pieces: false,
+
             new_ids: Vec::new(),
             recovery: None,
             foreign_caller: None,
@@ -134,6 +115,12 @@ impl CellInfo {
         self.record.cluster_version
     }
 
+    /// Returns the version in whose formats gateways write their slots.
+    pub fn version_of_slots(&self, cx: &Context) -> ClusterVersion {
+        let is_old = cx.config.begins_with_old_data && self.cluster_version() == cx.config.first_version;
+        if is_old { ClusterVersion::try_from(9).expect("it is still read") } else { self.cluster_version() }
+    }
+
     pub fn takes_unlabelled_nodes(&self) -> bool {
         self.record.takes_unlabelled_nodes.get().is_some()
     }
@@ -154,26 +141,7 @@ impl CellInfo {
     }
 
     pub fn save(&self, cx: &mut Context) {
-        match self.stops_older_leaders {
-            true => cx.put(Key::Cell, &self.record.with_objection_of_doubts()),
-            false => cx.put(Key::Cell, &self.record),
-        }
-    }
-
-    pub fn stop_older_leaders(&mut self, cx: &mut Context, stops: bool) {
-        if std::mem::replace(&mut self.stops_older_leaders, stops) != stops {
-            self.save(cx);
-        }
-    }
-
-    /// Returns whether an operator has told an older leader to go on in spite of the doubts, and never says so again.
-    pub fn take_dismissal_of_doubts(&mut self, cx: &mut Context) -> bool {
-        let is_dismissed = self.is_dismissed(DOUBTS);
-        if is_dismissed {
-            self.record.dismissed.get_mut().into_iter().for_each(|names| names.retain(|it| it != DOUBTS));
-            self.save(cx);
-        }
-        is_dismissed
+        cx.put(Key::Cell, &self.record);
     }
 
     pub fn note_former_store(&mut self, cx: &Context, store: StoreId, remembered_by: &str) {
@@ -218,20 +186,12 @@ impl CellInfo {
         if self.record.has_unfinished_restore() { self.record.piece_floor } else { PieceId(0) }
     }
 
-    /// Returns whether the backup has all that anybody has shown, and never says so again.
-    pub fn take_faith_in_backup(&mut self, nodes: usize) -> bool {
-        self.backup.take().is_some_and(|faith| faith.holds_among(nodes))
-    }
-
-    /// Pieces below this are deleted if nothing refers to them, whoever issued them. The word that was given to a controller
-    /// of version 9 spared some, so an earlier term's counts only once the cell cannot go back to that.
+    /// Pieces below this are deleted if nothing refers to them, whoever issued them.
     pub fn given_up_below(&self) -> PieceId {
-        let counts = self.has_given_up_pieces || Gate::<10>::open(self.cluster_version()).is_ok();
-        self.record.given_up_below.get().copied().filter(|_| counts).unwrap_or_default()
+        self.record.given_up_below.get().copied().unwrap_or_default()
     }
 
     pub fn give_up_pieces(&mut self, cx: &mut Context, below: PieceId) {
-        self.has_given_up_pieces = true;
         (self.record.piece_floor, self.record.given_up_below) = (below, Added::always(below));
         self.save(cx);
     }
@@ -245,8 +205,6 @@ impl CellInfo {
     /// Raises the cell's version to that of this release.
     pub fn raise_version(&mut self, cx: &mut Context) {
         self.record.cluster_version = ClusterVersion::OF_THIS_RELEASE;
-        self.stops_older_leaders = false;
-        self.record_failure_domain(cx);
         self.save(cx);
     }
 
@@ -255,7 +213,7 @@ impl CellInfo {
         if std::mem::replace(&mut self.record.failure_domain, level) != level {
             tracing::info!(level = cx.failure_domain.name(), "recording the cell's failure domain");
             self.record.takes_unlabelled_nodes = match cx.config.failure_domain {
-                None => Added::if_switched_on(self.record.cluster_version, ()),
+                None => Added::always(()),
                 Some(_) => Added::default(),
             };
             self.save(cx);
@@ -270,17 +228,10 @@ impl CellInfo {
         caller: &str,
         seen: Option<MetadataVersion>,
     ) -> Result<(), Refusal> {
-        if let Some(seen) = seen.filter(|seen| seen.store == cx.metadata_version.store) {
-            self.backup.iter_mut().for_each(|faith| faith.note_shown(seen));
-        }
         seen.into_iter().for_each(|seen| self.note_revision_shown(seen));
-        let (Some(seen), mut caller) = (seen, String::from_iter(caller.chars().take(MAX_NAME_CHARS))) else {
+        let (Some(seen), caller) = (seen, String::from_iter(caller.chars().take(MAX_NAME_CHARS))) else {
             return Ok(());
         };
-        if caller == DOUBTS {
-            // To dismiss this caller must not be to accept every loss.
-            caller.insert_str(0, "caller-");
-        }
         if self.versions_shown.len() < MAX_NAMES && seen.term_nonce != cx.metadata_version.term_nonce {
             self.versions_shown.entry(caller.clone()).or_insert(seen);
         }
@@ -313,26 +264,6 @@ impl CellInfo {
             _ => return,
         }
         self.save(cx);
-    }
-
-    /// Whoever knows of a state that this store does not follow will object again.
-    pub fn drop_objections(&mut self, cx: &mut Context) {
-        if self.record.rolled_back.is_some() {
-            (self.record.rolled_back, self.record.other_objectors) = Default::default();
-            self.stops_older_leaders = true;
-            self.save(cx);
-        }
-    }
-
-    /// Call this for a node on its own disks, once all that it shows has been accepted. An earlier release records an objection
-    /// for a state that the restore has given up. A node that shows any other may have forgotten why it objected.
-    pub fn drop_objection_to_restore(&mut self, cx: &mut Context, node: &str, seen: MetadataVersion) {
-        let was_given_up =
-            |it: Restoration| it.backup.revision < seen.revision && seen.revision < it.first.revision;
-        if self.restoration.is_some_and(was_given_up) && self.record.remove_objector(node) {
-            tracing::info!(node, "the node had objected only to what the restore has given up");
-            self.save(cx);
-        }
     }
 
     pub fn objectors(&self) -> impl Iterator<Item = &String> {
@@ -380,8 +311,7 @@ impl CellInfo {
 
     /// A node that this store has on record knows it too. If it has ever had volumes, it is then no empty or wrong
     /// store, and whoever knows another is a stray.
-    pub fn note_known_to_a_member(&mut self, name: &str, seen: MetadataVersion) {
-        self.backup.iter_mut().for_each(|faith| faith.note_node(name, seen));
+    pub fn note_known_to_a_member(&mut self) {
         self.is_known_to_a_member = !self.has_never_had_volumes();
     }
 

@@ -34,10 +34,10 @@ impl CellClock {
     }
 
     /// Saves it, unless that was done `within` this long.
-    pub fn save(&mut self, cx: &mut Context, gate: Gate<10>, within: Duration) {
+    pub fn save(&mut self, cx: &mut Context, within: Duration) {
         if cx.now - self.saved_at >= within {
             self.saved_at = cx.now;
-            cx.put(Key::Clock, &ClockRecord { gate, reading: self.read(cx.now) });
+            cx.put(Key::Clock, &ClockRecord { gate: Gate::ALWAYS, reading: self.read(cx.now) });
         }
     }
 }

@@ -34,6 +34,9 @@ pub struct Config {
     pub checks_jobs: bool,
     /// The version with which a new cell begins. Only tests of an upgrade ask for the one before this release's.
     pub first_version: ClusterVersion,
+    /// Until the upgrade is finished, slots are written as release 0.2.0 wrote them, and none is refitted. Only tests set
+    /// this, since they have no other source of such data. It goes when the readers of that data do.
+    pub begins_with_old_data: bool,
     /// A leader ends its term once it has issued this many fencing tokens. A term has room for fewer than 2^32.
     pub fencing_tokens_per_term: u32,
     /// No step lists more of a granted volume's extents than this. Only tests lower it.
@@ -65,6 +68,7 @@ impl Config {
             may_lower_failure_domain: false,
             checks_jobs: true,
             first_version: ClusterVersion::OF_THIS_RELEASE,
+            begins_with_old_data: false,
             fencing_tokens_per_term: 1 << 31,
             extents_per_grant_page: 8192,
             max_extent_slots: None,

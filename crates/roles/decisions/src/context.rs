@@ -40,8 +40,6 @@ pub struct SealDeleteBatch {
 /// A call to make to a node. The server adds the metadata version, and reports the outcome.
 #[derive(Clone, Debug)]
 pub enum NodeCommand {
-    RecordMetadataVersion,
-    SaveMetadataVersion(SaveTicket),
     Ping(Ping),
     CheckIsolation,
     Inventory { serial: u64 },

@@ -235,12 +235,12 @@ impl Dispatcher {
             }
             DirectoryCall::SetQuota(call, to) => {
                 self.carry_out(change, turn.clone(), to, async move |leader, _| {
-                    Ok(leader.set_quota(&turn, |_, _| Ok(call.clone())).await.map(|set| set.map(drop)))
+                    Ok(leader.set_quota(&turn, |_| Ok(call.clone())).await.map(|set| set.map(drop)))
                 });
             }
             DirectoryCall::AdjustQuota(call, to) => {
                 self.carry_out(change, turn.clone(), to, async move |leader, _| {
-                    Ok(leader.set_quota(&turn, |quotas, version| call.merged(quotas, version)).await)
+                    Ok(leader.set_quota(&turn, |quotas| call.merged(quotas)).await)
                 });
             }
             DirectoryCall::IfUnchanged(call, to) => {

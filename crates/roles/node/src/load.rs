@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_device::{Device, Tier};
 use weir_host::Instant;
 use weir_wire::types::{Counters, NodeLoad};
@@ -21,7 +21,6 @@ pub struct CounterSample {
     flash_busy: Duration,
     spindle_busy: Duration,
     flash_bytes: u64,
-    cluster_version: ClusterVersion,
 }
 
 pub fn counters(store: &Store, cache: &FlashCache) -> Counters {
@@ -48,7 +47,7 @@ impl CounterSample {
                 .filter(|device| device.config().tier == Tier::Flash)
                 .map(Device::size_bytes)
                 .sum(),
-            cluster_version: store.metadata_versions().cluster_version,
+
             spindle_busy: store.mean_busy_time(Tier::Slow),
         }
     }
@@ -60,10 +59,7 @@ impl CounterSample {
         let share = |now: Duration, before| now.saturating_sub(before).div_duration_f32(window).min(1.0);
         let flash_writes = counted.flash_written_bytes as f32 / self.flash_bytes.max(1) as f32;
         NodeLoad {
-            flash_writes_per_day: Added::if_switched_on(
-                self.cluster_version,
-                flash_writes * DAY.div_duration_f32(window),
-            ),
+            flash_writes_per_day: Added::always(flash_writes * DAY.div_duration_f32(window)),
             reads_per_second: reads / window.as_secs_f32(),
             flash_hit_ratio: counted.flash_hits as f32 / reads.max(1.0),
             promoted_bytes_per_second: counted.promoted_bytes as f32 / window.as_secs_f32(),

@@ -14,10 +14,9 @@ use weir_core::DiskId;
 use weir_core::compat::Gate;
 use weir_device::{Device, Tier};
 use weir_host::Host;
-use weir_rpc::Link;
 use weir_wire::Controllers;
+use weir_wire::control::HEARTBEAT_INTERVAL;
 use weir_wire::control::rejoin::{CannotRejoin, RecordedDisks, ReportBlank, WhichDisks};
-use weir_wire::control::{HEARTBEAT_INTERVAL, Hello};
 
 use crate::disks::Disks;
 use crate::format::{DeviceId, Label};
@@ -169,7 +168,7 @@ impl Search {
         if let Some(leave) = self.recorded.as_ref().and_then(|it| it.leave) {
             let (name, why) = (self.config.name.clone(), error.to_string());
             let call = CannotRejoin { gate: Gate::early(), name, found, leave, why };
-            // It has connections of its own, since an earlier release hangs up. If it is lost, the leave is tried again.
+            // If it is lost, the leave is tried again.
             let _ =
                 Controllers::new(&self.host, &self.config.controllers).try_each(&call, ANSWERED_WITHIN).await;
         }
@@ -214,10 +213,8 @@ impl Search {
         let applicant = if Some(other) == self.unused { self.fresh } else { other };
         let (name, address) = (self.config.name.clone(), self.config.advertise.clone());
         let question = WhichDisks { gate: Gate::early(), name, address, found: applicant };
-        let recorded = match self.host.timeout(ANSWERED_WITHIN, controllers.call(&question)).await {
-            Ok(recorded) => recorded,
-            Err(_) if self.may_be_led_by_version_9().await => None,
-            Err(_) => return Ok(None),
+        let Ok(recorded) = self.host.timeout(ANSWERED_WITHIN, controllers.call(&question)).await else {
+            return Ok(None);
         };
         match recorded {
             None => return found.check_is_complete().map(|()| Some((other, Founding::WithAll))),
@@ -239,18 +236,6 @@ impl Search {
             }
         }
         Ok(None)
-    }
-
-    /// Such a controller cannot be asked. It expects a node to format blank disks unasked, and keeps data off them by
-    /// rules of its own. If one of this release leads after all, it turns those disks away.
-    async fn may_be_led_by_version_9(&self) -> bool {
-        let hello = Hello { name: self.config.name.clone() };
-        let version_of = async |address: &String| {
-            let link = Link::new(&self.host, address);
-            let _ = self.host.timeout(HEARTBEAT_INTERVAL, link.call_with(&hello, Hello::TRIAL.into())).await;
-            link.peer_version()
-        };
-        join_all(self.config.controllers.iter().map(version_of)).await.contains(&Some(9))
     }
 
     async fn open(

@@ -8,7 +8,7 @@
 //! - A tick of the clock is as long as a lease with its margin, so all that a state says of time is what ends with the next.
 
 use stateright::{Model, Property};
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_core::{Panel, Roster, SessionId};
 use weir_host::Instant;
 use weir_wire::recorder::{Extend, Holder, HolderRun, Orders, Recall, Roll};
@@ -168,7 +168,7 @@ impl Leasing {
     }
 
     fn extension(&self, stage: u8) -> Extend {
-        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("this release has recorders");
+        let gate = Gate::ALWAYS;
         Extend { gate, session: SESSION, roster: self.named_roster(stage), lasts: LEASE }
     }
 

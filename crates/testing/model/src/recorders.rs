@@ -4,12 +4,13 @@
 //!
 //! - The store can be replaced by any state that it has ever had, in any history. That covers a store that goes back,
 //!   the right one put back later, and one that is erased and then recovered from any recorder at all.
+//! - A new cell names no recorders. Its first ones are all its nodes.
 //! - A leader ships all that it has in one step, and gathers its first promises in one step.
 //! - A leader that has been overtaken goes on shipping. It learns of its absence only when it next commits, or before a
 //!   recorder can have restarted on another disk. If there are two live stores, it never does.
 
 use stateright::{Model, Property};
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_core::{Hearing, MetadataVersion, Panel, Roster, StoreId, TermNonce};
 use weir_wire::recorder::{
     Ballot, Canvass, CopyId, Kept, Label, Mandate, Promise, Record, Recorder, RecorderError,
@@ -44,12 +45,20 @@ pub enum Flaw {
     FillsAnyBlankRecorder,
     /// A cold start does not wait for the silent recorders.
     GoesOnAfterABlackout,
+    /// A change counts as saved while the store names no recorders.
+    ConfirmsWithoutRecorders,
+    /// A store that names no recorders is validated by a majority of its nodes.
+    HearsOnlyMostFounders,
+    /// Such a store asks its nodes what they have, but for no promise.
+    FoundersPromiseNothing,
 }
 
 #[derive(Clone, Debug)]
 pub struct Recording {
     /// The recorders at first, and those that they may be changed to.
     pub panels: (Vec<usize>, Option<Vec<usize>>),
+    /// Whether the cell begins without any.
+    pub is_new: bool,
     /// Whether a change that has begun may end with the first recorders again.
     pub may_call_off: bool,
     /// How many times a controller may take over, or commit a change other than to the roster.
@@ -81,6 +90,8 @@ struct Entry {
 
 /// The stage in which the roster has only the first panel again.
 const CALLED_OFF: u8 = 3;
+/// The stage of a new cell, which has no roster yet.
+const FOUNDING: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Disk {
@@ -208,7 +219,10 @@ impl Recording {
     }
 
     fn first_disk(&self, recorder: usize) -> Disk {
-        Disk { copy: self.panels.0.contains(&recorder).then_some(((0, 0), 0)), ..Disk::default() }
+        Disk {
+            copy: (!self.is_new && self.panels.0.contains(&recorder)).then_some(((0, 0), 0)),
+            ..Disk::default()
+        }
     }
 
     /// Has the recorder promise a ballot, and take a copy with it if `entry` is one. Returns whether it has.
@@ -218,7 +232,7 @@ impl Recording {
             promise: Some(promise(disk.promise)),
             label: disk.copy.map(|it| label(state, it, CopyId(0))),
         };
-        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("this release has recorders");
+        let gate = Gate::ALWAYS;
         let (mut rules, copy) = (Recorder::new(kept), CopyId(1));
         let mandate = Mandate { promise: promise(vote), serial: 0, pace: None };
         let outcome = match entry.map(|entry| label(state, (vote, entry), copy)) {
@@ -245,11 +259,19 @@ impl Recording {
         }
     }
 
-    /// Without a blackout, the search shows what holds even in a cell that is to go on after one.
-    fn has_heard_enough(&self, state: &State, roster: &Roster<usize>, group: Group) -> bool {
-        let hearing = |&recorder: &usize| self.hearing(state, group, recorder);
-        let waits = self.has_blackout && !self.has(Flaw::GoesOnAfterABlackout);
-        roster.has_heard_enough(hearing) && !(waits && roster.is_cold(hearing))
+    /// A founder without a copy counts as heard, since it may never have had one. Without a blackout, the search shows
+    /// what holds even in a cell that is to go on after one.
+    fn has_heard_enough(&self, state: &State, stage: u8, group: Group) -> bool {
+        let roster = self.roster(stage);
+        match stage {
+            FOUNDING if self.has(Flaw::HearsOnlyMostFounders) => roster.is_saved(|&it| group.has(it)),
+            FOUNDING => roster.members().into_iter().all(|&it| group.has(it)),
+            _ => {
+                let hearing = |&recorder: &usize| self.hearing(state, group, recorder);
+                let waits = self.has_blackout && !self.has(Flaw::GoesOnAfterABlackout);
+                roster.has_heard_enough(hearing) && !(waits && roster.is_cold(hearing))
+            }
+        }
     }
 
     fn best_copy(&self, state: &State, recorders: impl Iterator<Item = usize>) -> Option<u8> {
@@ -264,13 +286,16 @@ impl Recording {
         let Leader { term, store, tip, .. } = state.leaders[leader];
         let roster = self.roster(state.entry(tip).stage);
         let asked = || (0..MAX_RECORDERS).filter(|&recorder| group.has(recorder));
+        let is_founding = state.entry(tip).stage == FOUNDING;
         let is_validated = asked().all(|recorder| roster.members().contains(&recorder))
-            && self.has_heard_enough(state, &roster, group)
-            && state.includes(tip, self.best_copy(state, asked())?);
+            && self.has_heard_enough(state, state.entry(tip).stage, group)
+            && self.best_copy(state, asked()).map_or(is_founding, |best| state.includes(tip, best));
         let highest = asked().map(|recorder| state.disks[recorder].promise.0).max()?;
         let vote = ((highest + 1).max(state.entry(tip).terms * BALLOTS_PER_TERM), term);
         is_validated.then_some(())?;
-        asked().for_each(|recorder| assert!(self.call(state, recorder, vote, None)));
+        if !(is_founding && self.has(Flaw::FoundersPromiseNothing)) {
+            asked().for_each(|recorder| assert!(self.call(state, recorder, vote, None)));
+        }
         state.leaders[leader] =
             Leader { term, store, tip, vote: Some(vote), promised_by: group, ..Leader::default() };
         state.has_validated_too_little |= !state.includes(tip, state.saved);
@@ -279,7 +304,8 @@ impl Recording {
     }
 
     fn is_saved(&self, state: &State, leader: &Leader, entry: u8) -> bool {
-        self.roster(state.entry(leader.tip).stage).is_saved(|&recorder| leader.shipped[recorder] >= entry)
+        let stage = state.entry(leader.tip).stage;
+        stage != FOUNDING && self.roster(stage).is_saved(|&recorder| leader.shipped[recorder] >= entry)
     }
 
     fn ship(&self, state: &mut State, leader: usize, recorder: usize) -> Option<()> {
@@ -290,14 +316,17 @@ impl Recording {
             Disk { copy: None, .. } => Hearing::AfterRestart,
             _ => Hearing::Certain,
         };
-        let may_fill = roster.has_heard_enough(hearing) || self.has(Flaw::FillsAnyBlankRecorder);
+        let is_founding = state.entry(tip).stage == FOUNDING;
+        let may_fill =
+            is_founding || roster.has_heard_enough(hearing) || self.has(Flaw::FillsAnyBlankRecorder);
         (state.disks[recorder].copy.is_some() || may_fill).then_some(())?;
         self.call(state, recorder, vote?, Some(tip)).then_some(())?;
-        let is_obeyed = roster.is_saved(|&other| Some(state.disks[other].promise) == vote);
+        let is_obeyed = is_founding || roster.is_saved(|&other| Some(state.disks[other].promise) == vote);
         state.disks[recorder].has_restarted &= !is_obeyed && !self.has(Flaw::AnyLeaderVouches);
         state.leaders[leader].shipped[recorder] = tip;
         let leader = &state.leaders[leader];
-        let saved = leader.shipped.into_iter().filter(|&entry| self.is_saved(state, leader, entry)).max()?;
+        let saved = leader.shipped.into_iter().filter(|&entry| self.is_saved(state, leader, entry)).max();
+        let Some(saved) = saved else { return Some(()) };
         match state.includes(saved, state.saved) {
             true => state.saved = saved,
             false => state.has_forked |= !state.includes(state.saved, saved),
@@ -332,6 +361,9 @@ impl Recording {
         if has_store && is_settled && stage < 2 && self.panels.1.is_some() {
             steps.push(Step::ChangeRoster { leader });
         }
+        if has_store && stage == FOUNDING && self.panels.0.iter().all(|&recorder| it.shipped[recorder] > 0) {
+            steps.push(Step::ChangeRoster { leader });
+        }
         let may_call_off = self.may_call_off && has_store && stage == 1;
         if may_call_off && (is_roster_saved || self.has(Flaw::CallsOffEarly)) {
             steps.push(Step::CallOff { leader });
@@ -351,9 +383,8 @@ impl Recording {
     /// Returns what a controller with an empty store would recover from these recorders, if they suffice.
     fn recovered(&self, state: &State, group: Group) -> Option<u8> {
         let best = self.best_copy(state, (0..MAX_RECORDERS).filter(|&recorder| group.has(recorder)))?;
-        let roster =
-            self.roster(if self.has(Flaw::RecoversByTheFirstRoster) { 0 } else { state.entry(best).stage });
-        self.has_heard_enough(state, &roster, group).then_some(best)
+        let stage = if self.has(Flaw::RecoversByTheFirstRoster) { 0 } else { state.entry(best).stage };
+        self.has_heard_enough(state, stage, group).then_some(best)
     }
 }
 
@@ -363,7 +394,8 @@ impl Model for Recording {
 
     fn init_states(&self) -> Vec<State> {
         let disks = std::array::from_fn(|recorder| self.first_disk(recorder));
-        vec![State { entries: vec![Entry::default()], stores: vec![0], disks, ..State::default() }]
+        let first = Entry { stage: if self.is_new { FOUNDING } else { 0 }, ..Entry::default() };
+        vec![State { entries: vec![first], stores: vec![0], disks, ..State::default() }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -405,12 +437,19 @@ impl Model for Recording {
                 state.commits += 1;
                 self.notice_absence(&mut state.leaders[leader]);
                 state.commit(leader, stage_of(leader));
+                if stage_of(leader) == FOUNDING && self.has(Flaw::ConfirmsWithoutRecorders) {
+                    state.saved = state.leaders[leader].tip;
+                }
             }
             Step::ChangeRoster { leader } => {
                 self.notice_absence(&mut state.leaders[leader]);
                 state.commit(
                     leader,
-                    if self.has(Flaw::ChangesPanelsAtOnce) { 2 } else { stage_of(leader) + 1 },
+                    match stage_of(leader) {
+                        FOUNDING => 0,
+                        _ if self.has(Flaw::ChangesPanelsAtOnce) => 2,
+                        stage => stage + 1,
+                    },
                 );
             }
             Step::CallOff { leader } => {

@@ -7,6 +7,7 @@ fn among(recorders: usize) -> Recording {
     let panels = ((0..recorders).collect(), None);
     Recording {
         panels,
+        is_new: false,
         may_call_off: false,
         commits: 3,
         replaced_stores: 2,
@@ -25,6 +26,10 @@ fn changing() -> Recording {
 
 fn shrinking() -> Recording {
     Recording { panels: (vec![0, 1, 2], Some(vec![2])), may_call_off: true, ..changing() }
+}
+
+fn new_cell() -> Recording {
+    Recording { is_new: true, replaced_stores: 1, ..among(3) }
 }
 
 fn with_two_stores(recorders: usize) -> Recording {
@@ -56,6 +61,14 @@ fn four_recorders_keep_what_was_saved_with_an_old_and_a_blank_disk() {
 #[test]
 fn a_cold_start_finds_what_was_saved_however_many_disks_have_gone_back() {
     assert_holds(in_a_blackout(4));
+}
+
+#[test]
+fn a_cell_that_begins_without_recorders_keeps_what_was_saved() {
+    assert_holds(new_cell());
+    assert_holds(Recording { commits: 2, old_disks: 1, ..new_cell() });
+    assert_holds(Recording { commits: 2, blank_disks: 1, ..new_cell() });
+    assert_holds(Recording { has_two_stores: true, ..new_cell() });
 }
 
 #[test]
@@ -99,6 +112,9 @@ fn each_planted_flaw_loses_what_was_saved() {
             Recording { commits: 2, old_disks: 1, ..with_two_stores(4) },
             SAVES_ONE_HISTORY,
         ),
+        (Flaw::ConfirmsWithoutRecorders, new_cell(), KEEPS_SAVED),
+        (Flaw::HearsOnlyMostFounders, Recording { commits: 2, blank_disks: 1, ..new_cell() }, KEEPS_SAVED),
+        (Flaw::FoundersPromiseNothing, Recording { has_two_stores: true, ..new_cell() }, SAVES_ONE_HISTORY),
         (Flaw::ChangesPanelsAtOnce, changing(), KEEPS_SAVED),
         (Flaw::DropsTheOldPanelEarly, changing(), KEEPS_SAVED),
         (Flaw::CallsOffEarly, shrinking(), RECOVERS_ALL),

@@ -166,7 +166,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     }
     tracing::info!(?shape, ?faults, ?conditions);
 
-    let start = if is_upgraded { Cluster::before_upgrade } else { Cluster::new };
+    let start = if is_upgraded { Cluster::with_old_data } else { Cluster::new };
     let cluster = start(rng.random(), shape);
     cluster.world.adjust(|current| *current = conditions);
     // Nodes that are cordoned until the others are full are as good as added then, and the cell must rebalance.

@@ -42,12 +42,7 @@ pub enum Command {
         period: Duration,
     },
     /// Take a node back into service, ending its maintenance or its drain, or undoing `forget`
-    Resume {
-        name: String,
-        /// Rejoin it first, as a controller of release 0.2.0 advises
-        #[arg(long, hide = true)]
-        former_disks_gone: bool,
-    },
+    Resume { name: String },
     /// Have a running node give up the disks that it lacks, and use those that it has instead
     Rejoin {
         name: String,
@@ -129,10 +124,7 @@ impl Command {
                     format!("{name} has rejoined with the disks that it has.{}", notes.collect::<String>())
                 })
             }
-            Self::Resume { name, former_disks_gone } => {
-                if former_disks_gone {
-                    client.rejoin_node(&name, Permissions::default()).await?;
-                }
+            Self::Resume { name } => {
                 client.order(&ResumeNode { name: name.clone() }).await?;
                 output
                     .show(&json!({ "name": name, "resumed": true }), || format!("{name} is back in service."))

@@ -180,7 +180,6 @@ async fn replace_disk(client: &Client, root: &Path, name: &str, which: &str, out
 async fn replace(client: &Client, manifest: &Manifest, member: Member, new: NodeGroup) -> Result<Summary> {
     let (host, root, name) = (client.host(), manifest.root(), &member.to_string());
     let cell = client.cell_of_node(name).await?;
-    cell.check_can_rejoin_nodes().await.context("upgrade the controllers first, with `weir restart`")?;
     let tell = |progress| job::report(ProgressUpdate::in_bytes(format!("Draining {name}"), progress));
     cell.drain_node(name, &tell).await?;
 

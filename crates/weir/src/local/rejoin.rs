@@ -12,7 +12,6 @@ use futures::future::{join_all, select};
 use weir_admin::Client;
 use weir_admin::disks::Permissions;
 use weir_host::Host;
-use weir_wire::ErrorCode;
 
 use super::Manifest;
 use super::job::Job;
@@ -58,13 +57,6 @@ pub async fn work(host: &Host, root: &Path) -> Result<()> {
 /// Returns whether the rejoin has been saved. The cluster's directory belongs to Weir, so whatever else lies at a disk's path
 /// may be overwritten.
 pub async fn command(cell: &Client, name: &str) -> weir_admin::Result<bool> {
-    // A controller of 0.2.0 would not check for last copies, so only an operator gives it that word.
-    let rejoin = async {
-        cell.check_can_rejoin_nodes().await?;
-        cell.rejoin_node(name, Permissions { overwrite: true, lose_data: false }).await
-    };
-    match rejoin.await {
-        Err(why) if why.code == ErrorCode::NeedsUpgrade => Ok(true),
-        outcome => Ok(outcome?.unconfirmed.is_none()),
-    }
+    let rejoined = cell.rejoin_node(name, Permissions { overwrite: true, lose_data: false }).await?;
+    Ok(rejoined.unconfirmed.is_none())
 }

@@ -96,9 +96,7 @@ fn an_attachment_that_was_ended_by_force_stays_fenced_through_a_restart_of_every
 #[test]
 fn the_first_write_of_a_migration_s_target_needs_a_new_connection_unless_it_accepts_late_writes() {
     let cluster = Cluster::start(&spec("gateways = 2", &[128; 4]));
-    for (volume, flag) in
-        [("usual", ""), ("lenient", "--accept-late-writes"), ("strict", "--refuse-late-writes")]
-    {
+    for (volume, flag) in [("usual", ""), ("lenient", "--accept-late-writes")] {
         cluster.run(&format!("volume create {volume} --size 4MiB"));
         let source = cluster.make_attachment(volume, "--gateway g0");
         let target = cluster.make_attachment(volume, &format!("--gateway g1 --migrate {flag}"));

@@ -25,23 +25,6 @@ impl TermHistory {
         Self { trusted_below: first.revision, terms }
     }
 
-    /// Has earlier releases take on trust only what the backup has. They go by `trusted_below`, and otherwise by the last entry
-    /// that has begun. This release reads the restore from the first two entries, and trusts all that came before it.
-    pub fn after_exposing_losses(restoration: Restoration) -> Self {
-        let (Restoration { backup, first }, Self { mut terms, .. }) = (restoration, Self::after(restoration));
-        terms.push_back((first.term_nonce, backup.revision + 1));
-        Self { trusted_below: backup.revision + 1, terms }
-    }
-
-    /// Returns the history in which earlier releases trust all that this one does, if that is another.
-    pub fn without_exposing_losses(&self, store: StoreId) -> Option<Self> {
-        let first =
-            self.restoration(store).map(|it| it.first).filter(|it| it.revision > self.trusted_below)?;
-        let mut terms = self.terms.clone();
-        terms.retain(|&term| term != (first.term_nonce, self.trusted_below));
-        Some(Self { trusted_below: first.revision, terms })
-    }
-
     /// Returns the last restore, unless it is forgotten or was made by version 8.
     pub fn restoration(&self, store: StoreId) -> Option<Restoration> {
         let version = |&(term_nonce, revision)| MetadataVersion { store, revision, term_nonce };
@@ -78,11 +61,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_earlier_release_refuses_what_was_seen_between_a_backup_and_its_restore() {
+    fn a_restore_that_release_0_3_hid_from_its_predecessor_is_read_like_any_other() {
         let version =
             |term, revision| MetadataVersion { store: StoreId(1), revision, term_nonce: TermNonce(term) };
         let restoration = Restoration { backup: version(2, 20), first: version(7, 1000) };
-        let mut history = TermHistory::after_exposing_losses(restoration);
+        let terms = [(2, 20), (7, 1000), (7, 21)].map(|(term, first)| (TermNonce(term), first)).into();
+        let mut history = TermHistory { trusted_below: 21, terms };
         history.begin(version(8, 1001));
         assert_eq!(history.restoration(StoreId(1)), Some(restoration));
 
@@ -94,13 +78,6 @@ mod tests {
             version(7, 1000),
             version(8, 1002),
         ];
-        let by_earlier_release =
-            |it: MetadataVersion| it.revision < history.trusted_below || history.has_term_of(it);
-        assert_eq!(seen.map(by_earlier_release), [true, true, false, false, true, true]);
-        let relaxed = history.without_exposing_losses(StoreId(1)).unwrap();
-        assert!(seen.iter().all(|&it| it.revision < relaxed.trusted_below || relaxed.has_term_of(it)));
-        assert_eq!(relaxed.restoration(StoreId(1)), Some(restoration));
-        assert!(relaxed.without_exposing_losses(StoreId(1)).is_none());
         for term in 2000..2010 + MAX_TERMS as u64 {
             assert!(seen.iter().all(|&it| history.includes(version(term, term), it)));
             assert!(history.restoration(StoreId(1)).is_none_or(|it| it == restoration));

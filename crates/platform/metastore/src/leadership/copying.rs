@@ -141,26 +141,6 @@ impl Leadership {
         self.replace_state(backup.records, first, term, term_history, progress).await
     }
 
-    /// Whether the term began on a store that was restored with [`OlderLeaders::Stop`](crate::OlderLeaders), and still was so.
-    pub fn stops_older_leaders(&self) -> bool {
-        self.history_for_older_leaders().is_some()
-    }
-
-    fn history_for_older_leaders(&self) -> Option<TermHistory> {
-        self.0.leader_term.term_history.without_exposing_losses(self.metadata_version().store)
-    }
-
-    /// Ends that, unless another term has begun. Whoever has seen what the restore gave up then stops no leader.
-    pub async fn let_older_leaders_go_on(&self) -> Result<(), crate::StoreError> {
-        let (term, Some(relaxed)) = (&self.0.leader_term, self.history_for_older_leaders()) else {
-            return Ok(());
-        };
-        let swap = Transaction::default()
-            .when(TERM_HISTORY, Some(codec::seal(TERM_HISTORY, &term.term_history)))
-            .put(TERM_HISTORY, codec::seal(TERM_HISTORY, &relaxed));
-        term.store.commit(&swap).await.map(drop)
-    }
-
     /// Returns the store's whole state.
     pub async fn back_up(&self) -> Result<Backup, RestoreError> {
         read_backup(&self.0.leader_term.store).await?.ok_or(RestoreError::Disturbed)

@@ -169,8 +169,7 @@ fn peers_accept_a_restore_even_if_it_is_the_second_from_one_backup() {
         cell.commit("lost", "2");
         let (seen, term) = (cell.leadership().metadata_version(), cell.leadership().term());
         let now = Duration::from_secs(unix_seconds);
-        let restoring =
-            restore(&host, store.clone(), saved.clone(), Overwrite::Anything, Default::default(), now);
+        let restoring = restore(&host, store.clone(), saved.clone(), Overwrite::Anything, now);
         cell.world.block_on(restoring).unwrap();
         cell.world.run_for(3 * SECOND);
         assert!(cell.leadership().follows(seen) && cell.leadership().term() > term);
@@ -190,8 +189,7 @@ fn peers_accept_any_restore_after_that_of_a_backup_of_a_restored_store() {
         saved.push(cell.world.block_on(backup(&host, store.clone())).unwrap().unwrap());
         let (seen, term) = (cell.leadership().metadata_version(), cell.leadership().term());
         let now = Duration::from_secs(1_800_000_000 + 60 * minute);
-        let restoring =
-            restore(&host, store.clone(), saved[nth].clone(), Overwrite::Anything, Default::default(), now);
+        let restoring = restore(&host, store.clone(), saved[nth].clone(), Overwrite::Anything, now);
         // It is not ahead of the clock, so the next restore passes it even if this store is lost.
         assert_eq!(cell.world.block_on(restoring).unwrap().revision, now.as_micros() as u64);
         cell.world.run_for(3 * SECOND);
@@ -207,7 +205,7 @@ fn nobody_leads_a_store_whose_restore_was_interrupted() {
     cell.commit("large", &"x".repeat(4 << 20));
     let saved = cell.world.block_on(backup(&host, store.clone())).unwrap().unwrap();
 
-    let restoring = restore(&host, store, saved, Overwrite::Anything, Default::default(), Duration::ZERO);
+    let restoring = restore(&host, store, saved, Overwrite::Anything, Duration::ZERO);
     assert_eq!(cell.world.try_block_on(Duration::from_millis(10), restoring), None);
     cell.world.run_for(10 * SECOND);
     assert_eq!(cell.leader_and_term(), None);

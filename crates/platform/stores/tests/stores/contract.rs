@@ -184,7 +184,7 @@ async fn a_restore_replaces_the_state_only_when_forced(host: &Host, store: Rc<dy
     let put_back = async |overwrite| {
         let mut saved = Backup::from_bytes(&file).unwrap();
         saved.records.insert("edited".into(), "3".into());
-        restore(host, store.clone(), saved, overwrite, Default::default(), Duration::ZERO).await
+        restore(host, store.clone(), saved, overwrite, Duration::ZERO).await
     };
     assert_eq!(put_back(Overwrite::Never).await, Err(RestoreError::NotEmpty));
     assert_eq!(first.confirm().await, Ok(()));
@@ -204,9 +204,7 @@ async fn a_restore_leaves_alone_the_stores_below_its_prefix(host: &Host, store: 
         let put = Transaction::default().put(key, Bytes::from("1"));
         until_answered(async || store.commit(&put).await).await;
         for overwrite in [Overwrite::Never, Overwrite::Anything] {
-            let outcome =
-                restore(host, store.clone(), saved.clone(), overwrite, Default::default(), Duration::ZERO)
-                    .await;
+            let outcome = restore(host, store.clone(), saved.clone(), overwrite, Duration::ZERO).await;
             assert_eq!(outcome, Err(RestoreError::Shared(key.into())));
         }
         assert!(until_answered(async || store.get(key).await).await.is_some());

@@ -48,7 +48,7 @@ fn cells_that_share_etcd_do_not_touch_each_other() {
 
         let mut copy = backup(&host, ten.clone()).await.unwrap().unwrap();
         copy.records.clear();
-        restore(&host, one, copy, Overwrite::Never, Default::default(), Default::default()).await.unwrap();
+        restore(&host, one, copy, Overwrite::Never, Default::default()).await.unwrap();
         assert_eq!(leader.confirm().await, Ok(()));
         assert_eq!(lead(&host, &ten).await.1, records([("of", "ten")]));
     });

@@ -201,14 +201,3 @@ impl fmt::Display for ErrorCounts {
         f.write_str(&seen.map(|(kind, count)| format!("{count} {kind}")).collect::<Vec<_>>().join(", "))
     }
 }
-
-/// Returns the start of the warning that a node's drained disks will not become empty. A status of version 9 has no codes,
-/// so there it is known by these words.
-pub fn stuck_drain(node: &str) -> String {
-    format!("What is left on the draining disks of {node} cannot be moved")
-}
-
-/// The same, for a whole node that is being drained.
-pub fn stuck_node_drain(node: &str) -> String {
-    format!("The drain of {node} cannot move what is left")
-}

@@ -44,7 +44,7 @@ impl Attachments {
 
 #[cfg(test)]
 mod tests {
-    use weir_core::compat::{Added, ClusterVersion};
+    use weir_core::compat::Added;
     use weir_core::{CellId, VolumeId};
 
     use super::*;
@@ -58,7 +58,7 @@ mod tests {
 
     fn clients_on(attachments: &[u64], says_which: bool) -> ClientList {
         let client = |&nth: &u64| {
-            let used = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, Some(AttachmentId(nth)));
+            let used = Added::always(Some(AttachmentId(nth)));
             let client = OpenClient {
                 volume: VolumeId { cell: CellId(0), serial: 1 },
                 name: String::new(),

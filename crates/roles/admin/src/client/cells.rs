@@ -36,7 +36,7 @@ impl Client {
             };
             let reach = |(addresses, cell): (&Vec<String>, u16)| {
                 let cell = Client::new(&self.host, addresses, Peer::Cell(CellId(cell)), self.local.clone());
-                Client { gate: self.gate.clone(), errand: self.errand.clone(), ..cell }
+                Client { errand: self.errand.clone(), ..cell }
             };
             Result::Ok(listed.iter().zip(0..=u16::MAX).map(reach).collect())
         };

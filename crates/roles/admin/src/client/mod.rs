@@ -16,7 +16,7 @@ use futures::future::{join_all, select_all, select_ok};
 pub use software::Unanswered;
 use tokio::sync::OnceCell;
 pub use turn::Tagged;
-use weir_commands::admin::{DescribeVolume, GetClusterVersion, GetStatus, ListCells};
+use weir_commands::admin::{DescribeVolume, GetStatus, ListCells};
 use weir_commands::directory::ListCellStores;
 use weir_commands::status::Status;
 use weir_commands::turns::{AskAboutTurn, Preface, Stamp};
@@ -78,8 +78,6 @@ pub struct Client {
     cells: OnceCell<Vec<Client>>,
     /// This is set once those keep to the stores that the directory knows for them.
     keeps_to_stores: OnceCell<()>,
-    /// This is set once this release's version is known to have been switched on.
-    gate: Cell<Option<Gate<10>>>,
     /// That of the command which is running now. The clients of the cells share this.
     errand: Rc<RefCell<Option<Rc<Errand>>>>,
 }
@@ -109,35 +107,8 @@ impl Client {
             local,
             cells: OnceCell::new(),
             keeps_to_stores: OnceCell::new(),
-            gate: Cell::new(None),
             errand: Rc::default(),
         }
-    }
-
-    /// Spares the client from asking for the cluster's version, which not every role may.
-    pub fn knowing(self, gate: Gate<10>) -> Self {
-        self.gate.set(Some(gate));
-        self
-    }
-
-    /// Fails until this release's version has been switched on in every cell that answers.
-    pub async fn gate(&self) -> Result<Gate<10>> {
-        if self.gate.get().is_none() {
-            let lowest = match self.check_may::<GetStatus>() {
-                Ok(()) => self
-                    .ask_those_up(&GetStatus)
-                    .await?
-                    .0
-                    .into_iter()
-                    .map(|it| it.upgrade.cluster_version)
-                    .min(),
-                Err(_) => {
-                    self.ask_those_up(&GetClusterVersion { gate: Gate::early() }).await?.0.into_iter().min()
-                }
-            };
-            self.gate.set(lowest.map(Gate::open).transpose()?);
-        }
-        Ok(self.gate.get().expect("a cell has answered"))
     }
 
     /// Fails if the caller gives commands, but not this one. A server would refuse it too, by closing the connection that

@@ -5,6 +5,7 @@ use serde::Serialize;
 use weir_commands::pages::{ListSnapshotPage, Window};
 use weir_commands::seen::no_longer_the_same;
 use weir_commands::snapshots::{SnapshotReport, volume_name_of};
+use weir_core::compat::Gate;
 use weir_core::{CellId, VolumeId};
 
 use super::Found;
@@ -68,7 +69,7 @@ impl Client {
         now: u64,
     ) -> Result<Page<Snapshot>> {
         let call = ListSnapshotPage {
-            gate: self.gate().await?,
+            gate: Gate::ALWAYS,
             window: Page::<Snapshot>::wanted_for(window),
             prefix: of.map(|(volume, prefix)| format!("{volume}@{prefix}")).unwrap_or_default(),
         };

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use weir_commands::admin::Fence;
-use weir_commands::admin::GetClusterVersion;
+use weir_commands::admin::{Fence, GetClusterVersion};
 use weir_commands::guarded::{AttachWithSeed, DetachIfUnused};
 use weir_commands::scope::Scope;
 use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, VolumeReport};
@@ -173,7 +172,7 @@ impl Client {
             }
             Ending::CompleteMigration(named) => {
                 let id = migration::to_complete(cell, &volume, named).await?;
-                AttachmentChange::CompleteMigration(cell.gate().await?, id)
+                AttachmentChange::CompleteMigration(Gate::ALWAYS, id)
             }
         };
         let detached_from = how.ends(&volume.attachments).iter().map(|it| it.gateway.clone()).collect();

@@ -83,7 +83,7 @@ impl Client {
         if_unused: bool,
     ) -> Result<()> {
         self.check_may::<ChangeAttachments>()?;
-        let gate = self.gate().await?;
+        let gate = Gate::ALWAYS;
         for _ in 0..MAX_TRIES {
             let (cell, mut report) = self.describe(volume).await?;
             report.attachments.revision = revision.unwrap_or(report.attachments.revision);

@@ -12,10 +12,10 @@ use weir_commands::admin::{FindGateway, FindPortal, ListGateways};
 use weir_core::NvmeKey;
 use weir_core::compat::{Added, Gate};
 use weir_rpc::Call;
+use weir_wire::refusal;
 use weir_wire::types::nvme_hosts::NvmeHost;
 use weir_wire::types::writers::Attachment;
 use weir_wire::types::{Answer, Portal};
-use weir_wire::{ErrorCode, refusal};
 
 use crate::client::those_up;
 use crate::{Client, Result};
@@ -79,12 +79,7 @@ impl Client {
         mut wants_tls: bool,
         must_run: bool,
     ) -> Result<()> {
-        let gate = match cell.gate().await {
-            Err(why) if why.code == ErrorCode::NeedsUpgrade && standbys.is_empty() && !wants_tls => {
-                return Ok(());
-            }
-            gate => gate?,
-        };
+        let gate = Gate::ALWAYS;
         if !standbys.is_empty() {
             new.standbys = Added::new(gate, standbys.into());
         }

@@ -4,6 +4,7 @@ use serde::Serialize;
 use weir_commands::admin::ListClients;
 use weir_commands::pages::{ListVolumePage, Window};
 use weir_commands::volumes::VolumeReport;
+use weir_core::compat::Gate;
 use weir_core::{CellId, Policy, VolumeId};
 use weir_wire::types::usage::Caps;
 use weir_wire::types::writers;
@@ -172,7 +173,7 @@ impl Client {
 
     /// Fails unless every cell answers, since whoever goes on to the next page would never learn of what was left out.
     pub async fn page_of_volumes(&self, window: &Window) -> Result<Page<Volume>> {
-        let call = ListVolumePage { gate: self.gate().await?, window: Page::<Volume>::wanted_for(window) };
+        let call = ListVolumePage { gate: Gate::ALWAYS, window: Page::<Volume>::wanted_for(window) };
         let volumes =
             self.ask_all(&call).await?.into_iter().flatten().map(|report| Volume::new(self, report));
         Ok(Page::first_of(volumes, window, |volume| &volume.name))

@@ -131,7 +131,7 @@ impl Client {
 
     /// Replaces the volume's reservation. With zero it has none.
     pub async fn reserve_space(&self, volume: &Named, bytes: u64) -> Result<Reserved> {
-        let gate = self.cell_of_volume(&volume.name).await?.gate().await?;
+        let gate = Gate::ALWAYS;
         let plan = |info: &mut VolumeInfo| {
             info.reserved_bytes = if bytes == 0 { Added::default() } else { Added::new(gate, bytes) };
             Ok(VolumeChange::Reservation(ReserveSpace {

@@ -167,7 +167,7 @@ pub async fn attach(
             accepts_late_writes: false,
             nvme_tls: new.nvme_tls,
             host: nvme_hosts::NvmeHost::named(new.host.nqn, new.host.id.as_deref(), &new.host.addresses)?,
-            made_for: Added::new(client.gate().await?, made_for),
+            made_for: Added::always(made_for),
             revision,
         };
         client.ensure_attachment(attach).await

@@ -136,12 +136,17 @@ impl<'a> Commands<'a> {
             if !leader.decide(|state| state.takes_commands()) {
                 return ready(Err(NotActive)).boxed_local();
             }
+            // A cell without nodes has no volume to lose, and the directory gives out no name until every cell has answered.
+            let needs_save = C::CALLERS != [Role::Controller] || leader.look(ControllerState::has_nodes);
             let logged = asked.map(Asked::log);
             let outcome = take(leader.clone());
             async move {
                 let outcome = outcome.await?;
                 logged.zip(refusal_in(&outcome)).into_iter().for_each(|(it, why)| it.note_refusal(why));
-                if refusal_in(&outcome).is_none() && !is_saved_within(&leader, HOLD_UNSAVED).await? {
+                if needs_save
+                    && refusal_in(&outcome).is_none()
+                    && !is_saved_within(&leader, HOLD_UNSAVED).await?
+                {
                     return Err(NotActive);
                 }
                 Ok(outcome)
@@ -244,6 +249,6 @@ async fn is_saved_within(leader: &Rc<Leader>, limit: Duration) -> Answer<bool> {
     let ticket = leader.decide(ControllerState::ask_to_save);
     let saved = leader.wake.until(|| leader.look(|state| state.nodes().is_saved(ticket)));
     let is_saved = leader.unless_deposed(leader.host.timeout(limit, saved)).await?.is_ok();
-    // Otherwise the witnesses may have validated a successor's store first.
+    // Otherwise the recorders may have validated a successor's store first.
     leader.confirmed(is_saved).await
 }

@@ -9,8 +9,9 @@ use futures::future::{ready, try_join};
 use weir_core::compat::Added;
 use weir_core::{Epoch, VolumeId};
 use weir_decisions::Output;
+use weir_decisions::context::SaveTicket;
 use weir_decisions::ownership::Priority;
-use weir_decisions::state::{ControllerState, WriteTicket};
+use weir_decisions::state::ControllerState;
 use weir_rpc::{Call, Responder};
 use weir_wire::control::versions::{Meet, Met};
 use weir_wire::control::{
@@ -497,7 +498,7 @@ async fn confirm_claim(
     {
         return Ok(Ok(refusal));
     }
-    if has_writer && !is_saved_in_time(&leader, ticket, ControllerState::is_saved_for_claim).await {
+    if has_writer && !is_saved_in_time(&leader, ticket).await {
         return Ok(Ok(Claimed::Wait));
     }
     if let Ok(Claimed::Granted(attachment)) = &mut reply {
@@ -508,9 +509,8 @@ async fn confirm_claim(
         attachment.metadata_version = leader.shown_version();
         attachment.unsaved_version = leader.look(|state| {
             let recording = state.recording();
-            let unsaved =
-                granted_in.filter(|it| recording.roster().is_some() && !recording.is_saved(it.revision));
-            Added::if_switched_on(state.cluster_version(), unsaved)
+            let unsaved = granted_in.filter(|it| !recording.is_saved(it.revision));
+            Added::always(unsaved)
         });
     }
     Ok(reply)
@@ -545,7 +545,7 @@ fn open(leader: Rc<Leader>, open: Open) -> impl Future<Output = Answer<Result<Op
     async move {
         let mut reply = reply.await?;
         if let Ok(Opened::Extent { metadata_version, .. }) = &mut reply {
-            if !is_saved_in_time(&leader, ticket, ControllerState::is_saved_for_writes).await {
+            if !is_saved_in_time(&leader, ticket).await {
                 return Err(NotActive);
             }
             *metadata_version = leader.shown_version();
@@ -554,12 +554,8 @@ fn open(leader: Rc<Leader>, open: Open) -> impl Future<Output = Answer<Result<Op
     }
 }
 
-/// A caller that asks again waits for the same ticket, so witnesses that are slow to save hold nothing up for ever.
-async fn is_saved_in_time(
-    leader: &Leader,
-    ticket: Option<WriteTicket>,
-    is_saved: fn(&ControllerState, WriteTicket) -> bool,
-) -> bool {
-    let is_saved = || ticket.is_none_or(|ticket| leader.look(|state| is_saved(state, ticket)));
+/// A caller that asks again waits for the same ticket, so recorders that are slow to save hold nothing up for ever.
+async fn is_saved_in_time(leader: &Leader, ticket: Option<SaveTicket>) -> bool {
+    let is_saved = || ticket.is_none_or(|ticket| leader.look(|state| state.nodes().is_saved(ticket)));
     leader.host.timeout(HOLD_UNTIL_READY, leader.wake.until(is_saved)).await.is_ok()
 }

@@ -1,6 +1,6 @@
 //! Carries out an operator's commands about a node's disks.
 //!
-//! They wait for no witness, since they may be what ends such a wait. A store that loses one learns of the change from
+//! They wait for no recorder, since they may be what ends such a wait. A store that loses one learns of the change from
 //! the node's next heartbeat, or turns the node away again. So a rejoin that could not be saved says so.
 
 use std::rc::Rc;

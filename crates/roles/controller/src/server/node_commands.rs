@@ -12,7 +12,7 @@ use weir_decisions::Output;
 use weir_decisions::background::Evidence;
 use weir_decisions::context::{JobId, NodeCommand, SealDeleteBatch};
 use weir_rpc::Call;
-use weir_wire::node::{Announce, Inventory, JobError, RecordMetadataVersion, SealAndDelete};
+use weir_wire::node::{Announce, Inventory, JobError, SealAndDelete};
 
 use super::isolation::check_isolation;
 use super::leader::Leader;
@@ -24,8 +24,6 @@ const LIMIT_PER_SLOT: Duration = Duration::from_millis(4);
 
 pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
     let may_leave = match command {
-        // A member of the quorum is told only of what is durable already, and a lease may be waiting for it.
-        NodeCommand::RecordMetadataVersion => Ok(()),
         NodeCommand::SealAndDelete(_) => leader.until_free_to_send(Output::DeletionOfPieces, ()).await,
         _ => leader.until_free_to_send(Output::Repair, ()).await,
     };
@@ -34,16 +32,6 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
     }
     let metadata_version = leader.shown_version();
     match command {
-        NodeCommand::RecordMetadataVersion => {
-            if let Some(Ok(())) = ask(&leader, node, &RecordMetadataVersion { metadata_version }, 0).await {
-                leader.decide(|state| state.note_recorded(node, metadata_version.revision));
-                leader.wake.raise();
-            }
-        }
-        NodeCommand::SaveMetadataVersion(ticket) => {
-            let outcome = ask(&leader, node, &RecordMetadataVersion { metadata_version }, 0).await;
-            leader.decide(|state| state.note_save(node, ticket, matches!(outcome, Some(Ok(())))));
-        }
         NodeCommand::Ping(call) => {
             let is_answered = ask(&leader, node, &call, 0).await.is_some();
             leader.decide(|state| state.note_call(node, is_answered));
@@ -53,9 +41,7 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             leader.decide(|state| state.note_isolation(node, hidden));
         }
         NodeCommand::Inventory { serial } => {
-            let open_incarnations = leader.look(|state| {
-                Added::if_switched_on(state.cluster_version(), state.open_incarnations_of(node))
-            });
+            let open_incarnations = leader.look(|state| Added::always(state.open_incarnations_of(node)));
             let answer = ask(&leader, node, &Inventory { metadata_version, open_incarnations }, 0).await;
             leader.decide(|state| state.note_call(node, answer.is_some()));
             let list = answer.and_then(Result::ok);

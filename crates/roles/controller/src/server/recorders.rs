@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, join3, select, try_join};
 use futures::lock::Mutex;
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_core::{MetadataVersion, Roster};
 use weir_decisions::membership::Membership;
 use weir_decisions::recording::{DueRoll, Errand, Unverified};
@@ -63,11 +63,6 @@ pub async fn attend_to_all(leader: Rc<Leader>) {
             });
         }
     }
-}
-
-/// Only nodes of version 10 are called, and a cell of version 9 asks them for nothing but what they have.
-pub fn gate() -> Gate<10> {
-    Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("this release has recorders")
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -150,7 +145,7 @@ impl RecorderLink {
     /// Returns the node's label, if it has one that a controller wrote.
     async fn canvass(&self) -> Result<Option<Label>, Failure> {
         let ((errand, mandate), seal) = (self.errand().await?, &*self.leader.seal);
-        let reply = self.call(&Canvass { gate: gate(), mandate }, Bytes::new()).await;
+        let reply = self.call(&Canvass { gate: Gate::ALWAYS, mandate }, Bytes::new()).await;
         let (mut standing, _) = reply.inspect_err(|failure| {
             self.note_if_outvoted(errand, failure);
             self.note(RecorderEvent::Silent);
@@ -175,7 +170,8 @@ impl RecorderLink {
             failures = if self.canvass().await.is_ok() { 0 } else { failures + 1 };
             if leader.look(ControllerState::must_recall_all) {
                 let store = leader.leadership.metadata_version().store;
-                let _repeated_anyway = self.call(&RecallAll { gate: gate(), store }, Bytes::new()).await;
+                let _repeated_anyway =
+                    self.call(&RecallAll { gate: Gate::ALWAYS, store }, Bytes::new()).await;
             }
             let pause = if failures == 0 { CALL_EVERY } else { CALL_AGAIN.after(failures - 1) };
             let _ = leader.host.timeout(pause, leader.recorded.until(|| news() != told)).await;
@@ -197,7 +193,7 @@ impl RecorderLink {
         let orders = self.leader.look(|state| state.recording().orders_for(&self.name, due));
         let orders = orders.filter(|orders| Some(&orders.roster) == committed.as_ref());
         let (mandate, orders) = mandate.zip(orders).ok_or(Failure::Outdated)?;
-        let reply = self.call(&Delegate { gate: gate(), mandate, orders }, Bytes::new()).await;
+        let reply = self.call(&Delegate { gate: Gate::ALWAYS, mandate, orders }, Bytes::new()).await;
         let (answer, _) = reply.inspect_err(|failure| self.note_if_outvoted(errand, failure))?;
         self.note(RecorderEvent::Delegated(errand, answer));
         Ok(())
@@ -350,7 +346,7 @@ impl RecorderLink {
             let (at, frame) = (end.bytes, end.frame(first));
             let version = version.filter(|_| rest.is_empty());
             let label = version.map(|version| end.label(ballot, version, &self.name, &*self.leader.seal));
-            let call = Record { gate: gate(), mandate, copy: end.id, at, label };
+            let call = Record { gate: Gate::ALWAYS, mandate, copy: end.id, at, label };
             self.call(&call, frame).await.inspect_err(|failure| self.note_if_outvoted(errand, failure))?;
             call.label.into_iter().for_each(|label| self.note(RecorderEvent::Shipped(errand, label)));
             if rest.is_empty() {

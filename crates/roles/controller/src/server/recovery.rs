@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use weir_commands::recovery::Recovery;
 use weir_core::Term;
+use weir_core::compat::Gate;
 use weir_decisions::context::TICK;
 use weir_decisions::records::{self, CopySummary, RecordError};
 use weir_decisions::state::{ControllerState, RecorderEvent};
@@ -17,7 +18,7 @@ use weir_metastore::{Backup, CopyError, CopyReader, RestoreError, WholeCopy};
 use weir_wire::recorder::{FetchCopy, Label, MAX_CALL_BYTES};
 
 use super::leader::Leader;
-use super::recorders::{Failure, RecorderLink, gate};
+use super::recorders::{Failure, RecorderLink};
 
 const FETCHES_UNDER_WAY: usize = 4;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
@@ -49,19 +50,6 @@ pub async fn recover_when_needed(leader: Rc<Leader>) {
             leader.decide(|state| state.note_progress(Recovery::Impossible(error.to_string())));
         }
         leader.host.sleep(PAUSE_AFTER_ERROR).await;
-    }
-}
-
-/// A restored store stops earlier releases, which know no doubt, by their callers' objections. Once it has been validated, its
-/// records do that for just as long as a volume is in doubt, and a caller that returns late must stop nothing.
-pub async fn hand_guard_to_records(leader: Rc<Leader>) {
-    if leader.leadership.stops_older_leaders() {
-        leader.wake.until(|| leader.look(ControllerState::is_validated)).await;
-        while leader.leadership.durable().await.is_ok()
-            && leader.leadership.let_older_leaders_go_on().await.is_err()
-        {
-            leader.host.sleep(PAUSE_AFTER_ERROR).await;
-        }
     }
 }
 
@@ -99,7 +87,7 @@ async fn fetch(leader: &Rc<Leader>, name: &str, label: &Label) -> Result<Fetched
     let (node, total_bytes) = (RecorderLink::new(leader, name), label.bytes);
     let fetch_at = async |at: u64| {
         let bytes = (total_bytes - at).min(MAX_CALL_BYTES.into()) as u32;
-        (at, node.call(&FetchCopy { gate: gate(), copy: label.copy, at, bytes }, Bytes::new()).await)
+        (at, node.call(&FetchCopy { gate: Gate::ALWAYS, copy: label.copy, at, bytes }, Bytes::new()).await)
     };
     let starts = stream::iter((0..total_bytes).step_by(MAX_CALL_BYTES as usize));
     let (mut replies, mut reader) = (starts.map(fetch_at).buffered(FETCHES_UNDER_WAY), CopyReader::default());
@@ -128,7 +116,7 @@ async fn replace(
         leader.decide(|state| state.note_progress(Recovery::Writing { done_bytes, total_bytes }))
     };
     tracing::warn!(?replacement, ?without, "replacing the metadata store's state");
-    let (gate, shown) = leader.look(|state| (state.gate_of_copies(), state.highest_revision_shown()));
+    let shown = leader.look(ControllerState::highest_revision_shown);
     let copied = fetched.as_ref().map(|it| (it.label.version.revision, it.copy.state.term));
     let passed = copied.map_or((shown, Term(0)), |(revision, term)| (revision.max(shown), term));
     let mut backup: Backup = match (replacement, fetched) {
@@ -143,16 +131,12 @@ async fn replace(
     };
     let prepare = move || {
         records::restore(&mut backup)?;
-        gate.map_or(Ok(()), |gate| records::supersede_copies(&mut backup.records, gate, &without))
-            .map(|()| backup)
+        records::supersede_copies(&mut backup.records, &without).map(|()| backup)
     };
     let mut backup = leader.host.offload_if_large(usize::MAX, prepare).await?;
     // The history must go on naming the file that is being tried.
     let unused =
         leader.look(ControllerState::unused_backup).filter(|_| replacement == Replacement::StoreAsBackup);
-    backup.metadata_version = unused.filter(|_| gate.is_some()).unwrap_or(backup.metadata_version);
-    leader.look(|state| {
-        state.check_storable(backup.records.iter().map(|(key, it)| (&key[..], Some(&it[..]))))
-    })?;
+    backup.metadata_version = unused.unwrap_or(backup.metadata_version);
     Ok(leadership.restore_from(backup, passed, progress).await?)
 }

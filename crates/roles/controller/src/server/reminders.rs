@@ -27,7 +27,7 @@ pub async fn keep_reminding(dispatcher: &Dispatcher, config: &Config, memory: &M
             continue;
         }
         let (name, cell, remembered) = (config.name.clone(), config.cell, memory.recall());
-        let call = Remind { gate: Gate::early(), name, cell, remembered };
+        let call = Remind { gate: Gate::ALWAYS, name, cell, remembered };
         match host.timeout(ANSWER_WITHIN, link.call(&call)).await {
             // This controller may have led meanwhile.
             Ok(Ok(Ok(Some(Reminded { saved: Some(saved) })))) if memory.recall() == remembered => {

@@ -97,7 +97,7 @@ fn place_of(extent: &Extent, summary: &[u32], slot: u32) -> Option<u32> {
 
 #[cfg(test)]
 mod tests {
-    use weir_core::compat::{Added, Gate};
+    use weir_core::compat::Added;
     use weir_core::{Layout, NodeId, Piece, PieceId, Stripe};
     use weir_wire::types::{ExtentState, Origin};
 
@@ -109,7 +109,7 @@ mod tests {
         let summary = slots - summary_slots * u32::from(instances)..slots;
         let root = Root {
             summary: summary.map(|slot| Location::new(number, slot)).collect(),
-            repeats: if instances > 1 { Added::new(Gate::early(), instances) } else { Added::default() },
+            repeats: if instances > 1 { Added::always(instances) } else { Added::default() },
             ..Root::default()
         };
         let pieces = (0..3).map(|it| Piece { node: NodeId(it), id: PieceId(it.into()) });
@@ -152,7 +152,7 @@ mod tests {
         let (root, mut extent) = ending_in_summary(1025, 1, 1);
         let repeats = lacking_repeats(Scheme::Copies(3), &root, &extent, version_10()).unwrap();
         extent.state = ExtentState::Sealed { slots: repeats.numbers().end };
-        extent.repeats = Added::new(Gate::early(), Box::new(repeats));
+        extent.repeats = Added::always(Box::new(repeats));
         assert_needs_copies(4, &root, &extent);
     }
 

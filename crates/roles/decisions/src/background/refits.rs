@@ -242,12 +242,10 @@ impl Refits {
         self.orders.extract_if(.., is_over).map(|(_, order)| order.job).collect()
     }
 
-    pub fn warnings(&self, cell: &CellInfo, space: &SpaceAccounts) -> impl Iterator<Item = Warning> {
-        let gate = Gate::<10>::open(cell.cluster_version());
-        let when = match gate {
-            Err(_) => "after `weir upgrade finish`",
-            Ok(_) if space.is_tight() => "once there is more free space",
-            Ok(_) => {
+    pub fn warnings(&self, space: &SpaceAccounts) -> impl Iterator<Item = Warning> {
+        let when = match space.is_tight() {
+            true => "once there is more free space",
+            false => {
                 "in the background, unless a repair, a restore, a disagreement of its pieces or a wait for its lost blocks is unfinished"
             }
         };
@@ -259,8 +257,7 @@ impl Refits {
                 Size(unsigned_bytes)
             )
         });
-        // Until the upgrade is finished, that goes for all data.
-        let fragile = (fragile_extents > 0 && gate.is_ok()).then(|| {
+        let fragile = (fragile_extents > 0).then(|| {
             warning!(
                 FragileData,
                 "A summary or a bitmap still lies in only one place, in {fragile_extents} of the extents. \
@@ -324,7 +321,7 @@ impl Rewrites {
         disputed: &BTreeSet<ExtentId>,
     ) {
         let (now, is_urgent, mut fruitless) = (env.cx.now, queue == Queue::Degraded, 0);
-        let Ok(gate) = Gate::open(env.cell.cluster_version()) else { return };
+        let Ok(gate) = Gate::open(env.cell.version_of_slots(env.cx)) else { return };
         while self.refits.len_of(queue) > 0
             && now >= self.refits.turns[queue as usize].not_before
             && (is_urgent || self.may_start_optional_rewrite(env, repairs))
@@ -379,7 +376,7 @@ impl Rewrites {
         let limits = env.space.conversion_limits(env.volumes, policy, true);
         let targets = env.space.place_rewrite(env.cx, env.extents, &limits, id, scheme, new_slots).ok()?;
         let key = match gets_key {
-            true => env.cx.new_extent_key(env.cell.cluster_version()),
+            true => env.cx.new_extent_key(env.cell.version_of_slots(env.cx)),
             false => extent.key.get().copied(),
         };
         let new_layout = env.space.new_layout(scheme, &targets);

@@ -23,8 +23,6 @@ use crate::membership::{Membership, PieceFault};
 
 #[derive(Default)]
 pub struct Salvages {
-    /// No extent is salvaged before this is open.
-    pub gate: Option<Gate<10>>,
     /// The extents that await a salvage, each with the lost slots that the last attempt found.
     wanted: BTreeMap<ExtentId, Option<LostSlots>>,
     /// The extents with lost slots that are not known to be garbage.
@@ -236,7 +234,6 @@ impl Salvages {
 
     /// If a salvage of the extent is due, returns the pieces that it must do without.
     pub(super) fn due(&self, nodes: &Membership, id: ExtentId, extent: &Extent) -> Option<Vec<PieceId>> {
-        self.gate?;
         let pieces = extent.layout.pieces();
         let is_absent = |piece: &&Piece| {
             nodes[piece.node].state == NodeState::Lost
@@ -261,7 +258,7 @@ impl Salvages {
         (id, extent): (ExtentId, &Extent),
         present: &Source,
     ) -> Option<(Salvage, Added<10, Box<Losses>>)> {
-        let (gate, absent) = (self.gate?, self.due(nodes, id, extent)?);
+        let (gate, absent) = (Gate::ALWAYS, self.due(nodes, id, extent)?);
         let Losses { slots: lost_before, mut formers, .. } =
             extent.losses.get().map_or_else(Losses::default, |losses| (**losses).clone());
         let lost = self.wanted.get(&id).cloned().flatten().unwrap_or_else(|| lost_before.clone());

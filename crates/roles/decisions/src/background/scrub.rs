@@ -87,8 +87,6 @@ pub struct Scrubbing {
     parity_after: Option<ExtentId>,
     parity_not_before: Option<Instant>,
     next_background_check: Instant,
-    /// Whether every node can compare copies.
-    pub nodes_compare_copies: bool,
 }
 
 impl Scrubbing {
@@ -406,7 +404,7 @@ impl Scrubbing {
     fn is_compared_by_node(&self, extent: &Extent) -> bool {
         match extent.layout.scheme() {
             Scheme::Stripe(_) => !is_open(extent),
-            Scheme::Copies(_) => self.nodes_compare_copies && is_signed(extent),
+            Scheme::Copies(_) => is_signed(extent),
         }
     }
 

@@ -83,9 +83,6 @@ impl Membership {
                 if lacked == Some(Tier::Flash) && self[id].disks.lacks_journal {
                     self.expect_loss_of_journal(id);
                 }
-                if *action != DiskAction::Remove && self.node_mut(id).record.expect_other_file_at(path) {
-                    self.save_node(cx, id);
-                }
             }
             DiskAction::InjectFailure => {}
         }

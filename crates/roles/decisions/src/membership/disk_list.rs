@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use weir_core::NodeId;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::size::usable_bytes;
 use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 
@@ -62,13 +62,7 @@ impl Node {
 
 impl Membership {
     /// Follows the reports of a heartbeat. A list that the node has not made durable is not recorded.
-    pub(super) fn update_disk_list(
-        &mut self,
-        cx: &mut Context,
-        version: ClusterVersion,
-        id: NodeId,
-        changes: Option<u64>,
-    ) {
+    pub(super) fn update_disk_list(&mut self, cx: &mut Context, id: NodeId, changes: Option<u64>) {
         let node = self.node_mut(id);
         let list = |disk: &DiskReport| ListedDisk {
             identity: disk.identity,
@@ -93,15 +87,11 @@ impl Membership {
             }
         }
 
-        let mut has_changed = node.record.note_files_in_use(&node.disks.reports);
-        let list = changes.map(|changes| {
-            Added::if_switched_on(version, DiskList { changes, disks: node.disks.listed.clone() })
-        });
+        let list =
+            changes.map(|changes| Added::always(DiskList { changes, disks: node.disks.listed.clone() }));
         if let Some(list) = list.filter(|list| *list != node.record.disk_list) {
-            (node.record.disk_list, has_changed) = (list, true);
+            node.record.disk_list = list;
             node.record.forget_doubts();
-        }
-        if has_changed {
             self.save_node(cx, id);
         }
     }

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use weir_core::compat::ClusterVersion;
 use weir_core::{DiskId, ExtentId, NodeId, PieceId};
 use weir_host::Instant;
 use weir_wire::control::NodeProfile;
@@ -26,7 +25,7 @@ pub struct NodeDisks {
     /// The reports in the node's last heartbeat.
     pub reports: Vec<DiskReport>,
     pub(super) reported_at: Option<Instant>,
-    /// This is as in the node's record, which lacks it until version 10 is switched on.
+    /// This is as in the node's record.
     pub(super) listed: Vec<ListedDisk>,
     /// When the drains that it has not reported are next ordered again.
     pub(super) next_order: Instant,
@@ -85,13 +84,7 @@ impl Node {
 }
 
 impl Membership {
-    pub fn update_disks(
-        &mut self,
-        cx: &mut Context,
-        version: ClusterVersion,
-        id: NodeId,
-        disks: Disks,
-    ) -> DiskChange {
+    pub fn update_disks(&mut self, cx: &mut Context, id: NodeId, disks: Disks) -> DiskChange {
         let node = self.node_mut(id);
         let standing = |node: &Node| {
             (node.takes_pieces(), node.takes_repairs(), node.counts_as_room(), node.usable_bytes())
@@ -110,7 +103,7 @@ impl Membership {
         node.disks.lacks_journal = disks.lacks_journal.get() == Some(&true);
         node.disks.astray = disks.astray.get().cloned().unwrap_or_default();
         node.disks.strangers = disks.strangers.get().cloned().unwrap_or_default();
-        self.update_disk_list(cx, version, id, disks.list_changes.get().copied());
+        self.update_disk_list(cx, id, disks.list_changes.get().copied());
 
         let node = self.node_mut(id);
         let evacuating: FxHashSet<PieceId> = disks.evacuating.into_iter().collect();

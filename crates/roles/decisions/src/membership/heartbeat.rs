@@ -145,7 +145,6 @@ impl Membership {
             let are_new = former.clone().all(|disk| disk != beat.disk);
             let former = [node.record.disk].into_iter().chain(former.filter(|&disk| disk != beat.disk));
             node.record.former_disks = Added::always(former.take(REMEMBERED_DISKS).collect());
-            node.seat.forget_saves();
             node.record.forgotten = false;
             node.inventory.emptied_up_to = node.pieces.keys().max().copied();
             node.inventory.blank_up_to = node.inventory.emptied_up_to.filter(|_| are_new);
@@ -209,8 +208,6 @@ impl Membership {
         if beat.seen.is_none() && beat.echo.get().is_none() && record.forgotten {
             return None;
         }
-        self.node_mut(id).note_disks(beat);
-        let record = &self[id].record;
         let (known, told) = (&record.profile, &beat.profile);
         let registration = if (record.incarnation, record.disk) != (beat.incarnation, beat.disk)
             || (&known.address, &known.labels) != (&told.address, &told.labels)

@@ -50,7 +50,7 @@ impl Membership {
         let is_away = |node: &Node| !node.is_up() || node.is_unchecked() || node.record.maintenance.is_some();
         let name = self[id].name();
         if self.could_save(|node| !is_away(node))
-            > self.could_save(|node| !is_away(node) && node.name() != name)
+            && !self.could_save(|node| !is_away(node) && node.name() != name)
         {
             return Err(refusal!(
                 TooFewFailureDomains,

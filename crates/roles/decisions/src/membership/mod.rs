@@ -4,10 +4,10 @@ mod calls;
 mod disk_commands;
 mod disk_list;
 mod disks;
-mod domain_set;
-mod former_doubts;
+mod grace_period;
 mod health;
 mod heartbeat;
+mod hidden_files;
 mod identity;
 mod inventory;
 mod isolation;
@@ -16,12 +16,9 @@ mod last_copies;
 mod lateness;
 mod maintenance;
 mod pieces;
-mod recorded;
 mod rejoin;
 mod retire;
-mod rollback_quorum;
-mod validation;
-mod witnesses;
+mod saving;
 
 use std::collections::BTreeMap;
 use std::ops::Index;
@@ -33,18 +30,16 @@ pub use isolation::Hidden;
 pub use last_copies::GivenUp;
 pub use rejoin::Rejoining;
 pub use retire::Withdrawal;
-use rollback_quorum::RollbackQuorum;
 use rustc_hash::FxHashMap;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Availability, NodeSpec};
 use weir_wire::control::{HEARTBEAT_INTERVAL, NodeView};
 use weir_wire::types::{Counters, Extent, NodeLoad, NodeState};
 use weir_wire::{AdminError, refusal};
-use witnesses::SavesForWrites;
 
-use crate::context::{Context, SaveTicket};
+use crate::context::Context;
 use crate::extents::piece_bytes;
 use crate::recording::Recording;
 use crate::records::{Key, NodeRecord};
@@ -77,10 +72,8 @@ pub struct Node {
     came_empty: bool,
     /// Whether one of its heartbeats has been accepted in this term.
     pub heard: bool,
-    ack: rollback_quorum::RevisionAck,
-    seat: witnesses::Seat,
-    /// Whether its word on the store is still needed, for some volumes or for all.
-    is_awaited: bool,
+    /// Whether it has sent back a metadata version of this term.
+    pub has_acknowledged_term: bool,
     last_heard: Instant,
     calls: calls::Calls,
     isolation: isolation::Isolation,
@@ -206,19 +199,9 @@ pub enum NodeChange {
 
 /// The nodes of the cell. Others can read a [`Node`], but only these methods change one, and they save its record.
 pub struct Membership {
-    /// Once this has a roster, it takes the place of the witnesses and of the rollback quorum.
     pub recording: Recording,
-    /// The last ticket that the server has been asked to see saved by recorders.
-    handed_over: SaveTicket,
-    quorum: RollbackQuorum,
-    /// The ticket that was taken when the store was validated.
-    validated_with: Option<SaveTicket>,
-    /// Whether it has been validated at any time in this term. An absence from the store does not clear this.
-    was_validated: bool,
-    last_ticket: SaveTicket,
-    saved_by_quorum: SaveTicket,
-    /// For each number of copies.
-    saves_for_writes: BTreeMap<u8, SavesForWrites>,
+    saving: saving::Saving,
+    grace_period: Option<grace_period::GracePeriod>,
     /// Whether every node that was up has sent a heartbeat in this term.
     all_have_called: bool,
     /// How long it should take to compare the inventories that have been asked for.
@@ -234,23 +217,17 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Begins a term. The first `quorum_members` nodes are in the rollback quorum.
+    /// Begins a term.
     pub fn new(
         cx: &Context,
         nodes: impl Iterator<Item = (NodeRecord, FxHashMap<PieceId, ExtentId>)>,
-        quorum_members: u32,
         has_volumes: bool,
         recording: Recording,
     ) -> Self {
         let mut membership = Self {
             recording,
-            handed_over: SaveTicket::default(),
-            quorum: RollbackQuorum::new(quorum_members, has_volumes, cx.now),
-            validated_with: None,
-            was_validated: false,
-            last_ticket: SaveTicket::default(),
-            saved_by_quorum: SaveTicket::default(),
-            saves_for_writes: BTreeMap::new(),
+            saving: Default::default(),
+            grace_period: None,
             all_have_called: false,
             left_to_compare: Duration::ZERO,
             all: Vec::new(),
@@ -262,6 +239,9 @@ impl Membership {
         };
         nodes.for_each(|(record, pieces)| membership.inherit_node(cx, record, pieces));
         membership.await_validation();
+        if has_volumes {
+            membership.begin_grace_period(cx.now);
+        }
         membership
     }
 
@@ -280,7 +260,7 @@ impl Membership {
             .ok_or_else(|| refusal!(NoSuchNode, "there is no node '{name}'").node(name))
     }
 
-    pub fn views(&self, cluster_version: ClusterVersion) -> Vec<NodeView> {
+    pub fn views(&self) -> Vec<NodeView> {
         let view = |(id, node): (NodeId, &Node)| NodeView {
             id,
             name: node.name().into(),
@@ -291,8 +271,8 @@ impl Membership {
             forgotten: node.record.forgotten,
             is_cordoned: node.is_cordoned() || node.disks.refuses_new_data,
             in_maintenance: node.record.maintenance.is_some(),
-            is_reported_late: Added::if_switched_on(cluster_version, node.is_reported_late()),
-            spindles: Added::if_switched_on(cluster_version, node.record.profile.spindles),
+            is_reported_late: Added::always(node.is_reported_late()),
+            spindles: Added::always(node.record.profile.spindles),
             excused_below: node.record.excused_below,
         };
         self.iter().map(view).collect()
@@ -349,15 +329,10 @@ impl Membership {
         self.node_mut(id).pieces.extend(pieces);
     }
 
-    #[cfg(test)]
-    pub fn skip_grace_period(&mut self, now: Instant) {
-        self.quorum = RollbackQuorum::new(self.all.len() as u32, false, now);
-    }
-
     /// A node of an earlier term is taken to be as it was, so that a failover disturbs no write.
     pub fn inherit_node(&mut self, cx: &Context, record: NodeRecord, pieces: FxHashMap<PieceId, ExtentId>) {
         let state = if record.lost { NodeState::Lost } else { NodeState::Up };
-        let id = self.add_node(cx, record.with_own_disks(), state);
+        let id = self.add_node(cx, record, state);
         self.node_mut(id).pieces = pieces;
         self.node_mut(id).last_heard += FAILOVER_GRACE;
     }
@@ -369,7 +344,7 @@ impl Membership {
         self.all.push(Node {
             domain,
             domain_number,
-            seat: witnesses::Seat::of(&record),
+
             applicant: None,
             disks: disks::NodeDisks::of(&record),
             record,
@@ -377,8 +352,7 @@ impl Membership {
             has_new_state: state != NodeState::Lost,
             came_empty: false,
             heard: false,
-            ack: rollback_quorum::RevisionAck::default(),
-            is_awaited: false,
+            has_acknowledged_term: false,
             last_heard: cx.now,
             calls: calls::Calls::new(cx.now),
             isolation: isolation::Isolation::new(cx.now, self.all.len()),

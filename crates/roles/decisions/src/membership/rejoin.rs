@@ -1,6 +1,6 @@
 //! Turns a node away that has not the disks on record, until an operator lets it rejoin with those that it has.
 //!
-//! Such a node is silent to the rest of the cell. So it answers nobody, witnesses nothing, and gets no data that a late
+//! Such a node is silent to the rest of the cell. So it answers nobody, saves nothing, and gets no data that a late
 //! mount would hide.
 
 use std::time::Duration;
@@ -99,12 +99,7 @@ impl Membership {
             && !record.has_other_file_in_use(beat);
         if !are_its_own {
             if !record.forgotten && node.apply_with(now, beat.disk).is_none() {
-                let refusal = Refusal::OtherDisks(Gate::early());
-                return Err(if beat.profile.software.version >= 10 {
-                    refusal
-                } else {
-                    Refusal::Invalid(refusal.to_string())
-                });
+                return Err(Refusal::OtherDisks(Gate::ALWAYS));
             }
             node.record.forget_doubts();
             node.record.disk_list = Default::default();

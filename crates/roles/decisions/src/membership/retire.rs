@@ -5,10 +5,8 @@ use weir_core::{NodeId, PieceId};
 use weir_wire::types::NodeState;
 use weir_wire::{AdminError, refusal};
 
-use super::witnesses::Seat;
 use super::{Membership, NodeChange};
 use crate::context::Context;
-use crate::records::Standing;
 
 /// What a drain would take out of use.
 #[derive(Clone, Copy)]
@@ -72,7 +70,6 @@ impl Membership {
         }
         tracing::warn!(node = name, "a node has been forgotten");
         node.record.forgotten = true;
-        node.seat = Seat::new(Standing::Excused);
         node.record.maintenance = None;
         node.inventory.outdate();
         let change = self.set_state(cx, id, NodeState::Lost);

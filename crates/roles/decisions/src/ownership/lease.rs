@@ -7,8 +7,8 @@
 //! dead gateway's lease again with every failover. So what is left of a silent session's lease is recorded as it runs
 //! down, and that is withdrawn before a renewal is answered.
 //!
-//! A rollback could bring the record back. So a lease is limited to what it had left until the rollback quorum has
-//! recorded the withdrawal. A new term knows nothing of what other histories of its store may have on record, so its
+//! A rollback could bring the record back. So a lease is limited to what it had left until the recorders have
+//! saved the withdrawal, or know that the leader runs ahead. A new term knows nothing of what other histories of its store may have on record, so its
 //! limit is zero.
 //!
 //! All that concerns the leases that controllers give. A session may also have one from the recorders, of which silence says
@@ -56,7 +56,7 @@ pub(super) enum Extension {
 struct Limit {
     left: Duration,
     set_at: Instant,
-    /// A revision that is known to come after `set_at`. Once the rollback quorum has recorded it, the limit may be
+    /// A revision that is known to come after `set_at`. Once the recorders have it, the limit may be
     /// lifted.
     revision: Option<u64>,
 }

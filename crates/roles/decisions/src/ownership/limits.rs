@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_commands::checks::{check_is_served, check_size};
+use weir_commands::checks::check_size;
 use weir_commands::tenants::Allocation;
 use weir_commands::volumes::{CapVolume, GrowVolume};
 use weir_core::compat::{Added, Gate};
@@ -39,7 +39,6 @@ impl Volumes {
         GrowVolume { name, size_bytes, seen }: GrowVolume,
     ) -> Result<(), AdminError> {
         check_size(size_bytes)?;
-        check_is_served(size_bytes, cell.cluster_version())?;
         self.check_keeps_tenant(&name)?;
         self.check_seen(&seen, [&*name])?;
         let info = &self[self.find(&name)?].record.info;

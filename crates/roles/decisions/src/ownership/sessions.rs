@@ -307,7 +307,7 @@ impl Sessions {
 
     pub(super) fn may_lift_limit(&self, nodes: &Membership, id: SessionId) -> bool {
         let awaited = self.get(&id).and_then(|session| session.lease.awaited_revision());
-        awaited.is_some_and(|revision| nodes.is_recorded_by_quorum(revision))
+        awaited.is_some_and(|revision| nodes.recording.is_saved_or_warned_of(revision))
     }
 
     /// Whether no other gateway can have been given the session's volumes with this many copies. A rollback may have
@@ -327,7 +327,7 @@ impl Sessions {
             record.info.policy.copies() == copies || record.has_new_policy
         };
         cell.stale_store(now).is_none()
-            && (nodes.has_heard_enough_nodes(copies) && !nodes.may_lack_a_lease()
+            && (nodes.has_heard_enough_nodes() && !nodes.may_lack_a_lease()
                 || !owned.any(may_have_these_copies))
     }
 

@@ -15,7 +15,7 @@ use weir_commands::names::{DeletedVolume, UndeleteVolume};
 use weir_commands::status::DeletedReport;
 use weir_commands::tenants::Allocation;
 use weir_core::VolumeId;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::control::Notification;
@@ -167,14 +167,9 @@ impl Trash {
         self.volumes.iter().map(|&(_, id)| id)
     }
 
-    pub fn report_on(
-        &self,
-        volumes: &Volumes,
-        id: VolumeId,
-        version: ClusterVersion,
-    ) -> Option<DeletedVolume> {
+    pub fn report_on(&self, volumes: &Volumes, id: VolumeId) -> Option<DeletedVolume> {
         let volume = volumes.get(id).filter(|_| volumes.is_kept_as_deleted(id))?;
-        let first_id = volume.record.first_id.get().map(|&id| Added::if_switched_on(version, id));
+        let first_id = volume.record.first_id.get().map(|&id| Added::always(id));
         Some(DeletedVolume {
             first_id: first_id.unwrap_or_default(),
             info: volume.record.info.clone(),

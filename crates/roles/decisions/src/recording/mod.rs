@@ -7,6 +7,9 @@
 //! If saving **stalls**, the term tells the recorders that are left that it **runs ahead**, and then lets gateways read
 //! on the strength of its store alone. No write, deletion or command relies on such a change.
 //!
+//! A new cell has no recorders, and so saves nothing. Its store needs the answers and promises of all the nodes that it names,
+//! its **founders**. The first recorders get their copies before the store names them.
+//!
 //! [`Roster`] has the quorums, and `weir-model` checks the steps.
 
 mod candidates;
@@ -73,6 +76,8 @@ struct Lead {
 
 pub struct Recording {
     roster: Option<Roster<String>>,
+    /// Any of these may have a copy, and none is given one before all have promised. There are none once there is a roster.
+    founders: BTreeSet<String>,
     supersedes_copies: bool,
     stage: Stage,
     pub reports: Reports,
@@ -98,6 +103,7 @@ impl Recording {
         Self {
             supersedes_copies: record.as_ref().is_some_and(|record| record.supersedes_copies),
             roster: record.and_then(|record| record.roster),
+            founders: BTreeSet::new(),
             stage: Stage::Asking,
             reports: Reports::default(),
             validated_by: None,
@@ -130,9 +136,21 @@ impl Recording {
         self.roster.iter().flat_map(Roster::panels).chain(&self.wanted)
     }
 
-    /// Returns the nodes that get the changes.
+    /// Returns the nodes that get the ballot, and the changes once those are shipped.
     pub fn recipients(&self) -> impl Iterator<Item = &String> {
-        self.panels().flat_map(Panel::members)
+        self.panels().flat_map(Panel::members).chain(&self.founders)
+    }
+
+    /// Returns the founders that have yet to answer, or to promise the ballot once there is one.
+    pub fn unheard_founders(&self) -> impl Iterator<Item = &String> {
+        self.founders.iter().filter(|name| match self.ballot() {
+            None => !self.reports.has_answered(name),
+            Some(ballot) => !self.reports.has_promised(name, ballot),
+        })
+    }
+
+    pub fn founders(&self) -> &BTreeSet<String> {
+        &self.founders
     }
 
     fn ballot(&self) -> Option<Ballot> {
@@ -181,8 +199,9 @@ impl Recording {
         Errand { serial: self.serial, sent_at: cx.now, ballot, pace }
     }
 
-    /// Forgets what the recorders have said, as if the term were new.
-    pub fn ask_again(&mut self) {
+    /// Forgets what the recorders have said, as if the term were new. The store has these `nodes`.
+    pub fn ask_again(&mut self, nodes: impl Iterator<Item = String>) {
+        self.founders = nodes.filter(|_| self.roster.is_none()).collect();
         (self.stage, self.wanted, self.awaited, self.is_stalled) = (Stage::Asking, None, None, false);
         self.reports.forget_up_to(self.serial);
         self.forget_delegation();
@@ -192,8 +211,7 @@ impl Recording {
         self.stage != Stage::Asking
     }
 
-    /// Takes the next steps of a term whose store lacks nothing that any recorder has shown. Until the cell has recorders,
-    /// call this only once its witnesses have validated the store.
+    /// Takes the next steps of a term whose store lacks nothing that any recorder has shown.
     pub fn advance(&mut self, cx: &Context, excused: &[String]) {
         let (store, reports) = (cx.metadata_version.store, &self.reports);
         let has_heard_enough = |ballot| {
@@ -206,14 +224,16 @@ impl Recording {
                 .iter()
                 .all(|roster| roster.has_heard_enough(hearing) && (goes_on || !roster.is_cold(hearing)))
         };
-        if self.stage == Stage::Asking && has_heard_enough(None) {
+        if self.stage == Stage::Asking && has_heard_enough(None) && self.unheard_founders().next().is_none() {
             let number = (reports.highest_ballot() + 1).max(cx.term.0.saturating_mul(BALLOTS_PER_TERM));
             let ballot = Ballot { number, term_nonce: cx.metadata_version.term_nonce };
             self.stage = Stage::Balloting(ballot);
         }
         if let Stage::Balloting(ballot) = self.stage
             && has_heard_enough(Some(ballot))
+            && self.unheard_founders().next().is_none()
         {
+            self.founders.clear();
             (self.stage, self.validated_by) = (Stage::Validated(ballot), self.roster.clone());
             self.shown = self.shown.or(reports.best(store).map(|(_, label)| label.version));
         }
@@ -262,7 +282,7 @@ impl Recording {
     }
 
     pub fn progress(&self) -> Progress {
-        let can_save = self.is_validated() && !self.is_stalled;
+        let can_save = self.roster.is_some() && self.is_validated() && !self.is_stalled;
         Progress { saved_revision: self.saved_revision, has_ballot: self.has_ballot(), can_save }
     }
 
@@ -335,7 +355,7 @@ impl Recording {
 
     /// Takes the next step towards the wanted panel, and returns whether there was one. The present roster must be saved.
     /// A cell that has never had volumes has given its recorders no roll.
-    pub fn change_roster(&mut self, cx: &mut Context, gate: Gate<10>, has_had_volumes: bool) -> bool {
+    pub fn change_roster(&mut self, cx: &mut Context, has_had_volumes: bool) -> bool {
         let has_copy = |name: &String| self.reports.is_in_touch(cx.now, name) && self.has_revision(name, 0);
         let is_ready = |panel: &&Panel<String>| {
             panel.is_saved(has_copy) && panel.members().all(|it| has_copy(it) || self.members().contains(it))
@@ -372,27 +392,31 @@ impl Recording {
         }
         (self.roster, self.wanted, self.shrinks_needlessly) = (Some(roster), None, false);
         self.spare_former_roll(cx.now);
-        self.save(cx, gate);
+        self.save(cx);
         true
     }
 
     /// Takes an operator's word that the node's copy is gone for good.
-    pub fn give_up(&mut self, cx: &mut Context, gate: Gate<10>, name: &String) {
+    pub fn give_up(&mut self, cx: &mut Context, name: &String) {
+        self.founders.remove(name);
         if self.roster.as_mut().is_some_and(|roster| roster.give_up(name)) {
             tracing::warn!(node = name, "a copy of the metadata has been given up");
-            self.save(cx, gate);
+            self.save(cx);
         }
     }
 
-    pub fn supersede_copies(&mut self, cx: &mut Context, gate: Gate<10>) {
+    pub fn supersede_copies(&mut self, cx: &mut Context) {
         self.supersedes_copies = true;
-        self.save(cx, gate);
+        self.save(cx);
     }
 
-    fn save(&mut self, cx: &mut Context, gate: Gate<10>) {
+    fn save(&mut self, cx: &mut Context) {
         self.note_new_roster();
-        let record =
-            RosterRecord { gate, roster: self.roster.clone(), supersedes_copies: self.supersedes_copies };
+        let record = RosterRecord {
+            gate: Gate::ALWAYS,
+            roster: self.roster.clone(),
+            supersedes_copies: self.supersedes_copies,
+        };
         cx.put(Key::Roster, &record);
     }
 }

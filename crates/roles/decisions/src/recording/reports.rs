@@ -62,7 +62,6 @@ pub struct Reports {
     /// The labels whose copies have turned out to be something else.
     false_labels: BTreeMap<String, Label>,
     unverified: BTreeMap<String, Unverified>,
-    shows_a_cell_with_copies: bool,
     outdated_serial: u64,
     highest_ballot: u64,
 }
@@ -71,7 +70,6 @@ impl Reports {
     /// Returns whether the node is new.
     pub fn note_caller(&mut self, now: Instant, name: &str, address: &str, may_have_copy: bool) -> bool {
         self.blank.remove(name);
-        self.shows_a_cell_with_copies |= may_have_copy;
         if let Some(caller) = self.callers.get_mut(name) {
             address.clone_into(&mut caller.address);
             (caller.called_at, caller.may_have_copy) = (now, may_have_copy);
@@ -99,14 +97,6 @@ impl Reports {
 
     pub fn address_of(&self, name: &str) -> Option<&String> {
         self.callers.get(name).map(|caller| &caller.address)
-    }
-
-    pub fn note_copy_of_this_cell(&mut self) {
-        self.shows_a_cell_with_copies = true;
-    }
-
-    pub fn shows_a_cell_with_copies(&self) -> bool {
-        self.shows_a_cell_with_copies
     }
 
     /// Whether the node has shown a copy that can be used, or has said that it has none.

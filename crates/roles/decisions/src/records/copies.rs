@@ -1,6 +1,6 @@
 //! What a recovery reads and changes in a state that no controller runs on yet.
 
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_core::{CellId, NodeId, PieceId, Roster};
 
 use super::{CellRecord, Key, MAX_NUMBER, RecordError, Records, RosterRecord, put};
@@ -98,24 +98,11 @@ pub fn record_objections(copy: &mut weir_metastore::Records, names: Vec<String>)
 }
 
 /// Has a backup that is being restored believed over every copy, and wait for none of the nodes in `without`.
-pub fn supersede_copies(
-    backup: &mut weir_metastore::Records,
-    gate: Gate<10>,
-    without: &[String],
-) -> Result<(), RecordError> {
+pub fn supersede_copies(backup: &mut weir_metastore::Records, without: &[String]) -> Result<(), RecordError> {
     let mut roster = CopySummary::of(backup)?.roster;
     roster.iter_mut().for_each(|roster| without.iter().for_each(|name| _ = roster.give_up(name)));
-    put_roster(backup, gate, roster);
-    Ok(())
-}
-
-/// Has a backup that is being restored go on as if the nodes had never kept copies.
-pub fn give_up_copies(backup: &mut weir_metastore::Records) {
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("only a cell of version 10 has copies");
-    put_roster(backup, gate, None);
-}
-
-fn put_roster(backup: &mut weir_metastore::Records, gate: Gate<10>, roster: Option<Roster<String>>) {
-    let (key, value) = put(Key::Roster, &RosterRecord { gate, roster, supersedes_copies: true });
+    let (key, value) =
+        put(Key::Roster, &RosterRecord { gate: Gate::ALWAYS, roster, supersedes_copies: true });
     backup.extend(value.map(|value| (key.into(), value)));
+    Ok(())
 }

@@ -25,11 +25,13 @@ pub struct Forecast {
     pub bytes_per_day: u64,
 }
 
-impl Growth {
-    pub fn new(gate: Gate<10>) -> Self {
-        Self { gate, samples: Vec::new() }
+impl Default for Growth {
+    fn default() -> Self {
+        Self { gate: Gate::ALWAYS, samples: Vec::new() }
     }
+}
 
+impl Growth {
     pub fn wants_sample(&self, now: u32) -> bool {
         now.saturating_sub(self.samples.last().map_or(0, |&(at, _)| at)) >= HOUR
     }
@@ -68,7 +70,7 @@ mod tests {
     use super::*;
 
     fn days_left(hours: u32, room_bytes: u64, bytes_at: impl Fn(u64) -> u64) -> Option<u64> {
-        let mut growth = Growth::new(Gate::early());
+        let mut growth = Growth::default();
         (1..=hours).for_each(|hour| growth.add_sample(hour * HOUR, bytes_at(hour.into())));
         assert!(growth.samples.len() <= 337);
         growth.forecast(room_bytes).map(|forecast| (forecast.full_in.as_secs() + 60) / u64::from(DAY))

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use weir_core::compat::ClusterVersion;
 use weir_core::{CellId, ExtentId, ExtentNumber, NodeId, PieceId, SessionId, VolumeId};
 
 use super::RecordError;
@@ -12,7 +13,7 @@ pub enum Key {
     /// A run of piece identifiers, by its first.
     Issued(PieceId),
     Node(NodeId),
-    /// How many of the nodes are members of the rollback quorum.
+    /// This is left over from cells without recorders, and means nothing.
     RollbackQuorum,
     /// Who the recorders are.
     Roster,
@@ -53,10 +54,7 @@ impl Key {
 
     /// Returns a version whose release knows this kind of record, as all later ones do.
     pub fn known_since(self) -> u8 {
-        match self {
-            Key::Roster | Key::Clock | Key::Growth | Key::Credit(_) => 10,
-            _ => 9,
-        }
+        10
     }
 
     pub fn parse(text: &str) -> Option<Key> {
@@ -95,6 +93,20 @@ impl Key {
             _ => return None,
         })
     }
+}
+
+/// Fails if a release of that version could not read the change. With no value, the change is a deletion.
+pub fn check_readable_at(
+    version: ClusterVersion,
+    key: &[u8],
+    value: Option<&[u8]>,
+) -> Result<(), RecordError> {
+    if version == ClusterVersion::OF_THIS_RELEASE {
+        return Ok(());
+    }
+    let key = Key::read(key)?;
+    let format = value.and_then(|value| value.first().copied()).unwrap_or_default();
+    if format.max(key.known_since()) <= version.get() { Ok(()) } else { Err(RecordError::TooEarly(key)) }
 }
 
 impl fmt::Display for Key {

@@ -7,7 +7,7 @@ mod copies;
 mod disks;
 pub mod growth;
 mod key;
-mod last_release;
+mod objections;
 mod restore;
 #[cfg(test)]
 mod samples;
@@ -18,13 +18,10 @@ mod writers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub use copies::{
-    CopySummary, UNSAVED_PIECES, give_up_copies, record_objections, skip_unsaved_ids, supersede_copies,
-};
+pub use copies::{CopySummary, UNSAVED_PIECES, record_objections, skip_unsaved_ids, supersede_copies};
 pub use disks::{DiskErrors, DiskList, ListedDisk, Service};
 use growth::Growth;
-pub use key::Key;
-pub use last_release::{DOUBTS, check_readable_at};
+pub use key::{Key, check_readable_at};
 pub use restore::{SKIPPED_PIECES, Summary, restore};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -96,8 +93,8 @@ pub struct NodeRecord {
     pub disk_errors: Vec<DiskErrors>,
     /// The last few identities that its disks have had before `disk`, newest first.
     pub former_disks: Added<9, Vec<DiskId>>,
+    /// Nothing sets this field any more, nor the next two, `mounts`, `trust` or `drained_disks`.
     pub standing: Added<9, Standing>,
-    /// Only release 0.2.0 sets this field, the next, `trust` and `drained_disks`.
     pub swapped_up_to: Added<9, Option<PieceId>>,
     pub left_disks: Added<9, Option<DiskId>>,
     /// Its downtime in whole seconds, from when it is suspect until it is up again.
@@ -120,16 +117,12 @@ impl NodeRecord {
     }
 }
 
-/// What the store says of whether a new term waits for a node.
+/// What a cell without recorders noted of a node before release 0.4.0. It is only read past.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     Witness,
-    /// It was lost or drained, and has witnessed nothing since.
     Excused,
-    /// It came back without these disks before it had been heard, so what they knew of the store is unknown. If they
-    /// are the ones that its record names, it lacks only their flash.
     Emptied(DiskId),
-    /// It restarted before it had been heard, so its disks may have gone back with the store.
     Restarted,
 }
 

@@ -3,18 +3,17 @@
 //! Whatever was numbered after the backup is unknown to it, and may still be on a disk or in a gateway. So
 //! every counter jumps further than it can have come. The piece identifiers that are jumped over count as never
 //! issued, so such pieces are left alone until an operator finishes the restore. Any volume may have been written
-//! since, so each is in doubt until the nodes show otherwise or an operator accepts that.
+//! since, so each is in doubt until an operator accepts that.
 
 use std::collections::BTreeMap;
 
 use weir_commands::directory::Unsettled;
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_core::{CellId, ExtentId, ExtentNumber, PieceId, TermNonce};
-use weir_metastore::{Backup, OlderLeaders};
+use weir_metastore::Backup;
 
 use super::{
-    AcceptedLoss, CellRecord, DOUBTS, Key, MAX_NUMBER, RecordError, Records, RosterRecord, VolumeRecord,
-    Writers, delete, put,
+    AcceptedLoss, CellRecord, Key, MAX_NUMBER, RecordError, Records, RosterRecord, Writers, delete, put,
 };
 
 pub const SKIPPED_PIECES: u64 = 1 << 52;
@@ -35,7 +34,7 @@ pub struct Summary {
 impl Summary {
     pub fn of(backup: &BTreeMap<Vec<u8>, Vec<u8>>) -> Result<Self, RecordError> {
         let Records { cell, volumes, .. } = read(backup)?;
-        let is_rolled_back = cell.as_ref().is_some_and(|cell| cell.objectors().any(|it| it != DOUBTS));
+        let is_rolled_back = cell.as_ref().is_some_and(|cell| cell.rolled_back.is_some());
         let is_on_trial = cell.as_ref().is_some_and(CellRecord::has_unfinished_restore);
         Ok(Self { cell: cell.map(|cell| cell.id), volumes: volumes.len(), is_rolled_back, is_on_trial })
     }
@@ -48,18 +47,11 @@ fn read(backup: &BTreeMap<Vec<u8>, Vec<u8>>) -> Result<Records, RecordError> {
 }
 
 /// Edits the records of a backup before any controller runs on them. On an error they are unchanged.
-pub fn restore(
-    Backup { records: backup, metadata_version, .. }: &mut Backup,
-) -> Result<OlderLeaders, RecordError> {
+pub fn restore(Backup { records: backup, metadata_version, .. }: &mut Backup) -> Result<(), RecordError> {
     let records = read(backup)?;
     records.check_release()?;
     records.check()?;
-    let Some(mut cell) = records.cell else { return Ok(OlderLeaders::GoOn) };
-    // A controller of 0.2.0 may lead such a cell, and knows no doubt.
-    let needs_guard = Gate::<10>::open(cell.cluster_version).is_err() && !records.volumes.is_empty();
-    let has_doubts = records.volumes.values().any(VolumeRecord::is_in_doubt) && cell.has_unfinished_restore();
-    // No node would show that loss, since it is from before the backup.
-    let is_known_to_lack = has_doubts || cell.rolled_back.is_some();
+    let Some(mut cell) = records.cell else { return Ok(()) };
     if cell.has_unfinished_restore() || cell.rolled_back.is_some() {
         // Its store already lacked something, so it must not pass for the last state that the nodes have seen.
         metadata_version.term_nonce = TermNonce(0);
@@ -71,17 +63,13 @@ pub fn restore(
         cell.next_volume.checked_add(SKIPPED_VOLUMES).ok_or(RecordError::Exhausted(Key::Cell))?;
     cell.next_session = skip(Key::Cell, cell.next_session, SKIPPED)?;
     (cell.rolled_back, cell.other_objectors, cell.dismissed, cell.given_up_below) = Default::default();
-    if needs_guard && is_known_to_lack {
-        cell = cell.with_objection_of_doubts();
-    }
     // Any of its names may have gone to another cell since.
     if cell.directory.get().is_some() {
         let unsettled = Unsettled { is_restored: true, ..cell.unsettled.get().cloned().unwrap_or_default() };
         cell.unsettled = Added::always(unsettled);
     }
 
-    // No node will object to this store, so their word cannot end the wait for the leases that it forgets.
-    let mut changes = vec![put(Key::Cell, &cell), delete(Key::RollbackQuorum)];
+    let mut changes = vec![put(Key::Cell, &cell)];
     changes
         .extend(records.roster.map(|it| put(Key::Roster, &RosterRecord { supersedes_copies: false, ..it })));
     changes.extend(records.sessions.keys().map(|&session| delete(Key::Session(session))));
@@ -112,7 +100,7 @@ pub fn restore(
             None => backup.remove(key.as_bytes()),
         };
     }
-    Ok(if needs_guard { OlderLeaders::Stop } else { OlderLeaders::GoOn })
+    Ok(())
 }
 
 /// A counter that stood still instead would give out old numbers again.

@@ -342,7 +342,7 @@ mod tests {
     #[test]
     fn an_attachment_writes_through_its_standbys_too() {
         let mut attachment = Attachment::at(AttachmentId(1), "g0".into(), "".into(), false);
-        attachment.standbys = Added::new(Gate::early(), vec!["g1".into()]);
+        attachment.standbys = Added::always(vec!["g1".into()]);
         let writers = after(&[AttachmentChange::Attach(attachment, AttachMode::Exclusive)]);
         let connection = ConnectionId { fencing_token: FencingToken(11), attachment: Some(AttachmentId(1)) };
         let may_write = |gateway| writers.taken_over_by(connection, gateway, FencingToken(12)).is_ok();
@@ -400,7 +400,7 @@ mod tests {
     #[test]
     fn completing_a_migration_lets_no_connection_write_that_was_open_when_the_source_wrote() {
         let writers = after(&[attach(1, AttachMode::Exclusive), attach(2, AttachMode::Migrate)]);
-        let completion = AttachmentChange::CompleteMigration(Gate::early(), AttachmentId(2));
+        let completion = AttachmentChange::CompleteMigration(Gate::ALWAYS, AttachmentId(2));
         let writers =
             write(&writers, 20, Some(1)).unwrap().changed(&completion, 2, FencingToken(30)).unwrap();
         assert!(matches!(write(&writers, 15, Some(2)), Err(WriteRefusal::MustReconnect(_))));

@@ -201,7 +201,7 @@ impl SpaceAccounts {
             refuses_shared_trims: Added::always(is_scarce),
             is_overfilled: Added::always(is_overfilled),
             useless_stripes: Added::always(self.useless_stripes.keys().copied().collect()),
-            crowding: Added::if_switched_on(self.settings.cluster_version, self.crowding(volumes)),
+            crowding: Added::always(self.crowding(volumes)),
         };
         cx.wake_if(summary.urgent_part() != self.summary.urgent_part());
         self.summary = summary;

@@ -23,7 +23,7 @@ pub(super) fn derive_settings(
     let seconds = flash_bytes / nodes.ids().count().max(1) as u64 / HEAT_TURNOVER_BYTES_PER_SECOND;
     let derived = Duration::from_secs(seconds.clamp(HEAT_HALF_LIFE_SECONDS.0, HEAT_HALF_LIFE_SECONDS.1));
     Settings {
-        cluster_version: cell.cluster_version(),
+        cluster_version: cell.version_of_slots(cx),
         encode_after: cx.config.encode_after,
         heat_half_life: cx.config.heat_half_life.unwrap_or(derived),
         max_extent_slots,

@@ -22,19 +22,16 @@ impl ControllerState {
     ///
     /// Every tick calls it. The steps that usually make more work possible call it too, so that it need not wait.
     pub(super) fn dispatch(&mut self) {
-        // This is in the step that empties a drained node, since it may be wiped as soon as it is seen to be empty.
-        self.nodes.excuse_a_node(&mut self.cx, &self.cell, &Vec::from_iter(self.volumes.copies_in_use()));
         self.with_repairs(|repairs, env| repairs.plan_repairs(env));
         self.update_admission();
         self.nodes.start_inventories(&mut self.cx, &self.cell);
-        if Gate::<10>::open(self.cell.cluster_version()).is_ok() {
+        if Gate::<10>::open(self.cell.version_of_slots(&self.cx)).is_ok() {
             self.rewrites.refits.look_at_checkpoints(
                 &self.cx,
                 &mut self.volumes,
                 &self.versions,
                 &self.extents,
             );
-            self.scrubbing.nodes_compare_copies = true;
         }
         if self.nodes.may_change_disks(self.cx.now, &self.cell) {
             self.jobs.release_replaced_pieces(self.cx.now, &self.sessions, &mut self.space);

@@ -47,9 +47,7 @@ impl ControllerState {
         for volume in volumes.into_values() {
             self.volumes.add_volume(self.cx.now, &mut self.sessions, volume);
         }
-        if self.nodes.has_recorders() {
-            self.volumes.doubt_inherited_owners(self.cx.now);
-        }
+        self.volumes.doubt_inherited_owners(self.cx.now);
         self.sessions.expect_inherited_guests(self.cx.now, &self.volumes);
         self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);
         self.volumes.resume_former_hosts(&mut self.cx);
@@ -115,8 +113,6 @@ impl ControllerState {
     fn resume(&mut self, unsound: Vec<ExtentId>) {
         self.with_repairs(|repairs, env| repairs.recheck_extents(env, unsound));
         self.volumes.resume_fences();
-        self.end_doubts_that_were_passed_over();
-        self.distrust_extents_of_earlier_restores();
         self.measure_members();
         self.space.note_fault(self.cx.now);
         self.review_validation();

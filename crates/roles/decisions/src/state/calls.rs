@@ -11,7 +11,7 @@ use weir_commands::snapshots::{CreateSnapshots, Creation, SnapshotReport};
 use weir_commands::tenants::SetQuota;
 use weir_commands::volumes::{CapVolume, ChangeAttachments, GrowVolume};
 use weir_core::compat::ClusterVersion;
-use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
+use weir_core::{Epoch, ExtentId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::control::versions::Meet;
@@ -91,14 +91,6 @@ impl ControllerState {
 
     pub fn note_path_of_node(&mut self, name: &str, is_relayed: bool) {
         self.nodes.note_path_of_node(self.cx.now, name, is_relayed)
-    }
-
-    pub fn ask_quorum_to_record(&mut self) -> u64 {
-        self.nodes.ask_quorum_to_record(&mut self.cx, &self.cell)
-    }
-
-    pub fn note_recorded(&mut self, id: NodeId, revision: u64) {
-        self.nodes.note_recorded(id, revision)
     }
 
     pub fn wait_for_grace_period(&mut self) -> bool {
@@ -307,7 +299,7 @@ impl ControllerState {
     }
 
     pub fn report_on_deleted(&self, id: VolumeId) -> Option<DeletedVolume> {
-        self.trash.report_on(&self.volumes, id, self.cell.cluster_version())
+        self.trash.report_on(&self.volumes, id)
     }
 
     #[cfg(test)]
@@ -330,8 +322,9 @@ impl ControllerState {
             (call, revisions, wanted_at),
             |volumes, heads| {
                 heads.iter().try_for_each(|&head| self.space.check_has_room_to_share(volumes, head))?;
-                self.space.check_can_spare_garbage_of(volumes, heads)?;
-                self.space.check_can_renew_reservations(volumes, heads)
+                let distinct = heads.iter().copied().collect();
+                self.space.check_can_spare_garbage_of(volumes, &distinct)?;
+                self.space.check_can_renew_reservations(volumes, &distinct)
             },
         )?;
         // A store that lacked the listing would let a later snapshot have the name.

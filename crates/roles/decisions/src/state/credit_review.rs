@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::compat::{Gate, Software};
+use weir_core::compat::Gate;
+use weir_core::compat::Software;
 use weir_core::{Incarnation, NodeId, Panel, PieceId, Roster, SessionId, VolumeId};
 use weir_wire::control::credit_revision::{Editions, ReviseCredit};
 use weir_wire::types::credit::{Credit, Group};
@@ -296,7 +297,10 @@ impl ControllerState {
     }
 
     fn give_credits(&mut self, holders: &Roster<NodeId>, needs: &BTreeMap<SessionId, Need>) {
-        let Some(gate) = self.recorders_gate().filter(|_| self.space.cover() == Cover::Ample) else { return };
+        if self.space.cover() != Cover::Ample {
+            return;
+        }
+        let gate = Gate::ALWAYS;
         let is_due = |&(&id, need): &(&SessionId, &Need)| {
             !self.credits.contains_key(&id)
                 && self.steady_for(id).is_some()
@@ -313,7 +317,8 @@ impl ControllerState {
             self.space.place_credits(&self.cx, (&self.nodes, &self.volumes), self.credits.groups(), &wanted);
         let left_out = wanted.iter().zip(&placed).find(|(_, groups)| groups.is_empty()).map(|(&it, _)| it);
         for ((&id, need), groups) in due.into_iter().zip(placed).filter(|(_, groups)| !groups.is_empty()) {
-            let (key, share_bytes) = (self.cx.new_extent_key(self.cell.cluster_version()), need.share_bytes);
+            let (key, share_bytes) =
+                (self.cx.new_extent_key(self.cell.version_of_slots(&self.cx)), need.share_bytes);
             let credit = Credit { key, ..self.draft_credit(gate, holders, need, groups) };
             tracing::debug!(session = %id, bytes = credit.bytes(), share_bytes, "giving credit");
             let lowest_id = self.space.next_piece_id();

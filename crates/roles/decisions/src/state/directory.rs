@@ -54,10 +54,12 @@ impl ControllerState {
         })
     }
 
-    /// To its directory, a cell that takes no commands is as good as down.
+    /// To its directory, a cell that takes no commands is as good as down. But a new term answers lists before its nodes
+    /// have called, and the directory must not deny a name that is in one.
     pub fn answer_watch(&mut self, call: WatchCell) -> Answer<bool> {
         let wants_list = self.cell.note_directory(self.cx.now, call);
-        self.takes_commands().then_some(wants_list).ok_or(NotActive)
+        let may_list = self.speaks_for_cell() && self.recording().progress().can_save;
+        (self.takes_commands() || wants_list && may_list).then_some(wants_list).ok_or(NotActive)
     }
 
     pub fn check_deletion(&self, names: &[String]) -> Result<(), AdminError> {
@@ -84,7 +86,7 @@ impl ControllerState {
         let cluster_version = self.cell.cluster_version();
         self.cell.void_permit(&mut self.cx)?;
         self.cell.note_volume_list();
-        let mark = Gate::open(cluster_version).ok().map(|gate| self.volumes.list_mark(&mut self.cx, gate));
+        let mark = self.volumes.list_mark(&mut self.cx, Gate::ALWAYS);
         let changed = call.since.get().and_then(|since| self.volumes.names_changed_since(since));
         let is_partial = changed.is_some();
         let (mut names, mut requests, mut tenants, mut gone) =
@@ -115,7 +117,7 @@ impl ControllerState {
                 revision: self.cell.quota_revision(),
                 quotas: self.tenants.quotas().clone(),
             }),
-            mark: mark.map(|mark| Added::new(mark.gate, mark)).unwrap_or_default(),
+            mark: Added::always(mark),
             gone: if is_partial { call.since.map(|_| gone) } else { Added::default() },
         })
     }

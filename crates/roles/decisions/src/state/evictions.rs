@@ -3,6 +3,7 @@
 use weir_commands::tenants::{Allocation, SetTenant};
 use weir_core::VolumeId;
 use weir_core::compat::Added;
+use weir_core::compat::Gate;
 use weir_wire::control::ReportPlainClient;
 use weir_wire::types::writers::{Attachment, Attachments};
 use weir_wire::{AdminError, refusal};
@@ -86,9 +87,7 @@ impl ControllerState {
                 has || is_new(gateway) && self.sessions.may_have_plain_clients(gateway, id)
             })
         });
-        if let Some(gate) = self.recorders_gate() {
-            self.volumes.note_former_hosts(&mut self.cx, &mut self.sessions, gate, id, before);
-        }
+        self.volumes.note_former_hosts(&mut self.cx, &mut self.sessions, Gate::ALWAYS, id, before);
     }
 
     /// The volume may have been detached since the client's lookup, so its use is noted again.

@@ -99,7 +99,7 @@ impl ControllerState {
 
     pub fn adjust_quota(&mut self, call: &AdjustQuota) -> Result<TenantQuota, AdminError> {
         self.check_stands_alone()?;
-        let merged = call.merged(self.tenants.quotas(), self.cell.cluster_version())?;
+        let merged = call.merged(self.tenants.quotas())?;
         self.set_quota(merged.clone()).map(|()| merged.quota)
     }
 

@@ -31,10 +31,7 @@ impl ControllerState {
             grade,
             space: state.space.summary(),
             garbage_weight,
-            is_backed_up: Added::if_switched_on(
-                state.space.settings().cluster_version,
-                state.volumes.is_backed_up(state.cx.now, id.volume),
-            ),
+            is_backed_up: Added::always(state.volumes.is_backed_up(state.cx.now, id.volume)),
             metadata_version: state.cx.metadata_version,
         };
         let is_denied = self.is_denied_extents(id.volume);
@@ -45,8 +42,8 @@ impl ControllerState {
             }
             return Ok(opened(self, extent, self.space.grade_of_repeat(&self.volumes, policy, &open)));
         }
-        if let Some(gate) = self.recorders_gate().filter(|_| self.extents.contains_key(&id)) {
-            return Ok(Opened::Withheld { gate, space: self.space.summary() });
+        if self.extents.contains_key(&id) {
+            return Ok(Opened::Withheld { gate: Gate::ALWAYS, space: self.space.summary() });
         }
         if !self.volumes.take_extent_number(&open) {
             return Ok(Opened::Wait { space: self.space.summary() });
@@ -86,7 +83,7 @@ impl ControllerState {
                 false => Opened::Wait { space },
             });
         };
-        if let Some(key) = self.cx.new_extent_key(self.cell.cluster_version()) {
+        if let Some(key) = self.cx.new_extent_key(self.cell.version_of_slots(&self.cx)) {
             extent.key = Added::always(key);
         }
         self.put_extent(id, extent.clone());
@@ -138,10 +135,7 @@ impl ControllerState {
 
     pub(super) fn seal_extent(&mut self, id: ExtentId, slots: u32) {
         let open = self.take_extent(id);
-        let sealed_at = weir_core::compat::Added::if_switched_on(
-            self.cell.cluster_version(),
-            self.clock.read_seconds(self.cx.now),
-        );
+        let sealed_at = weir_core::compat::Added::always(self.clock.read_seconds(self.cx.now));
         let mut sealed = Extent { state: ExtentState::Sealed { slots }, sealed_at, ..open.clone() };
         // Spares take the places of the copies that the operator has given up. Any others go with a conversion.
         let forgotten = open.layout.pieces().iter().filter(|piece| self.nodes[piece.node].record.forgotten);

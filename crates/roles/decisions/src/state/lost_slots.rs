@@ -30,7 +30,6 @@ impl ControllerState {
     }
 
     pub(super) fn watch_losses(&mut self) {
-        self.jobs.salvages.gate = Gate::open(self.cell.cluster_version()).ok();
         self.jobs.salvages.watch_disks(&self.cx, &self.nodes);
         for id in self.jobs.salvages.harmed().clone() {
             if !formers_of(&self.extents[&id]).is_empty() {
@@ -54,10 +53,8 @@ impl ControllerState {
             }
         }
         self.jobs.salvages.note_giving_up_recorded(&self.nodes);
-        if let Some(gate) = self.jobs.salvages.gate
-            && self.surveys.is_round_due(self.cx.now)
-        {
-            self.survey(gate);
+        if self.surveys.is_round_due(self.cx.now) {
+            self.survey();
         }
     }
 
@@ -96,9 +93,9 @@ impl ControllerState {
         Ok(())
     }
 
-    fn survey(&mut self, gate: Gate<10>) {
+    fn survey(&mut self) {
         let harms = self.with_repairs(|repairs, env| harms_by_version(env, repairs));
-        self.surveys.ask(&mut self.cx, gate, &mut self.sessions, &mut self.volumes, harms);
+        self.surveys.ask(&mut self.cx, Gate::ALWAYS, &mut self.sessions, &mut self.volumes, harms);
         for id in self.jobs.salvages.harmed().clone() {
             if !self.jobs.salvages.verifications.is_awaited(id)
                 && self.surveys.finds_garbage(&self.versions, &self.volumes, id)

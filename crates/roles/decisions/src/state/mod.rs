@@ -49,7 +49,6 @@ use rand::rngs::{SmallRng, StdRng};
 pub use recorders::RecorderEvent;
 use recovery::RecoveryState;
 use status::{Expiries, Ledger, SlowDisks, Spares};
-pub use validation::WriteTicket;
 use weir_core::{MetadataVersion, Restoration, Term, VolumeId};
 use weir_host::{Instant, Outage};
 use weir_wire::Warning;
@@ -107,7 +106,7 @@ pub struct ControllerState {
     /// The volumes with a change that clients must not learn of before this ticket has been saved.
     unsaved_volumes: BTreeMap<VolumeId, SaveTicket>,
     /// The volumes with a new extent or writer that no write may rely on yet.
-    unsaved_writes: BTreeMap<VolumeId, WriteTicket>,
+    unsaved_writes: BTreeMap<VolumeId, SaveTicket>,
     versions: Versions,
     tenants: Tenants,
     trash: Trash,
@@ -164,18 +163,12 @@ impl ControllerState {
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
         let nodes = records.nodes.into_values().zip(pieces);
         let tenants = Tenants::new(records.quotas, cx.config.has_directory);
-        let cell = CellInfo::new(&mut cx, records.cell, history, backup);
+        let cell = CellInfo::new(&mut cx, records.cell, history);
         let space = SpaceAccounts::new(space_map, piece_ids, cell.kept_below());
         let has_recorders = records.roster.as_ref().is_some_and(|record| record.roster.is_some());
         let mut state = Self {
             cell,
-            nodes: Membership::new(
-                &cx,
-                nodes,
-                records.rollback_quorum.unwrap_or(0),
-                !records.volumes.is_empty(),
-                Recording::new(records.roster),
-            ),
+            nodes: Membership::new(&cx, nodes, !records.volumes.is_empty(), Recording::new(records.roster)),
             began: now,
             clock: CellClock::new(now, records.clock, leaderless_interval),
             roster_ticket: None,
@@ -244,8 +237,8 @@ impl ControllerState {
         self.watch_nodes();
         self.watch_disk_latencies();
         self.watch_recorders();
-        self.watch_witnesses();
-        self.nodes.watch_quorum(&mut self.cx, &self.cell);
+        self.watch_saves();
+        self.nodes.review_grace_period(&mut self.cx, &self.cell);
         self.nodes.pace_inventories();
         self.review_leases();
         self.sessions.watch_sessions(&mut self.cx, &mut self.volumes);
@@ -267,7 +260,6 @@ impl ControllerState {
         }
         self.watch_marks();
         self.watch_losses();
-        self.guard_doubts();
         self.give_up_unsaved_pieces();
         self.repairs.observe_clients(self.cx.now, &self.space, &self.jobs, &self.counters, &self.latencies);
         self.with_repairs(|repairs, env| repairs.watch_repairs(env));

@@ -22,7 +22,7 @@ const MAX_PIECES_TRIED_AT_ONCE: usize = 8192;
 impl ControllerState {
     pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
         if self.has_made_a_false_start(&beat) {
-            return Err(Refusal::FalseStart(Gate::early()));
+            return Err(Refusal::FalseStart(Gate::ALWAYS));
         }
         for &metadata_version in beat.seen.iter().chain(&beat.relayed) {
             self.cell.validate_store(&mut self.cx, &beat.profile.name, Some(metadata_version))?;
@@ -44,17 +44,15 @@ impl ControllerState {
             return Ok(self.heartbeat_reply(false));
         };
         self.follow_registration(id, registration);
-        if let Some(seen) = beat.seen {
-            self.cell.drop_objection_to_restore(&mut self.cx, &beat.profile.name, seen);
-            self.cell.note_known_to_a_member(&beat.profile.name, seen);
+        if beat.seen.is_some() {
+            self.cell.note_known_to_a_member();
         }
 
-        let may_hide_copy = self.may_hide_copy_that_counts(&beat.profile.name);
-        self.nodes.note_ack(&mut self.cx, &self.cell, id, &beat, may_hide_copy);
+        self.nodes.note_ack(&self.cx, id, &beat);
         let change = self.nodes.note_heartbeat(&mut self.cx, &mut self.counters, id, &beat);
         self.follow_node_change(id, change);
         self.space.note_free_entries(id, beat.disks.free_entries.get().copied());
-        let disks = self.nodes.update_disks(&mut self.cx, self.cell.cluster_version(), id, beat.disks);
+        let disks = self.nodes.update_disks(&mut self.cx, id, beat.disks);
         self.recheck_on(id, disks.extents);
         if disks.affects_node {
             self.abandon_jobs_of(id);
@@ -64,7 +62,6 @@ impl ControllerState {
             self.mark_faulty(id, piece, PieceFault::Damaged);
         }
         self.review_validation();
-        self.nodes.record_standing(&mut self.cx, id);
         self.nodes.start_inventory(&mut self.cx, &self.cell, id);
         Ok(self.heartbeat_reply(self.nodes[id].inventory.compared == Some(beat.incarnation)))
     }
@@ -76,8 +73,6 @@ impl ControllerState {
         beat.seen.is_some_and(|seen| seen.store != self.cx.metadata_version.store)
             && self.is_validated()
             && self.has_had_volumes()
-            && self.recorders_gate().is_some()
-            && beat.profile.software.version >= 10
             && beat.disks.each.iter().all(is_unused)
             && self.nodes.is_named_and(&beat.profile.name, |node| {
                 node.record.disk != beat.disk && !node.record.forgotten && !node.answers(self.cx.now)
@@ -103,9 +98,7 @@ impl ControllerState {
             Registration::Unchanged => {}
             Registration::New => {
                 self.describe_node(id);
-                self.nodes.seat_node(&mut self.cx, &self.cell, id);
                 self.measure_members();
-                self.nodes.watch_quorum(&mut self.cx, &self.cell);
             }
             Registration::Restarted(change) => {
                 self.follow_node_change(id, change);
@@ -224,8 +217,6 @@ impl ControllerState {
 
     /// Draws the consequences of a change in the node's state or record, for everything that it holds.
     fn node_has_changed(&mut self, id: NodeId) {
-        self.nodes.note_service(&mut self.cx, &self.cell, id);
-        self.nodes.seat_if_back(&mut self.cx, &self.cell, id);
         self.describe_node(id);
         self.measure_members();
         self.space.note_fault(self.cx.now);
@@ -304,7 +295,7 @@ impl ControllerState {
         let id = self.nodes.named(name)?;
         let node = &self.nodes[id];
         let has_no_copy = self.awaits_lost_copy_on(id);
-        if !self.is_validated() && node.answers(self.cx.now) && !node.has_returned_empty() && !has_no_copy {
+        if !self.is_validated() && node.answers(self.cx.now) && !has_no_copy {
             return Err(refusal!(
                 NodeRunning,
                 "{name} is running: stop it first, or forget the nodes that are gone"
@@ -332,7 +323,7 @@ impl ControllerState {
         self.give_up_copy_on(id);
         self.follow_node_change(id, change);
         self.describe_node(id);
-        self.watch_witnesses();
+        self.watch_saves();
         self.go_on_ending_credits();
         self.dispatch();
         Ok(())
@@ -340,7 +331,8 @@ impl ControllerState {
 
     /// This is for a term that knows no more than a new one would about what has happened to its store.
     pub fn restart_grace_period(&mut self) {
-        self.nodes.reset_quorum(&self.cx);
+        self.nodes.begin_grace_period(self.cx.now);
+        self.nodes.await_validation_afresh(&self.cx);
         // The write makes sure that there is a revision from after this moment.
         self.cell.save(&mut self.cx);
         self.sessions.withhold_leases(&self.cx, self.nodes.has_recorders());

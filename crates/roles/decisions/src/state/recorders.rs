@@ -38,13 +38,10 @@ impl ControllerState {
     }
 
     pub fn note_caller(&mut self, beat: &Heartbeat) {
-        let NodeProfile { name, address, software, .. } = &beat.profile;
-        if software.version >= 10 && name.len().max(address.len()) <= MAX_TEXT_BYTES {
+        let NodeProfile { name, address, .. } = &beat.profile;
+        if name.len().max(address.len()) <= MAX_TEXT_BYTES {
             // A store that has had volumes takes no other store's copy.
-            let counts = |store| {
-                store == self.cx.metadata_version.store
-                    || self.cell.has_never_had_volumes() && self.recorders_gate().is_some()
-            };
+            let counts = |store| store == self.cx.metadata_version.store || self.cell.has_never_had_volumes();
             let may_have_copy = beat.disks.cluster_version.get().is_some()
                 && beat.seen.is_some_and(|seen| counts(seen.store));
             let is_new = self.nodes.recording.reports.note_caller(self.cx.now, name, address, may_have_copy);
@@ -107,7 +104,7 @@ impl ControllerState {
     }
 
     pub fn note_ticket_saved(&mut self, ticket: SaveTicket) {
-        self.nodes.note_saved_by_recorders(&mut self.cx, ticket);
+        self.nodes.note_saved(&mut self.cx, ticket);
         self.change_roster();
     }
 
@@ -117,21 +114,31 @@ impl ControllerState {
             self.review_need_of_recovery();
         }
         self.raise_objections_of_controllers();
-        let has_roster = self.recording().roster().is_some();
-        if self.check_store().is_err() || !has_roster && !self.is_validated() {
+        if self.check_store().is_err() {
             // Whoever objects may have a better copy, which must not be written over.
             if self.recording().has_ballot() {
                 self.nodes.await_validation();
             }
             return;
         }
-        if !self.recording().has_ballot() && self.may_have_heard_only_forgotten_recorders() {
+        let must_wait =
+            || self.unconvinced_founders().next().is_some() || self.may_have_heard_only_forgotten_recorders();
+        if !self.recording().has_ballot() && must_wait() {
             return;
         }
         let excused = self.excused_nodes();
         self.nodes.recording.advance(&self.cx, &excused);
         self.nodes.review_grace_period(&mut self.cx, &self.cell);
         self.change_roster();
+    }
+
+    /// Returns the founders that have not accepted this term on their own disks, or may have a copy that they have not shown.
+    /// Release 0.3 confirmed changes before a cell had recorders, and only the versions in heartbeats tell of those.
+    pub(super) fn unconvinced_founders(&self) -> impl Iterator<Item = &String> {
+        self.recording().founders().iter().filter(|name| {
+            self.may_hide_copy_that_counts(name)
+                || !self.nodes.is_named_and(name, |it| it.has_acknowledged_term)
+        })
     }
 
     /// Forgetting recorders lets fewer than a quorum save changes. If the forgotten ones are started again, they agree with a
@@ -177,7 +184,7 @@ impl ControllerState {
     pub fn watch_recorders(&mut self) {
         let called = BTreeSet::from_iter(self.nodes_to_canvass().into_iter().cloned());
         self.nodes.recording.reports.prune(self.cx.now, |name| called.contains(name));
-        if self.recorders_gate().is_some() && self.is_validated() {
+        if self.is_validated() {
             self.nodes.recording.watch_recorders(self.cx.now);
             let panel = self.best_panel();
             self.nodes.recording.want(panel.clone());
@@ -185,10 +192,6 @@ impl ControllerState {
             self.settle_node_states(panel.as_ref());
             self.cx.wake_if(self.nodes.recording.is_changing());
         }
-    }
-
-    pub(super) fn recorders_gate(&self) -> Option<Gate<10>> {
-        Gate::open(self.cell.cluster_version()).ok()
     }
 
     pub(super) fn best_panel(&self) -> Option<Panel<String>> {
@@ -217,28 +220,19 @@ impl ControllerState {
     pub(super) fn is_choosing_first_recorders(&self) -> bool {
         let members = self.recording().roster().map_or(0, |roster| roster.present.members().count());
         self.cell.has_never_had_volumes()
-            && self.recorders_gate().is_some()
             && self.best_panel().is_some_and(|panel| panel.members().count() > members)
     }
 
-    pub fn lacks_first_copies(&self) -> bool {
-        self.recorders_gate().is_some() && self.has_nodes() && !self.nodes.has_recorders()
-    }
-
-    /// Each step waits until the last is saved. Before the first, the witnesses save that the cell may have recorders.
+    /// Each step waits until the last is saved. Nothing can be before the first.
     fn change_roster(&mut self) {
-        let Some(gate) = self.recorders_gate().filter(|_| self.is_validated()) else { return };
-        if !self.nodes.has_recorders() && self.nodes.awaits_witnesses() {
+        if !self.is_validated() {
             return;
         }
         let last = self.roster_ticket.unwrap_or_else(|| self.ask_to_save());
-        let is_settled = self.nodes.is_saved(last) && self.nodes.is_term_saved();
+        let is_settled =
+            !self.nodes.has_recorders() || self.nodes.is_saved(last) && self.nodes.is_term_saved();
         let has_had_volumes = self.has_had_volumes();
-        let has_changed =
-            is_settled && self.nodes.recording.change_roster(&mut self.cx, gate, has_had_volumes);
-        if has_changed {
-            self.nodes.dismiss_witnesses(&mut self.cx);
-        }
+        let has_changed = is_settled && self.nodes.recording.change_roster(&mut self.cx, has_had_volumes);
         self.roster_ticket = Some(if has_changed { self.ask_to_save() } else { last });
     }
 
@@ -285,7 +279,7 @@ impl ControllerState {
     /// Gives up the copies of all these nodes, or of none. A command that is repeated would take a part for the whole.
     pub(super) fn give_up_copies(&mut self, names: &[String]) -> Result<(), AdminError> {
         self.check_leases_can_be_recalled_without(names)?;
-        names.iter().for_each(|name| self.nodes.recording.give_up(&mut self.cx, Gate::ALWAYS, name));
+        names.iter().for_each(|name| self.nodes.recording.give_up(&mut self.cx, name));
         Ok(())
     }
 
@@ -306,15 +300,13 @@ impl ControllerState {
     }
 
     pub(super) fn give_up_copy_on(&mut self, id: NodeId) {
-        if let Some(gate) = self.recorders_gate() {
-            let name = self.nodes[id].name().to_owned();
-            let may_strand = self.recording().members().contains(&name)
-                && self.cx.config.after_blackout == AfterBlackout::Wait;
-            self.nodes.recording.give_up(&mut self.cx, gate, &name);
-            let roster = self.nodes.recording.roster().filter(|_| may_strand);
-            if let Some((roster, gate)) = roster.zip(Gate::open(self.cell.cluster_version()).ok()) {
-                self.sessions.note_given_up_recorders(&mut self.cx, gate, roster);
-            }
+        let name = self.nodes[id].name().to_owned();
+        let may_strand = self.recording().members().contains(&name)
+            && self.cx.config.after_blackout == AfterBlackout::Wait;
+        self.nodes.recording.give_up(&mut self.cx, &name);
+        let roster = self.nodes.recording.roster().filter(|_| may_strand);
+        if let Some((roster, gate)) = roster.zip(Gate::open(self.cell.cluster_version()).ok()) {
+            self.sessions.note_given_up_recorders(&mut self.cx, gate, roster);
         }
     }
 }

@@ -23,7 +23,7 @@ const LEFT_OUT_FOR: Duration = Duration::from_secs(5);
 /// Every node that runs has called by then, so none with a better copy is passed over for being a moment late.
 const ALL_CALL_WITHIN: Duration = Duration::from_secs(1);
 /// This is one more than any policy survives.
-const WITNESSES_OF_NO_SEAL: usize = 3;
+const LEAST_UNSEALED_COPIES: usize = 3;
 
 pub struct RecoveryState {
     /// Says whether the store holds all that a version stands for, without taking any on trust after a restore.
@@ -69,7 +69,7 @@ impl ControllerState {
     pub fn recover_metadata(&mut self, RecoverMetadata { without, .. }: RecoverMetadata) -> Recovery {
         if self.is_validated() {
             // The store lacks nothing, so giving these up costs nothing and lets the others save.
-            let is_needed = self.recording().is_stalled() || !self.nodes.has_witnesses_at_hand(self.cx.now);
+            let is_needed = self.recording().is_stalled() || !self.nodes.has_quorum_at_hand(self.cx.now);
             if is_needed && let Err(why) = self.give_up_copies(&without) {
                 return Recovery::Impossible(why.to_string());
             }
@@ -102,7 +102,7 @@ impl ControllerState {
             && reports.callers().all(|name| reports.has_answered(name))
             && reports.labels().next().is_none()
             && !reports.unverified().values().any(|&why| why == Unverified::OtherSecret)
-            && reports.unverified().values().filter(is_current).count() >= WITNESSES_OF_NO_SEAL
+            && reports.unverified().values().filter(is_current).count() >= LEAST_UNSEALED_COPIES
     }
 
     /// Starting such a node again would not help. If no node in particular is `awaited`, all are.
@@ -130,9 +130,6 @@ impl ControllerState {
         let hiding = Vec::from_iter(self.callers_that_may_hide_copies().cloned());
         match (self.cell.recovery(), self.cell.objectors().next()) {
             (Some(recovery), _) => recovery.clone(),
-            (None, Some(_)) if self.awaits_copies_of_a_later_version() => {
-                Recovery::WaitingFor(self.unheard_recorders())
-            }
             (None, Some(_)) if !hiding.is_empty() => Recovery::WaitingFor(hiding),
             (None, Some(objector)) => {
                 let roster = self.recording().roster();
@@ -150,7 +147,6 @@ impl ControllerState {
                 let unheard = self.unheard_recorders();
                 let is_in_vain = |name: &&String| {
                     !self.nodes.has_recorders()
-                        && !self.predates_copies()
                         && self.left_out().contains(name)
                         && self.have_all_nodes_called()
                         && !self.recording().reports.callers().any(|caller| caller == *name)
@@ -170,26 +166,11 @@ impl ControllerState {
     pub(super) fn unheard_recorders(&self) -> Vec<String> {
         match self.recording().roster() {
             Some(roster) => self.unheard_among(roster, self.cx.metadata_version.store),
-            None if self.predates_copies() => self.yet_to_show(self.names_of_nodes()),
-            None => self.nodes.unheard_nodes().map(|node| node.name().into()).collect(),
+            None => {
+                let unheard = self.unconvinced_founders().chain(self.recording().unheard_founders());
+                BTreeSet::from_iter(unheard).into_iter().cloned().collect()
+            }
         }
-    }
-
-    fn names_of_nodes(&self) -> impl Iterator<Item = &String> {
-        let records = self.nodes.iter().map(|(_, node)| &node.record);
-        records.filter(|record| !record.forgotten).map(|record| &record.profile.name)
-    }
-
-    /// Whether the store is from before its cell had recorders, and their copies have not been given up.
-    pub(super) fn predates_copies(&self) -> bool {
-        self.recorders_gate().is_none()
-            && self.gate_of_copies().is_some()
-            && !self.recording().supersedes_copies()
-    }
-
-    /// Such a store cannot say who the recorders were, so its witnesses do not suffice.
-    pub(super) fn awaits_copies_of_a_later_version(&self) -> bool {
-        self.predates_copies() && !(self.have_all_nodes_called() && self.unheard_recorders().is_empty())
     }
 
     fn callers_that_may_hide_copies(&self) -> impl Iterator<Item = &String> {
@@ -320,7 +301,6 @@ impl ControllerState {
             self.note_progress(Recovery::Impossible(why));
             return None;
         }
-        self.nodes.recording.reports.note_copy_of_this_cell();
         let version = label.version;
         let (heard, unheard) = match &copy.roster {
             Some(roster) => {
@@ -365,7 +345,6 @@ impl ControllerState {
         (!self.is_validated() && self.better_copy().is_none()).then_some(())?;
         let heard = match self.recording().roster() {
             Some(roster) => self.heard_under(roster, self.cx.metadata_version.store),
-            None if self.predates_copies() => self.heard_but_for(&self.unheard_recorders()),
             None => Heard::Enough,
         };
         let gives_up_objector = self.cell.objectors().any(|objector| self.left_out().contains(objector));
@@ -418,11 +397,10 @@ impl ControllerState {
     }
 
     fn keep_backup(&mut self) {
-        let gate = self.gate_of_copies().expect("a copy has been weighed");
         for name in self.left_out().to_vec() {
-            self.nodes.recording.give_up(&mut self.cx, gate, &name);
+            self.nodes.recording.give_up(&mut self.cx, &name);
         }
-        self.nodes.recording.supersede_copies(&mut self.cx, gate);
+        self.nodes.recording.supersede_copies(&mut self.cx);
         self.review_validation();
     }
 }

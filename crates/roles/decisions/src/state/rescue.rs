@@ -52,13 +52,10 @@ impl ControllerState {
     /// Ends the last owner's session, on the same conditions as a claim would. Returns whether the volume could be
     /// granted now.
     fn take_from_lapsed_owner(&mut self, volume: VolumeId) -> bool {
-        let Some(copies) = self.volumes.get(volume).map(|it| it.record.info.policy.copies()) else {
-            return false;
-        };
-        if self.live_owner_of(volume).is_some()
+        if self.volumes.get(volume).is_none()
+            || self.live_owner_of(volume).is_some()
             || !self.is_validated()
             || self.wait_for_grace_period()
-            || !self.nodes.has_heard_enough_nodes(copies)
         {
             return false;
         }

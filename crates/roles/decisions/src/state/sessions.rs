@@ -1,6 +1,7 @@
 //! Gateways' renewals and claims, as far as they reach beyond sessions and volumes.
 
 use weir_core::compat::Added;
+use weir_core::compat::Gate;
 use weir_core::{ExtentNumber, MetadataVersion, PieceId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{
@@ -77,7 +78,7 @@ impl ControllerState {
         }
         for activity in renew.activity {
             if self.volumes.owner_of(&self.sessions, activity.volume) == Some(id) {
-                if self.nodes.has_recorders() && self.is_validated() {
+                if self.is_validated() {
                     self.volumes.pass_lost_revision(&mut self.cx, activity.volume, activity.revision);
                 }
                 self.volumes.note_activity(&mut self.cx, &mut self.sessions, activity);
@@ -103,9 +104,6 @@ impl ControllerState {
         let Some(lease) = self.sessions.note_confirmed(&self.cx, id, arrived) else { return granted };
         let is_in_touch = self.nodes.recording.is_in_touch(arrived);
         let lasts = if is_in_touch { granted.lasts.min(lease.lasts()) } else { Default::default() };
-        if lease.awaited_revision().is_some() {
-            self.ask_quorum_to_record();
-        }
         LeaseGrant { lasts, ..granted }
     }
 
@@ -140,8 +138,8 @@ impl ControllerState {
             cursor: next,
             settings: self.space.settings(),
             space,
-            nodes: (!knows_nodes).then(|| self.nodes.views(self.space.settings().cluster_version)),
-            recorders: Added::if_switched_on(self.cell.cluster_version(), self.recording().roster().cloned()),
+            nodes: (!knows_nodes).then(|| self.nodes.views()),
+            recorders: Added::always(self.recording().roster().cloned()),
             credit: held_credit.map(|held| self.credit_news(session, held)),
             notifications,
         })
@@ -210,9 +208,8 @@ impl ControllerState {
         if !self.sessions.contains_key(&claim.session) {
             return Err(Refusal::SessionEnded);
         }
-        let has_doubtful_token = claim.writer.is_some()
-            && self.nodes.has_recorders()
-            && self.sessions[&claim.session].may_rely_on_lost_term;
+        let has_doubtful_token =
+            claim.writer.is_some() && self.sessions[&claim.session].may_rely_on_lost_term;
         if !self.is_validated() || has_doubtful_token {
             return Ok(Claimed::Wait);
         }
@@ -226,8 +223,7 @@ impl ControllerState {
             ClaimDecision::Answer(answer) => return Ok(answer),
             ClaimDecision::Grant(new_writers) => new_writers,
         };
-        let copies = self.volumes[claim.volume].record.info.policy.copies();
-        if self.wait_for_grace_period() || !self.nodes.has_heard_enough_nodes(copies) {
+        if self.wait_for_grace_period() {
             return Ok(Claimed::Wait);
         }
         // A grant cannot be held back, so the attachments end first, and a later claim gets the volume.
@@ -273,7 +269,7 @@ impl ControllerState {
             next_extent: record.next_extent,
             tenure_began: record.tenure.map(|tenure| tenure.began),
             restoration: Default::default(),
-            rested: Added::if_switched_on(self.cluster_version(), rested),
+            rested: Added::always(rested),
         }
     }
 
@@ -288,10 +284,8 @@ impl ControllerState {
     fn page_of_grant(&self, id: VolumeId, from: ExtentNumber) -> GrantPage {
         let spans = self.versions.tree()[id].lineage().spans_within(from..ExtentNumber::END);
         let mut left = spans.flat_map(|span| self.extents.within(span)).map(|(_, extent)| extent);
-        let gate = self.recorders_gate();
-        let most = gate.map_or(usize::MAX, |_| self.cx.config.extents_per_grant_page);
-        let extents = left.by_ref().take(most).cloned().collect();
-        let next = gate.zip(left.next()).map(|(gate, next)| Added::new(gate, (gate, next.number)));
+        let extents = left.by_ref().take(self.cx.config.extents_per_grant_page).cloned().collect();
+        let next = left.next().map(|next| Added::always((Gate::ALWAYS, next.number)));
         GrantPage { extents, continues_at: next.unwrap_or_default() }
     }
 }

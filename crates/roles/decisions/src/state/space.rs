@@ -35,7 +35,7 @@ impl ControllerState {
         &mut self,
         ReserveSpace { name, bytes, seen, .. }: ReserveSpace,
     ) -> Result<(), AdminError> {
-        let gate = Gate::open(self.cluster_version())?;
+        let gate = Gate::ALWAYS;
         self.volumes.check_seen(&seen, [&*name])?;
         let id = self.volumes.find(&name)?;
         self.space.count_promises(&self.volumes);

@@ -1,7 +1,7 @@
 //! Which releases may be part of the cell, and raising its version once all of them have the next.
 
 use weir_commands::upgrade::{ProcessReport, SwitchOn, UpgradeReport};
-use weir_core::compat::{Added, ClusterVersion, Gate, VERSION};
+use weir_core::compat::{Added, VERSION};
 use weir_wire::AdminError;
 use weir_wire::types::ProcessRole;
 
@@ -36,26 +36,12 @@ impl ControllerState {
         UpgradeReport { cluster_version, partly_switched_to, processes, fragile_bytes }.tidied()
     }
 
-    /// Returns the oldest version to which the cell could still go back. A store from before the last switch has an older
-    /// one on record, but the nodes' disks and their copies do not go back with it.
-    fn oldest_usable_version(&self) -> ClusterVersion {
-        match self.recording().reports.shows_a_cell_with_copies() {
-            true => ClusterVersion::OF_THIS_RELEASE,
-            false => self.cell.cluster_version(),
-        }
-    }
-
-    /// This is open if nodes may ever have kept copies, whatever the store says.
-    pub fn gate_of_copies(&self) -> Option<Gate<10>> {
-        Gate::open(self.oldest_usable_version()).ok()
-    }
-
     /// All that a leader writes to its store passes through here.
     pub fn check_storable<'a>(
         &self,
         mut changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> Result<(), RecordError> {
-        let version = self.oldest_usable_version();
+        let version = self.cell.cluster_version();
         changes.try_for_each(|(key, value)| check_readable_at(version, key, value))
     }
 
@@ -76,7 +62,7 @@ impl ControllerState {
 
         tracing::info!(version, "switching a new version on");
         self.cell.raise_version(&mut self.cx);
-        self.space.set_cluster_version(self.cell.cluster_version());
+        self.space.set_cluster_version(self.cell.version_of_slots(&self.cx));
         Ok(())
     }
 }

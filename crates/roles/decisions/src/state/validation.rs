@@ -1,20 +1,16 @@
-//! What a term may give out before its store has been validated, and before witnesses have saved a change.
+//! What a term may give out before its store has been validated, and before the recorders have saved a change.
 
 use std::collections::BTreeSet;
 
 use weir_commands::snapshots::volume_name_of;
 use weir_core::compat::{Added, Gate};
-use weir_core::{Epoch, MetadataVersion, NodeId, VolumeId};
+use weir_core::{Epoch, MetadataVersion, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::control::{Claimed, Lookup, Notification, Purpose};
 
 use super::ControllerState;
 use crate::Output;
 use crate::context::SaveTicket;
-
-/// Stands for a change that a volume's writes wait for, with the copies that they have.
-#[derive(Clone, Copy)]
-pub struct WriteTicket(SaveTicket, u8);
 
 impl ControllerState {
     pub fn is_validated(&self) -> bool {
@@ -39,11 +35,18 @@ impl ControllerState {
         Ok(self.dismiss_lost_copy(name)? || self.cell.is_dismissed(name))
     }
 
-    /// Whether a command that was carried out now could probably be confirmed.
+    /// Whether a command that was carried out now could probably be confirmed. A cell without nodes takes one too, since
+    /// it can then say why it refuses.
     pub fn takes_commands(&self) -> bool {
         self.speaks_for_cell()
-            && self.nodes.has_witnesses_at_hand(self.cx.now)
+            && (self.nodes.has_quorum_at_hand(self.cx.now) || !self.has_nodes())
             && !self.is_choosing_first_recorders()
+    }
+
+    /// Whether a reply other than a confirmation may rest on this revision. A cell that can have no volume has nothing to wait for.
+    pub fn may_rely_on(&self, revision: u64) -> bool {
+        let is_new = !self.nodes.has_recorders() && !self.has_had_volumes();
+        self.recording().is_saved(revision) || is_new || !self.has_nodes()
     }
 
     /// A store that names no node is validated at once, but it may be an erased one whose nodes are about to call.
@@ -77,9 +80,7 @@ impl ControllerState {
     /// A store that may yet be recovered from the nodes begins no session, and denies none. A gateway that has seen more than it
     /// has is refused at once.
     pub fn judges_sessions(&self, seen: Option<MetadataVersion>) -> bool {
-        self.speaks_for_cell()
-            || self.recorders_gate().is_none() && self.cell.recovery().is_none()
-            || seen.is_some_and(|seen| !self.cell.follows(seen))
+        self.speaks_for_cell() || seen.is_some_and(|seen| !self.cell.follows(seen))
     }
 
     /// An owner's calls do not say what it has seen, so they wait until a renewal has. A caller that is not the owner
@@ -89,20 +90,19 @@ impl ControllerState {
         self.is_validated() && owner.is_none_or(|owner| self.sessions[&owner].has_shown_version)
     }
 
-    /// Whichever nodes take a new extent, every store that the witnesses would accept must wait for them.
+    /// Whichever nodes take a new extent, every store that the recorders would accept must know them.
     pub fn may_open_extents(&self) -> bool {
         self.nodes.is_term_saved()
-            && (self.nodes.has_recorders() || !self.nodes.iter().any(|(_, node)| node.is_waiting_for_seat()))
     }
 
     /// A store that names no node may be an empty one in place of the right one, and must not deny a volume.
     pub fn answers_lookup(&self, call: &Lookup) -> bool {
         let volume = self.volumes.named(&call.name).map(|volume| volume.record.info.id);
         self.is_validated()
-            && self.nodes.has_heard_any_node()
+            && self.nodes.has_recorders()
             && self.knows_all_names()
             // Its session may be with the erased store that this one has replaced, and the gateway would keep to that store.
-            && call.session.get().is_none_or(|it| self.sessions.contains_key(it) || !self.nodes.has_recorders())
+            && call.session.get().is_none_or(|it| self.sessions.contains_key(it))
             && self.cell.is_settled(&self.cx, volume_name_of(&call.name))
             && volume.is_none_or(|volume| self.is_volume_saved(volume))
             // Nobody knows yet whether a volume that is marked will be deleted.
@@ -129,9 +129,7 @@ impl ControllerState {
         if Output::Growth.may_run_ahead() {
             return;
         }
-        if let Some(gate) = self.recorders_gate() {
-            self.volumes.note_unsaved_growth(&mut self.cx, gate, volume);
-        }
+        self.volumes.note_unsaved_growth(&mut self.cx, Gate::ALWAYS, volume);
         self.hide_until_saved([volume]);
     }
 
@@ -159,82 +157,60 @@ impl ControllerState {
             Notification::Survey(order) => &order.info,
             _ => return true,
         };
-        !self.nodes.has_recorders() || self.recording().progress().can_save || self.is_volume_saved(info.id)
+        self.recording().progress().can_save || self.is_volume_saved(info.id)
     }
 
     /// Returns a version of this term, if its number could still be given to another.
     pub fn version_of_unsaved_term(&self) -> Added<10, MetadataVersion> {
-        let gate =
-            self.recorders_gate().filter(|_| self.nodes.has_recorders() && !self.recording().is_saved(1));
-        gate.map(|gate| Added::new(gate, self.cx.metadata_version)).unwrap_or_default()
+        if self.recording().is_saved(1) { Added::default() } else { Added::always(self.cx.metadata_version) }
     }
 
     /// A store that lacked the volume's new extent or writer would lose its writes, or let an older one land on them.
     pub(super) fn hold_writes_until_saved(&mut self, volume: VolumeId) {
-        let copies = self.volumes[volume].record.info.policy.copies();
-        let ticket = self.nodes.ask_to_save_for_writes(&mut self.cx, &self.cell, copies);
-        self.unsaved_writes.insert(volume, WriteTicket(ticket, copies));
+        let ticket = self.ask_to_save();
+        self.unsaved_writes.insert(volume, ticket);
     }
 
-    pub fn ticket_for_writes(&self, volume: VolumeId) -> Option<WriteTicket> {
+    pub fn ticket_for_writes(&self, volume: VolumeId) -> Option<SaveTicket> {
         self.unsaved_writes.get(&volume).copied()
-    }
-
-    pub fn is_saved_for_writes(&self, WriteTicket(ticket, copies): WriteTicket) -> bool {
-        self.nodes.is_saved_for_writes(ticket, copies)
-    }
-
-    pub fn is_saved_for_claim(&self, WriteTicket(ticket, copies): WriteTicket) -> bool {
-        self.nodes.is_saved_for_claim(self.cx.now, ticket, copies)
     }
 
     /// Returns the answer for a writer whose claim is not saved, if even a trim would be refused by now.
     pub fn refusal_of_unsaved_writer(&mut self, volume: VolumeId) -> Option<Claimed> {
-        let (gate, policy) = (self.recorders_gate()?, self.volumes.get(volume)?.record.info.policy);
-        self.ticket_for_writes(volume).filter(|&ticket| !self.is_saved_for_claim(ticket))?;
+        let policy = self.volumes.get(volume)?.record.info.policy;
+        self.ticket_for_writes(volume).filter(|&ticket| !self.nodes.is_saved(ticket))?;
         let is_refused = self.nodes.has_fewer_domains_in_service_than(policy.copies())
             && self.space.gives_up(self.cx.now, &self.extents, policy, Purpose::Trims);
-        is_refused.then_some(Claimed::Nowhere(gate))
+        is_refused.then_some(Claimed::Nowhere(Gate::ALWAYS))
     }
 
     /// Whether no extent of the volume can be saved without nodes that are not expected back. Its owner is then told
     /// that there is no room, so that it goes on with reads, and in the end refuses writes.
     pub fn is_denied_extents(&self, volume: VolumeId) -> bool {
-        let (now, nodes) = (self.cx.now, &self.nodes);
-        let unsaved = self.ticket_for_writes(volume).filter(|&ticket| !self.is_saved_for_writes(ticket));
-        unsaved.is_some_and(|WriteTicket(_, copies)| !nodes.expects_savers_for_writes(now, copies))
-            || !self.may_open_extents() && !nodes.expects_quorum(now)
+        let is_unsaved = self.ticket_for_writes(volume).is_some_and(|ticket| !self.nodes.is_saved(ticket));
+        (is_unsaved || !self.may_open_extents()) && !self.nodes.expects_quorum(self.cx.now)
     }
 
     pub fn ask_to_save(&mut self) -> SaveTicket {
-        self.nodes.ask_to_save(&mut self.cx, &self.cell)
-    }
-
-    pub fn note_save(&mut self, id: NodeId, ticket: SaveTicket, has_saved: bool) {
-        self.nodes.note_save(&mut self.cx, id, ticket, has_saved);
+        self.nodes.ask_to_save()
     }
 
     pub(super) fn review_validation(&mut self) {
         let was_validated = self.is_validated();
         self.review_recorders();
-        if was_validated || !self.awaits_copies_of_a_later_version() {
-            self.nodes.review_validation(&mut self.cx, &self.cell, self.volumes.copies_in_use());
-        }
+        self.nodes.review_validation(&mut self.cx, &self.cell);
         if !was_validated && self.is_validated() {
             self.hide_inherited_growth();
-            self.settle_restore();
             self.go_on_ending_credits();
             self.nodes.start_inventories(&mut self.cx, &self.cell);
         }
     }
 
-    pub(super) fn watch_witnesses(&mut self) {
+    pub(super) fn watch_saves(&mut self) {
         self.review_validation();
-        self.nodes.watch_witnesses(&mut self.cx, &self.cell);
         for (volume, _) in self.unsaved_volumes.extract_if(.., |_, ticket| self.nodes.is_saved(*ticket)) {
             self.volumes.reveal_growth(&mut self.cx, &mut self.sessions, volume);
         }
-        self.unsaved_writes
-            .retain(|_, &mut WriteTicket(it, copies)| !self.nodes.is_saved_for_writes(it, copies));
+        self.unsaved_writes.retain(|_, ticket| !self.nodes.is_saved(*ticket));
     }
 }

@@ -19,7 +19,6 @@ use crate::records::VolumeRecord;
 impl ControllerState {
     pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), AdminError> {
         call.check()?;
-        weir_commands::checks::check_is_served(call.size_bytes, self.cell.cluster_version())?;
         let CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell } = call;
         if let Some(other) = cell.filter(|&cell| cell != self.cell.id()) {
             return Err(refusal!(

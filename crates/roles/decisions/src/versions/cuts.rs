@@ -52,7 +52,7 @@ impl Versions {
         sessions: &mut Sessions,
         volumes: &mut Volumes,
         (call, revisions, wanted_at): (&CreateSnapshots, Revisions, Instant),
-        check_room: impl FnOnce(&Volumes, &BTreeSet<VolumeId>) -> Result<(), AdminError>,
+        check_room: impl FnOnce(&Volumes, &[VolumeId]) -> Result<(), AdminError>,
     ) -> Result<Creation, AdminError> {
         if let Some(request) = self.requests.remove_if_cut_by(call.request, wanted_at) {
             // A snapshot that is dropped raises the revision of the settings, so a check of that would fail each next try too.
@@ -76,7 +76,7 @@ impl Versions {
             call.names.iter().map(|name| self.head_to_cut(volumes, name)).collect::<Result<Vec<_>, _>>()?;
         let distinct = BTreeSet::from_iter(heads.iter().copied());
         distinct.iter().try_for_each(|&head| check_revisions(volumes, head, revisions))?;
-        check_room(volumes, &distinct)?;
+        check_room(volumes, &heads)?;
         if call.together && distinct.len() > MAX_TOGETHER {
             return Err(refusal!(InvalidRequest, "at most {MAX_TOGETHER} volumes can be taken together"));
         }

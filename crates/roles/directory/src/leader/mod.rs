@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use futures::future::{join_all, join3, select};
 use futures::lock::Mutex;
-use weir_commands::checks::check_is_served;
 use weir_commands::directory::{CheckClone, Room};
 use weir_commands::seen::{Bearer, Seen, check_seen};
 use weir_commands::snapshots::{CloneSnapshot, volume_name_of};
@@ -199,7 +198,6 @@ impl Leader {
         };
         let record = |volume_index: &mut VolumeIndex| {
             let mut rooms = rooms?;
-            check_is_served(call.size_bytes, volume_index.cluster_version().ok_or(NotActive)?)?;
             admission.as_ref().map_err(Clone::clone)?;
             for (cell, room) in &mut rooms {
                 room.promised_bytes = room.promised_bytes.saturating_add(volume_index.pending_bytes(*cell));

@@ -10,7 +10,6 @@ use weir_commands::guarded::{IfUnchanged, Revisions, VolumeChange};
 use weir_commands::tenants::{Allocation, Quotas, SetQuota, SetTenant, TenantQuota};
 use weir_commands::turns::Turn;
 use weir_commands::volumes::{GrowVolume, VolumeReport};
-use weir_core::compat::ClusterVersion;
 use weir_wire::types::{Answer, NotActive, Outcome, VolumeInfo};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -38,24 +37,22 @@ impl Leader {
     pub async fn set_quota(
         &self,
         turn: &Turn,
-        merge: impl Fn(&Quotas, ClusterVersion) -> Result<SetQuota, AdminError>,
+        merge: impl Fn(&Quotas) -> Result<SetQuota, AdminError>,
     ) -> Outcome<TenantQuota> {
         let _checked_again_below = self.learn_names_until(|_| false).await;
         let set = |index: &mut VolumeIndex| {
             self.check_has_heard_all(index)?;
-            let version = index.cluster_version().expect("every cell has been heard");
-            let call = merge(index.quotas(), version)?;
-            call.check().map(|()| (index.set_quota(&call.tenant, call.limits()), version, call))
+            let call = merge(index.quotas())?;
+            call.check().map(|()| (index.set_quota(&call.tenant, call.limits()), call))
         };
         turn.check()?;
-        let (revision, version, call) = match self.change(set).await? {
+        let (revision, call) = match self.change(set).await? {
             Ok(set) => set,
             Err(refusal) => return Ok(Err(refusal)),
         };
         self.reconcilers.iter().for_each(Reconciler::wake);
-        let has_it = |quotas: &Quotas| {
-            merge(quotas, version).is_ok_and(|it| it.limits().as_ref() == quotas.get(&it.tenant))
-        };
+        let has_it =
+            |quotas: &Quotas| merge(quotas).is_ok_and(|it| it.limits().as_ref() == quotas.get(&it.tenant));
         let is_kept = self.changed.until(|| self.look(|index| index.is_quota_kept(revision, has_it)));
         let kept = self.host.timeout(CELL_TIMEOUT, is_kept).await;
         self.confirmed(kept.map(|()| call.quota).map_err(|_| {

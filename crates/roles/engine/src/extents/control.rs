@@ -82,7 +82,7 @@ impl Extents {
             waiting_slots,
             avoid,
             lagging,
-            apart_from: Added::if_switched_on(cell.settings().cluster_version, apart_from),
+            apart_from: Added::always(apart_from),
             checkpoint_slots: self.checkpoint_slots_after(slots),
             notes: notes.map(|notes| Added::new(notes.gate, Box::new(notes))).unwrap_or_default(),
             garbage: self.garbage(),
@@ -133,7 +133,7 @@ impl Extents {
     /// Measuring goes through all of the volume's extents, so it is done only where the answer may matter.
     fn checkpoint_slots_after(&self, slots: u32) -> Added<10, u32> {
         match self.checkpoint_size.get().filter(|_| !self.ownership.has_ample_room()) {
-            Some(size) => Added::if_switched_on(self.ownership.cell.settings().cluster_version, size(slots)),
+            Some(size) => Added::always(size(slots)),
             None => Added::default(),
         }
     }
@@ -155,12 +155,15 @@ impl Extents {
     /// Fetches every layout again. Returns false if that is to be tried once more.
     pub async fn refresh_all(&self) -> bool {
         let (ownership, mut from) = (&self.ownership, ExtentNumber(0));
-        // Before that version, nothing is read without a controller anyway.
-        let gate = Gate::open(ownership.cell.settings().cluster_version).ok();
-        let Some((gate, granted_in)) = gate.zip(ownership.cell.seen()) else { return true };
+        let Some(granted_in) = ownership.cell.seen() else { return true };
         loop {
-            let call =
-                ContinueGrant { gate, volume: ownership.info.id, epoch: ownership.epoch, granted_in, from };
+            let call = ContinueGrant {
+                gate: Gate::ALWAYS,
+                volume: ownership.info.id,
+                epoch: ownership.epoch,
+                granted_in,
+                from,
+            };
             let page = match ownership.ask(&call).await {
                 Ok(Ok(page)) => page,
                 Ok(Err(Refusal::NotOwner)) | Err(_) => return true,
@@ -184,7 +187,6 @@ impl Extents {
         let Some(extent) = extent else { return Ok(()) };
         // A store that has been recovered lacks the layouts that were never saved, and gives out their versions again.
         let has_gone_back = asked_at > self.moved_at.get()
-            && Gate::<10>::open(self.ownership.cell.settings().cluster_version).is_ok()
             && self.get(number).is_some_and(|known| known.layout != extent.layout);
         if has_gone_back {
             self.replace_layout(&extent)

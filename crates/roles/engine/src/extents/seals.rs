@@ -49,9 +49,6 @@ impl Extents {
         let ownership = &self.ownership;
         let seal =
             Seal { volume: ownership.info.id, epoch: ownership.epoch, lengths, garbage: self.garbage() };
-        match Gate::open(ownership.cell.settings().cluster_version) {
-            Ok(gate) => ownership.change(&SealPromptly { gate, seal }).await,
-            Err(_) => ownership.change(&seal).await.map(|()| Sealed::ForGood),
-        }
+        ownership.change(&SealPromptly { gate: Gate::ALWAYS, seal }).await
     }
 }

@@ -34,10 +34,7 @@ impl ExtentReader {
 
     async fn hurry_once_stalled(&self, first: Location, piece_read: &PieceRead) {
         let (host, requests) = (self.host(), &self.ownership.recent_requests);
-        let is_stalled = Added::if_switched_on(self.ownership.cell.settings().cluster_version, ());
-        if (piece_read.read.class, piece_read.lane) != (Class::Client, Lane::Urgent)
-            || is_stalled.get().is_none()
-        {
+        if (piece_read.read.class, piece_read.lane) != (Class::Client, Lane::Urgent) {
             return;
         }
         let is_decoded = piece_read.starts_elsewhere();
@@ -54,7 +51,7 @@ impl ExtentReader {
         let awaited =
             if is_decoded { self.peers_of(&extent.layout, piece_read) } else { vec![piece_read.clone()] };
         for PieceRead { node, read, .. } in awaited.into_iter().filter(|it| !it.starts_elsewhere()) {
-            let flow = Flow { is_stalled, ..read.flow };
+            let flow = Flow { is_stalled: Added::always(()), ..read.flow };
             drop(node.call(&Read { count: 1, promotion: None, flow, ..read }));
         }
     }

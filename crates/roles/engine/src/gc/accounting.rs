@@ -170,10 +170,9 @@ impl Accounting {
     }
 
     pub fn holding(&self, summary: &Summary, keeping: Keeping) -> Holding {
-        let (version, leaves) =
-            (self.ownership.cell.settings().cluster_version, summary.stored_bytes().div_ceil(MIB));
+        let leaves = summary.stored_bytes().div_ceil(MIB);
         let runs = leaves + summary.page_bytes().saturating_sub(leaves * ORDERLY_LEAF_BYTES) / RUN_BYTES;
-        Holding { runs: Added::if_switched_on(version, runs), ..summary.holding(keeping) }
+        Holding { runs: Added::always(runs), ..summary.holding(keeping) }
     }
 
     /// Tells the controller what the volume holds and could give back, going by the extents that it keeps now.

@@ -302,7 +302,7 @@ impl Round<'_> {
         })?;
         let output = self.output.insert(Output::new(&placed.extent, &cell.nodes));
         if !self.is_copying_out && cell.space().crowding() > 0.0 {
-            output.is_urgent = Added::if_switched_on(cell.settings().cluster_version, ());
+            output.is_urgent = Added::always(());
         }
         // An output that has the full size is filled, since no cleaning gets back the headers and the padding of more
         // and shorter ones. Only copies in the last reserve cannot afford that.

@@ -32,8 +32,7 @@ impl PagedMap {
         // A page that has gone since a backup shows that later writes are lost, which a recovery must not pass over.
         let needs_operator = ownership.is_recovering() && self.extent_reader.is_from_backup(missing.location);
         let may_change = !ownership.info.is_snapshot && !needs_operator;
-        let gate = Gate::open(ownership.cell.settings().cluster_version).ok().filter(|_| may_change);
-        gate.is_some_and(|gate| self.borrow_mut().put_placeholder(gate, missing, ownership.blocks()))
+        may_change && self.borrow_mut().put_placeholder(Gate::ALWAYS, missing, ownership.blocks())
     }
 
     /// Returns the slots from `first` on that are marked lost, and are known to have held pages. A checkpoint's pages lie

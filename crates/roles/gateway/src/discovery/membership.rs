@@ -98,8 +98,7 @@ impl Membership {
             }
             self.state_changed.until(|| self.session().is_some() || self.is_refused.get()).await;
             if self.session() == session {
-                // A client now depends on the session's store. But one without nodes is empty, and the answer has come
-                // from a cell of version 9 whose store has been put back.
+                // A client now depends on the session's store. But one without nodes is empty, and must not be kept to.
                 let has_nodes = self.state.borrow().nodes.as_ref().is_some_and(|nodes| !nodes.is_empty());
                 if let Some(store) = self.shared.store().filter(|_| session.is_some() && has_nodes) {
                     self.controllers.keep_to_cell_of(store);
@@ -128,13 +127,13 @@ impl Membership {
         self.controllers.call(&ListSnapshotNames { volume: volume.into() }).await
     }
 
-    /// Returns those of the attachments that have ended. It is none if the cell cannot say just now, or is at version 9.
+    /// Returns those of the attachments that have ended. It is none if the cell cannot say just now.
     pub async fn ended_among(&self, among: Vec<(VolumeId, AttachmentId)>) -> Vec<AttachmentId> {
-        let version =
-            self.state.borrow().settings_and_space.as_ref().map(|(settings, _)| settings.cluster_version);
-        let Some(Ok(gate)) = version.map(Gate::open) else { return Vec::new() };
+        if self.cluster_version().is_none() {
+            return Vec::new();
+        }
         self.controllers
-            .try_each(&FindEndedAttachments { gate, among }, ANSWER_WITHIN)
+            .try_each(&FindEndedAttachments { gate: Gate::ALWAYS, among }, ANSWER_WITHIN)
             .await
             .unwrap_or_default()
     }
@@ -166,7 +165,7 @@ impl Membership {
     /// Returns the rosters under which the recorders may extend the lease. Just after a change they may still go by an earlier one.
     pub(super) fn recorders(&self) -> Option<(Gate<10>, Vec<Roster<String>>)> {
         let rosters = self.recorders.borrow().iter().map(|(roster, _)| roster.clone()).collect();
-        Some((Gate::open(self.cluster_version()?).ok()?, rosters))
+        self.cluster_version().map(|_| (Gate::ALWAYS, rosters))
     }
 
     pub(super) fn set_recorders(&self, roster: Option<Roster<String>>) {

@@ -72,11 +72,11 @@ impl Dispatcher {
                 }
             }
         }
-        if let Some((settings, _)) = self.cells.borrow()[&cell].settings_and_space {
-            renew.has_codes = Added::if_switched_on(settings.cluster_version, ());
-            renew.late_nodes = Added::if_switched_on(settings.cluster_version, Vec::from_iter(late_nodes));
-            renew.hot_extents = Added::if_switched_on(settings.cluster_version, hot_extents);
-            renew.portal = Added::if_switched_on(settings.cluster_version, self.config.portal());
+        if self.cells.borrow()[&cell].settings_and_space.is_some() {
+            renew.has_codes = Added::always(());
+            renew.late_nodes = Added::always(Vec::from_iter(late_nodes));
+            renew.hot_extents = Added::always(hot_extents);
+            renew.portal = Added::always(self.config.portal());
         }
         renew.in_use = Added::always(in_use);
         renew.unreached_nodes = Added::always(Vec::from_iter(unreached_nodes));

@@ -39,7 +39,7 @@ impl Route {
             fencing_token: Some(client.fencing_token()),
             tenant: client.tenant(),
             open_for: client.opened_at().map(|at| self.host.now() - at),
-            attachment: Added::if_switched_on(self.cell.settings().cluster_version, client.attachment()),
+            attachment: Added::always(client.attachment()),
         }
     }
 

@@ -179,7 +179,7 @@ impl Store {
             membership: (cursor.membership_revision != membership.revision).then(|| membership.clone()),
             overtaken_frames: match self.commits.uncertain_frames() {
                 frames if frames == 0 || lacks_journal => Added::default(),
-                frames => Added::if_switched_on(self.metadata_versions().cluster_version, frames),
+                frames => Added::always(frames),
             },
             changes: pieces.into_iter().map(|piece| catalog.change_of(piece, spindle)).collect(),
         }

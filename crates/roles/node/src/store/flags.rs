@@ -60,7 +60,7 @@ impl Flags {
 impl Store {
     /// Records which members have their paths from flags.
     pub(super) fn note_named_members(&self) {
-        let Ok(gate) = Gate::open(self.metadata_versions().cluster_version) else { return };
+        let gate = Gate::ALWAYS;
         let is_named = |member: &Member| {
             self.flags.name(&member.path) || self.disk_with(member.device).is_some_and(|it| it.is_withdrawn)
         };

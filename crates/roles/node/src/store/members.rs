@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use weir_core::DiskId;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_device::{Device, Tier};
 use weir_wire::node::Class;
 
@@ -128,7 +128,7 @@ impl Store {
         match self.membership.borrow().list_changes {
             _ if self.list_is_unsaved.get() => Added::default(),
             counted if counted.get().is_some() => counted,
-            _ => Added::if_switched_on(self.metadata_versions().cluster_version, 0),
+            _ => Added::always(0),
         }
     }
 
@@ -136,11 +136,9 @@ impl Store {
         self.list_is_unsaved.get()
     }
 
-    /// Makes the list newer than the controller's, whose place an operator has let it take. The controller has one only
-    /// once version 10 is on, though these disks may not know that yet.
+    /// Makes the list newer than the controller's, whose place an operator has let it take.
     pub async fn supersede_list(&self, recorded_changes: u64) -> Result<(), DiskError> {
-        self.membership.borrow_mut().list_changes =
-            Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, recorded_changes);
+        self.membership.borrow_mut().list_changes = Added::always(recorded_changes);
         self.change_list(|_| {});
         self.save_membership().await
     }

@@ -22,7 +22,7 @@ impl Store {
             disk: self.disk,
             incarnation: self.incarnation,
             pieces: self.catalog.borrow().piece_list(),
-            intact_incarnations: Added::if_switched_on(self.metadata_versions().cluster_version, intact),
+            intact_incarnations: Added::always(intact),
         })
     }
 

@@ -244,12 +244,11 @@ fn without_a_receipt_a_copy_whose_end_has_rotted_is_not_intact_but_one_whose_end
 #[test]
 fn a_copy_is_not_intact_whichever_sector_of_its_last_acknowledged_append_has_rotted() {
     for (sector, is_last_commit) in (0..9).flat_map(|sector| [(sector, true), (sector, false)]) {
-        // After the upgrade the last commit has a twin, which mends it.
-        let mut rig =
-            if is_last_commit { Rig::before_upgrade(1, config(16, 2048, false)) } else { Rig::small(1) };
+        let mut rig = Rig::small(1);
         let opened = rig.incarnation();
         rig.append(1, 20, 0..1).unwrap();
-        rig.append(1, 20, 1..2).unwrap();
+        // A last commit that was small would have a twin, which mends it.
+        rig.append(1, 20, 1..if is_last_commit { 10 } else { 2 }).unwrap();
         if !is_last_commit {
             rig.seal_and_delete(&[], &[9]);
             rig.call(&weir_wire::node::Probe::Append).unwrap();

@@ -24,15 +24,6 @@ fn a_small_append_waits_for_flash_once_and_a_large_one_twice() {
 }
 
 #[test]
-fn no_twin_is_written_before_the_upgrade_is_finished() {
-    let rig = Rig::before_upgrade(1, config(16, 52 << 10, false));
-    assert_eq!(durable_steps(&rig, 1, 1), 2);
-    rig.controller.cluster_version.set(weir_core::compat::ClusterVersion::OF_THIS_RELEASE);
-    rig.next_heartbeat();
-    assert_eq!(durable_steps(&rig, 2, 1), 1);
-}
-
-#[test]
 fn the_last_small_append_survives_damage_to_any_sector_of_its_frame_or_its_twin() {
     for (copy, sector) in (0..2).flat_map(|copy| (0..9).map(move |sector| (copy, sector))) {
         let mut rig = Rig::small(1);

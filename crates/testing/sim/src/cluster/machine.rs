@@ -84,6 +84,7 @@ impl Cluster {
             checks_jobs: self.checks_jobs.get(),
             failure_domain: self.failure_domain.get(),
             first_version: shape.first_version,
+            begins_with_old_data: shape.begins_with_old_data,
             fencing_tokens_per_term: shape.fencing_tokens_per_term,
             extents_per_grant_page: shape.extents_per_grant_page,
             max_extent_slots: Some(shape.max_extent_slots),

@@ -68,8 +68,21 @@ impl Cluster {
 
     /// The `later` nodes are unknown to their cell until they are started.
     pub fn without_nodes(seed: u64, shape: Shape, later: &[usize]) -> Self {
+        let cluster = Self::unstarted(seed, shape);
+        cluster.heal_but_for(later);
+        cluster.wait_for_nodes(later);
+        cluster.start_operators_if_wanted();
+        // A single cell is begun by its first volume.
+        let is_whole = |&cell: &usize| later.iter().all(|&node| cluster.shape.cell_of(node) != cell);
+        let cells = (0..cluster.shape.cells).filter(|_| cluster.shape.cells > 1);
+        cells.filter(is_whole).for_each(|cell| cluster.begin_cell(cell));
+        cluster
+    }
+
+    /// Nothing runs until it is started.
+    pub fn unstarted(seed: u64, shape: Shape) -> Self {
         let world = World::new(seed);
-        let cluster = Self {
+        Self {
             stores: (0..=shape.cells).map(|_| MemoryStore::default()).collect(),
             disks: (0..shape.nodes()).map(|_| world.drives()).collect(),
             processes: RefCell::default(),
@@ -90,15 +103,7 @@ impl Cluster {
             timeline: Rc::new(Timeline::new(world.host(), shape.blocks_that_always_fit())),
             shape,
             world,
-        };
-        cluster.heal_but_for(later);
-        cluster.wait_for_nodes(later);
-        cluster.start_operators_if_wanted();
-        // A single cell is begun by its first volume.
-        let is_whole = |&cell: &usize| later.iter().all(|&node| cluster.shape.cell_of(node) != cell);
-        let cells = (0..cluster.shape.cells).filter(|_| cluster.shape.cells > 1);
-        cells.filter(is_whole).for_each(|cell| cluster.begin_cell(cell));
-        cluster
+        }
     }
 
     pub fn process(&self, machine: Machine) -> Process {

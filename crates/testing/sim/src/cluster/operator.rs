@@ -218,15 +218,8 @@ impl Cluster {
         self.wait("a restore", async {
             let backup = weir_metastore::backup(&host, store.clone()).await.expect("the store answers");
             let Some(mut backup) = backup else { return };
-            let older_leaders = weir_controller::restore(&mut backup).expect("the records are sound");
-            let restored = weir_metastore::restore(
-                &host,
-                store,
-                backup,
-                Overwrite::Anything,
-                older_leaders,
-                Duration::ZERO,
-            );
+            weir_controller::restore(&mut backup).expect("the records are sound");
+            let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
             restored.await.expect("the store answers");
         });
         scratch.image()
@@ -238,16 +231,9 @@ impl Cluster {
         self.wait("a backup and a restore", async {
             let backup = weir_metastore::backup(&host, store.clone()).await;
             let mut backup = backup.expect("the store answers").expect("the store is not empty");
-            let older_leaders = weir_controller::restore(&mut backup).expect("the records are sound");
-            weir_controller::give_up_copies(&mut backup.records);
-            let restored = weir_metastore::restore(
-                &host,
-                store,
-                backup,
-                Overwrite::Anything,
-                older_leaders,
-                Duration::ZERO,
-            );
+            weir_controller::restore(&mut backup).expect("the records are sound");
+            weir_controller::supersede_copies(&mut backup.records, &[]).expect("the records are sound");
+            let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
             restored.await.expect("the store answers");
         });
     }

@@ -53,6 +53,7 @@ pub struct Shape {
     pub checks_jobs: bool,
     /// The version with which each cell begins.
     pub first_version: ClusterVersion,
+    pub begins_with_old_data: bool,
     pub fencing_tokens_per_term: u32,
     pub extents_per_grant_page: usize,
     /// Whether a seed nearly fills the nodes, however large they are.
@@ -91,6 +92,7 @@ impl Shape {
             heat_half_life: None,
             checks_jobs: false,
             first_version: ClusterVersion::OF_THIS_RELEASE,
+            begins_with_old_data: false,
             fencing_tokens_per_term: u32::MAX / 2,
             extents_per_grant_page: 8192,
             is_crowded: false,
@@ -154,6 +156,7 @@ impl Shape {
             heat_half_life: None,
             checks_jobs: false,
             first_version: ClusterVersion::OF_THIS_RELEASE,
+            begins_with_old_data: false,
             fencing_tokens_per_term: u32::MAX / 2,
             extents_per_grant_page: 12,
             is_crowded: false,

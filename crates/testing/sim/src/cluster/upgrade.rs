@@ -12,6 +12,11 @@ impl Cluster {
         Self::new(seed, Shape { first_version: ClusterVersion::default(), ..shape })
     }
 
+    /// Does the same, but until the upgrade is finished gateways write their slots as release 0.2.0 did.
+    pub fn with_old_data(seed: u64, shape: Shape) -> Self {
+        Self::before_upgrade(seed, Shape { begins_with_old_data: true, ..shape })
+    }
+
     /// Restarts the controllers as if they had been given credentials. What has been written so far has no signatures.
     pub fn begin_checking_jobs(&self) {
         self.checks_jobs.set(true);

@@ -14,7 +14,7 @@ use weir_admin::volumes::{Attach, Undelete};
 use weir_admin::{Client, Named, volumes};
 use weir_commands::guarded::Revisions;
 use weir_commands::volumes::AttachMode;
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{Policy, VolumeId};
 use weir_host::Task;
 use weir_wire::ErrorCode;
@@ -245,8 +245,7 @@ impl Disk {
     async fn cap(&mut self) {
         let change = random_caps(&mut self.rng);
         self.insist_with_guard("cap", async |it, named| it.cap_volume(named, change).await).await;
-        self.expected.caps =
-            change.applied_to(self.expected.caps, Ok(Gate::early())).expect("they are sound");
+        self.expected.caps = change.applied_to(self.expected.caps).expect("they are sound");
     }
 
     async fn reserve(&mut self) {

@@ -32,9 +32,6 @@ pub struct Attach {
     /// End the present attachment now, even if its VM is still running
     #[arg(long)]
     force: bool,
-    // This is the default. The guide of release 0.2.0 told scripts to give it.
-    #[arg(long, hide = true, conflicts_with = "accept_late_writes")]
-    refuse_late_writes: bool,
     // With it two clients wrote the same blocks 1,000 times in 1.5 to 1.7 s instead of about 10 s. It is off because
     // a write that was given up on can then replace an acknowledged one. Turn it on only for a client that cannot
     // connect again. See journal/bugs/late-write-on-shared-volume.md.
@@ -94,7 +91,7 @@ impl Attach {
         };
         let made_for = match self.hypervisor {
             None => Added::default(),
-            hypervisor => Added::new(client.gate().await?, MadeFor { key: None, hypervisor }),
+            hypervisor => Added::always(MadeFor { key: None, hypervisor }),
         };
         let attach = volumes::Attach {
             made_for,

@@ -10,6 +10,10 @@ pub type AdminError = Coded<ErrorCode>;
 
 impl std::error::Error for AdminError {}
 
+/// The message of [`ErrorCode::Unconfirmed`].
+pub const UNSAVED: &str = "the change has been made, but too few nodes have saved it, so a rollback of the metadata \
+                           store could still undo it unnoticed: see `weir status`";
+
 /// Makes an [`AdminError`] from a code and the arguments of `format!`, as in
 /// `refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name)`.
 #[macro_export]
@@ -206,7 +210,7 @@ codes! {
         NoAnswer = "no_answer",
     }
     ErrorClass::Other => {
-        /// The refusal comes from a process of release 0.2.0, which gives no codes.
+        /// This release does not know the refusal's code.
         Unknown = "unknown",
         /// The change was made, but something else has ended it while the command waited.
         Overtaken = "overtaken",

@@ -8,16 +8,15 @@ mod about;
 mod errors;
 #[cfg(test)]
 mod tests;
-mod version_9;
 mod warnings;
 
 use std::fmt;
 
 pub use about::{About, Subject};
+pub use errors::UNSAVED;
 pub use errors::{AdminError, ErrorClass, ErrorCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-pub use version_9::UNSAVED;
 pub use warnings::{Warning, WarningCode};
 use weir_core::compat;
 
@@ -159,10 +158,10 @@ impl<C: Code> Serialize for Coded<C> {
     }
 }
 
-impl<'de, C: version_9::Uncoded> Deserialize<'de> for Coded<C> {
+impl<'de, C: Code> Deserialize<'de> for Coded<C> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if !compat::format_is_at_least(FIRST_FORMAT_WITH_CODES) {
-            return String::deserialize(deserializer).map(C::read_sentence);
+            return String::deserialize(deserializer).map(|sentence| Self::new(C::UNKNOWN, sentence));
         }
         let WithCode { code, class, message, about } = WithCode::<String, _, _>::deserialize(deserializer)?;
         let known = C::ALL.iter().copied().find(|known| known.name() == code);

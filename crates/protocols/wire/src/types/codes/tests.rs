@@ -23,17 +23,6 @@ fn version_9_is_sent_the_bare_sentence_and_later_versions_all_of_it() {
 }
 
 #[test]
-fn the_sentences_that_version_9_acts_on_get_their_codes() {
-    assert_eq!(compat::decode(&in_format(9, &UNSAVED)), Ok(refusal!(Unconfirmed, "{UNSAVED}")));
-    for warning in [
-        warning!(NodeDrainStuck, "The drain of n1 cannot move what is left. The node is listed."),
-        warning!(DiskDrainStuck, "What is left on the draining disks of n1 cannot be moved, since."),
-    ] {
-        assert_eq!(compat::decode(&in_format(9, &warning)), Ok(warning.node("n1")));
-    }
-}
-
-#[test]
 fn a_code_of_a_later_release_is_passed_on_with_its_class_and_names() {
     let about = std::collections::BTreeMap::from([("pools", ["fast"].as_slice())]);
     let sent = WithCode { code: "pool_asleep", class: ErrorClass::Unavailable, message: "wait", about };

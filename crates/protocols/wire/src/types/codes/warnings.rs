@@ -32,8 +32,6 @@ codes! {
         AwaitsGoOn = "awaits_go_on",
         /// Too few nodes can save a change to the metadata, so no command is confirmed.
         ChangesUnsaved = "changes_unsaved",
-        /// Too few nodes can save a new extent or writer, so writes wait.
-        WritesAwaitWitnesses = "writes_await_witnesses",
         /// Too few nodes reach the controller for a volume to be attached.
         AttachingAwaitsWitnesses = "attaching_awaits_witnesses",
         /// A gateway's lease cannot be renewed, since too few nodes reach the controller.
@@ -109,7 +107,7 @@ codes! {
         VolumeCannotOpen = "volume_cannot_open",
         /// A volume cannot be flattened until there is more free space.
         FlatteningAwaitsSpace = "flattening_awaits_space",
-        /// A gateway waits for what the message says. Until `weir upgrade finish`, all that gateways report has this code.
+        /// A gateway waits for what the message says.
         GatewayWaits = "gateway_waits",
         /// A client's write was refused and the client disconnected, since it had no right to write.
         WriteRefused = "write_refused",
@@ -215,7 +213,7 @@ codes! {
 
         /// A certificate is due for renewal, or has expired.
         CertificateDue = "certificate_due",
-        /// The warning comes from a controller of release 0.2.0, which gives no codes.
+        /// This release does not know the warning's code.
         Unknown = "unknown",
     }
 }

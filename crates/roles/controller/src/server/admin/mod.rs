@@ -9,16 +9,13 @@ mod queries;
 mod settings;
 mod snapshots;
 
-use std::rc::Rc;
-use std::time::Duration;
-
 use futures::FutureExt;
 use weir_commands::admin::{AdminCall, SavedStatus};
 use weir_commands::directory::CellCall;
 use weir_commands::guarded::Revisions;
 use weir_commands::scope::Scope;
 use weir_commands::seen::Bearer;
-use weir_commands::upgrade::{ProcessReport, SwitchOn};
+use weir_commands::upgrade::ProcessReport;
 use weir_decisions::Output;
 use weir_decisions::state::ControllerState;
 use weir_rpc::{Call, Responder};
@@ -39,10 +36,7 @@ use super::commands::Commands;
 use super::cordons::{drain, once_recorders_have_followed, withdraw};
 use super::disks::{command_disk, rejoin_node};
 use super::evictions::{change_tenant, change_volumes, set_tenant, undelete_volume};
-use super::leader::Leader;
 use super::policies::change_policy;
-
-const HOLD_FOR_FIRST_COPIES: Duration = Duration::from_secs(5);
 
 pub fn serve(dispatcher: &Commands, call: AdminCall) {
     let Some(call) = super::scope::restrict(dispatcher, call) else { return };
@@ -75,7 +69,7 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::GetSoftware(_, to) => {
             to.reply(ProcessReport::of_this_process(ProcessRole::Controller, &dispatcher.0.name));
         }
-        AdminCall::SwitchOn(call, to) => dispatcher.answer(to, |leader| switch_on(leader, call)),
+        AdminCall::SwitchOn(call, to) => answer(dispatcher, to, |state| state.switch_on(call)),
         AdminCall::ListExtents(call, to) => {
             query_as(Output::Status, dispatcher, to, |state| state.list_extents(call.after))
         }
@@ -292,20 +286,6 @@ pub fn serve_directory(dispatcher: &Commands, call: CellCall) {
         CellCall::MarkForDeletion(call, to) => {
             dispatcher.answer(to, |leader| mark_for_deletion(leader, call))
         }
-    }
-}
-
-/// An operator relies on the nodes' copies as soon as this is confirmed.
-fn switch_on(leader: Rc<Leader>, call: SwitchOn) -> impl Future<Output = Outcome<()>> {
-    let outcome = leader.decide(|state| state.switch_on(call));
-    async move {
-        let has_copies =
-            leader.wake.until(|| outcome.is_err() || !leader.look(ControllerState::lacks_first_copies));
-        leader
-            .unless_deposed(leader.host.timeout(HOLD_FOR_FIRST_COPIES, has_copies))
-            .await?
-            .or(Err(NotActive))?;
-        leader.confirmed(outcome).await
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use weir_core::compat::Gate;
 use weir_core::size::Size;
 use weir_wire::{Warning, warning};
 
@@ -17,20 +16,20 @@ const BETWEEN_SAVES: (Duration, Duration) = (Duration::from_secs(1), Duration::f
 impl ControllerState {
     /// An idle cell writes to its store only once an hour for this.
     pub(in crate::state) fn keep_time(&mut self) {
-        let Some(gate) = Gate::open(self.cluster_version()).ok().filter(|_| self.takes_commands()) else {
+        if !self.takes_commands() {
             return;
-        };
+        }
         if self.rewrites.awaits_cold_extents(self.cx.now) {
             let within =
                 (self.cx.config.encode_after / SAVES_PER_WAIT).clamp(BETWEEN_SAVES.0, BETWEEN_SAVES.1);
-            self.clock.save(&mut self.cx, gate, within);
+            self.clock.save(&mut self.cx, within);
         }
         let seconds = self.clock.read_seconds(self.cx.now);
-        let growth = self.growth.get_or_insert_with(|| Growth::new(gate));
+        let growth = self.growth.get_or_insert_with(Growth::default);
         if growth.wants_sample(seconds) {
             growth.add_sample(seconds, self.extents.raw_bytes().saturating_sub(self.volumes.garbage_bytes()));
             self.cx.put(Key::Growth, growth);
-            self.clock.save(&mut self.cx, gate, Duration::ZERO);
+            self.clock.save(&mut self.cx, Duration::ZERO);
         }
     }
 

@@ -20,7 +20,7 @@ impl ControllerState {
         let critical = self.repairs.critical().iter().take(MAX_COUNTED_EXTENTS).map(|id| &self.extents[id]);
         let unrepairable = critical.filter(|extent| self.nodes.has_too_few_left(&extent.layout));
         let bytes = unrepairable.map(|extent| slot::bytes_of(slots(extent))).sum();
-        Added::if_switched_on(self.cell.cluster_version(), bytes)
+        Added::always(bytes)
     }
 
     pub(super) fn lost_block_warnings(&self) -> Vec<Warning> {

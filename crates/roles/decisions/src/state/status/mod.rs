@@ -18,7 +18,6 @@ mod spares;
 mod usage;
 mod volumes;
 mod warnings;
-mod witnesses;
 
 use std::collections::BTreeMap;
 
@@ -60,10 +59,7 @@ impl ControllerState {
                     )
                 })
                 .into(),
-            credit_bytes: weir_core::compat::Added::if_switched_on(
-                self.cluster_version(),
-                self.credit_bytes(),
-            ),
+            credit_bytes: weir_core::compat::Added::always(self.credit_bytes()),
             converting_bytes: self.rewrites.converting_bytes(None),
             space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
             degraded_bytes: forecast.degraded_bytes,

@@ -34,6 +34,6 @@ impl ControllerState {
             NodeState::Lost => !has_it(best) && panels.any(has_it) && !self.recording().is_stalled(),
             NodeState::Suspect => false,
         };
-        is_due && self.nodes.has_witnesses_at_hand(self.cx.now)
+        is_due && self.nodes.has_quorum_at_hand(self.cx.now)
     }
 }

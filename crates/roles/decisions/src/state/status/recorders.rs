@@ -6,13 +6,43 @@ use super::warnings::list;
 use crate::state::ControllerState;
 
 impl ControllerState {
-    pub(super) fn recorder_warning(&self) -> Option<Warning> {
+    pub(super) fn store_warnings(&self) -> Vec<Warning> {
+        let mut warnings = Vec::from_iter(self.recorder_warning());
+        if self.speaks_for_cell() && !self.knows_all_names() {
+            warnings.push(warning!(
+                CellNotBegun,
+                "This cell is new, or its metadata store has been erased. It lists and finds no volume until it knows \
+                 which. Start all its nodes. If it is new, then run `weir metadata begin`."
+            ));
+        }
+        warnings.extend(self.failing_recorders_warning());
+        warnings.extend(self.explain_unverified_copies(&[]).map(|why| {
+            warning!(
+                StoreUnvalidated,
+                "The metadata store cannot be compared with the nodes' copies, since {why}."
+            )
+        }));
+        if self.check_store().is_err()
+            && self.cell.recovery().is_none()
+            && self.nodes.has_validated_store()
+            && self.volumes.heads() > 0
+        {
+            warnings.push(warning!(
+                StoreMustBeKept,
+                "This store had been validated before that, and may hold the only record of newer writes. \
+                 Keep it, and read docs/design/metadata-store.md before you put in another."
+            ));
+        }
+        warnings
+    }
+
+    fn recorder_warning(&self) -> Option<Warning> {
         // Nodes that refuse the store are unheard too, and must not be forgotten for that.
         self.check_store().ok()?;
         if self.is_validated() { self.stall_warning() } else { self.canvass_warning() }
     }
 
-    pub(super) fn failing_recorders_warning(&self) -> Option<Warning> {
+    fn failing_recorders_warning(&self) -> Option<Warning> {
         let up = self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(_, node)| node.name());
         let failing =
             list(up.filter(|name| self.recording().reports.keeps_failing_to_record(self.cx.now, name)));
@@ -26,7 +56,14 @@ impl ControllerState {
 
     fn stall_warning(&self) -> Option<Warning> {
         let (now, recording) = (self.cx.now, self.recording());
-        (recording.is_stalled() || !self.nodes.has_witnesses_at_hand(now)).then_some(())?;
+        if recording.roster().is_none() {
+            let warning = warning!(
+                ChangesUnsaved,
+                "No command is confirmed, since no node has taken a copy of the metadata yet. The controller's log says why, if this lasts."
+            );
+            return self.has_nodes().then_some(warning);
+        }
+        (recording.is_stalled() || !self.nodes.has_quorum_at_hand(now)).then_some(())?;
         let is_away = |name: &str| !self.nodes.is_named_and(name, |node| node.answers(now));
         let lags = |name: &str| match recording.ships_to(now, name) {
             Some(_) => !recording.keeps_up(now, name),
@@ -49,7 +86,7 @@ impl ControllerState {
             .iter()
             .map(String::as_str)
             .filter(|&name| !reports.unverified().contains_key(name))
-            .partition(|name| reports.has_answered(name));
+            .partition(|name| self.nodes.has_recorders() && reports.has_answered(name));
         let mut text = String::from(
             "No volume is served and no command is taken until more nodes have confirmed that the metadata store is current.",
         );

@@ -202,7 +202,7 @@ mod tests {
         };
         let controllers = probes.iter().map(probe).collect();
         ReportSpares {
-            gate: Gate::early(),
+            gate: Gate::ALWAYS,
             role,
             name: name.into(),
             controllers,

@@ -25,7 +25,7 @@ impl ControllerState {
             .into_iter()
             .chain(self.cell.turned_away(self.cx.now))
             .collect();
-        warnings.extend(self.witness_warnings());
+        warnings.extend(self.store_warnings());
         warnings.extend(self.rejoin_warnings());
         warnings.extend(self.cell.directory_warnings(&self.cx));
         if self.cell.awaits_directory_to_undelete(&self.cx) && !self.trash.is_empty() {
@@ -108,7 +108,7 @@ impl ControllerState {
                 self.volumes_of(inconsistent.iter().copied()),
             ).volumes(self.volumes_of(inconsistent).iter()));
         }
-        warnings.extend(self.rewrites.refits.warnings(&self.cell, &self.space));
+        warnings.extend(self.rewrites.refits.warnings(&self.space));
         warnings.extend(self.jobs.check_warning(self.cx.now));
         if !repairs.crowded().is_empty() {
             warnings.push(warning!(PiecesCrowded, "{} extents of {} have two pieces in one {}. They count as degraded until one has been moved.",
@@ -147,12 +147,12 @@ impl ControllerState {
     }
 
     fn warn_of_gateways(&self, warnings: &mut Vec<Warning>) {
-        let missed = list(self.nodes.missing_quorum_members(self.cx.now).map(|node| node.name()));
+        let missed = list(self.nodes.recorders_that_grants_lack(self.cx.now).map(|node| node.name()));
         if !missed.is_empty() && self.cell.recovery().is_none() {
             warnings.push(
                 warning!(
                     AttachingAwaitsWitnesses,
-                    "No volume can be attached, since too few nodes reach the controller to witness it. \
+                    "No volume can be attached, since too few of the nodes that record the metadata reach the controller. \
                  Bring back some of {missed}, or forget those that are gone for good."
                 )
                 .nodes(missed.iter()),
@@ -224,13 +224,12 @@ impl ControllerState {
         };
         let refused =
             || self.volumes.copies_in_use().filter(|&copies| self.space.has_given_up(self.cx.now, copies));
-        let lacks_witnesses = |&copies: &u8| {
-            domains > copies.into() && !self.nodes.expects_savers_for_writes(self.cx.now, copies)
-        };
-        warnings.extend(either(refused().filter(lacks_witnesses)).map(|copies| {
+        let lacks_recorders =
+            |&copies: &u8| domains > copies.into() && !self.nodes.expects_quorum(self.cx.now);
+        warnings.extend(either(refused().filter(lacks_recorders)).map(|copies| {
             warning!(WritesLackWitnesses, "Writes to volumes with {copies} copies are refused, since too few nodes can save a new extent.")
         }));
-        let unplaced = refused().filter(|copies| !lacks_witnesses(copies));
+        let unplaced = refused().filter(|copies| !lacks_recorders(copies));
         warnings.extend(either(unplaced).map(|copies| {
             warning!(WritesUnplaced, "Writes or trims of volumes with {copies} copies are refused, since too few nodes have had the room and \
                  the flash to take them. Bring back a node or its flash, add a node, or delete a volume or a snapshot."

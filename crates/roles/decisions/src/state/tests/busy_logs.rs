@@ -1,7 +1,7 @@
 //! Where the extents of a busy log go.
 
 use weir_core::NodeId;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::slot::piece_bytes;
 use weir_wire::control::{Open, Opened, Purpose, Renew};
 
@@ -13,7 +13,7 @@ fn pieces_on_small_nodes(apart_from: Vec<NodeId>, lagging: Vec<NodeId>) -> usize
     let mut rig = Rig::new(&[[4 * small_mib; 8], [small_mib; 8]].concat());
     let (_, owned) = rig.attach(copies(3));
     let open = |_| {
-        let apart_from = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, apart_from.clone());
+        let apart_from = Added::always(apart_from.clone());
         let call = Open { apart_from, lagging: lagging.clone(), ..rig.open_call(owned, Purpose::Writes) };
         let Opened::Extent { extent, .. } = rig.cell.open(call).unwrap() else { panic!("no room") };
         rig.flush();
@@ -43,7 +43,7 @@ fn pieces_on_a_reported_node(reported: u32) -> usize {
     let (_, owned) = rig.attach(copies(3));
     for node in 0..reported {
         let session = rig.join(&format!("other{node}"));
-        let late_nodes = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, vec![NodeId(node)]);
+        let late_nodes = Added::always(vec![NodeId(node)]);
         rig.cell.renew(Renew { late_nodes, ..rig.renewal_call(session) }).unwrap();
     }
     rig.run(1.0);

@@ -13,7 +13,7 @@ const CREDIT: PieceId = PieceId(1 << 50);
 fn give_credit(rig: &mut Rig, session: SessionId) {
     let (cell, nodes) = (&mut rig.cell, Vec::from_iter((0..3).map(NodeId)));
     let credit = Credit {
-        gate: Gate::early(),
+        gate: Gate::ALWAYS,
         id: CREDIT,
         holders: Roster { present: Panel::new(nodes.clone(), 1), next: None },
         incarnations: nodes.iter().map(|&id| (id, cell.nodes[id].record.incarnation)).collect(),
@@ -29,7 +29,7 @@ fn give_credit(rig: &mut Rig, session: SessionId) {
 }
 
 fn hand_in(rig: &mut Rig, session: SessionId, volume: VolumeId, slots: u32) {
-    let (gate, seen) = (Gate::early(), Some(rig.cell.cx.metadata_version));
+    let (gate, seen) = (Gate::ALWAYS, Some(rig.cell.cx.metadata_version));
     let notes = vec![Note { gate, volume, number: ExtentNumber(100), group: 0, copies: 2, slots }];
     rig.cell.hand_in(HandIn { gate, session, seen, credit: CREDIT, first: 0, notes }).unwrap();
 }
@@ -67,7 +67,8 @@ fn a_gateway_that_is_just_back_gets_to_hand_in_the_notes_that_the_holders_have_l
     hand_in(&mut rig, session, owned.volume, 16);
     assert_eq!(rig.cell.extents.len(), 1);
     rig.run(10.0);
-    assert!(rig.cell.credits.is_empty() && !rig.cell.volumes.is_in_doubt(owned.volume));
+    assert!(rig.cell.credits.values().all(|it| it.record.credit.id != CREDIT));
+    assert!(!rig.cell.volumes.is_in_doubt(owned.volume));
 }
 
 /// 0.3.0 does the same, so no second credit can be filed under such a session.

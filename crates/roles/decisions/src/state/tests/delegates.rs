@@ -6,10 +6,6 @@ use weir_wire::control::Garbage;
 use crate::state::ControllerState;
 
 impl ControllerState {
-    pub fn has_heard_enough_nodes(&self, copies: u8) -> bool {
-        self.nodes.has_heard_enough_nodes(copies)
-    }
-
     pub fn owner_of(&self, volume: VolumeId) -> Option<SessionId> {
         self.volumes.owner_of(&self.sessions, volume)
     }

@@ -11,6 +11,7 @@ use weir_wire::types::NodeState;
 use weir_wire::types::disk::{DiskAction, DiskCommand, DiskReport, DiskState, ErrorCounts, READ_ONLY, Tier};
 
 use super::rig::*;
+use crate::records::KnownMounts;
 
 fn spindle(state: DiskState, mib: u64) -> DiskReport {
     DiskReport {
@@ -45,7 +46,7 @@ impl Rig {
         let name = beat.profile.name.clone();
         let is_wiped = nodes.named(&name).is_ok_and(|id| nodes[id].record.disk != beat.disk);
         if self.nodes[node].is_alive && is_wiped {
-            let (gate, address) = (Gate::early(), beat.profile.address.clone());
+            let (gate, address) = (Gate::ALWAYS, beat.profile.address.clone());
             nodes.which_disks(now, &WhichDisks { gate, name: name.clone(), address, found: beat.disk });
             let call = RejoinNode { gate, name, overwrite: false, even_with_last_copies: true };
             let _perhaps_refused = self.cell.rejoin_node(&call, Instant::default());
@@ -213,6 +214,13 @@ fn a_node_that_starts_on_a_former_file_is_turned_away_although_no_list_of_its_di
         rig.nodes[0].beat.disks.each =
             vec![DiskReport { path: path.into(), ..spindle(DiskState::Active, 256) }];
         rig.run(1.0);
+        let (mut record, disk) = (rig.cell.nodes[NodeId(0)].record.clone(), &rig.nodes[0].beat.disks.each[0]);
+        // Release 0.3 noted files in this way until version 10 was switched on, but no devices.
+        let identities = is_turned_away.then(|| (path.into(), disk.identity)).into_iter().collect();
+        let (disks, incarnation) = (record.disk, record.incarnation);
+        record.mounts =
+            Added::always(KnownMounts { disks, by_path: Default::default(), identities, incarnation });
+        rig.store.records.insert(b"n/0".into(), weir_core::compat::encode(&record));
         rig.fail_over();
         rig.run(1.0);
         rig.nodes[0].beat.disks.each[0].identity += 1;
@@ -245,7 +253,7 @@ fn rejoin_beside_an_open_copy(
         rig.run(1.0);
     }
     let name = rig.nodes[homes[0]].beat.profile.name.clone();
-    let call = RejoinNode { gate: Gate::early(), name, overwrite: false, even_with_last_copies: false };
+    let call = RejoinNode { gate: Gate::ALWAYS, name, overwrite: false, even_with_last_copies: false };
     rig.cell.rejoin_node(&call, Instant::default()).map(drop).map_err(|error| error.code)
 }
 
@@ -318,7 +326,7 @@ fn assert_waits_for_journal(state: DiskState) {
 /// Returns the nodes that are said to be slow, after their one spindle each has taken so long for so long.
 fn slow_nodes_after(rig: &mut Rig, latencies: [f32; 4], seconds: f64) -> Vec<String> {
     for (node, latency) in rig.nodes.iter_mut().zip(latencies) {
-        let latency_seconds = Added::new(Gate::early(), latency);
+        let latency_seconds = Added::always(latency);
         node.beat.disks.each = vec![DiskReport { latency_seconds, ..spindle(DiskState::Active, 256) }];
     }
     rig.run(seconds);

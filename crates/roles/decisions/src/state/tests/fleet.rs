@@ -71,7 +71,7 @@ fn maintenance_does_not_hold_up_the_repair_of_extents_with_no_redundancy_left() 
 
 #[test]
 fn maintenance_is_refused_if_data_would_be_out_of_reach() {
-    let mut rig = Rig::new(&[64; 4]);
+    let mut rig = Rig::new(&[64; 5]);
     let (_, owned) = rig.attach(copies(2));
     rig.write(owned, 40);
     maintain(&mut rig, "n0", 60).unwrap();

@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use weir_commands::admin::MaintainNode;
-use weir_core::{NodeId, SessionId};
+use weir_core::SessionId;
 use weir_wire::control::{Claimed, Purpose};
 
 use super::rig::*;
@@ -14,22 +14,15 @@ use crate::extents::{is_open, slots};
 
 const NODES: usize = 10;
 
-/// The claim must wait while three of those that were `witnesses` as the term began have not been heard since, or
-/// have come back empty. Otherwise it must be granted.
-fn take_over(rig: &mut Rig, session: SessionId, owned: Owned, witnesses: &[NodeId]) -> Option<Owned> {
-    let may_hold_all_copies = |rig: &Rig| {
-        witnesses
-            .iter()
-            .filter(|&&id| !rig.cell.nodes[id].heard || rig.cell.nodes[id].has_returned_empty())
-            .count()
-            >= 3
-    };
-    if may_hold_all_copies(rig) {
-        rig.hear_nodes();
-    }
-    if !may_hold_all_copies(rig) {
+/// The claim must wait while the recorders that have not shown a copy since the failover could be a quorum.
+/// Otherwise it must be granted.
+fn take_over(rig: &mut Rig, session: SessionId, owned: Owned) -> Option<Owned> {
+    rig.hear_nodes();
+    if rig.cell.is_validated() {
         return Some(rig.take_over(session, owned.volume, None));
     }
+    let lacking = rig.nodes.iter().filter(|node| !node.is_alive || node.recorder.kept().label.is_none());
+    assert!(lacking.count() > 0, "a term waits only for recorders that are away or blank");
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
     None
 }
@@ -47,7 +40,6 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
         let (session, mut owned) = rig.attach(striped(3));
         // Only these two ever lose data, which the policy survives.
         let fragile = [0, 1];
-        let mut witnesses = Vec::new();
         for _ in 0..400 {
             let (node, any) =
                 (rng.random_range(0..NODES), rig.cell.extents.values().choose(&mut rng).cloned());
@@ -67,12 +59,9 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
                 (45..49, _) => rig.kill(node),
                 (49..64, _) => rig.restart(node),
                 (64..66, _) => rig.wipe(fragile[node % 2]),
-                (66..68, _) => {
-                    rig.fail_over_without_grace_period();
-                    witnesses = rig.cell.nodes.ids().filter(|&id| rig.cell.nodes[id].is_witness()).collect();
-                }
+                (66..68, _) => rig.fail_over_without_grace_period(),
                 (68..74, _) => rig.hold_builds = rng.random(),
-                (74, _) => match take_over(&mut rig, session, owned, &witnesses) {
+                (74, _) => match take_over(&mut rig, session, owned) {
                     Some(anew) => (owned, granted) = (anew, granted + 1),
                     None => put_off += 1,
                 },

@@ -118,6 +118,8 @@ fn a_drain_puts_no_last_copies_on_nodes_that_have_been_told_that_they_may_stop()
     let large = ["n5", "n6", "n7"];
     for name in large {
         rig.cell.maintain_node(MaintainNode { name: name.into(), period: Duration::from_secs(600) }).unwrap();
+        // The recorders must follow before the next can be spared.
+        rig.run(8.0);
     }
     rig.write(owned, 130);
     ["n0", "n1"].into_iter().for_each(|name| rig.cell.drain_node(name).unwrap());
@@ -243,7 +245,8 @@ fn an_unreferenced_piece_is_deleted_only_if_this_store_issued_it() {
     let mut rig = Rig::new(&[64; 3]);
     let (_, owned) = rig.attach(copies(2));
     rig.write(owned, 1);
-    let piece = PieceId(rig.cell.space.next_piece_id().0 + 1);
+    // Those just above the next could be a lost repair's, and are garbage once every node has accepted the term.
+    let piece = PieceId(rig.cell.space.next_piece_id().0 + 3 * crate::records::UNSAVED_PIECES);
     rig.nodes[0].pieces.insert(piece, Holding { piece, slots: 8, reserved_slots: 8, damaged: false });
     rig.fail_over();
     rig.run(1.0);

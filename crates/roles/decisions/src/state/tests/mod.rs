@@ -1,5 +1,6 @@
 //! The state machine against nodes that are only lists of pieces.
 
+mod beginnings;
 mod busy_logs;
 mod conversions_that_fit;
 mod credit;
@@ -12,7 +13,6 @@ mod fencing_tokens;
 mod fleet;
 mod histories;
 mod identity;
-mod last_release;
 mod long_steps;
 mod membership;
 mod new_policy;
@@ -25,7 +25,6 @@ mod repair;
 mod reserve;
 mod rig;
 mod rogue_workers;
-mod rollback_quorum;
 mod snapshots;
 mod space;
 mod squeezing;

@@ -129,30 +129,20 @@ fn a_rolled_back_store_hands_no_old_checkpoint_to_a_gateway_that_knows_better() 
     assert_eq!(rig.cell.claim(claim).unwrap_err(), Refusal::StaleStore);
 }
 
-#[test]
-fn after_the_grace_period_a_volume_is_granted_as_soon_as_most_nodes_have_called_and_no_sooner() {
-    let mut rig = Rig::new(&[64; 4]);
-    let (session, owned) = rig.attach(copies(2));
-    rig.fail_over_without_grace_period();
-    for node in 0..3 {
-        assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait), "{node} of 4 have spoken");
-        rig.hear(node);
-    }
-    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
-}
-
-/// Half of the nodes are lost. After a blackout, all of the others return but one.
+/// Half of the nodes are lost, one by one. After a blackout, all of the others return but one.
 fn is_granted_after_losses_and_a_blackout(nodes: usize) -> bool {
     let mut rig = Rig::new(&vec![64; nodes]);
     let (session, owned) = rig.attach(copies(2));
-    (0..nodes / 2).for_each(|node| rig.kill(node));
-    rig.run(60.0);
+    for node in 0..nodes / 2 {
+        rig.kill(node);
+        rig.run(60.0);
+    }
     (nodes / 2..nodes).for_each(|node| rig.kill(node));
     rig.fail_over();
     rig.run(60.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
     (nodes / 2..nodes - 1).for_each(|node| rig.restart(node));
-    rig.hear_nodes();
+    rig.run(1.0);
     matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_))
 }
 
@@ -186,7 +176,7 @@ fn nodes_whose_loss_no_quorum_has_saved_are_waited_for() {
 
 #[test]
 fn a_node_that_came_back_empty_stays_unheard_through_failovers_until_it_is_forgotten() {
-    let mut rig = Rig::new(&[64; 6]);
+    let mut rig = Rig::new(&[64; 3]);
     let (session, owned) = rig.attach(copies(2));
     rig.kill(0);
     rig.wipe(1);
@@ -197,87 +187,22 @@ fn a_node_that_came_back_empty_stays_unheard_through_failovers_until_it_is_forgo
         assert!(rig.warns("Start n0,") && rig.warns("the former disks of n1"));
     }
     assert_eq!(rig.cell.forget_node("n2", false).unwrap_err().code, ErrorCode::NodeRunning);
-    rig.cell.forget_node("n1", false).unwrap();
+    ["n0", "n1"].into_iter().for_each(|name| rig.cell.forget_node(name, false).unwrap());
     rig.run(1.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
 }
 
 #[test]
-fn the_loss_of_one_node_in_four_does_not_make_a_volume_with_three_copies_wait_for_two_others() {
-    let mut rig = Rig::new(&[64; 4]);
-    let (session, owned) = rig.attach(copies(3));
-    rig.kill(0);
-    rig.run(60.0);
-    rig.restart(0);
-    (1..3).for_each(|node| rig.wipe(node));
-    rig.fail_over();
-    rig.run(10.0);
-    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
-}
-
-#[test]
-fn no_extent_is_opened_until_a_quorum_has_saved_that_a_new_node_has_joined() {
-    let mut rig = Rig::new(&[64; 4]);
-    rig.attach(copies(2));
-    (0..2).for_each(|node| rig.kill(node));
-    rig.run(2.0);
-    assert!(rig.cell.may_open_extents());
-    rig.add_node(64);
-    rig.run(60.0);
-    assert!(!rig.cell.may_open_extents() && rig.warns("writes wait. Bring back some of n0, n1"));
-    rig.cell.forget_node("n0", false).unwrap();
-    rig.run(1.0);
-    assert!(rig.cell.may_open_extents());
-}
-
-#[test]
-fn no_volume_is_granted_while_the_silent_nodes_could_hold_every_copy_of_its_last_writes() {
-    let mut rig = Rig::new(&[64; 6]);
-    let (session, narrow) = rig.attach(copies(2));
-    let wide = rig.create("wide", copies(3)).unwrap();
-    let placement: Vec<_> = rig.write(narrow, 1)[0].layout.nodes().map(|node| node.0 as usize).collect();
-    placement.iter().for_each(|&node| rig.kill(node));
-    rig.fail_over();
-    rig.run(60.0);
-    assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Wait));
-    assert!(rig.warns("No volume with 2 copies can be attached"));
-    assert!(matches!(rig.claim(session, wide, None), Claimed::Granted(_)));
-    assert!(rig.warns(&format!(
-        "Start n{}, n{}, or",
-        placement[0].min(placement[1]),
-        placement[0].max(placement[1])
-    )));
-    // By now they have been given up, which a later term must not take for their word.
-    rig.fail_over();
-    rig.run(600.0);
-    assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Wait));
-
-    rig.restart(placement[0]);
-    rig.hear_nodes();
-    assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Granted(_)));
-}
-
-#[test]
-fn once_the_silent_nodes_are_suspect_a_grant_needs_no_majority() {
-    let mut rig = Rig::new(&[64; 4]);
-    let (session, owned) = rig.attach(copies(3));
-    (0..2).for_each(|node| rig.kill(node));
-    rig.fail_over_without_grace_period();
-    rig.run(3.0);
-    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
-    rig.run(2.0);
-    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
-}
-
-#[test]
-fn nodes_that_do_not_return_from_a_power_cut_hold_up_grants_until_one_is_forgotten() {
+fn nodes_that_do_not_return_from_a_power_cut_hold_up_grants_until_they_are_forgotten() {
     let mut rig = Rig::new(&[64; 8]);
     let (session, owned) = rig.attach(copies(3));
     (0..3).for_each(|node| rig.kill(node));
+    (3..8).for_each(|node| rig.restart(node));
     rig.fail_over();
     rig.run(900.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
-    rig.cell.forget_node("n0", false).unwrap();
+    ["n0", "n1", "n2"].into_iter().for_each(|name| rig.cell.forget_node(name, false).unwrap());
+    rig.run(1.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
 }
 
@@ -318,7 +243,7 @@ fn once_a_newer_connection_has_written_older_ones_never_write_again() {
     let [oldest, older, outdated] = [(); 3].map(|()| connect(&mut rig));
     assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Kept));
     rig.fail_over_without_grace_period();
-    rig.hear_nodes();
+    rig.run(0.1);
     assert!(matches!(rig.claim(second, owned.volume, oldest), Claimed::Refused(_)));
     assert!(matches!(rig.claim(second, owned.volume, outdated), Claimed::Refused(_)));
 

@@ -1,4 +1,4 @@
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::{ExtentId, NodeId};
 use weir_wire::ErrorCode;
 use weir_wire::control::{Notification, Purpose, Renew};
@@ -38,7 +38,8 @@ fn a_node_that_returns_is_as_good_as_a_repair() {
     rig.kill(0);
     rig.run(6.0);
     rig.restart(0);
-    rig.run(0.2);
+    // Its data counts as degraded until it is a recorder again.
+    rig.run(7.0);
     assert_eq!(rig.cell.status().degraded_bytes, 0);
     rig.hold_builds = false;
     rig.run(1.0);
@@ -89,7 +90,7 @@ fn hot_extents_are_repaired_before_others_that_are_as_endangered_but_not_before_
         rig.hold_builds = true;
         (0..dead).for_each(|node| rig.kill(node as _));
         let reads = hot.iter().map(|extent| (ExtentId { volume: owned.volume, number: extent.number }, 9));
-        let hot_extents = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, reads.collect());
+        let hot_extents = Added::always(reads.collect());
         rig.cell.renew(Renew { hot_extents, ..rig.renewal_call(session) }).unwrap();
         rig.run(6.0);
         for extent in hot {
@@ -158,7 +159,7 @@ fn an_extent_with_too_few_pieces_left_waits_for_them_and_status_says_so() {
     rig.run(60.0);
     assert!(rig.warns("extents of v have too few good pieces"));
     rig.restart(placement[0]);
-    rig.run(1.0);
+    rig.run(7.0);
     rig.assert_at_rest();
 }
 
@@ -216,7 +217,7 @@ fn a_heartbeat_that_was_on_its_way_from_an_empty_disk_does_not_bring_back_a_forg
     rig.cell.forget_node("n0", false).unwrap();
     rig.cell.heartbeat(last_beat).unwrap();
     rig.run(1.0);
-    assert!(rig.cell.nodes.views(Default::default())[0].forgotten);
+    assert!(rig.cell.nodes.views()[0].forgotten);
 }
 
 #[test]

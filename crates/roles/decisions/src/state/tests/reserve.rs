@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use weir_commands::admin::MaintainNode;
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_core::{ExtentNumber, Policy, slot};
 use weir_wire::control::{Garbage, Grade, Notification, Open, Opened, Purpose, WriteAdmission};
 
@@ -85,7 +85,7 @@ fn the_last_reserve_is_granted_to_one_volume_until_its_checkpoint_for_which_clea
 fn cleaning_leaves_all_the_room_that_its_gateway_has_asked_for_the_checkpoint() {
     let (mut rig, [first, _]) = overwritten();
     let asked_slots = slot::slots_in(rig.cell.space.level(2).gc_bytes, SLOTS) as u32 * 2 / 5;
-    let checkpoint_slots = Added::new(Gate::early(), asked_slots);
+    let checkpoint_slots = Added::always(asked_slots);
     loop {
         let call = Open { checkpoint_slots, ..rig.open_call(first, CLEANING) };
         let Opened::Extent { .. } = rig.cell.open(call).unwrap() else { break };

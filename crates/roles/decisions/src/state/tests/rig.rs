@@ -1,6 +1,7 @@
 //! A cell with a store, nodes and gateways that do just enough to answer it.
 
 mod gateways;
+mod recorders;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -16,6 +17,8 @@ use weir_wire::control::*;
 use weir_wire::node::{Build, Digest, Fenced, Holding, JobError, NodeError, PieceList, Scrubbed};
 use weir_wire::types::{Counters, Extent, NodeLoad};
 
+pub use self::recorders::FakeRecorder;
+use self::recorders::Tickets;
 use crate::Config;
 use crate::background::Evidence;
 use crate::context::{Effects, JobId, NodeCommand, TICK};
@@ -38,6 +41,7 @@ pub struct FakeNode {
     pub misdeed: Option<Misdeed>,
     /// What it answers to every fence, if anything.
     pub fenced: Option<Fenced>,
+    pub recorder: FakeRecorder,
 }
 
 /// What a node does whose key has been stolen.
@@ -72,6 +76,9 @@ pub struct Rig {
     pub hold_builds: bool,
     pub builds: Vec<(NodeId, JobId, Build)>,
     pub wrong_parity: Vec<PieceId>,
+    /// While this is clear, nodes send heartbeats but take no call as recorders.
+    pub are_recorders_reachable: bool,
+    tickets: Tickets,
     last_number: u64,
 }
 
@@ -132,8 +139,6 @@ impl Rig {
         let config = Config {
             checks_jobs,
             first_version,
-            // Before version 10 a cell takes nodes without labels only if it is told to.
-            failure_domain: (first_version.get() < 10).then_some(crate::FailureDomain::Node),
             keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(5),
             encode_after: Duration::from_secs(10),
@@ -150,8 +155,11 @@ impl Rig {
             hold_builds: false,
             builds: Vec::new(),
             wrong_parity: Vec::new(),
+            are_recorders_reachable: true,
+            tickets: Tickets::new(),
             last_number: 0,
         };
+        rig.withhold_credit();
         node_mib.iter().for_each(|&mib| rig.add_node(mib));
         rig.run(0.2);
         rig
@@ -193,6 +201,7 @@ impl Rig {
             forged,
             misdeed: None,
             fenced: None,
+            recorder: FakeRecorder::start(Default::default(), index << 32, self.cell.cx.now),
         });
     }
 
@@ -206,6 +215,7 @@ impl Rig {
         node.beat.incarnation.0 += 1;
         node.beat.answered_for = Duration::ZERO;
         node.beat.counters = Counters::default();
+        node.recorder = FakeRecorder::start(node.recorder.kept(), node.beat.incarnation.0, self.cell.cx.now);
     }
 
     pub fn wipe(&mut self, node: usize) {
@@ -214,6 +224,7 @@ impl Rig {
         node.pieces.clear();
         node.beat.disk.0 += 1;
         node.beat.seen = None;
+        node.recorder = FakeRecorder::start(Default::default(), node.beat.incarnation.0, self.cell.cx.now);
     }
 
     /// Jobs of the old term still finish on their nodes, but nobody hears of it.
@@ -221,9 +232,16 @@ impl Rig {
         for (worker, _, build) in take(&mut self.builds) {
             self.build(worker, &build);
         }
+        self.tickets.clear();
         let term = Term(self.cell.cx.term.0 + 1);
         self.cell = begin_term(self.cell.cx.config.clone(), &self.store, term, self.cell.cx.now).finish();
         self.store.metadata_version.term_nonce = TermNonce(term.0);
+        self.withhold_credit();
+    }
+
+    /// These gateways open no extent by themselves, so a credit would only keep room from them.
+    fn withhold_credit(&mut self) {
+        self.cell.credits.review_at = Instant(u64::MAX);
     }
 
     /// Puts the records of an old backup into the store.
@@ -242,7 +260,7 @@ impl Rig {
     /// This is for tests of what else a new term must wait for.
     pub fn fail_over_without_grace_period(&mut self) {
         self.fail_over();
-        self.cell.nodes.skip_grace_period(self.cell.cx.now);
+        self.cell.nodes.skip_grace_period();
     }
 
     pub fn run(&mut self, seconds: f64) {
@@ -260,12 +278,16 @@ impl Rig {
 
     pub fn hear_nodes(&mut self) {
         (0..self.nodes.len()).for_each(|node| self.hear(node));
+        while self.call_recorders() {}
     }
 
     /// As a real node does, it sends a new term's metadata version straight back.
     pub fn hear(&mut self, node: usize) {
         self.let_rejoin_if_wiped(node);
         let node = &mut self.nodes[node];
+        if node.is_alive {
+            self.cell.note_caller(&node.beat);
+        }
         while node.is_alive
             && let Ok(heartbeat_reply) = self.cell.heartbeat(node.beat.clone())
         {
@@ -292,8 +314,13 @@ impl Rig {
                 };
             }
 
+            self.cell.cx.metadata_version.revision = self.store.metadata_version.revision;
+            self.tickets
+                .extend(self.cell.take_new_ticket().map(|it| (it, self.store.metadata_version.revision)));
+            let has_recorded = self.call_recorders() || self.cell.has_changes();
+
             let builds = if self.hold_builds { Vec::new() } else { take(&mut self.builds) };
-            if commands.is_empty() && builds.is_empty() && !self.examine() {
+            if !has_recorded && commands.is_empty() && builds.is_empty() && !self.examine() {
                 return;
             }
             for (worker, job, build) in builds {
@@ -313,10 +340,8 @@ impl Rig {
         let mut false_pieces = Vec::from_iter(pieces.filter(|piece| self.wrong_parity.contains(piece)));
         let is_complete = false_pieces.len() < 2;
         false_pieces.retain(|_| is_complete);
-        let (gate, findings) = (
-            Gate::open(self.cell.cluster_version()).unwrap(),
-            Findings { false_pieces, is_complete, unsigned: Default::default() },
-        );
+        let (gate, findings) =
+            (Gate::ALWAYS, Findings { false_pieces, is_complete, unsigned: Default::default() });
         self.cell.examined(Examined { gate, session, extent: id, version: extent.version, findings });
         true
     }
@@ -327,7 +352,7 @@ impl Rig {
             disk: beat.disk,
             incarnation: beat.incarnation,
             pieces: pieces.values().copied().collect(),
-            intact_incarnations: weir_core::compat::Added::new(Gate::early(), intact_incarnations.clone()),
+            intact_incarnations: weir_core::compat::Added::always(intact_incarnations.clone()),
         }
     }
 
@@ -336,11 +361,6 @@ impl Rig {
         let is_alive = node.is_alive;
         match command {
             NodeCommand::Disk(_) => {}
-            NodeCommand::RecordMetadataVersion if is_alive => {
-                self.cell.note_recorded(id, self.store.metadata_version.revision)
-            }
-            NodeCommand::RecordMetadataVersion => {}
-            NodeCommand::SaveMetadataVersion(ticket) => self.cell.note_save(id, ticket, is_alive),
             NodeCommand::Ping(_) => self.cell.note_call(id, is_alive),
             NodeCommand::CheckIsolation => self.cell.note_isolation(id, crate::membership::Hidden::No),
             NodeCommand::Inventory { serial } => {

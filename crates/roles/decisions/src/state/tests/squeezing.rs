@@ -36,7 +36,7 @@ impl Frozen {
     /// Returns whether the request is settled.
     fn ask(&mut self, nth: usize, live_slots: u32) -> bool {
         let answer =
-            self.ask_as(self.snapshot, nth, SlotBitmap::of(SLOTS, 0..live_slots).with_twin(Gate::early()));
+            self.ask_as(self.snapshot, nth, SlotBitmap::of(SLOTS, 0..live_slots).with_twin(Gate::ALWAYS));
         matches!(answer.unwrap(), Squeezed::Settled(_))
     }
 

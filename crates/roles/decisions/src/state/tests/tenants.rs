@@ -191,7 +191,7 @@ fn changes_only(rig: &mut Rig, expected: &[&str], step: impl FnOnce(&mut Rig)) {
         let names = rig.cell.volumes.names().into_iter().filter(|name| !expected.contains(&name.as_str()));
         Vec::from_iter(names.map(|name| (rig.cell.volumes.listed(&name), name)))
     };
-    let (mark, before) = (rig.cell.volumes.list_mark(&mut rig.cell.cx, Gate::early()), others(rig));
+    let (mark, before) = (rig.cell.volumes.list_mark(&mut rig.cell.cx, Gate::ALWAYS), others(rig));
     step(rig);
     assert_eq!(Vec::from_iter(rig.cell.volumes.names_changed_since(&mark).unwrap()), expected);
     assert_eq!(others(rig), before);
@@ -217,7 +217,7 @@ fn the_directory_is_told_only_of_the_names_that_have_changed() {
 fn the_directory_is_told_all_names_after_a_failover_or_thousands_of_changes() {
     let mut rig = Rig::new(&[64; 5]);
     rig.create("v", copies(3)).unwrap();
-    let take_mark = |rig: &mut Rig| rig.cell.volumes.list_mark(&mut rig.cell.cx, Gate::early());
+    let take_mark = |rig: &mut Rig| rig.cell.volumes.list_mark(&mut rig.cell.cx, Gate::ALWAYS);
     let of_last_term = take_mark(&mut rig);
     rig.flush();
     rig.fail_over();
@@ -248,9 +248,7 @@ fn the_last_requests_before_a_change_of_tenant_or_a_purge_count_for_the_tenant_t
     let mut report = |rig: &mut Rig, requests| {
         let tally = Tally { reads: Answered { requests, ..Answered::default() }, ..Tally::default() };
         let tallies = Tallies { serial: serials.next().unwrap(), each: vec![(volume, tally)] };
-        rig.cell
-            .renew(Renew { tallies: Added::new(Gate::early(), tallies), ..rig.renewal_call(session) })
-            .unwrap();
+        rig.cell.renew(Renew { tallies: Added::always(tallies), ..rig.renewal_call(session) }).unwrap();
     };
     give(&mut rig, "v", "blue").unwrap();
     rig.take_over(session, volume, None);

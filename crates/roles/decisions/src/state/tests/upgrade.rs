@@ -1,10 +1,10 @@
 //! Who is let in, and who keeps the next version from being switched on. A real test switches it on.
 
 use weir_commands::upgrade::SwitchOn;
-use weir_core::compat::VERSION;
+use weir_core::compat::{self, ClusterVersion, VERSION};
 
 use super::rig::Rig;
-use crate::records::Records;
+use crate::records::{CellRecord, Key, RecordError, Records};
 
 const NEXT: u8 = VERSION + 1;
 
@@ -54,4 +54,14 @@ fn a_store_or_a_backup_that_is_two_versions_behind_is_refused_with_the_step_to_t
     records.cell.as_mut().unwrap().cluster_version = (VERSION - 2).try_into().unwrap();
     let why = records.check_release().unwrap_err().to_string();
     assert!(why.contains(&format!("install a release that has version {}", VERSION - 1)), "{why}");
+}
+
+#[test]
+fn no_record_of_a_later_format_may_be_written_before_the_switch() {
+    let mut rig = Rig::before_upgrade(&[64; 4]);
+    rig.run(1.0);
+    let [old, new] = [ClusterVersion::default(), ClusterVersion::OF_THIS_RELEASE]
+        .map(|cluster_version| compat::encode(&CellRecord { cluster_version, ..CellRecord::default() }));
+    let check = |value| rig.cell.check_storable([(&b"cell"[..], Some(value))].into_iter());
+    assert_eq!((check(&old), check(&new)), (Ok(()), Err(RecordError::TooEarly(Key::Cell))));
 }

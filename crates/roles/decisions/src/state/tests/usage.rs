@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_wire::WarningCode;
 use weir_wire::control::{Purpose, Renew};
 use weir_wire::types::usage::{Answered, Tallies, Tally};
@@ -13,7 +13,7 @@ fn a_batch_of_tallies_counts_once_however_often_and_late_it_arrives() {
     let (session, owned) = rig.attach(copies(2));
     for (serial, requests) in [(1, 1), (1, 1), (2, 10), (1, 1), (2, 10), (3, 100)] {
         let tally = Tally { reads: Answered { requests, ..Answered::default() }, ..Tally::default() };
-        let tallies = Added::new(Gate::early(), Tallies { serial, each: vec![(owned.volume, tally)] });
+        let tallies = Added::always(Tallies { serial, each: vec![(owned.volume, tally)] });
         rig.cell.renew(Renew { tallies, ..rig.renewal_call(session) }).unwrap();
     }
     assert_eq!(rig.cell.usage_report().volumes[0].used.tally.reads.requests, 111);

@@ -3,6 +3,7 @@
 use bytes::Buf;
 use tokio::sync::oneshot;
 use weir_core::PieceId;
+use weir_core::compat::Gate;
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_host::Instant;
 
@@ -81,8 +82,8 @@ impl Store {
             contents.calls = self.add_appends(&catalog, room, &mut batch);
             let wants_twin =
                 !contents.calls.is_empty() && !spares_flash && commits.receipts.are_all_written();
-            if let Some(gate) = self.twins_gate().filter(|_| wants_twin && commits.uses_secret.get()) {
-                batch.add_twin_if_small(gate);
+            if wants_twin && commits.uses_secret.get() {
+                batch.add_twin_if_small(Gate::ALWAYS);
             }
         }
         Some((batch, contents))

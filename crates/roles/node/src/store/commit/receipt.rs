@@ -19,7 +19,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join;
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_device::Device;
 use weir_host::{Instant, Signal};
 use weir_wire::node::{Appended, Class, NodeError};
@@ -77,11 +77,6 @@ impl Receipts {
 }
 
 impl Store {
-    /// Version 9 knows no twins, and only the first place for receipts.
-    pub(super) fn twins_gate(&self) -> Option<Gate<10>> {
-        Gate::open(self.metadata_versions().cluster_version).ok()
-    }
-
     pub(in crate::store) async fn write_receipts_for_ever(self: Rc<Self>) {
         let receipts = &self.commits.receipts;
         loop {
@@ -105,7 +100,7 @@ impl Store {
         let Receipts { sequence, next_places, .. } = &self.commits.receipts;
         let has_receipt = sequence.get() > 0 && self.membership.borrow().journal == Some(disk.id);
         let Some(geometry) = disk.flash_geometry().filter(|_| has_receipt) else { return Ok(()) };
-        let place = self.twins_gate().map_or(0, |_| next_places.get().receipt);
+        let place = next_places.get().receipt;
         let receipt = self.mark_of(disk).encode(&sequence.get());
         let (bytes, began) = (receipt.len(), self.host.now());
         device.write_durably(Class::Client, geometry.receipt_offset(place), vec![receipt]).await?;
@@ -132,7 +127,7 @@ impl Store {
         call.responder.reply(Ok(Appended {
             room: self.catalog.borrow().journal_room(),
             took: now - call.arrived,
-            gathered: Added::if_switched_on(self.metadata_versions().cluster_version, call.gathered),
+            gathered: Added::always(call.gathered),
         }));
     }
 }

@@ -78,11 +78,6 @@ pub enum DiskError {
          remove it first. If its drain needs a new disk, add that at a new path"
     )]
     Astray { path: String },
-    #[error(
-        "{path} is the last disk that the node's flags name, so its next start would find no other: name the others \
-         in its flags and restart it first, or give `weir upgrade finish`"
-    )]
-    LastNamed { path: String },
     #[error("{path} is in service: drain it first, and wait until it is empty")]
     InService { path: String },
     #[error(

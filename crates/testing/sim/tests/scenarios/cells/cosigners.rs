@@ -75,16 +75,7 @@ fn no_cell_vouches_for_a_store_that_has_been_restored() {
     let store = cluster.stores[DIRECTORY].connect(&host, "test");
     cluster.wait("a backup and a restore", async {
         let backup = weir_metastore::backup(&host, store.clone()).await.unwrap().unwrap();
-        weir_metastore::restore(
-            &host,
-            store,
-            backup,
-            Overwrite::Anything,
-            Default::default(),
-            Duration::ZERO,
-        )
-        .await
-        .unwrap();
+        weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO).await.unwrap();
     });
     assert_name_is_neither_denied_nor_given_again(&cluster);
 }

@@ -805,14 +805,7 @@ fn a_process_with_a_name_neither_leads_nor_copies_nor_overwrites_the_store_of_an
         let (store, backup) = (store.connect(host, "test"), backup.clone());
         cluster.wait(
             "a restore",
-            weir_metastore::restore(
-                host,
-                store,
-                backup,
-                Overwrite::Anything,
-                Default::default(),
-                Duration::ZERO,
-            ),
+            weir_metastore::restore(host, store, backup, Overwrite::Anything, Duration::ZERO),
         )
     };
     assert!(restore(&our_host).is_err() && restore(&their_host).is_ok());

@@ -163,7 +163,7 @@ impl Desk {
     /// Returns the client of another API server.
     pub fn server(&self) -> Rc<Client> {
         let addresses = self.cluster.shape.front_addresses();
-        Rc::new(Client::at(&self.cluster.world.host(), &addresses).knowing(Gate::early()))
+        Rc::new(Client::at(&self.cluster.world.host(), &addresses))
     }
 
     pub fn tag(&self) -> Stamp {

@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use futures::future::join;
-use weir_admin::volumes::{Create, Delete};
+use weir_admin::volumes::Delete;
 use weir_admin::{Client, Named};
 use weir_commands::admin::DescribeVolume;
 use weir_commands::turns::{Preface, Stamp};
@@ -13,7 +13,7 @@ use weir_rpc::Link;
 use weir_sim::{Cluster, Machine, Shape};
 use weir_wire::{AdminError, ErrorCode};
 
-use super::desk::{COMMANDS, Command, Desk, MIB, attaching, creation};
+use super::desk::{COMMANDS, Command, Desk, attaching, creation};
 use crate::{MILLISECOND, SECOND, copies};
 
 #[test]
@@ -288,18 +288,6 @@ fn a_client_s_first_call_admits_that_a_deposed_leader_may_have_acted() {
     assert!(cluster.world.try_block_on(3 * SECOND / 2, &mut refusal).is_none());
     cluster.heal();
     assert!(cluster.wait("a refusal", refusal).class.may_have_changed());
-}
-
-#[test]
-fn a_size_that_needs_the_upgrade_is_refused_without_taking_its_name() {
-    let cluster = Cluster::before_upgrade(0, Shape { cells: 2, ..Shape::roomy(8) });
-    let client = Client::at(&cluster.world.host(), &cluster.shape.front_addresses());
-    let create = |size_bytes| {
-        let (request, create) =
-            (client.new_request(), Create { size_bytes, ..creation("disk".into(), None) });
-        cluster.wait("a volume", client.create_volumes(&request, create)).map(drop).map_err(|why| why.code)
-    };
-    assert_eq!([MIB + 512, MIB].map(create), [Err(ErrorCode::NeedsUpgrade), Ok(())]);
 }
 
 #[test]

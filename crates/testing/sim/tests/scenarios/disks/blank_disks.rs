@@ -188,15 +188,6 @@ fn a_rejoin_gives_up_an_added_disk_and_does_not_erase_what_has_taken_its_path() 
 }
 
 #[test]
-fn the_last_disk_that_the_flags_name_is_not_removed_before_an_upgrade_is_finished() {
-    let (cluster, _) = with_data(Cluster::before_upgrade(1, shape(4, 1)), 2);
-    assert_eq!(replace_disks_at_new_paths(&cluster, 0), [true, false]);
-    cluster.finish_upgrade();
-    cluster.world.run_for(5 * SECOND);
-    cluster.command_disk(0, FIRST_DISKS[1].0, DiskAction::Remove).unwrap();
-}
-
-#[test]
 fn disks_that_two_nodes_have_exchanged_are_not_overwritten_and_serve_again_once_put_back() {
     for (path, _) in FIRST_DISKS {
         let (cluster, volume) = with_data(Cluster::new(1, shape(5, 2)), 3);

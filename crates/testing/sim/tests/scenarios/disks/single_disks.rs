@@ -167,7 +167,7 @@ fn drain_first_spindle(cluster: &Cluster, node: usize) -> Result<(), AdminError>
 
 #[test]
 fn the_last_spindle_of_a_recorder_without_flash_is_drained() {
-    let cluster = crate::recovering_if(true, 1, Shape { spindles: 1, ..Shape::roomy(5) });
+    let cluster = crate::Cluster::new(1, Shape { spindles: 1, ..Shape::roomy(5) });
     let volume = replicated(&cluster, 3, BLOCKS);
     cluster.disks[0].get(FLASH).unwrap().unplug();
     cluster.attach(&volume, 0).write(0..BLOCKS);

@@ -17,7 +17,7 @@ use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::refusal;
 use weir_wire::types::writers::Whom;
 
-use crate::{SECOND, in_both_versions, recovering_if};
+use crate::SECOND;
 
 const SEEDS: u64 = 12;
 
@@ -42,12 +42,12 @@ fn black_out_and_roll_back(cluster: &Cluster, old: Image) -> bool {
 /// Nodes save what they have heard every 3 s, so each seed waits a quarter of a second longer than the last.
 #[track_caller]
 fn check(what: &str, happens: impl Fn(&Cluster, &Rc<Volume>, Duration) -> bool) {
-    let happens = |&(seed, recovers): &(u64, bool)| {
-        let cluster = recovering_if(recovers, seed, Shape::roomy(7));
+    let happens = |&seed: &u64| {
+        let cluster = Cluster::new(seed, Shape::roomy(7));
         let volume = cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), false);
         happens(&cluster, &volume, seed as u32 * SECOND / 4)
     };
-    let seeds: Vec<_> = in_both_versions(0..SEEDS).filter(happens).collect();
+    let seeds: Vec<_> = (0..SEEDS).filter(happens).collect();
     assert!(seeds.is_empty(), "the store was accepted and {what}, in seeds {seeds:?} of {SEEDS}");
 }
 
@@ -173,8 +173,8 @@ fn a_new_volume_does_not_vanish_though_the_power_fails_as_it_is_confirmed() {
 
 #[test]
 fn a_volume_created_through_the_directory_does_not_vanish_though_the_power_fails_as_it_is_confirmed() {
-    for (seed, recovers) in in_both_versions(0..4) {
-        let cluster = recovering_if(recovers, seed, Shape { cells: 2, ..Shape::roomy(10) });
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape { cells: 2, ..Shape::roomy(10) });
         cluster.world.run_for(10 * SECOND + seed as u32 * SECOND / 2);
         let old = [0, 1].map(|cell| cluster.stores[cell].image());
         cluster.create_volume("new", 8, Policy::new(3, None).unwrap(), false);
@@ -182,12 +182,7 @@ fn a_volume_created_through_the_directory_does_not_vanish_though_the_power_fails
         old.into_iter().enumerate().for_each(|(cell, old)| cluster.stores[cell].replace(old));
         cluster.heal();
         cluster.world.run_for(30 * SECOND);
-        match recovers {
-            true => assert_eq!(cluster.volumes().len(), 1),
-            false => {
-                assert!(cluster.status().warnings.iter().any(|it| it.message.contains("store is older")))
-            }
-        }
+        assert_eq!(cluster.volumes().len(), 1);
     }
 }
 

@@ -45,16 +45,6 @@ fn a_write_to_an_extent_that_the_backup_does_not_know_reads_as_older_bytes_only_
 }
 
 #[test]
-fn before_the_upgrade_is_finished_a_restore_that_lacks_nothing_finishes_itself() {
-    let cluster = written_before_upgrade();
-    restore(&cluster, back_up(&cluster));
-    run_all_for(&cluster, SECOND);
-    assert_eq!(read(&cluster, 0), Some(OLD));
-    super::finished_restores::delete_the_volume(&cluster);
-    super::finished_restores::assert_nothing_is_in_use(&cluster);
-}
-
-#[test]
 fn writes_beyond_the_size_in_the_backup_are_lost_with_the_rest_and_show_in_no_space_that_is_gained() {
     for (block, bytes) in [(300, BLOCK_BYTES), (300, 512), (200_000, BLOCK_BYTES)] {
         let cluster = Cluster::new(1, Shape::roomy(5));

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::Rng;
-use weir_core::{PieceId, Policy, slot};
+use weir_core::{PieceId, slot};
 use weir_rpc::Link;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
@@ -234,20 +234,6 @@ fn nodes_that_were_rebuilt_long_ago_are_not_waited_for_after_an_outage_of_the_st
     }
     lose_the_store_for(&cluster, 8 * SECOND);
     assert_eq!(cluster.world.try_block_on(3 * SECOND, guest.begin_read(0..8)), Some(Outcome::Done));
-}
-
-#[test]
-fn a_volume_that_must_wait_for_dead_nodes_does_not_hold_up_one_with_more_copies() {
-    let cluster = Cluster::before_upgrade(1, Shape::roomy(8));
-    let narrow = cluster.create_volume("narrow", 8, Policy::new(2, None).unwrap(), false);
-    let guests = [narrow, replicated(&cluster, 3, 8)].map(|volume| cluster.attach(&volume, 0));
-    guests.iter().for_each(|guest| guest.write(0..8));
-    cluster.world.run_for(10 * SECOND);
-    [Controller(0), Node(0), Node(1)].into_iter().for_each(|machine| cluster.process(machine).lose_power());
-    cluster.world.run_for(LEASE + 2 * SECOND);
-    cluster.ensure_running(Controller(0));
-    let [narrow, wide] = guests.map(|guest| cluster.world.try_block_on(5 * SECOND, guest.begin_read(0..8)));
-    assert_eq!((narrow, wide), (None, Some(Outcome::Done)));
 }
 
 #[test]

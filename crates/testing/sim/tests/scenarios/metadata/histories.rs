@@ -2,18 +2,16 @@
 
 use weir_commands::admin::FinishRestore;
 use weir_commands::recovery::Recovery;
-use weir_commands::upgrade::SwitchOn;
-use weir_controller::Summary;
 use weir_core::compat::{Gate, VERSION};
-use weir_metastore::{Backup, Records, Replica};
+use weir_metastore::Backup;
 use weir_sim::Cluster;
 use weir_sim::Machine::{Controller, Node};
-use weir_wire::{Warning, WarningCode};
+use weir_wire::WarningCode;
 
 use super::caught_up_restores::restore_fresh_backup;
-use super::recovery::{erase_in_a_blackout, label_on, patient, recover};
+use super::recovery::{label_on, patient, recover};
 use super::restores::*;
-use crate::{MILLISECOND, SECOND, copies};
+use crate::{SECOND, copies};
 
 fn with_old_block(cluster: Cluster) -> Cluster {
     cluster.create_volume("disk", 256, copies(3), false);
@@ -44,7 +42,8 @@ fn restored_before_upgrade() -> Cluster {
     let cluster = with_old_block(Cluster::before_upgrade(1, patient(5)));
     let backup = back_up(&cluster);
     cluster.create_volume("lost", 8, copies(3), false);
-    lose_store_for(&cluster, backup, &[]);
+    restore(&cluster, backup);
+    run_all_for(&cluster, 15 * SECOND);
     cluster
 }
 
@@ -98,8 +97,7 @@ fn a_backup_from_before_the_upgrade_waits_for_the_copies_until_they_are_shown_or
         write_and_seal(&cluster, NEW);
         let recorders = Vec::from_iter((0..24).filter(|&node| label_on(&cluster, node).is_some()));
         lose_store_for(&cluster, backup, &recorders);
-        let advises = |it: &Warning| it.message.contains("`weir metadata recover --without`");
-        assert!(cluster.status().warnings.iter().any(advises));
+        assert!(cluster.status().warns(WarningCode::StoreUnvalidated));
         if is_given_up {
             recover(&cluster, &recorders);
             cluster.world.run_for(10 * SECOND);
@@ -161,46 +159,18 @@ fn a_copy_from_before_a_move_goes_on_ahead_of_what_a_gateway_has_seen() {
 }
 
 #[test]
-fn once_a_restored_store_has_been_validated_no_late_caller_stops_an_earlier_release() {
-    for is_validated in [false, true] {
-        let cluster = with_old_block(Cluster::before_upgrade(1, patient(5)));
-        let backup = back_up(&cluster);
-        cluster.create_volume("lost", 8, copies(3), false);
-        lose_store_for(&cluster, backup, if is_validated { &[] } else { &[0, 1, 2, 3] });
-        cluster.black_out();
-        let host = cluster.world.host();
-        let next = Replica::new(&host, cluster.stores[0].connect(&host, "test"), Controller(0).address());
-        let term = cluster.wait("a term", next.campaign(&mut Records::default()));
-        assert_eq!(term.stops_older_leaders(), !is_validated);
-    }
-}
-
-#[test]
-fn going_on_from_an_old_store_before_the_upgrade_is_finished_stores_nothing_of_the_new_version() {
+fn a_recovery_or_a_restore_before_the_upgrade_is_finished_stores_nothing_of_the_new_version() {
     let cluster = with_old_block(Cluster::before_upgrade(1, patient(5)));
     let old = cluster.stores[0].image();
     write_and_seal(&cluster, NEW);
     cluster.black_out();
     cluster.stores[0].replace(old);
     run_all_for(&cluster, 5 * SECOND);
-    go_on_without(&cluster, &[0]);
+    assert_eq!(read(&cluster, 0), Some(NEW));
+    restore(&cluster, back_up(&cluster));
+    run_all_for(&cluster, 15 * SECOND);
     assert_eq!(read(&cluster, 0), None);
     assert!(back_up(&cluster).records.values().all(|record| record[0] < VERSION));
-}
-
-#[test]
-fn a_store_that_is_lost_when_the_nodes_have_only_their_first_copies_is_recovered_or_names_a_node() {
-    let cluster = with_old_block(Cluster::before_upgrade(1, patient(5)));
-    cluster.tell(SwitchOn { version: VERSION, cell: None });
-    while label_on(&cluster, 0).is_none() {
-        cluster.world.run_for(MILLISECOND / 10);
-    }
-    erase_in_a_blackout(&cluster, &[]);
-    cluster.world.run_for(15 * SECOND);
-    match recover(&cluster, &[]) {
-        Recovery::Whole => assert_eq!(read(&cluster, 0), Some(OLD)),
-        other => assert!(other.to_string().contains("--without n"), "{other}"),
-    }
 }
 
 /// All nodes run, and the command names them in every term until it is done.
@@ -209,7 +179,8 @@ fn back_before_the_upgrade_without_the_copies() -> Cluster {
     let earlier = back_up(&cluster);
     cluster.create_volume("second", 8, copies(3), false);
     let later = back_up(&cluster);
-    lose_store_for(&cluster, earlier, &[]);
+    restore(&cluster, earlier);
+    run_all_for(&cluster, 15 * SECOND);
     accept_loss(&cluster);
     cluster.finish_upgrade();
     cluster.world.run_for(10 * SECOND);
@@ -239,21 +210,7 @@ fn copies_that_were_given_up_do_not_overwrite_a_later_backup() {
     lose_store_for(&cluster, back_up(&cluster), &[]);
     assert_eq!(recover(&cluster, &[]), Recovery::Whole);
     assert!(has_volume(&cluster, "new"));
-    accept_loss(&cluster);
     assert_eq!(read(&cluster, 0), Some(NEW));
-}
-
-#[test]
-fn copies_that_were_given_up_never_pass_for_whole_in_an_empty_store() {
-    let cluster = gone_on_beyond_the_copies();
-    erase_in_a_blackout(&cluster, &[]);
-    cluster.world.run_for(SECOND / 2);
-    assert_ne!(recover(&cluster, &[]), Recovery::Whole);
-    let states = (0..10_000).map(|_| {
-        cluster.world.run_for(MILLISECOND);
-        Summary::of(&back_up(&cluster).records).unwrap()
-    });
-    assert!({ states }.find(|it| it.volumes > 0).unwrap().is_rolled_back);
 }
 
 again_at_a_word! {

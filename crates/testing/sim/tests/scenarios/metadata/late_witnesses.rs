@@ -16,10 +16,7 @@ use weir_wire::types::{LEASE, LEASE_MARGIN};
 use weir_wire::{Subject, WarningCode};
 use weir_world::Drive;
 
-use crate::{
-    SECOND, cut_off, give_up, in_both_versions, is_read_within, plain_client, recovering_if, replicated,
-    write_by_giving_up,
-};
+use crate::{SECOND, cut_off, give_up, is_read_within, plain_client, replicated, write_by_giving_up};
 
 const NODES: usize = 7;
 
@@ -231,9 +228,8 @@ fn a_node_that_starts_without_its_journal_and_one_that_is_slow_to_boot_do_not_le
 
 #[test]
 fn nodes_that_started_without_their_journals_are_heard_once_those_return_or_are_given_up() {
-    for (are_given_up, recovers) in in_both_versions([false, true]) {
-        let cluster =
-            recovering_if(recovers, 1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(NODES) });
+    for are_given_up in [false, true] {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(NODES) });
         let volume = replicated(&cluster, 2, 8);
         cluster.attach(&volume, 0).write(0..8);
         let nodes: Vec<_> =
@@ -244,11 +240,9 @@ fn nodes_that_started_without_their_journals_are_heard_once_those_return_or_are_
         assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
         cluster.restart(Controller(0));
         assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
-        let advice =
-            if recovers { "run `weir metadata dismiss`" } else { "give it up with `weir disk remove`" };
-        assert!(cluster.status().warnings[0].message.contains(advice));
+        assert!(cluster.status().warnings[0].message.contains("run `weir metadata dismiss`"));
 
-        let _operator = (are_given_up && recovers).then(|| cluster.keep_dismissing_lost_copies());
+        let _operator = are_given_up.then(|| cluster.keep_dismissing_lost_copies());
         match are_given_up {
             true => cluster.command_disk(nodes[0], "flash/journal", DiskAction::Remove).unwrap(),
             false => cluster.heal_disks(nodes[0]),
@@ -541,13 +535,9 @@ fn writes_wait_while_too_few_nodes_can_save_their_extent_and_status_says_so() {
 #[test]
 fn once_those_nodes_are_lost_writes_are_refused_and_reads_go_on_until_they_return_or_are_forgotten() {
     // If a quorum of recorders is cut off, it could be serving another store, so reads stop too.
-    let cases = in_both_versions([(4, 2, 2), (NODES, 3, 3)]);
-    for ((nodes, copies, silent), recovers) in
-        cases.chain([((5, 2, 3), false), ((NODES, 2, 5), false), ((NODES, 2, 4), true)])
-    {
+    for (nodes, copies, silent) in [(4, 2, 2), (NODES, 3, 3), (NODES, 2, 4)] {
         for do_they_return in [true, false] {
-            let cluster =
-                recovering_if(recovers, 1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(nodes) });
+            let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(nodes) });
             let volume = replicated(&cluster, copies, 8);
             let guest = cluster.attach(&volume, 0);
             guest.write(0..8);

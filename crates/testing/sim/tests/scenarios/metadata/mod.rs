@@ -7,6 +7,7 @@ mod doubted_restores;
 mod failed_witnesses;
 mod failover;
 mod finished_restores;
+mod first_recorders;
 mod giving_way;
 mod histories;
 mod interrupted_commands;

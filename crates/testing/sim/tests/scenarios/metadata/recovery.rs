@@ -19,7 +19,7 @@ use weir_wire::recorder::{Canvass, Label, RecorderError};
 use weir_wire::types::NodeState;
 use weir_wire::types::writers::{AttachmentId, Whom};
 
-use crate::{MILLISECOND, SECOND, copies, cut_off, give_up, is_read_within, plain_client, replicated};
+use crate::{MILLISECOND, SECOND, copies, cut_off, is_read_within, plain_client, replicated};
 
 fn gate() -> Gate<10> {
     Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap()
@@ -283,7 +283,6 @@ fn a_store_from_before_the_upgrade_is_caught_up() {
         let cluster = Cluster::before_upgrade(seed, Shape::roomy(9));
         let volume = written(&cluster, 3);
         let old = cluster.stores[0].image();
-        assert_eq!(recorders(&cluster), [0; 0], "a cell of version 9 keeps no copies");
         cluster.finish_upgrade();
         cluster.world.run_for(5 * SECOND);
         cluster.attach(&volume, 1).write(0..8);
@@ -682,23 +681,6 @@ fn a_cell_begins_anew_on_an_erased_store_once_the_former_one_is_dismissed() {
         cluster.status().nodes.iter().filter(|it| it.state == NodeState::Up).count() == 4
     });
     written(&cluster, 2);
-}
-
-#[test]
-fn leaving_out_nodes_names_the_way_out_for_a_store_from_before_the_cell_had_recorders() {
-    let cluster = Cluster::before_upgrade(1, patient(5));
-    let volume = written(&cluster, 2);
-    let gone = Vec::from_iter((0..5).filter(|node| !cluster.first_extent_nodes().contains(node)));
-    cluster.black_out();
-    cluster.stores[0].replace(cluster.restored_from(cluster.stores[0].image()));
-    cluster.heal_but_for(&gone);
-    cluster.world.run_for(10 * SECOND);
-    assert!(
-        matches!(recover(&cluster, &gone), Recovery::Impossible(why) if why.contains("weir node forget"))
-    );
-    gone.iter().for_each(|&node| give_up(&cluster, node));
-    cluster.wait_until("the recovery", || recover(&cluster, &[]) == Recovery::Whole);
-    assert!(cluster.report_on(&volume).info.name == "disk");
 }
 
 /// The first leader keeps one recorder and a reader. The leader of a second store has the other two, and a writer.

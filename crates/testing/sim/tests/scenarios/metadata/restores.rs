@@ -158,7 +158,7 @@ pub fn restore(cluster: &Cluster, backup: Backup) {
 
 /// The gateways and controllers are left down.
 pub fn restore_under_running_nodes(cluster: &Cluster, backup: Backup) {
-    put_back(cluster, backup, weir_controller::give_up_copies);
+    put_back(cluster, backup, |records| weir_controller::supersede_copies(records, &[]).unwrap());
 }
 
 pub fn put_back(cluster: &Cluster, mut backup: Backup, edit: fn(&mut weir_metastore::Records)) {
@@ -166,10 +166,9 @@ pub fn put_back(cluster: &Cluster, mut backup: Backup, edit: fn(&mut weir_metast
     gateways.chain((0..cluster.shape.controllers).map(Controller)).for_each(|it| cluster.process(it).crash());
     let host = cluster.world.host();
     let store = cluster.stores[0].connect(&host, "test");
-    let older_leaders = weir_controller::restore(&mut backup).unwrap();
+    weir_controller::restore(&mut backup).unwrap();
     edit(&mut backup.records);
-    let restored =
-        weir_metastore::restore(&host, store, backup, Overwrite::Anything, older_leaders, Duration::ZERO);
+    let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
     cluster.wait("a restore", restored).unwrap();
 }
 

@@ -12,10 +12,7 @@ use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_wire::types::{LEASE, NodeState};
 use weir_world::DiskFaults;
 
-use crate::{
-    MILLISECOND, SECOND, cut_off, in_both_versions, is_read_within, recovering_if, replicated,
-    write_by_giving_up,
-};
+use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated, write_by_giving_up};
 
 #[test]
 fn an_empty_or_rolled_back_store_is_refused_and_deletes_nothing() {
@@ -41,8 +38,8 @@ fn an_empty_or_rolled_back_store_is_refused_and_deletes_nothing() {
 
 #[test]
 fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nodes_are_heard() {
-    for (are_cut_off, recovers) in in_both_versions([false, true]) {
-        let cluster = recovering_if(recovers, 1, Shape::roomy(4));
+    for are_cut_off in [false, true] {
+        let cluster = Cluster::new(1, Shape::roomy(4));
         let volume = replicated(&cluster, 2, 400);
         cluster.attach(&volume, 0).write(0..400);
         cluster.stop_gateway(0);
@@ -62,23 +59,24 @@ fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nod
         assert!(!is_read_within(&cluster, &volume, 0, 20 * SECOND));
         assert!(cluster.status().warnings.iter().any(|warning| warning.message.contains("store is current")));
         cluster.heal();
-        assert_eq!(is_read_within(&cluster, &volume, 0, 20 * SECOND), recovers);
+        assert!(is_read_within(&cluster, &volume, 0, 20 * SECOND));
     }
 }
 
 #[test]
 fn status_does_not_advise_forgetting_the_nodes_that_refuse_an_old_store() {
-    let cluster = Cluster::before_upgrade(1, Shape { rebuild_after: 5 * SECOND, ..Shape::roomy(7) });
+    let cluster = Cluster::new(1, Shape { rebuild_after: 5 * SECOND, ..Shape::roomy(7) });
     let volume = replicated(&cluster, 2, 8);
     let old = cluster.stores[0].image();
     cluster.attach(&volume, 0).write(0..8);
     cluster.world.run_for(30 * SECOND);
     cluster.black_out();
     cluster.stores[0].replace(old);
-    cluster.heal();
+    // With any more, the store would be recovered.
+    cluster.heal_but_for(&[0, 1, 2, 3]);
     cluster.world.run_for(15 * SECOND);
     let warnings = cluster.status().warnings;
-    assert!(warnings[0].message.contains("store is older"));
+    assert!(warnings[0].message.contains("older than"), "{warnings:?}");
     assert!(
         !warnings.iter().any(|it| it.message.contains("Forget") || it.message.contains("vanished")),
         "{warnings:?}"
@@ -87,8 +85,8 @@ fn status_does_not_advise_forgetting_the_nodes_that_refuse_an_old_store() {
 
 #[test]
 fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
-    for (are_holders_late, recovers) in in_both_versions([false, true]) {
-        let cluster = recovering_if(recovers, 1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(7) });
+    for are_holders_late in [false, true] {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(7) });
         let volume = replicated(&cluster, 2, 8);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..8);
@@ -113,13 +111,10 @@ fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
         assert!((2..=3).contains(&(0..7).filter(is_holder).count()), "a majority must know no better");
         let late = (0..7).filter(is_holder).filter(|_| are_holders_late);
         late.for_each(|node| cluster.partition(Controller(0), Node(node)));
-        assert!(!is_read_within(&cluster, &volume, 1, 10 * SECOND) || recovers && !are_holders_late);
+        assert!(!is_read_within(&cluster, &volume, 1, 10 * SECOND) || !are_holders_late);
         cluster.heal();
-        assert_eq!(is_read_within(&cluster, &volume, 1, 10 * SECOND), recovers);
-        assert_ne!(
-            cluster.status().warnings.iter().any(|it| it.message.contains("store is older")),
-            recovers
-        );
+        assert!(is_read_within(&cluster, &volume, 1, 10 * SECOND));
+        assert!(!cluster.status().warnings.iter().any(|it| it.message.contains("store is older")));
 
         cluster.black_out();
         cluster.stores[0].replace(current);
@@ -264,9 +259,9 @@ fn a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so() {
 }
 
 #[test]
-fn a_quorum_member_that_is_cordoned_is_waited_for_like_any_other() {
+fn a_recorder_that_is_cordoned_is_waited_for_like_any_other() {
     for (is_drained, seed) in (50..150).flat_map(|seed| [(false, seed), (true, seed)]) {
-        let cluster = Cluster::before_upgrade(seed, Shape { controllers: 3, ..Shape::roomy(5) });
+        let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(5) });
         let stage = Stage::after_a_silence(&cluster, 2, seed as u32 % 60 * 20 * MILLISECOND, || {
             if is_drained {
                 assert!(cluster.drain(0));
@@ -315,18 +310,14 @@ fn swap_store(cluster: &Cluster, image: &Image) {
 /// It needs no grant, only a renewal.
 #[test]
 fn an_owner_whose_replacement_is_rolled_back_does_not_serve_again() {
-    for (seed, recovers) in in_both_versions(0..40) {
-        let cluster = recovering_if(
-            recovers,
-            seed,
-            Shape { controllers: [1, 3][seed as usize % 2], ..Shape::roomy(6) },
-        );
+    for seed in 0..40 {
+        let cluster = Cluster::new(seed, Shape { controllers: [1, 3][seed as usize % 2], ..Shape::roomy(6) });
         let volume = replicated(&cluster, 2, 8);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..8);
         cluster.world.run_for(10 * SECOND);
         cut_off(&cluster, Gateway(0));
-        // These nodes have not seen the newer metadata version, and are enough for a rollback quorum.
+        // These nodes have not seen the newer metadata version.
         let ignorant: Vec<_> =
             (0..6).filter(|node| !cluster.first_extent_nodes().contains(node)).take(2).collect();
         ignorant.iter().for_each(|&node| cluster.process(Node(node)).lose_power());
@@ -341,7 +332,7 @@ fn an_owner_whose_replacement_is_rolled_back_does_not_serve_again() {
         let late = (0..6).filter(|node| seed % 4 < 2 && !ignorant.contains(node));
         late.for_each(|node| cut_off(&cluster, Node(node)));
         let outcome = cluster.world.try_block_on(20 * SECOND, guest.begin_read(0..8));
-        assert_eq!(outcome, (recovers && seed % 4 >= 2).then_some(Outcome::Disconnected));
+        assert_eq!(outcome, (seed % 4 >= 2).then_some(Outcome::Disconnected));
     }
 }
 
@@ -409,17 +400,13 @@ fn a_frozen_leader_that_finds_its_own_head_again_does_not_carry_on() {
 
 #[test]
 fn status_says_what_to_do_when_too_few_nodes_are_left_to_record_a_grant() {
-    let cluster = Cluster::before_upgrade(1, Shape::roomy(7));
+    let cluster = Cluster::new(1, Shape::roomy(7));
     let volume = replicated(&cluster, 2, 8);
-    for node in 0..4 {
-        assert!(cluster.drain(node));
-        cluster.process(Node(node)).lose_power();
-    }
-    cluster.process(Node(6)).lose_power();
+    (0..5).for_each(|node| cluster.process(Node(node)).lose_power());
     cluster.wait_until("status to say what would help", || {
         cluster.status().warnings.iter().any(|warning| warning.message.contains("forget those that are gone"))
     });
-    (0..4).for_each(|node| cluster.forget(node));
+    (0..5).for_each(|node| cluster.forget(node));
     cluster.attach(&volume, 0).verify(0..8);
 }
 

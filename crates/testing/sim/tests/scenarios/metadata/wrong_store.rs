@@ -11,7 +11,7 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::control::Release;
 
-use crate::{MILLISECOND, SECOND, cut_off, in_both_versions, is_read_within, recovering_if, replicated};
+use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};
 
 const NODES: usize = 5;
 
@@ -33,10 +33,10 @@ fn assert_accepted(cluster: &Cluster) {
 
 #[test]
 fn an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store() {
-    for (seed, recovers) in in_both_versions(0..24) {
+    for seed in 0..24 {
         // With room for credit, the owner would not be waiting.
-        let shape = if recovers { Shape::of_mebibytes(&[4; NODES]) } else { Shape::roomy(NODES) };
-        let cluster = recovering_if(recovers, seed, shape);
+        let shape = Shape::of_mebibytes(&[4; NODES]);
+        let cluster = Cluster::new(seed, shape);
         let volume = replicated(&cluster, 3, 8);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..8);
@@ -57,7 +57,7 @@ fn an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store() {
         assert_eq!(cluster.world.try_block_on(SECOND + seed as u32 * 7 * MILLISECOND, &mut write), None);
         let right = put_in(&cluster, old);
         // Nodes that are reached have the old store recovered a moment later.
-        let time = if recovers && !is_ignorant { 3 * SECOND } else { 10 * SECOND };
+        let time = if is_ignorant { 10 * SECOND } else { 3 * SECOND };
         assert_eq!(cluster.world.try_block_on(time, &mut write), None, "seed {seed}");
         assert_eq!(cluster.extents().len(), extents, "seed {seed}");
 
@@ -129,10 +129,8 @@ fn a_store_that_no_node_has_validated_finds_no_volume_and_takes_no_command() {
 
 #[test]
 fn a_gateway_that_starts_beside_a_wrong_store_accepts_the_right_one() {
-    for ((is_empty, is_refused_by_then), recovers) in
-        in_both_versions([(false, false), (false, true), (true, false), (true, true)])
-    {
-        let cluster = recovering_if(recovers, 1, Shape::roomy(NODES));
+    for (is_empty, is_refused_by_then) in [(false, false), (false, true), (true, false), (true, true)] {
+        let cluster = Cluster::new(1, Shape::roomy(NODES));
         let volume = replicated(&cluster, 2, 8);
         let wrong = if is_empty { Image::default() } else { cluster.stores[0].image() };
         cluster.attach(&volume, 0).write(0..8);
@@ -142,7 +140,7 @@ fn a_gateway_that_starts_beside_a_wrong_store_accepts_the_right_one() {
         (0..NODES).filter(|_| is_refused_by_then).for_each(|node| cluster.ensure_running(Node(node)));
         cluster.world.run_for(10 * SECOND);
         cluster.ensure_running(Gateway(0));
-        assert_eq!(is_read_within(&cluster, &volume, 0, 10 * SECOND), recovers && is_refused_by_then);
+        assert_eq!(is_read_within(&cluster, &volume, 0, 10 * SECOND), is_refused_by_then);
 
         put_in(&cluster, right);
         cluster.heal();

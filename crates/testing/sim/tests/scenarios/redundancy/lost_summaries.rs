@@ -147,7 +147,7 @@ fn upgrade_and_refit(cluster: &Cluster) {
 
 #[test]
 fn what_version_9_has_squeezed_is_salvaged_without_a_twin() {
-    let cluster = Cluster::before_upgrade(1, shape(true));
+    let cluster = Cluster::with_old_data(1, shape(true));
     let (snapshot, nodes) = (squeezed(&cluster), cluster.first_extent_nodes());
     cluster.world.run_for(30 * SECOND);
     snapshot.rot(nodes[0], 1);
@@ -168,7 +168,7 @@ fn what_version_9_has_squeezed_is_salvaged_without_a_twin() {
 #[test]
 fn a_lost_bitmap_of_version_9_does_not_stop_the_repair_of_its_extent() {
     for checks_jobs in [false, true] {
-        let cluster = Cluster::before_upgrade(1, shape(checks_jobs));
+        let cluster = Cluster::with_old_data(1, shape(checks_jobs));
         let snapshot = squeezed(&cluster);
         upgrade_and_refit(&cluster);
         lose_slots_tagged(&cluster, &BITMAP_TAG, 0..1);
@@ -186,7 +186,7 @@ fn a_bad_sector_in_a_summary_of_version_9_costs_no_block() {
     }
     for (checks_jobs, sector) in [(false, 0..2), (false, 1..3), (true, 0..2)] {
         for make in [written, snapshot, squeezed] {
-            let cluster = Cluster::before_upgrade(1, shape(checks_jobs));
+            let cluster = Cluster::with_old_data(1, shape(checks_jobs));
             let disk = make(&cluster);
             cluster.close_volumes();
             upgrade_and_refit(&cluster);
@@ -204,7 +204,7 @@ fn a_bad_sector_in_a_summary_of_version_9_costs_no_block() {
 #[test]
 fn a_squeeze_keeps_the_repeats_that_a_refit_has_added() {
     for checks_jobs in [false, true] {
-        let cluster = Cluster::before_upgrade(1, shape(checks_jobs));
+        let cluster = Cluster::with_old_data(1, shape(checks_jobs));
         let mut disk = written(&cluster);
         disk.trim(30..BLOCKS);
         cluster.close_volumes();
@@ -224,7 +224,7 @@ fn a_squeeze_keeps_the_repeats_that_a_refit_has_added() {
 
 #[test]
 fn a_reader_goes_on_through_a_refit_and_no_later_term_refits_again() {
-    let cluster = Cluster::before_upgrade(1, shape(true));
+    let cluster = Cluster::with_old_data(1, shape(true));
     let snapshot = squeezed(&cluster);
     let client = snapshot.connect();
     let read = || assert_eq!(cluster.wait("a read", client.read(4096, 4096)).unwrap(), snapshot.contents(1));

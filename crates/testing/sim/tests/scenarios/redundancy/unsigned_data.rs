@@ -21,7 +21,7 @@ fn striped() -> Policy {
 /// Nothing is rewritten before the upgrade is finished.
 fn written_unsigned(nodes: usize, policy: Policy) -> Cluster {
     let shape = Shape { encode_after: SECOND, ..Shape::roomy(nodes) };
-    let cluster = with_data(Cluster::before_upgrade(1, shape), policy);
+    let cluster = with_data(Cluster::with_old_data(1, shape), policy);
     cluster.world.run_for(30 * SECOND);
     cluster.begin_checking_jobs();
     cluster.world.run_for(30 * SECOND);
@@ -217,7 +217,7 @@ fn a_degraded_unsigned_stripe_whose_pieces_disagree_waits_for_its_missing_piece_
 
 #[test]
 fn a_volume_with_both_plain_and_signed_slots_is_read_and_taken_over() {
-    let cluster = with_data(Cluster::before_upgrade(1, Shape::roomy(4)), copies(2));
+    let cluster = with_data(Cluster::with_old_data(1, Shape::roomy(4)), copies(2));
     cluster.begin_checking_jobs();
     let client = plain_client(&cluster, 0, "disk");
     for block in (0..BLOCKS).step_by(2) {
@@ -232,7 +232,7 @@ fn a_volume_with_both_plain_and_signed_slots_is_read_and_taken_over() {
 fn the_squeezed_extents_of_a_snapshot_are_signed_under_their_readers() {
     for policy in [copies(2), striped()] {
         let shape = Shape { max_extent_slots: 256, encode_after: SECOND, ..Shape::roomy(8) };
-        let cluster = Cluster::before_upgrade(1, shape);
+        let cluster = Cluster::with_old_data(1, shape);
         let volume = cluster.create_volume("disk", 1024, policy, false);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..1024);

@@ -13,7 +13,7 @@ use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
 
-use crate::{MILLISECOND, SECOND, cut_off, give_up, plain_client, recovering_if, replicated};
+use crate::{MILLISECOND, SECOND, cut_off, give_up, plain_client, replicated};
 
 pub(super) const BLOCKS: u32 = 256;
 
@@ -293,17 +293,6 @@ fn writes_go_on_although_their_changed_pages_outgrow_the_map_cache() {
     bring_back_controllers(&cluster);
     let reader = cluster.attach(&volume, 1);
     scattered().for_each(|blocks| reader.verify(blocks));
-}
-
-#[test]
-fn credit_is_given_only_once_the_upgrade_is_finished() {
-    let cluster = recovering_if(false, 1, shape(5));
-    let guest = writer(&cluster, &replicated(&cluster, 3, BLOCKS));
-    assert_eq!(credit_bytes(&cluster), 0);
-    cluster.finish_upgrade();
-    cluster.world.run_for(10 * SECOND);
-    kill_controllers(&cluster);
-    assert!(rewrites(&cluster, &guest));
 }
 
 /// One gateway's credit takes all that the small nodes can give.

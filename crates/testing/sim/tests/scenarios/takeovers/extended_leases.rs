@@ -10,7 +10,7 @@ use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_wire::types::LEASE;
 use weir_wire::types::writers::Whom;
 
-use crate::{MILLISECOND, SECOND, cut_off, is_read_within, recovering_if, replicated};
+use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};
 
 fn shape(nodes: usize) -> Shape {
     Shape { controllers: 3, rebuild_after: 3600 * SECOND, throttle: false, ..Shape::roomy(nodes) }
@@ -85,21 +85,6 @@ fn reads_go_on_while_an_erased_store_is_recovered() {
     cluster.stores[0].replace(Image::default());
     reads_without_a_pause_for(&cluster, &guest, 30 * SECOND);
     guest.write(0..8);
-}
-
-#[test]
-fn leases_are_extended_only_once_the_upgrade_is_finished() {
-    let cluster = recovering_if(false, 1, shape(5));
-    let (_, guest) = in_use(&cluster);
-    kill_controllers(&cluster);
-    cluster.world.run_for(LEASE);
-    assert!(!reads_within(&cluster, &guest, 10 * SECOND));
-    cluster.heal();
-    guest.verify(0..8);
-    cluster.finish_upgrade();
-    reads_without_a_pause_for(&cluster, &guest, 10 * SECOND);
-    kill_controllers(&cluster);
-    reads_without_a_pause_for(&cluster, &guest, 30 * SECOND);
 }
 
 #[test]

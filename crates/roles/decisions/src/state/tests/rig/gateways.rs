@@ -98,7 +98,7 @@ impl Rig {
     }
 
     pub fn take_over(&mut self, session: SessionId, volume: VolumeId, writer: Option<ConnectionId>) -> Owned {
-        if !self.cell.has_heard_enough_nodes(self.cell.volumes[volume].record.info.policy.copies()) {
+        if !self.cell.is_validated() {
             self.hear_nodes();
         }
         match self.claim(session, volume, writer) {

@@ -1,27 +1,15 @@
-//! What release 0.2.0 has recorded of nodes that came back on other disks. It let them in, and then doubted them.
+//! Checks the files of a node whose record has no list of disks yet, since it has been away ever since version 10 was
+//! switched on. Release 0.2.0 could put a file to use that lay beneath a late mount.
 
 use std::collections::BTreeMap;
 
-use weir_core::compat::Added;
 use weir_wire::control::Heartbeat;
 use weir_wire::types::disk::DiskReport;
 
-use crate::records::{KnownMounts, NodeRecord, Trust};
+use crate::records::NodeRecord;
 
 impl NodeRecord {
-    /// Has the record of a node in doubt name its own disks again, so that it is turned away like any node on others.
-    pub(super) fn with_own_disks(mut self) -> Self {
-        if let Some(own) = self.trust.get().and_then(|trust| trust.asked_since).filter(|_| !self.forgotten) {
-            self.disk = own;
-            self.draining |= self.drained_disks.get() == Some(&own);
-            self.trust = self.trust.map(|trust| Trust { asked_since: None, ..trust });
-            (self.swapped_up_to, self.left_disks, self.drained_disks) = Default::default();
-        }
-        self
-    }
-
-    /// Whether a start has put another of the node's disks to use at a path than the one that was there. Release 0.2.0
-    /// does that with files beneath late mounts. This stands for the list of disks until version 10 is switched on.
+    /// Whether a start has put another of the node's disks to use at a path than the one that was there.
     pub(super) fn has_other_file_in_use(&self, beat: &Heartbeat) -> bool {
         let Some(known) = self.mounts.get().filter(|known| known.disks == self.disk) else { return false };
         let is_in_doubt = self.trust.get().is_some_and(|trust| trust.is_asked_for_a_file);
@@ -30,35 +18,6 @@ impl NodeRecord {
             Files::Replaced => is_in_doubt,
             Files::Other => is_in_doubt || beat.incarnation != self.incarnation,
         }
-    }
-
-    /// Keeps those identities current until there is a list of disks. Returns whether any has changed.
-    pub(super) fn note_files_in_use(&mut self, disks: &[DiskReport]) -> bool {
-        // No mount hides a device, and devices may swap their names at a reboot.
-        let files = Vec::from_iter(
-            disks.iter().filter(|disk| !disk.state.is_lost() && !disk.path.starts_with("/dev/")),
-        );
-        if files.is_empty() || self.disk_list.get().is_some() {
-            return false;
-        }
-        let mut known = self.mounts.get().cloned().unwrap_or(KnownMounts {
-            disks: self.disk,
-            by_path: BTreeMap::new(),
-            identities: BTreeMap::new(),
-            incarnation: self.incarnation,
-        });
-        known.identities.extend(files.iter().map(|disk| (disk.path.clone(), disk.identity)));
-        let current = Added::always(known);
-        std::mem::replace(&mut self.mounts, current) != self.mounts
-    }
-
-    /// An operator is adding whatever disk the path leads to. Returns whether the record may have changed.
-    pub(super) fn expect_other_file_at(&mut self, path: &str) -> bool {
-        self.mounts = std::mem::take(&mut self.mounts).map(|mut known| {
-            known.identities.remove(path);
-            known
-        });
-        self.mounts.get().is_some()
     }
 
     pub(super) fn forget_doubts(&mut self) {
@@ -71,7 +30,7 @@ impl NodeRecord {
 #[derive(Debug, PartialEq, Eq)]
 enum Files {
     Same,
-    /// A command has replaced some, which a controller of 0.2.0 does not record for a node of a later release.
+    /// A command has replaced some, which a controller of 0.2.0 did not record.
     Replaced,
     Other,
 }
@@ -110,7 +69,7 @@ mod tests {
             read_bytes: 0,
             written_bytes: 0,
             busy_share: 0.0,
-            latency_seconds: Added::default(),
+            latency_seconds: Default::default(),
         }
     }
 

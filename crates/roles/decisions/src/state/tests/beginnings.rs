@@ -1,7 +1,11 @@
+//! What a term waits for before it believes its store, and what a new cell waits for before it confirms anything.
+
 use weir_commands::recovery::RecoverMetadata;
 use weir_core::compat::Gate;
-use weir_core::{NodeId, SessionId, VolumeId};
+use weir_core::{SessionId, VolumeId};
 use weir_wire::control::Claimed;
+use weir_wire::control::Lookup;
+use weir_wire::recorder::{Canvass, Recorder};
 
 use super::rig::*;
 use crate::recording::Unverified;
@@ -25,14 +29,19 @@ fn seconds_until_granted(rig: &mut Rig, session: SessionId, volume: VolumeId) ->
 }
 
 #[test]
-fn the_grace_period_ends_at_once_unless_the_silent_nodes_could_be_a_quorum() {
-    for (nodes, quorum) in [(3, 1), (4, 2), (6, 2), (7, 3), (20, 3)] {
-        for silent in 0..=quorum.min(2) {
+fn the_grace_period_ends_at_once_unless_the_silent_recorders_could_know_of_a_leader_that_ran_ahead() {
+    for (nodes, quorum) in [(3, 2), (4, 2), (5, 3), (6, 3), (7, 3), (20, 3)] {
+        for silent in 0..=quorum.min(nodes - quorum) {
             let (mut rig, session, volume) = mature(nodes);
-            (0..silent).for_each(|node| rig.kill(node));
+            let recorders =
+                Vec::from_iter(rig.cell.recording().members().iter().map(|name| name[1..].parse().unwrap()));
+            recorders[..silent].iter().for_each(|&node| rig.kill(node));
             rig.fail_over();
-            let expected = if silent < quorum { 0.1 } else { 6.5 };
-            assert_eq!(seconds_until_granted(&mut rig, session, volume), expected, "{silent} of {nodes}");
+            let seconds = seconds_until_granted(&mut rig, session, volume);
+            assert!(
+                if silent < quorum { seconds == 0.1 } else { seconds >= 6.4 },
+                "{silent} of {nodes}: {seconds} s"
+            );
         }
     }
 }
@@ -47,7 +56,8 @@ fn nodes_that_have_just_restarted_cannot_end_the_grace_period_however_often_the_
         assert!(matches!(rig.claim(session, volume, None), Claimed::Wait));
         assert!(rig.warns("too few nodes have vouched"));
     }
-    assert_eq!(seconds_until_granted(&mut rig, session, volume), 0.5);
+    // They vouch once a lease has passed, when they are next called.
+    assert_eq!(seconds_until_granted(&mut rig, session, volume), 1.1);
 }
 
 #[test]
@@ -72,48 +82,6 @@ fn a_restored_store_waits_a_whole_lease_whatever_the_nodes_say() {
 }
 
 #[test]
-fn a_new_node_is_in_no_quorum_until_older_nodes_know_that_it_has_joined() {
-    let (mut rig, ..) = mature(3);
-    (0..3).for_each(|node| rig.kill(node));
-    (0..3).for_each(|_| rig.add_node(64));
-    rig.run(0.1);
-    // A real reply to a heartbeat has the metadata version from after its commit.
-    rig.nodes[3..].iter_mut().for_each(|node| node.beat.seen = Some(rig.store.metadata_version));
-    rig.run(1.0);
-    let revision = rig.store.metadata_version.revision + 1;
-    (3..6).for_each(|node| rig.cell.note_recorded(NodeId(node), revision));
-    assert!(!rig.cell.nodes.is_recorded_by_quorum(revision));
-
-    rig.restart(0);
-    rig.run(1.0);
-    rig.kill(0);
-    let revision = rig.store.metadata_version.revision + 1;
-    (3..5).for_each(|node| rig.cell.note_recorded(NodeId(node), revision));
-    assert!(rig.cell.nodes.is_recorded_by_quorum(revision));
-}
-
-#[test]
-fn a_new_node_whose_membership_may_have_been_rolled_back_must_validate_the_store_too() {
-    let (mut rig, session, volume) = mature(4);
-    rig.add_node(64);
-    rig.hear_nodes();
-    rig.flush();
-    [0, 4].into_iter().for_each(|node| rig.kill(node));
-    rig.fail_over();
-    assert_eq!(seconds_until_granted(&mut rig, session, volume), 6.5);
-}
-
-#[test]
-fn a_heartbeat_from_before_the_term_does_not_count_as_its_nodes_word_on_the_last_writes() {
-    let (mut rig, session, volume) = mature(7);
-    (0..3).for_each(|node| rig.kill(node));
-    rig.fail_over();
-    rig.cell.heartbeat(rig.nodes[0].beat.clone()).unwrap();
-    rig.run(20.0);
-    assert!(matches!(rig.claim(session, volume, None), Claimed::Wait));
-}
-
-#[test]
 fn a_session_that_a_rollback_has_lost_is_not_given_out_again() {
     let (mut rig, ..) = mature(4);
     let old = rig.store.clone();
@@ -129,7 +97,7 @@ fn unsealed_copies_are_named_as_such_and_nobody_is_told_to_give_them_up() {
     rig.fail_over();
     rig.cell
         .note_recorder("n0", RecorderEvent::Verified(Some(Unverified::Unsealed(rig.store.metadata_version))));
-    let call = RecoverMetadata { gate: Gate::early(), without: Vec::new() };
+    let call = RecoverMetadata { gate: Gate::ALWAYS, without: Vec::new() };
     let words = "the copies on n0 are from before the cell had credentials";
     assert!(rig.cell.recover_metadata(call).to_string().contains(words));
     assert!(rig.warns(words) && !rig.warns("dismiss"));
@@ -146,8 +114,17 @@ fn unsealed_copies_are_believed_only_if_three_nodes_have_current_ones_and_none_h
     let last = rig.store.metadata_version;
     let [old, current] = [old, last].map(Unverified::Unsealed);
     rig.fail_over();
+    rig.are_recorders_reachable = false;
     rig.cell.cell.validate_store(&mut rig.cell.cx, "n2", Some(last)).unwrap();
     rig.run(2.0);
+    for name in ["n0", "n1", "n2", "n3", "n4"] {
+        let (errand, blank) = (
+            rig.cell.errand_to(name),
+            Recorder::new(Default::default())
+                .canvass(rig.cell.cx.now, &Canvass { gate: Gate::ALWAYS, mandate: None }),
+        );
+        rig.cell.note_recorder(name, RecorderEvent::Answered(errand, blank.unwrap()));
+    }
     let shown =
         [("n0", current), ("n1", current), ("n2", old), ("n3", current), ("n4", Unverified::OtherSecret)];
     let believed = shown.map(|(name, why)| {
@@ -160,6 +137,7 @@ fn unsealed_copies_are_believed_only_if_three_nodes_have_current_ones_and_none_h
 #[test]
 fn status_names_a_node_that_is_up_and_keeps_failing_to_take_a_copy() {
     let (mut rig, ..) = mature(5);
+    rig.are_recorders_reachable = false;
     let warned =
         [true, false, false, false, false, true, true, true, true, false, false, false].map(|fails| {
             for second in 0..6 {
@@ -172,4 +150,67 @@ fn status_names_a_node_that_is_up_and_keeps_failing_to_take_a_copy() {
             rig.warns("cannot be copied to n0")
         });
     assert_eq!(Vec::from_iter((0..warned.len()).filter(|&nth| warned[nth])), [8, 9, 10]);
+}
+
+/// Its nodes have joined, but none has taken a copy.
+fn without_recorders(nodes: usize) -> Rig {
+    let mut rig = Rig::new(&[]);
+    rig.are_recorders_reachable = false;
+    (0..nodes).for_each(|_| rig.add_node(64));
+    rig.run(10.0);
+    rig
+}
+
+#[test]
+fn a_new_cell_takes_no_command_and_saves_nothing_until_it_has_recorders() {
+    let mut rig = without_recorders(4);
+    let ticket = rig.cell.ask_to_save();
+    rig.run(10.0);
+    assert!(rig.cell.is_validated() && !rig.cell.takes_commands() && !rig.cell.nodes.is_saved(ticket));
+    assert!(!rig.cell.may_open_extents() && !rig.cell.answers_lookup(&Lookup::of("v")));
+    assert!(rig.warns("no node has taken a copy"));
+    rig.are_recorders_reachable = true;
+    rig.run(1.0);
+    assert!(rig.cell.takes_commands() && rig.cell.nodes.is_saved(ticket));
+    assert_eq!(rig.cell.status().warnings, []);
+}
+
+#[test]
+fn a_store_without_recorders_is_validated_only_once_every_node_has_been_heard_or_forgotten() {
+    for is_forgotten in [false, true] {
+        let mut rig = without_recorders(8);
+        rig.kill(7);
+        rig.fail_over();
+        rig.are_recorders_reachable = true;
+        rig.run(60.0);
+        assert!(!rig.cell.is_validated() && rig.warns("Start n7,"));
+        assert!(rig.nodes.iter().all(|node| node.recorder.kept().label.is_none()));
+        match is_forgotten {
+            true => rig.cell.forget_node("n7", false).unwrap(),
+            false => rig.restart(7),
+        }
+        rig.run(1.0);
+        assert!(rig.cell.takes_commands());
+    }
+}
+
+/// Release 0.3 went on confirming changes between the switch to version 10 and the first roster.
+#[test]
+fn a_cell_with_volumes_and_no_recorders_gets_them_and_serves_unless_one_node_has_seen_more() {
+    for has_seen_more in [false, true] {
+        let (mut rig, session, volume) = mature(8);
+        rig.store.records.remove(&b"roster"[..]).unwrap();
+        (0..8).for_each(|node| {
+            rig.nodes[node].recorder = FakeRecorder::start(Default::default(), 1, rig.cell.cx.now)
+        });
+        rig.nodes[7].beat.seen.as_mut().unwrap().revision += 100 * u64::from(has_seen_more);
+        rig.kill(7);
+        rig.fail_over();
+        rig.run(30.0);
+        assert!(matches!(rig.claim(session, volume, None), Claimed::Wait) && !rig.cell.may_rely_on(1));
+        rig.restart(7);
+        rig.run(1.0);
+        assert_eq!(rig.cell.nodes.has_recorders(), !has_seen_more);
+        assert_eq!(matches!(rig.claim(session, volume, None), Claimed::Granted(_)), !has_seen_more);
+    }
 }
