@@ -132,6 +132,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [trusted-keys](trusted-keys.md): which known holes in the keys break a promise, and what became of the leads
 - [upgrades](upgrades.md): releases that work side by side, by writing each value in the oldest format that holds it
 - [watching](watching.md): standbys, slow disks, counting for each volume, bursts, and the trend of space
+- [without-version-9](without-version-9.md): what went when cells of version 9 did, what had to stay, and a new cell's first recorders
 
 ## Finding out whether it is right
 

@@ -131,7 +131,7 @@ No answer was wrong, no request failed, no extent had two pieces on one machine,
 
 ### Once more, with a dead link and a dead controller
 
-A build with that change and with [the jury](../docs/design/control-plane.md#before-weir-upgrade-finish), on 64 other VMs. One cluster took the same three cuts, at the same times. Then its active controller was killed, and left dead.
+A build with that change and with [the jury](rollback-quorum.md), on 64 other VMs. One cluster took the same three cuts, at the same times. Then its active controller was killed, and left dead.
 Last, the first machine's processes were frozen for 35 s, and a second into that the link between two other 48 TB machines was cut for as long. **Each row is one run at 300,000 op/s.**
 
 | Fault, and what that gateway carried | Reads over 10 ms (p99) before | From the fault | After that | Longest stall | The same, for that gateway's clients | Whole again | Stated bound | Cores | The echo's p99 |

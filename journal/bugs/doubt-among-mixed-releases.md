@@ -8,7 +8,7 @@ An independent test of the operator's tools at 4c34823a found three cases. The f
 
 **A whole backup was doubted because a node had missed its last term.** Any other term counted as a later one. It now counts as earlier if most nodes have come further in the backup's term, since a later term would have needed one of those. Comparing revisions alone is wrong, as a store that goes back repeats them. An exact answer needs the history of terms in the backup, which is a new format.
 
-**Tests.** [`last_release.rs`](../../crates/roles/decisions/src/state/tests/last_release.rs), and `a_backup_that_lacks_nothing_is_not_doubted_for_a_node_that_missed_its_last_term` in [`histories.rs`](../../crates/testing/sim/tests/scenarios/metadata/histories.rs).
+**Tests.** `last_release.rs`, which [went with version 9](../without-version-9.md), and `a_backup_that_lacks_nothing_is_not_doubted_for_a_node_that_missed_its_last_term` in [`histories.rs`](../../crates/testing/sim/tests/scenarios/metadata/histories.rs).
 
 ## When 0.2.0 leads first
 

@@ -8,4 +8,4 @@ An independent test of the operator's tools at ab93cc0d found this gap in [an ea
 
 **Cost.** An earlier release serves nothing until such a volume has been purged or its loss accepted, or the objection is dismissed.
 
-**Test.** `it_is_stopped_for_as_long_as_it_could_undelete_a_doubted_volume` in [`last_release.rs`](../../crates/roles/decisions/src/state/tests/last_release.rs).
+**Test.** `it_is_stopped_for_as_long_as_it_could_undelete_a_doubted_volume` in `last_release.rs`, which [went with version 9](../without-version-9.md).

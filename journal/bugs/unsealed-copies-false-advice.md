@@ -6,7 +6,7 @@ An independent test of the operator's tools at 4c34823a found this. `recover` bl
 
 **Fix.** The two are told apart. `recover` and status say to turn TLS on with the former store first, or to recover without credentials if that is gone.
 
-**Test.** `unsealed_copies_are_named_as_such_and_nobody_is_told_to_give_them_up` in [`rollback_quorum.rs`](../../crates/roles/decisions/src/state/tests/rollback_quorum.rs).
+**Test.** `unsealed_copies_are_named_as_such_and_nobody_is_told_to_give_them_up` in [`beginnings.rs`](../../crates/roles/decisions/src/state/tests/beginnings.rs).
 
 ## Going on unaided
 
