@@ -124,14 +124,25 @@ pub fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T, FrameError> {
     })
 }
 
-pub fn send(outbox: &Outbox, head: Head, message: &impl Serialize, payload: Bytes) {
+/// There are hundreds of messages, so only their encoding is compiled for each, and not the code that sends them.
+pub trait Message {
+    fn append_to(&self, out: &mut BytesMut, oldest: u8);
+}
+
+impl<T: Serialize> Message for T {
+    fn append_to(&self, out: &mut BytesMut, oldest: u8) {
+        compat::append(self, oldest, out);
+    }
+}
+
+pub fn send(outbox: &Outbox, head: Head, message: &dyn Message, payload: Bytes) {
     send_head(outbox, head, compat::FIRST_VERSION, message, payload.len());
     outbox.push(payload);
 }
 
 /// Queues a frame without its payload. The caller must queue the payload next. The message is in no format before
 /// `oldest`.
-pub fn send_head(outbox: &Outbox, head: Head, oldest: u8, message: &impl Serialize, payload_bytes: usize) {
+pub fn send_head(outbox: &Outbox, head: Head, oldest: u8, message: &dyn Message, payload_bytes: usize) {
     outbox.put(|out| put_head(out, head, oldest, message, payload_bytes));
 }
 
@@ -139,7 +150,7 @@ pub(super) fn put_head(
     out: &mut BytesMut,
     head: Head,
     oldest: u8,
-    message: &impl Serialize,
+    message: &dyn Message,
     payload_bytes: usize,
 ) {
     let start = out.len();
@@ -149,7 +160,7 @@ pub(super) fn put_head(
     out.put_u64_le(head.call);
     out.put_u32_le(0);
     out.put_u32_le(payload_bytes as u32);
-    compat::append(message, oldest, out);
+    message.append_to(out, oldest);
     let frame = &mut out[start..];
     let message_bytes = (frame.len() - HEADER_BYTES) as u32;
     frame[16..20].copy_from_slice(&message_bytes.to_le_bytes());

@@ -21,10 +21,10 @@ mod unsent;
 
 pub use access::admit;
 pub use addressee::Addressee;
-pub use call::{Call, Visitor};
+pub use call::{AnyCall, Call, Visitor};
 pub use connect::Relays;
 pub use forbidden::Forbidden;
-pub use link::{Link, Pending};
+pub use link::{AnyPending, Link, Pending};
 pub use link_error::LinkError;
 pub use relay::Destination;
 pub use server::{Presence, Replier, Responder, Service, serve, serve_as};

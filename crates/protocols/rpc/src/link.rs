@@ -12,7 +12,7 @@ use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,7 +24,7 @@ use weir_host::{Host, Inbox, Outbox, Signal, Task};
 use super::connect::{Connector, Path, Relays};
 use super::frame::{self, Frame, FrameError, Head, Kind, LARGE_PING, Parsed};
 use super::unsent::Unsent;
-use super::{Addressee, Call, LinkError, Role, cluster_name};
+use super::{Addressee, AnyCall, Call, LinkError, Role, cluster_name};
 
 const PING_AFTER: Duration = Duration::from_secs(1);
 const LARGE_PING_EVERY: Duration = Duration::from_secs(5);
@@ -176,7 +176,11 @@ impl Link {
 
     /// Sends a call at once, whether or not the result is awaited. There is no time limit while the peer lives.
     pub fn call_with<C: Call>(&self, call: &C, payload: Bytes) -> Pending<C> {
-        let connection = self.connection(C::SERVER);
+        self.call_any(AnyCall::of(call), payload).of_type()
+    }
+
+    pub fn call_any(&self, call: AnyCall<'_>, payload: Bytes) -> AnyPending {
+        let connection = self.connection(call.server);
         if connection.unsent.bytes() + connection.outbox.queued_bytes() > MAX_QUEUED_BYTES {
             connection.fail(LinkError::Congested);
         }
@@ -185,13 +189,13 @@ impl Link {
         connection.calls.borrow_mut().insert(id, Progress::Waiting(None));
         connection.unsent.send(
             &connection.outbox,
-            Head { kind: Kind::Call, method: C::METHOD, call: id },
-            call,
+            Head { kind: Kind::Call, method: call.method, call: id },
+            call.message,
             payload,
         );
         connection.awaiting.set(true);
         connection.sent.raise();
-        Pending { connection, id, call: PhantomData }
+        AnyPending { connection, id }
     }
 
     /// Makes a call with no payload either way.
@@ -426,28 +430,45 @@ impl Connection {
 }
 
 /// A call that is in flight. It yields the reply and its payload. Dropping it abandons the reply.
-pub struct Pending<C> {
+pub struct Pending<C>(AnyPending, PhantomData<fn(C)>);
+
+/// This is the same for a call of any type. It yields the reply undecoded.
+pub struct AnyPending {
     connection: Rc<Connection>,
     id: u64,
-    call: PhantomData<fn(C)>,
+}
+
+impl AnyPending {
+    pub fn of_type<C>(self) -> Pending<C> {
+        Pending(self, PhantomData)
+    }
 }
 
 impl<C> Pending<C> {
     /// Spares the link this call if it is still far back in the queue. Otherwise the peer gets it all the same. No reply may be
     /// awaited afterwards.
     pub fn withdraw(&self) {
-        self.connection.unsent.withdraw(self.id);
+        self.0.connection.unsent.withdraw(self.0.id);
     }
 }
 
 impl<C: Call> Future for Pending<C> {
     type Output = Result<(C::Reply, Bytes), LinkError>;
 
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let (message, payload) = ready!(Pin::new(&mut self.0).poll(cx))?;
+        Poll::Ready(Ok((frame::decode(&message)?, payload)))
+    }
+}
+
+impl Future for AnyPending {
+    type Output = Result<(Bytes, Bytes), LinkError>;
+
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
         let mut calls = self.connection.calls.borrow_mut();
         match (calls.get_mut(&self.id).expect("listed until dropped"), &*self.connection.failure.borrow()) {
             (Progress::Answered { message, payload }, _) => {
-                Poll::Ready(Ok((frame::decode(message)?, std::mem::take(payload))))
+                Poll::Ready(Ok((std::mem::take(message), std::mem::take(payload))))
             }
             (Progress::Waiting(_), Some(failure)) => Poll::Ready(Err(failure.clone())),
             (Progress::Waiting(waker), None) => {
@@ -458,7 +479,7 @@ impl<C: Call> Future for Pending<C> {
     }
 }
 
-impl<C> Drop for Pending<C> {
+impl Drop for AnyPending {
     fn drop(&mut self) {
         let _dropped_after_the_borrow = self.connection.calls.borrow_mut().remove(&self.id);
     }

@@ -39,7 +39,11 @@ impl LinkError {
 
     /// Whether the peer's release lacks the call. Every release says so in the same words.
     pub fn shows_lack_of<C: Call>(&self) -> bool {
-        matches!(self, Self::Rejected(why) if **why == FrameError::UnknownMethod(C::METHOD).to_string())
+        self.shows_lack_of_method(C::METHOD)
+    }
+
+    pub fn shows_lack_of_method(&self, method: u16) -> bool {
+        matches!(self, Self::Rejected(why) if **why == FrameError::UnknownMethod(method).to_string())
     }
 }
 

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use weir_host::net::Stream;
 use weir_host::{Inbox, Outbox};
 
-use super::frame::{self, FrameError, Head, Kind};
+use super::frame::{self, FrameError, Head, Kind, Message};
 use super::{LinkError, Role};
 
 const COPY_BYTES: usize = 128 << 10;
@@ -42,7 +42,7 @@ pub(super) fn may_relay(role: Role) -> bool {
 pub(super) async fn ask(
     stream: &Rc<dyn Stream>,
     head: Head,
-    message: &impl Serialize,
+    message: &dyn Message,
     payload: Bytes,
 ) -> Result<(), LinkError> {
     let (outbox, mut inbox) = (Outbox::default(), Inbox::new(stream.clone()));

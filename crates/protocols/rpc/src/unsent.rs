@@ -7,11 +7,10 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
 use bytes::{Bytes, BytesMut};
-use serde::Serialize;
 use weir_core::compat;
 use weir_host::{Outbox, Signal};
 
-use super::frame::{self, Head};
+use super::frame::{self, Head, Message};
 
 /// The next call enters the outbox once that has no more than this, which keeps a fast link busy.
 const AHEAD_BYTES: usize = 1 << 20;
@@ -36,7 +35,7 @@ impl Unsent {
     }
 
     /// Queues a call behind all earlier ones, whose identifiers must be lower.
-    pub fn send(&self, outbox: &Outbox, head: Head, message: &impl Serialize, payload: Bytes) {
+    pub fn send(&self, outbox: &Outbox, head: Head, message: &dyn Message, payload: Bytes) {
         let mut calls = self.calls.borrow_mut();
         if calls.is_empty() && outbox.queued_bytes() <= AHEAD_BYTES {
             return frame::send(outbox, head, message, payload);

@@ -13,12 +13,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{Either, select};
+use futures::future::{Either, LocalBoxFuture, select};
 use futures::stream::{self, FuturesUnordered};
 use weir_core::StoreId;
 use weir_host::{Host, Instant, Outage, TimedOut};
-use weir_rpc::{Call, Link, LinkError, Pending, Relays, Role};
+use weir_rpc::{AnyPending, Call, Link, LinkError, Pending, Relays, Role};
 
+use super::{Question, ReplyTo};
 use crate::types::{NotActive, Outcome};
 use crate::{AdminError, ErrorCode};
 
@@ -61,6 +62,8 @@ pub struct Controllers {
     /// A controller that lacks a call closes the connection, so recent calls have connections of their own.
     for_recent_calls: RefCell<Option<Rc<Controllers>>>,
 }
+
+type Asked<'a> = LocalBoxFuture<'a, Result<(), Unreachable>>;
 
 struct Controller {
     link: Link,
@@ -183,58 +186,73 @@ impl Controllers {
 
     /// Asks until a controller answers, however long that takes. The call may take effect more than once.
     pub async fn call<C: Call<Reply = Result<T, NotActive>>, T>(&self, call: &C) -> T {
-        self.call_in_attempts_of(call, ATTEMPT).await
+        let reply = ReplyTo::default();
+        self.ask_until_answered(Question::of(call, &reply), ATTEMPT).await;
+        reply.answered()
     }
 
-    async fn call_in_attempts_of<C: Call<Reply = Result<T, NotActive>>, T>(
-        &self,
-        call: &C,
-        limit: Duration,
-    ) -> T {
-        loop {
-            match self.try_each(call, limit).await {
-                Ok(reply) => return reply,
-                Err(unreachable) if unreachable.is_mismatch => self.host.sleep(PAUSE_AFTER_MISMATCH).await,
-                Err(_) => self.host.sleep(PAUSE_BETWEEN_ROUNDS).await,
+    fn ask_until_answered<'a>(&'a self, question: Question<'a>, limit: Duration) -> LocalBoxFuture<'a, ()> {
+        Box::pin(async move {
+            while let Err(unreachable) = self.ask_each(question, limit).await {
+                self.host
+                    .sleep(if unreachable.is_mismatch { PAUSE_AFTER_MISMATCH } else { PAUSE_BETWEEN_ROUNDS })
+                    .await;
             }
-        }
+        })
     }
 
     /// Works like [`Self::call`] for a call that an earlier release lacks. Returns `None` if the leader may be of one.
     pub async fn call_if_known<C: Call<Reply = Result<T, NotActive>>, T>(&self, call: &C) -> Option<T> {
-        loop {
-            let copy = || self.all().iter().map(|it| Controller::new(it.link.another())).collect();
-            let apart = self
-                .for_recent_calls
-                .borrow_mut()
-                .get_or_insert_with(|| Self::of(&self.host, copy()).into())
-                .clone();
-            apart.preferred.set(self.preferred.get());
-            let mut is_lacked = false;
-            for _ in apart.all().iter() {
-                match apart.try_once(call, ATTEMPT).await {
-                    Ok(reply) => return Some(reply),
-                    Err(why) => is_lacked |= why.lacks_call,
+        let reply = ReplyTo::default();
+        self.ask_if_known(Question::of(call, &reply)).await;
+        reply.take()
+    }
+
+    fn ask_if_known<'a>(&'a self, question: Question<'a>) -> LocalBoxFuture<'a, ()> {
+        Box::pin(async move {
+            loop {
+                let copy = || self.all().iter().map(|it| Controller::new(it.link.another())).collect();
+                let apart = self
+                    .for_recent_calls
+                    .borrow_mut()
+                    .get_or_insert_with(|| Self::of(&self.host, copy()).into())
+                    .clone();
+                apart.preferred.set(self.preferred.get());
+                let mut is_lacked = false;
+                for _ in apart.all().iter() {
+                    match apart.ask_once(question, ATTEMPT, &drop).await {
+                        Ok(()) => return,
+                        Err(why) => is_lacked |= why.lacks_call,
+                    }
                 }
+                if is_lacked {
+                    return;
+                }
+                self.host.sleep(PAUSE_BETWEEN_ROUNDS).await;
             }
-            if is_lacked {
-                return None;
-            }
-            self.host.sleep(PAUSE_BETWEEN_ROUNDS).await;
-        }
+        })
     }
 
     /// Works like [`Self::call`] for a change, just after the leader has answered another call. A refusal that follows an
     /// earlier try says that something may have been changed.
     pub async fn order<C: Call<Reply = Outcome<T>>, T>(&self, call: &C) -> Result<T, AdminError> {
-        let began = self.host.now();
-        match self.try_once(call, ATTEMPT_AT_CHANGE).await {
-            Ok(outcome) if self.host.now() - began < ATTEMPT => outcome,
-            // This may be a successor's.
-            Ok(outcome) => outcome.map_err(AdminError::in_part),
-            Err(why) if why.lacks_call => Err(AdminError::of_older_leader(&why.address)),
-            Err(_) => self.call_in_attempts_of(call, ATTEMPT_AT_CHANGE).await.map_err(AdminError::in_part),
-        }
+        let reply = ReplyTo::default();
+        let is_first_try = self.ask_for_change(Question::of(call, &reply)).await?;
+        reply.answered().map_err(|why| if is_first_try { why } else { why.in_part() })
+    }
+
+    /// Returns whether the answer is surely that of the first try.
+    fn ask_for_change<'a>(&'a self, question: Question<'a>) -> LocalBoxFuture<'a, Result<bool, AdminError>> {
+        Box::pin(async move {
+            let began = self.host.now();
+            match self.ask_once(question, ATTEMPT_AT_CHANGE, &drop).await {
+                // A late one may be a successor's.
+                Ok(()) => return Ok(self.host.now() - began < ATTEMPT),
+                Err(why) if why.lacks_call => return Err(AdminError::of_older_leader(&why.address)),
+                Err(_) => self.ask_until_answered(question, ATTEMPT_AT_CHANGE).await,
+            }
+            Ok(false)
+        })
     }
 
     /// Asks as often as there are controllers, and gives each `limit` to answer, or twice that if it is slow.
@@ -242,13 +260,21 @@ impl Controllers {
     where
         C: Call<Reply = Result<T, NotActive>>,
     {
-        let mut outcome = self.try_once(call, limit).await;
-        for _ in 1..self.all().len() {
-            if outcome.is_err() {
-                outcome = self.try_once(call, limit).await;
+        let reply = ReplyTo::default();
+        self.ask_each(Question::of(call, &reply), limit).await?;
+        Ok(reply.answered())
+    }
+
+    fn ask_each<'a>(&'a self, question: Question<'a>, limit: Duration) -> Asked<'a> {
+        Box::pin(async move {
+            let mut outcome = self.ask_once(question, limit, &drop).await;
+            for _ in 1..self.all().len() {
+                if outcome.is_err() {
+                    outcome = self.ask_once(question, limit, &drop).await;
+                }
             }
-        }
-        outcome
+            outcome
+        })
     }
 
     /// Asks the controller that is most likely to be active. After a failure, the next call goes to the next one.
@@ -256,7 +282,9 @@ impl Controllers {
     where
         C: Call<Reply = Result<T, NotActive>>,
     {
-        self.try_once_or_later(call, limit, drop).await
+        let reply = ReplyTo::default();
+        self.ask_once(Question::of(call, &reply), limit, &drop).await?;
+        Ok(reply.answered())
     }
 
     /// Works like [`Self::try_once`], for an answer that is worth having even when it is late. `later` is given the
@@ -270,30 +298,51 @@ impl Controllers {
     where
         C: Call<Reply = Result<T, NotActive>>,
     {
+        let (reply, later) = (ReplyTo::default(), Cell::new(Some(later)));
+        let later = |pending: AnyPending| _ = later.take().map(|later| later(pending.of_type()));
+        self.ask_once(Question::of(call, &reply), limit, &later).await?;
+        Ok(reply.answered())
+    }
+
+    fn ask_once<'a>(
+        &'a self,
+        question: Question<'a>,
+        limit: Duration,
+        later: &'a dyn Fn(AnyPending),
+    ) -> Asked<'a> {
+        Box::pin(self.ask_preferred(question, limit, later))
+    }
+
+    async fn ask_preferred(
+        &self,
+        question: Question<'_>,
+        limit: Duration,
+        later: &dyn Fn(AnyPending),
+    ) -> Result<(), Unreachable> {
         let (all, asked) = (self.all(), self.choose());
         let controller = &all[asked];
-        let (link, mut pending) = (&controller.link, controller.link.call_with(call, Bytes::new()));
+        let (link, mut pending) = (&controller.link, controller.link.call_any(question.call, Bytes::new()));
         let outcome = {
             let answer = pin!(controller.wait_for(&self.host, &mut pending, limit));
-            match select(answer, Box::pin(self.ask_successor_of(&all, asked, call, limit))).await {
-                Either::Left((outcome, _)) => outcome,
-                Either::Right((reply, _)) => {
+            match select(answer, Box::pin(self.ask_successor_of(&all, asked, question, limit))).await {
+                Either::Left((outcome, _)) => outcome.map(|reply| question.take(reply)),
+                Either::Right(_) => {
                     self.note_success(&all);
-                    return Ok(reply);
+                    return Ok(());
                 }
             }
         };
         let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_) | LinkError::Misfit(_))));
         let is_rejected = matches!(outcome, Ok(Err(LinkError::Rejected(_))));
-        let lacks_call = matches!(&outcome, Ok(Err(why)) if why.shows_lack_of::<C>());
+        let lacks_call = matches!(&outcome, Ok(Err(why)) if why.shows_lack_of_method(question.call.method));
         let is_rerouted = matches!(outcome, Ok(Err(LinkError::Rerouted)));
         let why = match outcome {
-            Ok(Ok((Ok(reply), _))) => {
+            Ok(Ok(Ok(()))) => {
                 self.preferred.set(asked);
                 self.note_success(&all);
-                return Ok(reply);
+                return Ok(());
             }
-            Ok(Ok((Err(standing_by), _))) => standing_by.to_string(),
+            Ok(Ok(Err(standing_by))) => standing_by.to_string(),
             Ok(Err(broken)) => broken.to_string(),
             Err(silent) => {
                 later(pending);
@@ -323,15 +372,17 @@ impl Controllers {
 
     /// A slow controller may be replaced during the extra time that it is given. So after `limit` the others are asked
     /// too, until one of them is active.
-    async fn ask_successor_of<C, T>(&self, all: &[Controller], slow: usize, call: &C, limit: Duration) -> T
-    where
-        C: Call<Reply = Result<T, NotActive>>,
-    {
+    async fn ask_successor_of(
+        &self,
+        all: &[Controller],
+        slow: usize,
+        question: Question<'_>,
+        limit: Duration,
+    ) {
         self.host.sleep(limit + PAUSE_BETWEEN_ROUNDS).await;
         let keep_asking = async |nth: usize| loop {
-            if let Ok(Ok(reply)) = all[nth].link.call(call).await {
-                self.preferred.set(nth);
-                return reply;
+            if let Ok(Ok(())) = question.take(all[nth].link.call_any(question.call, Bytes::new()).await) {
+                return self.preferred.set(nth);
             }
             self.host.sleep(ASK_OTHERS_EVERY).await;
         };

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub(crate) use cells::those_up;
-use futures::future::{join_all, select_all, select_ok};
+use futures::future::{LocalBoxFuture, join_all, select_all, select_ok};
 pub use software::Unanswered;
 use tokio::sync::OnceCell;
 pub use turn::Tagged;
@@ -25,6 +25,7 @@ use weir_core::{CellId, Identity, Role};
 use weir_host::Host;
 use weir_rpc::{Call, Link, LinkError};
 use weir_wire::control::spares::{Duty, GetReadiness, Readiness};
+use weir_wire::control::{Question, ReplyTo};
 use weir_wire::types::{Answer, Outcome};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -202,17 +203,31 @@ impl Client {
         preface: Option<Preface>,
     ) -> Result<(T, bool)> {
         self.check_may::<C>()?;
+        let reply = ReplyTo::default();
+        let was_tried_before = self.put(Question::of(call, &reply), preface).await?;
+        Ok((reply.answered(), was_tried_before))
+    }
+
+    fn put<'a>(
+        &'a self,
+        question: Question<'a>,
+        preface: Option<Preface>,
+    ) -> LocalBoxFuture<'a, Result<bool>> {
+        Box::pin(self.put_and_explain(question, preface))
+    }
+
+    async fn put_and_explain(&self, question: Question<'_>, preface: Option<Preface>) -> Result<bool> {
         let preface = match preface {
             Some(Preface::Change(None)) => Some(Preface::Change(self.first_stamp().await?)),
             other => other,
         };
         let tries = Tries::new(self.controllers.len(), self.leader.get());
-        let outcome = self.pester(call, preface, &tries).await.map(|(reply, leader)| {
+        let outcome = self.pester(question, preface, &tries).await.map(|leader| {
             // A cell's standbys answer that call too.
-            if C::METHOD != ListCells::METHOD {
+            if question.call.method != ListCells::METHOD {
                 self.leader.set(Some(leader));
             }
-            (reply, tries.may_another_have_acted(leader))
+            tries.may_another_have_acted(leader)
         });
         outcome.map_err(|mut why| {
             if preface.is_some_and(Preface::is_change) && tries.may_any_have_arrived() {
@@ -225,14 +240,9 @@ impl Client {
         })
     }
 
-    /// Asks all controllers at once, again and again, so that a frozen one costs no time. Returns the reply, and who has
-    /// given it.
-    async fn pester<C: Call<Reply = Answer<T>>, T>(
-        &self,
-        call: &C,
-        preface: Option<Preface>,
-        tries: &Tries,
-    ) -> Result<(T, usize)> {
+    /// Asks all controllers at once, again and again, so that a frozen one costs no time. Returns who has answered.
+    async fn pester(&self, question: Question<'_>, preface: Option<Preface>, tries: &Tries) -> Result<usize> {
+        let call = question.call;
         let errors = RefCell::new(vec!["no answer".to_owned(); self.controllers.len()]);
         let absent = vec![Cell::new(false); self.controllers.len()];
         let refusing = vec![Cell::new(false); self.controllers.len()];
@@ -241,40 +251,46 @@ impl Client {
         let prefaces = vec![Cell::new(preface); self.controllers.len()];
         let pester = async |index: usize| loop {
             // A server that lacks the call closes the connection, which must not fail the calls beside it.
-            let own_link = C::IS_RECENT.then(|| self.controllers[index].another());
-            let link = match C::METHOD == AskAboutTurn::METHOD {
+            let own_link = call.is_recent.then(|| self.controllers[index].another());
+            let link = match call.method == AskAboutTurn::METHOD {
                 true => &self.links_for_turns[index],
                 false => own_link.as_ref().unwrap_or(&self.controllers[index]),
             };
             let outcome = loop {
                 tries.note_begun(index);
-                match link
-                    .call_with(call, prefaces[index].get().map(Preface::payload).unwrap_or_default())
-                    .await
-                {
-                    Ok((Err(_), payload)) if Stamp::given_with(&payload).is_some() => {
+                let reply = link
+                    .call_any(call, prefaces[index].get().map(Preface::payload).unwrap_or_default())
+                    .await;
+                let stamp = reply.as_ref().ok().and_then(|(_, payload)| Stamp::given_with(payload));
+                match question.take(reply) {
+                    Ok(Err(_)) if stamp.is_some() => {
                         tries.note_stamp(index);
                         if let Err(why) = self.check_is_wanted().await {
                             return Some(Err(why));
                         }
-                        prefaces[index].set(Some(Preface::Change(Stamp::given_with(&payload))));
+                        prefaces[index].set(Some(Preface::Change(stamp)));
                     }
-                    outcome => break outcome.map(|(reply, _)| reply),
+                    outcome => break outcome,
                 }
             };
             if let Err(why) = &outcome {
                 tries.note_failure(index, why);
             }
             absent[index].set(matches!(outcome, Err(LinkError::Unreachable(_))));
-            refusing[index]
-                .set(outcome.as_ref().is_err_and(|why| is_refusal(why) && !why.shows_lack_of::<C>()));
+            refusing[index].set(
+                outcome.as_ref().is_err_and(|why| is_refusal(why) && !why.shows_lack_of_method(call.method)),
+            );
             errors.borrow_mut()[index] = match outcome {
-                Ok(Ok(reply)) => return Some(Ok((reply, index))),
+                Ok(Ok(())) => return Some(Ok(index)),
                 Err(misfit @ LinkError::Misfit(_)) => return Some(Err(refusal!(Rejected, "{misfit}"))),
-                Err(why) if why.shows_lack_of::<C>() => match is_active(&self.controllers[index]).await {
-                    true => return Some(Err(AdminError::of_older_leader(self.controllers[index].address()))),
-                    false => STANDING_BY.into(),
-                },
+                Err(why) if why.shows_lack_of_method(call.method) => {
+                    match is_active(&self.controllers[index]).await {
+                        true => {
+                            return Some(Err(AdminError::of_older_leader(self.controllers[index].address())));
+                        }
+                        false => STANDING_BY.into(),
+                    }
+                }
                 Ok(Err(_)) => STANDING_BY.into(),
                 Err(broken) => broken.to_string(),
             };
