@@ -150,6 +150,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [replaced-tests](replaced-tests.md): each test that was replaced or loosened while the review's bugs were fixed, and whether it is as strict
 - [review-of-lost-stores](review-of-lost-stores.md): lost stores, detaches and paged grants on real processes, and three bugs in terms and epochs
 - [review](review.md): the code as a newcomer reads it, and tests that were changed after they failed
+- [rooms](rooms.md): how the crates were split, what holds their order, and why slots pass through `protect` and `reveal`
 - [seeds-like-users](seeds-like-users.md): seeds with real commands and sizes, with outages, and with promised room
 - [simulator-speed](simulator-speed.md): a flat profile, and what fewer copies, spare blocks and a guided build each gained
 - [simulator](simulator.md): whole clusters from a seed, planted bugs, and what the hunts found
