@@ -16,8 +16,8 @@ use crate::guarded::{
     RemoveVolumes, RollBackIfUnchanged, SnapshotIfUnchanged,
 };
 use crate::names::{
-    DeletedVolume, FindLastBearers, GetNamingRequest, ListDeleted, NoteOutlived, PurgeVolumes, RenameVolume,
-    UndeleteVolume,
+    CheckNameIsUnused, DeletedVolume, FindLastBearers, GetNamingRequest, ListDeleted, ListHeldNames,
+    NoteOutlived, PurgeVolumes, ReleaseNames, RenameVolume, UndeleteVolume,
 };
 use crate::pages::{ListSnapshotPage, ListVolumePage};
 use crate::recovery::{AcceptLoss, BeginCell, GoOn, RecoverMetadata, Recovery, RejoinNode, SignReturned};
@@ -96,6 +96,9 @@ weir_rpc::service! {
         1722: FindLastBearers by Operator | Platform => Answer<Vec<DeletedVolume>>,
         1723: NoteOutlived by Operator | Platform => Outcome<()>,
         1724: GetNamingRequest by Operator | Platform | TenantAdmin => Answer<Option<u64>>,
+        2202: CheckNameIsUnused by Operator | Platform => Outcome<()>,
+        2203: ListHeldNames by Operator | Platform => Answer<weir_wire::types::uses::HeldNames>,
+        2204: ReleaseNames by Operator | Platform => Outcome<()>,
         453: PurgeVolumes by Operator | Platform => Outcome<()>,
         455: SetTenant by Controller | Operator | Platform => Outcome<()>,
         456: SetQuota by Operator | Platform => Outcome<()>,

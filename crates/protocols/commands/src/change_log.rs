@@ -131,6 +131,7 @@ impl AdminCall {
             Self::SetTenant(call, _) => new_tenant(call),
             Self::SetQuota(call, _) => new_quota(call),
             Self::SwitchOn(call, _) => new_version(call.version),
+            Self::ReleaseNames(call, _) => Change::of(call.names.0.keys(), ""),
             Self::CapVolume(call, _) => new_caps(call),
             Self::ReserveSpace(call, _) => new_reservation(call),
             Self::ChangePolicy(call, _) => new_policy(call),

@@ -181,6 +181,8 @@ pub struct VolumeList {
     /// If this is there, only the names that may have changed [since](GetVolumeList::since) are listed. These are the ones that
     /// no volume has now.
     pub gone: Added<10, Vec<String>>,
+    /// All the names that the cell holds, since they were freed under a client.
+    pub held: Added<11, weir_wire::types::uses::HeldNames>,
 }
 
 /// A cell's copy of the whole cluster's quotas.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::types::VolumeInfo;
+use weir_wire::types::uses::HeldNames;
 use weir_wire::{AdminError, refusal};
 
 use crate::checks::check_names;
@@ -122,4 +123,24 @@ pub struct CheckIsStaying {
 pub struct AwaitArrival {
     pub gate: Gate<10>,
     pub names: Vec<String>,
+}
+
+/// Fails if a client knows the volume or one of its snapshots by name alone, and so would lose it in a rename.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CheckNameIsUnused {
+    pub gate: Gate<11>,
+    pub volume: VolumeId,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListHeldNames {
+    pub gate: Gate<11>,
+}
+
+/// Lets these names be given out again. Those that the cell does not hold are skipped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseNames {
+    pub gate: Gate<11>,
+    /// A name that has since been held for another volume stays held.
+    pub names: HeldNames,
 }

@@ -102,6 +102,8 @@ pub struct SnapshotReport {
     pub frees_raw_bytes: u64,
     /// Whether the two figures above are out of date, because a neighbouring snapshot has just been deleted.
     pub is_being_measured: bool,
+    /// Every gateway serves it under its identifier.
+    pub has_anchor: weir_core::compat::Added<11, ()>,
     /// How many other volumes were cloned from it, and have not been flattened.
     pub clones: u64,
 }
@@ -163,6 +165,15 @@ pub struct FlattenVolume {
     /// Whether to stop flattening instead. What has been copied stays copied.
     pub cancel: bool,
     pub seen: Seen,
+}
+
+impl SnapshotReport {
+    /// Returns the name under which a client opens it.
+    pub fn export_name(&self) -> String {
+        self.has_anchor.get().map_or(self.info.name.clone(), |()| {
+            weir_wire::types::writers::export_name_of(&self.info.name, self.info.id)
+        })
+    }
 }
 
 /// A volume is cloned by way of a passing snapshot. Its own name is this, and two numbers of 16 hexadecimal digits.

@@ -64,9 +64,18 @@ pub struct VolumeReport {
     pub first_id: Added<9, VolumeId>,
     /// About how many runs of consecutive slots its blocks lay in at its last checkpoint.
     pub runs: Added<10, u64>,
+    /// Every gateway serves it under its lasting identifier, and its name is held if it is freed under a client.
+    pub has_anchor: Added<11, ()>,
 }
 
 impl VolumeReport {
+    /// Returns the name under which a client opens it without an attachment.
+    pub fn export_name(&self) -> String {
+        self.has_anchor.get().map_or(self.info.name.clone(), |()| {
+            weir_wire::types::writers::export_name_of(&self.info.name, self.lasting_id())
+        })
+    }
+
     /// Returns an identifier that no rollback changes, once version 9 has been switched on.
     pub fn lasting_id(&self) -> VolumeId {
         self.first_id.get().copied().unwrap_or(self.info.id)

@@ -18,6 +18,7 @@
 
 mod cell_stores;
 mod completeness;
+mod held_names;
 mod listing;
 mod purges;
 mod quotas;
@@ -122,6 +123,7 @@ pub struct VolumeIndex {
     held_for: BTreeMap<String, String>,
     /// The names that are `Going`, and whose volumes are to be [purged](purges) too.
     purges: BTreeSet<String>,
+    held: BTreeMap<CellId, held_names::HeldInCell>,
     listings: BTreeMap<CellId, Listing>,
     quotas: Quotas,
     /// A term learns this from the cells.
@@ -341,6 +343,7 @@ impl VolumeIndex {
     ) -> Result<(), AdminError> {
         self.check_seen(seen, std::slice::from_ref(from))?;
         self.check_not_being_renamed(std::slice::from_ref(from))?;
+        self.check_not_held(std::slice::from_ref(to), None)?;
         let Entry { cell, stage, .. } = self
             .entries
             .get(from)
@@ -475,6 +478,10 @@ impl VolumeIndex {
             (("s", cell), Some(value)) => {
                 let cell = CellId(cell.parse().map_err(|_| foreign())?);
                 self.cell_stores.insert(cell, compat::decode(value).map_err(unreadable)?);
+            }
+            (("h", cell), value) => {
+                let cell = CellId(cell.parse().map_err(|_| foreign())?);
+                self.apply_held_names(cell, value.map(compat::decode).transpose().map_err(unreadable)?)
             }
             (("n", name), value) => {
                 self.apply_entry(name, value.map(compat::decode).transpose().map_err(unreadable)?)

@@ -21,6 +21,7 @@
 //! [`credit`] has the extents that a gateway opens without a controller, and [`credit_revision`] how their room is changed.
 //! [`writers`] has which of a volume's connections may write.
 //! [`fences`] has how a client's right to write is ended, and [`nvme_hosts`] which NVMe host an attachment belongs to.
+//! [`uses`] has when a volume counts as unused.
 //! [`grants`] has a grant that comes in pages.
 //! [`turns`] has a request through the API that its caller has given up.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
@@ -39,6 +40,7 @@ pub mod running_ahead;
 pub mod runs;
 mod takeover;
 pub mod turns;
+pub mod uses;
 pub mod versions;
 pub mod writers;
 

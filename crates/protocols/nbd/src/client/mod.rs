@@ -9,7 +9,9 @@ mod reply;
 
 use std::cell::{Cell, RefCell};
 use std::io;
+use std::io::IoSlice;
 use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
 
 use bytes::{BufMut, Bytes};
 use futures::TryFutureExt;
@@ -171,23 +173,37 @@ impl Client {
             last_cookie.set(cookie);
             let reply = Reply::expecting(offset, if kind == command::READ { bytes } else { 0 });
             outstanding.borrow_mut().insert(cookie, Outstanding { reply, waiter });
-            outbox.put(|out| {
-                out.put_u32(magic::REQUEST);
-                out.put_u16(flags);
-                out.put_u16(kind);
-                out.put_u64(cookie);
-                out.put_u64(offset);
-                out.put_u32(bytes);
-            });
+            outbox.put(|out| put_request(out, (kind, flags), cookie, (offset, bytes)));
         }
         async { replied.await.unwrap_or_else(|_| Err(closed())) }
     }
 }
 
 impl Drop for Client {
+    /// Says goodbye unless a request is outstanding. Then nothing is waiting to be sent, so the socket has room.
     fn drop(&mut self) {
+        let Connection { stream, outbox, outstanding, .. } = &*self.connection;
+        if !outbox.is_closed() && outstanding.borrow().is_empty() {
+            let mut goodbye = Vec::new();
+            put_request(&mut goodbye, (command::DISCONNECT, 0), 0, (0, 0));
+            let (mut cx, mut unsent) = (Context::from_waker(Waker::noop()), &goodbye[..]);
+            while !unsent.is_empty()
+                && let Poll::Ready(Ok(bytes @ 1..)) = stream.poll_write(&mut cx, &[IoSlice::new(unsent)])
+            {
+                unsent = &unsent[bytes..];
+            }
+        }
         self.close();
     }
+}
+
+fn put_request(out: &mut impl BufMut, (kind, flags): (u16, u16), cookie: u64, (offset, bytes): (u64, u32)) {
+    out.put_u32(magic::REQUEST);
+    out.put_u16(flags);
+    out.put_u16(kind);
+    out.put_u64(cookie);
+    out.put_u64(offset);
+    out.put_u32(bytes);
 }
 
 fn closed() -> ClientError {

@@ -46,8 +46,10 @@ pub trait Catalog {
         name: &str,
     ) -> Result<(Self::Export, ExportInfo), Unavailable>;
 
-    /// The client has chosen this export. It is told that it may send requests only once this has returned.
-    async fn choose(&self, _export: &mut Self::Export) {}
+    /// The client has chosen this export. It is told that it may send requests only once this has returned true.
+    async fn choose(&self, _export: &mut Self::Export) -> bool {
+        true
+    }
 
     /// Returns the names of an export's dirty bitmaps. There may be others, which a client has to know by name.
     async fn bitmap_names(&self, client: Option<&Identity>, export: &str) -> Vec<String>;
@@ -152,8 +154,10 @@ pub async fn negotiate<C: Catalog>(
         } else {
             negotiation.handle_option(&inbox.take(length).await?, &mut answer).await
         };
-        if let Step::Transmit(export, _) = &mut step {
-            catalog.choose(export).await;
+        if let Step::Transmit(export, _) = &mut step
+            && !catalog.choose(export).await
+        {
+            return Err(std::io::Error::other("the export has gone during the handshake").into());
         }
         let sent = send(&*stream, &answer.bytes).await;
         match step {

@@ -13,6 +13,7 @@ pub mod refit;
 pub mod rejoin;
 mod sessions;
 pub mod spares;
+mod uses;
 pub mod versions;
 mod volumes;
 
@@ -30,6 +31,7 @@ pub use self::extents::*;
 pub use self::nodes::*;
 pub use self::question::{Question, ReplyTo};
 pub use self::sessions::*;
+pub use self::uses::*;
 pub use self::volumes::*;
 use crate::control::credit_revision::{Editions, ReviseCredit};
 use crate::control::loss::ReportLoss;
@@ -72,6 +74,8 @@ weir_rpc::service! {
         1701: ReportGuestGone by Gateway => Answer<()>,
         1920: ReportPlainClient by Gateway => Answer<()>,
         1921: ReportShutdown by Gateway => Answer<bool>,
+        2200: ReportUses by Gateway as gateway => Answer<Vec<weir_core::FencingToken>>,
+        2201: FindName by Gateway => Answer<Option<String>>,
         1840: RecallRefusals by Gateway => Answer<Vec<VolumeId>>,
         318: ReportClients by Gateway => Answer<()>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,

@@ -19,14 +19,16 @@ pub struct Lookup {
     pub name: String,
     /// If a tenant asks, only its own volumes are found.
     pub tenant: Option<String>,
-    /// The session under which the client will be served. The volume is in use there from now on.
+    /// The session under which the client will be served.
     pub session: Added<9, SessionId>,
+    /// The gateway will [report](super::ReportUses) the client before it lets it in. Otherwise the lookup stands for its use.
+    pub will_report: Added<11, ()>,
 }
 
 impl Lookup {
     /// Returns an operator's lookup, which finds any volume.
     pub fn of(name: &str) -> Self {
-        Self { name: name.into(), tenant: None, session: Added::default() }
+        Self { name: name.into(), tenant: None, session: Added::default(), will_report: Added::default() }
     }
 
     pub fn finds(&self, volume: &VolumeInfo) -> bool {
@@ -46,6 +48,7 @@ pub struct LookedUp {
     pub is_name_checked: Added<9, bool>,
     /// The token's term has saved nothing, so a store that lacks this version may give the same tokens again.
     pub unsaved_version: Added<10, MetadataVersion>,
+    pub lasting_id: Added<11, VolumeId>,
 }
 
 /// Whether a volume's owner must [hear of](crate::forward::Operation::Open) a new connection that may write, before its
@@ -112,7 +115,7 @@ pub enum RivalHost {
     Awaited(String),
 }
 
-/// Says that a client is about to be served on the plain URI of a volume that is attached at the same gateway.
+/// Only a gateway of release 0.3.1 says this, and it changes nothing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReportPlainClient {
     pub gate: Gate<10>,

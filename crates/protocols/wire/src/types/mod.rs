@@ -14,6 +14,7 @@ pub mod nvme_hosts;
 mod process;
 pub mod slow;
 pub mod usage;
+pub mod uses;
 mod volume;
 pub mod writers;
 

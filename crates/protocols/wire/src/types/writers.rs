@@ -214,11 +214,35 @@ impl Attachment {
     }
 }
 
-/// Splits what a client asked for into a volume's name and perhaps an attachment. Returns `None` if it is malformed.
-pub fn parse_export_name(export: &str) -> Option<(&str, Option<AttachmentId>)> {
-    match export.split_once('/') {
-        Some((volume, attachment)) => Some((volume, Some(attachment.parse().ok()?))),
-        None => Some((export, None)),
+/// What a client gives after a name, so that it reaches one volume or none, whoever has that name by then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Anchor {
+    Attachment(AttachmentId),
+    /// The lasting identifier of a volume or a snapshot.
+    Volume(VolumeId),
+}
+
+/// Returns the name under which a client opens that volume or snapshot without an attachment.
+pub fn export_name_of(name: &str, lasting_id: VolumeId) -> String {
+    format!("{name}/{lasting_id}")
+}
+
+/// Splits what a client asked for into a name and perhaps an anchor. Returns `None` if it is malformed.
+pub fn parse_export_name(export: &str) -> Option<(&str, Option<Anchor>)> {
+    let Some((name, anchor)) = export.split_once('/') else { return Some((export, None)) };
+    let anchor = match anchor.split_once('.') {
+        Some((cell, serial)) => Anchor::Volume(VolumeId {
+            cell: weir_core::CellId(cell.parse().ok()?),
+            serial: serial.parse().ok()?,
+        }),
+        None => Anchor::Attachment(anchor.parse().ok()?),
+    };
+    Some((name, Some(anchor)))
+}
+
+impl Anchor {
+    pub fn attachment(self) -> Option<AttachmentId> {
+        if let Self::Attachment(id) = self { Some(id) } else { None }
     }
 }
 
@@ -367,7 +391,7 @@ fn host_in(client_name: &str) -> &str {
 /// Which clients are to be disconnected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whom {
-    /// An empty list gives up the clients that cannot be listed, because their gateways have lost their leases.
+    /// An empty list gives up the clients that have no connection, or whose gateways have lost their leases.
     Connections(Vec<FencingToken>),
     /// The clients of every tenant but this one. Those that are still connecting are turned away too.
     OtherTenants(Option<String>),
@@ -416,6 +440,8 @@ pub struct ClientList {
     pub silent_owners: Vec<(String, VolumeId)>,
     /// All the gateways that did not answer, and may have clients.
     pub silent_gateways: Vec<String>,
+    /// The clients that have gone without a goodbye, each with the name of its gateway.
+    pub absent: Added<11, Vec<(String, OpenClient)>>,
 }
 
 impl ClientList {
@@ -425,7 +451,11 @@ impl ClientList {
             (*volume, format!("{name} at {gateway}{}", if *is_writer { " (writing)" } else { "" }))
         });
         let silent = self.silent_owners.iter();
-        clients.chain(
+        let absent =
+            self.absent.get().into_iter().flatten().map(|(gateway, OpenClient { volume, name, .. })| {
+                (*volume, format!("{name} at {gateway} (absent, without a goodbye)"))
+            });
+        clients.chain(absent).chain(
             silent.map(|(gateway, volume)| {
                 (*volume, format!("any clients of {gateway}, which does not answer"))
             }),

@@ -18,6 +18,8 @@ pub struct Snapshot {
     pub name: String,
     #[serde(serialize_with = "as_text")]
     pub id: VolumeId,
+    /// A client that asks a gateway for this reaches this snapshot or none, whoever has its name by then.
+    pub export: String,
     pub volume: String,
     #[serde(serialize_with = "as_text")]
     pub volume_id: VolumeId,
@@ -41,6 +43,7 @@ impl Snapshot {
 
     fn new(report: SnapshotReport, now: u64) -> Self {
         Self {
+            export: report.export_name(),
             volume: volume_name_of(&report.info.name).into(),
             name: report.info.name,
             id: report.info.id,

@@ -72,7 +72,7 @@ impl Client {
     }
 
     /// Returns the client of the snapshot's cell, and the snapshot's report.
-    pub(crate) async fn describe_snapshot(&self, snapshot: &Named) -> Result<(&Client, SnapshotReport)> {
+    pub async fn describe_snapshot(&self, snapshot: &Named) -> Result<(&Client, SnapshotReport)> {
         let cell = self.cell_of_volume(&snapshot.name).await?;
         let report = self.find_snapshots_in(cell, slice::from_ref(&snapshot.name)).await?.pop();
         let report = report.ok_or_else(|| no_such_snapshot(&snapshot.name))?;

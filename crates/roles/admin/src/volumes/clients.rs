@@ -32,13 +32,15 @@ pub struct Connection {
 #[derive(Debug, Serialize)]
 pub struct Clients {
     pub clients: Vec<Connection>,
+    /// These have gone without a goodbye, and may come back. Only an eviction of all clients gives them up.
+    pub absent: Vec<Connection>,
     /// These may have others.
     pub silent_gateways: Vec<String>,
 }
 
 impl From<ClientList> for Clients {
     fn from(list: ClientList) -> Self {
-        let mut clients = Vec::from_iter(list.clients.into_iter().map(|(gateway, client)| Connection {
+        let describe = |(gateway, client): (String, OpenClient)| Connection {
             id: client.fencing_token.map(|fencing_token| fencing_token.0),
             client: client.name,
             gateway,
@@ -46,9 +48,11 @@ impl From<ClientList> for Clients {
             is_writer: client.is_writer,
             is_attached: matches!(client.attachment.get(), Some(Some(_))),
             connected_seconds: client.open_for.map(|time| time.as_secs()),
-        }));
+        };
+        let absent = list.absent.get().into_iter().flatten().cloned().map(describe).collect();
+        let mut clients = Vec::from_iter(list.clients.into_iter().map(describe));
         clients.sort_by_key(|client| (client.id, client.connected_seconds.is_none()));
-        Self { clients, silent_gateways: list.silent_gateways }
+        Self { clients, absent, silent_gateways: list.silent_gateways }
     }
 }
 
@@ -67,7 +71,7 @@ impl Client {
     /// Disconnects all of these clients, or none.
     pub async fn evict(&self, of: &Named, ids: &[u64]) -> Result<Evicted> {
         let (name, (cell, volume)) = (&of.name, self.find_either(of).await?);
-        let Clients { mut clients, silent_gateways } =
+        let Clients { mut clients, silent_gateways, .. } =
             cell.ask(&ListClients { volumes: vec![volume] }).await?.into();
         clients.retain(|client| client.id.is_some_and(|id| ids.contains(&id)));
         let Some(id) = ids.iter().find(|&&id| clients.iter().all(|client| client.id != Some(id))) else {
@@ -81,12 +85,12 @@ impl Client {
         Err(refusal.volume(name).naming(Subject::Gateway, silent_gateways))
     }
 
-    /// Disconnects every client that it has now.
+    /// Disconnects every client that it has now, and gives up those that are absent.
     pub async fn evict_all(&self, of: &Named) -> Result<Evicted> {
         let (cell, volume) = self.find_either(of).await?;
-        // An eviction of nobody gives up the clients of gateways that have lost their leases, and lists the others.
+        // An eviction of nobody gives up the clients that no gateway has, and lists the others.
         let nobody = EvictClients { volumes: vec![volume], whom: Whom::Connections(Vec::new()) };
-        let Clients { mut clients, silent_gateways } = cell.change(&nobody).await?.into();
+        let Clients { mut clients, absent, silent_gateways } = cell.change(&nobody).await?.into();
         if !silent_gateways.is_empty() {
             let refusal = refusal!(
                 GatewaySilent,
@@ -96,7 +100,9 @@ impl Client {
             return Err(refusal.volume(&of.name).naming(Subject::Gateway, silent_gateways).in_part());
         }
         clients.retain(|client| client.id.is_some());
-        evict_listed(cell, of, volume, clients).await
+        let mut done = evict_listed(cell, of, volume, clients).await?;
+        done.evicted.extend(absent);
+        Ok(done)
     }
 
     /// Finds a volume or a snapshot, and returns its cell's client with its identifier.
@@ -120,7 +126,7 @@ async fn evict_listed(
     let whom = Whom::Connections(chosen.iter().filter_map(|client| client.id.map(FencingToken)).collect());
     let (call, deadline) = (EvictClients { volumes: vec![volume], whom }, cell.host().now() + EVICTED_WITHIN);
     loop {
-        let ClientList { clients, silent_gateways, silent_owners } = cell.change(&call).await?;
+        let ClientList { clients, silent_gateways, silent_owners, .. } = cell.change(&call).await?;
         let left = clients.into_iter().find(|(_, client)| call.whom.includes(client, None));
         let silent =
             silent_gateways.into_iter().filter(|gateway| chosen.iter().any(|it| it.gateway == *gateway));

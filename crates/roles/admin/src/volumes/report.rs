@@ -36,6 +36,8 @@ pub struct Volume {
     /// This stays for as long as the volume does, and no other volume gets it.
     #[serde(serialize_with = "as_text")]
     pub lasting_id: VolumeId,
+    /// A client that asks a gateway for this reaches this volume or none, whoever has its name by then.
+    pub export: String,
     pub cell: CellId,
     pub size_bytes: u64,
     #[serde(skip)]
@@ -113,6 +115,7 @@ impl Volume {
         let with_uri = |attachment| Attachment::new(client, &report.info.name, attachment);
         Self {
             lasting_id: report.lasting_id(),
+            export: report.export_name(),
             reserved_bytes: report.info.reserved_bytes.get().map_or(0, |&it| it.min(report.info.size_bytes)),
             caps_in_force: report.info.caps_in_force(),
             attachments_revision: report.attachments.revision,

@@ -247,6 +247,8 @@ pub struct Connection {
 #[derive(Serialize, ToSchema)]
 pub struct Clients {
     clients: Vec<Connection>,
+    /// These have gone without a goodbye, and may come back. `weir volume evict --all` gives them up.
+    absent: Vec<Connection>,
     /// These have not answered, and may have others.
     silent_gateways: Vec<String>,
 }
@@ -268,6 +270,7 @@ pub async fn list_clients(
     };
     Ok(Json(Clients {
         clients: list.clients.into_iter().map(shown).collect(),
+        absent: list.absent.into_iter().map(shown).collect(),
         silent_gateways: list.silent_gateways,
     }))
 }

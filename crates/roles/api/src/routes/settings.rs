@@ -157,6 +157,9 @@ pub struct Renaming {
     name: Name,
     /// By this a repeat knows the volume under its new name.
     lasting_id: Id,
+    /// Renames it even if a client has opened it by its name alone. The old name is then held.
+    #[serde(default)]
+    force: bool,
 }
 
 /// Rename a volume and its snapshots
@@ -177,9 +180,12 @@ pub async fn rename_volume(
             return Err(refusal!(InvalidRequest, "id and lasting_id differ"));
         }
         let seen = Unchanged { id: Some(new.lasting_id), ..seen };
+        let force = new.force;
         let [old, new] = [old, new.name.0].map(|name| seen.volume(name));
         if old.name == new.name {
             client.reaffirm_settings(&old).await?;
+        } else if !force {
+            client.check_may_rename(&old).await?;
         }
         let renamed = client.rename_volume(&client.new_request(), &old, &new.name).await;
         match (client.volume(&new).await, renamed) {

@@ -18,6 +18,8 @@ pub struct Snapshot {
     /// `VOLUME@NAME`.
     name: String,
     id: String,
+    /// The NBD export. It leads to this snapshot or to none, whoever has its name by then.
+    export: String,
     volume: String,
     #[schema(required)]
     tenant: Option<String>,
@@ -47,6 +49,7 @@ impl From<snapshots::Snapshot> for Snapshot {
         Self {
             name,
             id: it.id.to_string(),
+            export: it.export,
             volume,
             tenant,
             created,

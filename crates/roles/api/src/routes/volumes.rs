@@ -23,6 +23,8 @@ pub struct Volume {
     id: String,
     /// This stays for as long as the volume does, and no other volume gets it.
     lasting_id: String,
+    /// The NBD export without an attachment. It leads to this volume or to none, whoever has its name by then.
+    export: String,
     cell: u16,
     size_bytes: u64,
     /// The size of the blocks that it held at its last checkpoint.
@@ -59,6 +61,7 @@ impl From<volumes::Volume> for Volume {
             name: it.name,
             id: it.id.to_string(),
             lasting_id: it.lasting_id.to_string(),
+            export: it.export.clone(),
             cell: it.cell.0,
             size_bytes: it.size_bytes,
             stored_bytes: it.stored_bytes,

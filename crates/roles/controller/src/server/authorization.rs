@@ -50,11 +50,6 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
         {
             refuse(dispatcher, to, ());
         }
-        ControlCall::ReportPlainClient(call, to)
-            if belongs_to_another(dispatcher, &to, Session(call.session)) =>
-        {
-            refuse(dispatcher, to, ());
-        }
         ControlCall::Refitted(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
             refuse(dispatcher, to, ());
         }

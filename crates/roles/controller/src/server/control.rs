@@ -218,12 +218,15 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::AdmitHost(call, to) => dispatcher.answer(to, |leader| {
             once(leader, ControllerState::is_validated, |leader| admit_host(leader, call))
         }),
-        ControlCall::ReportPlainClient(call, to) => dispatcher.answer(to, |leader| {
-            once(leader, ControllerState::is_validated, move |leader| {
-                leader.decide(|state| state.note_plain_client(call));
-                leader.confirmed(())
-            })
+        ControlCall::ReportPlainClient(_, to) => dispatcher.answer(to, |_| ready(Ok(()))),
+        ControlCall::ReportUses(_, to) if to.caller_has_hung_up() => {}
+        ControlCall::ReportUses(call, to) => dispatcher.answer(to, |leader| {
+            let is_ready = |state: &ControllerState| state.is_validated() && state.knows_all_names();
+            once(leader, is_ready, |leader| leader.confirmed(leader.decide(|state| state.note_uses(call))))
         }),
+        ControlCall::FindName(call, to) => {
+            answer_with_denials(dispatcher, to, move |state| state.volumes().name_of(call.lasting_id))
+        }
         ControlCall::ReportShutdown(call, to) => dispatcher.answer(to, |leader| {
             once(leader, ControllerState::is_validated, |leader| note_shutdown(leader, call))
         }),

@@ -3,27 +3,20 @@
 //! They are asked when an operator wants to know. Reports that came with each renewal would be out of date just when
 //! it matters, which is right after a client has connected or left.
 //!
-//! Any gateway may have a client of any volume, so silence never means that it has none. A gateway serves a client only
-//! under the session that admitted it, and only while that has a lease. So whatever relies on a poll needs an answer from
-//! each session, or else its end, which is durable.
+//! A gateway serves a client only under the session that admitted it, and only while that has a lease. So an eviction needs an
+//! answer from each session, or else its end, which is durable. Whether a volume is in use is [on record](super::uses).
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use weir_commands::seen::no_longer_the_same;
 use weir_core::{SessionId, VolumeId};
-use weir_host::Instant;
 use weir_wire::control::{Notification, PollId, ReportClients};
-use weir_wire::types::VolumeInfo;
-use weir_wire::types::writers::{Attachment, ClientList, OpenClient, Whom};
-use weir_wire::{AdminError, refusal};
+use weir_wire::types::writers::{ClientList, OpenClient, Whom};
 
 use super::{Sessions, Volumes};
 use crate::context::Context;
 
 /// This is enough to tell an operator who uses a volume, and small enough for one message.
 const MAX_CLIENTS_LISTED: usize = 10_000;
-const SURVEY_EVERY: Duration = Duration::from_secs(5);
 
 pub struct ClientPoll {
     volumes: BTreeSet<VolumeId>,
@@ -34,14 +27,6 @@ pub struct ClientPoll {
     list: ClientList,
     /// The volumes that have been looked up since the poll began. A gateway may have answered before that.
     opened_meanwhile: BTreeSet<VolumeId>,
-    /// The name of one that has got another tenant since. The caller's scope was checked before that.
-    given_away: Option<String>,
-}
-
-impl ClientPoll {
-    fn check_tenants(&self) -> Result<&Self, AdminError> {
-        self.given_away.as_ref().map_or(Ok(self), |name| Err(no_longer_the_same(name)))
-    }
 }
 
 impl Volumes {
@@ -64,18 +49,6 @@ impl Volumes {
         whom: Whom,
     ) -> PollId {
         self.begin_poll(cx, sessions, volumes, Some(whom), |_| true)
-    }
-
-    /// Keeps finding out which gateways serve volumes only for attachments, since one that has died cannot be asked.
-    pub fn survey_uses(&mut self, cx: &mut Context, sessions: &mut Sessions) {
-        if cx.now < self.survey.1 {
-            return;
-        }
-        self.survey.0.map(|last| self.client_polls.remove(&last));
-        let (volumes, gateways): (Vec<_>, BTreeSet<_>) = sessions.uses_that_may_be_plain(self).unzip();
-        let poll = (!volumes.is_empty())
-            .then(|| self.begin_poll(cx, sessions, volumes, None, |it| gateways.contains(it)));
-        self.survey = (poll, cx.now + SURVEY_EVERY);
     }
 
     /// Begins a poll of the gateways at which the volume is known to be in use.
@@ -131,7 +104,6 @@ impl Volumes {
             awaited,
             list: ClientList::default(),
             opened_meanwhile: BTreeSet::new(),
-            given_away: None,
         };
         self.client_polls.insert(id, poll);
         id
@@ -140,7 +112,7 @@ impl Volumes {
     pub fn note_clients(
         &mut self,
         cx: &mut Context,
-        sessions: &mut Sessions,
+        sessions: &Sessions,
         ReportClients { session, poll, clients }: ReportClients,
     ) {
         self.confirm_eviction(cx, session, poll);
@@ -148,41 +120,17 @@ impl Volumes {
             && let Some(gateway) = sessions.get(&session).map(|session| session.record.name.clone())
             && poll.silent.remove(&session)
         {
-            let unattached = clients.iter().filter(|it| it.attachment.get().is_none_or(Option::is_none));
-            let doubtful = BTreeSet::from_iter(
-                unattached.map(|it| it.volume).chain(poll.opened_meanwhile.iter().copied()),
-            );
-            let only_attached = Vec::from_iter(poll.volumes.difference(&doubtful).copied());
-            let plain = clients.iter().filter(|it| it.attachment.get() == Some(&None)).map(|it| it.volume);
-            let plain = BTreeSet::from_iter(plain.filter(|id| poll.volumes.contains(id)));
             let asked_for = clients.into_iter().filter(|client| poll.volumes.contains(&client.volume));
             poll.list.clients.extend(asked_for.map(|client| (gateway.clone(), client)));
             poll.list.clients.truncate(MAX_CLIENTS_LISTED);
             poll.awaited.remove(&session);
-            for id in only_attached {
-                sessions.note_only_attached_clients(session, id);
-                self.note_plain_clients(cx, id, &gateway, false);
-            }
-            plain.into_iter().for_each(|id| self.note_plain_clients(cx, id, &gateway, true));
             cx.wake();
         }
-    }
-
-    pub fn note_plain_clients(&mut self, cx: &mut Context, id: VolumeId, gateway: &str, has_any: bool) {
-        self.note_hosts(cx, id, |it| {
-            it.with_plain_clients(|name, has| if name == gateway { has_any } else { has })
-        });
     }
 
     pub(super) fn note_lookup(&mut self, volume: VolumeId) {
         for poll in self.client_polls.values_mut().filter(|poll| poll.volumes.contains(&volume)) {
             poll.opened_meanwhile.insert(volume);
-        }
-    }
-
-    pub fn note_new_tenant(&mut self, volume: VolumeId) {
-        for poll in self.client_polls.values_mut().filter(|poll| poll.volumes.contains(&volume)) {
-            poll.given_away = Some(self.all[&volume].record.info.name.clone());
         }
     }
 
@@ -207,117 +155,25 @@ impl Volumes {
         list
     }
 
+    /// Ends the uses of the clients that the eviction is meant for, and that no gateway has.
+    pub fn give_up_clients(&self, cx: &mut Context, sessions: &mut Sessions, id: PollId, whom: &Whom) {
+        let ClientPoll { volumes, silent, list, .. } = &self.client_polls[&id];
+        for &volume in volumes {
+            let may_be = |token| {
+                let mut clients = list.clients.iter().filter(|(_, it)| it.volume == volume);
+                list.clients.len() == MAX_CLIENTS_LISTED
+                    || clients.any(|(_, it)| it.fencing_token.is_none_or(|it| it == token))
+            };
+            // A poll's number is a fencing token too, so a connection with a lower one was there to be listed.
+            let is_unknown = |session, token: weir_core::FencingToken| {
+                token.0 < id.0 && !silent.contains(&session) && !may_be(token)
+            };
+            sessions.give_up_clients(cx, self, volume, whom, is_unknown);
+        }
+    }
+
     /// Ends the sessions that have neither answered the poll nor a lease. A renewal would revive them with their clients.
     pub fn end_lapsed_sessions(&mut self, cx: &mut Context, sessions: &mut Sessions, id: PollId) {
         sessions.end_if_lapsed(cx, self, &self.client_polls[&id].silent.clone());
-    }
-
-    /// Fails if an attachment of the poll's `volume` has a client at this instant, or may have one.
-    pub fn check_attachment_unused(
-        &self,
-        now: Instant,
-        sessions: &Sessions,
-        poll: PollId,
-        volume: &VolumeInfo,
-        attachment: &Attachment,
-    ) -> Result<(), AdminError> {
-        let (ClientPoll { silent, list, opened_meanwhile, .. }, name) =
-            (self.client_polls[&poll].check_tenants()?, &volume.name);
-        let is_its = |gateway: &&String| attachment.rank_of(gateway).is_some();
-        let leased = silent.iter().filter_map(|id| sessions.get(id)).filter(|it| !it.lease.has_run_out(now));
-        let why = if list.is_any_on(attachment) {
-            refusal!(VolumeInUse, "it has a client")
-        } else if self[volume.id].record.writers.may_have_waiting_guest(attachment.id) {
-            refusal!(
-                VolumeInUse,
-                "its client has not disconnected, and may only be cut off. If it has crashed, give it up with \
-                 `weir volume evict {name} --all`"
-            )
-        } else if let Some(gateway) = sessions.missing_gateways_of(now, volume.id).find(is_its) {
-            refusal!(VolumeInUse, "a client may be waiting for {gateway}, which has lost its lease")
-                .gateway(gateway)
-        } else if let Some(gateway) = sessions.gateways_expecting_clients_of(now, volume.id).find(is_its) {
-            refusal!(
-                VolumeInUse,
-                "a client may be coming back to {gateway}, since that or the controller has just started"
-            )
-            .gateway(gateway)
-        } else if let Some(gateway) = leased.map(|session| &session.record.name).find(is_its) {
-            refusal!(GatewaySilent, "it may have a client at {gateway}, which does not answer")
-                .gateway(gateway)
-        } else if opened_meanwhile.contains(&volume.id) {
-            refusal!(Busy, "a client is connecting")
-        } else {
-            return Ok(());
-        };
-        let host = attachment.hypervisor();
-        Err(why.reworded(|why| format!("the attachment of '{name}' for {host} stays: {why}")).volume(name))
-    }
-
-    /// Fails if one of the poll's volumes is in use at this instant, or may be. Every use begins with an attachment or
-    /// a lookup. A gateway lists a client from before its lookup, and a later lookup is noted here. The
-    /// error ends with the `advice`.
-    ///
-    /// Whoever acts on a success must call [`Self::end_lapsed_sessions`] in the same step.
-    pub fn check_unused(
-        &self,
-        now: Instant,
-        sessions: &Sessions,
-        poll: PollId,
-        advice: &str,
-    ) -> Result<(), AdminError> {
-        let ClientPoll { volumes, silent, list, opened_meanwhile, .. } =
-            self.client_polls[&poll].check_tenants()?;
-        let mut users: BTreeMap<VolumeId, String> =
-            opened_meanwhile.iter().map(|&id| (id, "a client that is connecting".into())).collect();
-        users.extend(list.in_words());
-        let uses = volumes.iter().filter_map(|id| {
-            let record = &self.all.get(id)?.record;
-            let attachment = record.writers.attachments.all().next();
-            let attached = attachment.map(|attachment| format!("attached at {}", attachment.gateway));
-            let used = users.get(id).map(|user| format!("used by {user}"));
-            let how =
-                attached.into_iter().chain(used).reduce(|attached, used| format!("{attached} and {used}"))?;
-            Some((&record.info.name, format!("{} is {how}", record.info.title())))
-        });
-        let (names, uses): (Vec<_>, Vec<_>) = uses.unzip();
-        match (uses.first(), uses.len().saturating_sub(1)) {
-            (None, _) => {}
-            (Some(only), 0) => {
-                return Err(refusal!(VolumeInUse, "{only}: end that use{advice}").volumes(names));
-            }
-            (Some(first), more) => {
-                return Err(refusal!(
-                    VolumeInUse,
-                    "{first}, and {more} more are in use: end those uses{advice}"
-                )
-                .volumes(names));
-            }
-        }
-        for info in volumes.iter().filter_map(|id| self.all.get(id)).map(|volume| &volume.record.info) {
-            if let Some(gateway) = sessions.missing_gateways_of(now, info.id).next() {
-                return Err(refusal!(
-                    VolumeInUse,
-                    "{} may have clients that are waiting for {gateway}, which has lost its lease: \
-                     give them up with `weir volume evict {} --all`{advice}",
-                    info.title(),
-                    info.name
-                )
-                .volume(&info.name)
-                .gateway(gateway));
-            }
-        }
-        let leased = silent.iter().filter_map(|id| sessions.get(id)).find(|it| !it.lease.has_run_out(now));
-        match leased.zip(volumes.iter().find_map(|id| self.all.get(id))) {
-            None => Ok(()),
-            Some((session, volume)) => Err(refusal!(
-                GatewaySilent,
-                "{} may be used by clients of {}, which does not answer: try again when it does{advice}",
-                volume.record.info.title(),
-                session.record.name
-            )
-            .volume(&volume.record.info.name)
-            .gateway(&session.record.name)),
-        }
     }
 }

@@ -19,13 +19,13 @@ use weir_wire::types::{Counters, LEASE, Portal};
 use super::Volumes;
 use super::lease::Lease;
 use super::notifications::NotificationQueue;
+use super::sightings::Sightings;
 use super::traffic::Traffic;
-use super::uses::Uses;
 use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::counters::add_reported;
 use crate::membership::{Membership, SUSPECT_AFTER};
-use crate::records::{Key, SessionRecord};
+use crate::records::{Key, SessionRecord, UsesRecord};
 
 /// A session whose lease ran out this long ago is ended even though nobody has asked.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
@@ -61,6 +61,8 @@ pub struct Session {
     counters: Counters,
     /// The serial of the last batch of tallies that has been counted.
     tallied_up_to: u64,
+    /// The serial of the last report of uses that has named it in this term.
+    pub(super) last_report: u64,
     pub traffic: Traffic,
     pub waits: Vec<Warning>,
     pub shut_outs: Vec<ShutOuts>,
@@ -86,6 +88,7 @@ impl Session {
             notifications: NotificationQueue::default(),
             counters: Counters::default(),
             tallied_up_to: 0,
+            last_report: 0,
             traffic: Traffic::default(),
             waits: Vec::new(),
             shut_outs: Vec::new(),
@@ -112,7 +115,8 @@ impl Session {
 /// The gateways' sessions. It dereferences to their table for reading, and saves every change that must be durable.
 pub struct Sessions {
     pub(super) all: BTreeMap<SessionId, Session>,
-    pub(super) uses: BTreeMap<SessionId, Uses>,
+    pub(super) sightings: BTreeMap<SessionId, Sightings>,
+    pub(super) uses: BTreeMap<VolumeId, UsesRecord>,
 }
 
 impl Deref for Sessions {
@@ -139,6 +143,7 @@ impl Sessions {
                 .into_iter()
                 .map(|(id, record)| (id, Session::new(record, lease_of(id), now)))
                 .collect(),
+            sightings: BTreeMap::new(),
             uses: BTreeMap::new(),
         }
     }
@@ -191,7 +196,7 @@ impl Sessions {
         cx.put(Key::Session(id), &record);
         self.all.insert(id, Session::new(record, Lease::new(cx.now), cx.now));
         self.note_reliances_checked(id);
-        self.pass_uses_to(cx, volumes, id);
+        self.review_uses_at(cx, volumes, &self.all[&id].record.name.clone(), false);
         Ok(id)
     }
 
@@ -299,7 +304,7 @@ impl Sessions {
 
     /// Notes that the term has been confirmed since a renewal `arrived`, and returns the session's lease.
     pub fn note_confirmed(&mut self, cx: &Context, id: SessionId, arrived: Instant) -> Option<&Lease> {
-        self.confirm_uses(id, arrived);
+        self.confirm_sightings(id, arrived);
         let lease = &mut self.all.get_mut(&id)?.lease;
         lease.note_confirmed(arrived, cx.metadata_version.revision);
         Some(lease)
@@ -361,9 +366,8 @@ impl Sessions {
         let has_stopped = session.lease.has_run_out(cx.now) || session.is_surely_dead(cx.now);
         assert!(has_stopped, "a session ends only once its gateway has stopped serving");
         tracing::info!(gateway = session.record.name, volumes = session.volumes.len(), "a session has ended");
-        if session.reported_dead_at.is_some() {
-            self.end_unattached_uses_of(cx, volumes, id);
-        }
+        self.forget_sightings(cx, id);
+        self.review_uses_at(cx, volumes, &session.record.name, session.reported_dead_at.is_some());
         cx.delete(Key::Session(id));
         cx.delete(Key::Lease(id));
         session.volumes.into_iter().for_each(|volume| volumes.put_up_for_adoption(volume, cx.now));

@@ -47,10 +47,9 @@ impl Session {
 
 impl Sessions {
     /// Takes a gateway's own word that it has stopped serving, as it would a successor's.
-    pub fn note_departure(&mut self, cx: &mut Context, volumes: &Volumes, id: SessionId) {
+    pub fn note_departure(&mut self, now: Instant, id: SessionId) {
         let Some(session) = self.all.get_mut(&id) else { return };
-        session.reported_dead_at.get_or_insert(cx.now);
-        self.end_unattached_uses_of(cx, volumes, id);
+        session.reported_dead_at.get_or_insert(now);
     }
 
     pub(super) fn note_dead_runs(&mut self, now: Instant, gateway: &str, dead_runs: &[RunId]) {

@@ -119,7 +119,7 @@ impl Trash {
         call: &UndeleteVolume,
     ) -> Result<(), AdminError> {
         call.check()?;
-        if volumes.were_made_by(call.request, slice::from_ref(&call.name))? {
+        if volumes.were_given_by(call.request, slice::from_ref(&call.name), Some(call.volume))? {
             return Ok(());
         }
         cell.check_store(cx.now)?;
@@ -133,6 +133,7 @@ impl Trash {
         (record.request, record.info.name) = (call.request, call.name.clone());
         record.named_by = Default::default();
         volumes.set_listed(id, true);
+        volumes.take_name_back(cx, cell.cluster_version(), id);
         volumes.revise(cx, sessions, id, |info| info.is_deleted = false);
         Ok(())
     }
@@ -208,6 +209,7 @@ impl Volumes {
         // The volume may come back, so its owner must not just be forgotten while it could still be serving reads.
         self.demand_release(cx, sessions, id);
         self.save_volume(cx, id);
+        sessions.review_uses_of(cx, self, id);
         sessions.tell_owner(cx, self, id, Notification::Deleted(id));
     }
 

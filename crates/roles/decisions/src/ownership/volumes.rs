@@ -124,8 +124,7 @@ pub struct Volumes {
     /// The volumes whose summary may have come to need a refit since it was last looked at.
     pub with_unexamined_summary: BTreeSet<VolumeId>,
     pub(super) client_polls: BTreeMap<PollId, ClientPoll>,
-    /// The poll that [`Self::survey_uses`] has begun last, and when the next is due.
-    pub(super) survey: (Option<PollId>, Instant),
+    pub(super) held_names: weir_wire::types::uses::HeldNames,
     pub(super) evictions: BTreeMap<VolumeId, Eviction>,
     pub(super) former_hosts: BTreeMap<VolumeId, Canvass>,
     pub(super) vacatings: Vec<Vacating>,
@@ -153,6 +152,13 @@ impl Volumes {
         names: impl IntoIterator<Item = &'a str, IntoIter: ExactSizeIterator>,
     ) -> Result<(), AdminError> {
         check_seen(seen, names.into_iter(), |name| Some(Bearer::Volume(self.named(name)?.record.info.id)))
+    }
+
+    /// Returns the present name of the volume or the snapshot with that lasting identifier.
+    pub fn name_of(&self, lasting_id: VolumeId) -> Option<String> {
+        let rolled_back = || self.listed_heads().find(|it| it.record.first_id.get() == Some(&lasting_id));
+        let found = self.get(lasting_id).filter(|it| it.record.is_listed).or_else(rolled_back);
+        found.map(|it| it.record.info.name.clone())
     }
 
     pub fn find_snapshot(&self, name: &str) -> Result<VolumeId, AdminError> {
@@ -196,13 +202,24 @@ impl Volumes {
         from_prefix.take_while(move |(name, _)| name.starts_with(&prefix)).map(|(_, &id)| id)
     }
 
-    /// Whether a call that creates these names has been carried out already. It is refused if one is another call's.
+    /// Whether a call that creates these names has been carried out already. It is refused if one is another call's, or is held.
     pub fn were_made_by(&self, request: u64, names: &[String]) -> Result<bool, AdminError> {
+        self.were_given_by(request, names, None)
+    }
+
+    /// Does the same for a call that may give a `returning` volume the name that is held for it.
+    pub fn were_given_by(
+        &self,
+        request: u64,
+        names: &[String],
+        returning: Option<VolumeId>,
+    ) -> Result<bool, AdminError> {
         match names.iter().find_map(|name| self.named(name)).map(|taken| &taken.record) {
             Some(taken) if taken.request != request => {
                 Err(refusal!(NameTaken, "{} exists", taken.info.title()).volume(&taken.info.name))
             }
-            taken => Ok(taken.is_some()),
+            Some(_) => Ok(true),
+            None => self.held_names.check_free(names, returning).map(|()| false),
         }
     }
 
@@ -384,7 +401,8 @@ impl Volumes {
         self.set_garbage(id, Garbage(0));
         self.take_from_owner(cx, sessions, id);
         self.forget_eviction(id);
-        sessions.end_uses_of_volume(cx, id);
+        sessions.end_sightings_of_volume(cx, id);
+        sessions.take_uses(cx, id);
         let Volume { record, kept, .. } = self.all.remove(&id).expect("the volume exists");
         assert!(
             !record.is_listed && kept == ExtentTotals::default(),

@@ -32,8 +32,12 @@ pub enum Key {
     Lease(SessionId),
     /// The room from which a session opens extents by itself.
     Credit(SessionId),
-    /// A volume that has clients under a session.
-    Use(SessionId, VolumeId),
+    /// Before version 11, a volume that may have clients under a session.
+    Sighting(SessionId, VolumeId),
+    /// Who uses a volume.
+    Uses(VolumeId),
+    /// The names that a volume has lost under a client.
+    HeldNames(VolumeId),
     Volume(VolumeId),
     /// A volume's or a snapshot's place in the tree of versions.
     Version(VolumeId),
@@ -54,7 +58,7 @@ impl Key {
 
     /// Returns a version whose release knows this kind of record, as all later ones do.
     pub fn known_since(self) -> u8 {
-        10
+        if matches!(self, Key::Uses(_) | Key::HeldNames(_)) { 11 } else { 10 }
     }
 
     pub fn parse(text: &str) -> Option<Key> {
@@ -82,8 +86,10 @@ impl Key {
             ("c", id) => Key::Credit(SessionId(id.parse().ok()?)),
             ("u", ids) => {
                 let (session, id) = ids.split_once('/')?;
-                Key::Use(SessionId(session.parse().ok()?), volume(id)?)
+                Key::Sighting(SessionId(session.parse().ok()?), volume(id)?)
             }
+            ("uses", id) => Key::Uses(volume(id)?),
+            ("held", id) => Key::HeldNames(volume(id)?),
             ("v", id) => Key::Volume(volume(id)?),
             ("t", id) => Key::Version(volume(id)?),
             ("x", id) => Key::Extent(extent(id)?),
@@ -125,7 +131,9 @@ impl fmt::Display for Key {
             Key::Session(id) => write!(f, "s/{id}"),
             Key::Lease(id) => write!(f, "l/{id}"),
             Key::Credit(id) => write!(f, "c/{id}"),
-            Key::Use(session, id) => write!(f, "u/{session}/{id}"),
+            Key::Sighting(session, id) => write!(f, "u/{session}/{id}"),
+            Key::Uses(id) => write!(f, "uses/{id}"),
+            Key::HeldNames(id) => write!(f, "held/{id}"),
             Key::Volume(id) => write!(f, "v/{id}"),
             Key::Version(id) => write!(f, "t/{id}"),
             Key::Extent(id) => write!(f, "x/{id}"),

@@ -12,6 +12,7 @@ mod restore;
 #[cfg(test)]
 mod samples;
 pub mod secrets;
+mod uses;
 mod version_tree;
 mod writers;
 
@@ -25,6 +26,7 @@ pub use key::{Key, check_readable_at};
 pub use restore::{SKIPPED_PIECES, Summary, restore};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use uses::{HeldNamesRecord, Use, UsesRecord};
 pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
 use weir_commands::directory::Unsettled;
 use weir_commands::snapshots::volume_name_of;
@@ -164,7 +166,7 @@ pub enum Stranded {
     ForGood,
 }
 
-/// It outlives its session, and so names the gateway itself.
+/// Before version 11, a volume that may have clients under a session. It outlives that, and so names the gateway itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UseRecord {
     pub gate: Gate<9>,
@@ -403,7 +405,9 @@ pub struct Records {
     /// The most that was left of each silent session's lease, when that was committed.
     pub leases: BTreeMap<SessionId, Duration>,
     pub credits: BTreeMap<SessionId, CreditRecord>,
-    pub uses: BTreeMap<(SessionId, VolumeId), UseRecord>,
+    pub sightings: BTreeMap<(SessionId, VolumeId), UseRecord>,
+    pub uses: BTreeMap<VolumeId, UsesRecord>,
+    pub held_names: BTreeMap<VolumeId, HeldNamesRecord>,
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
     pub versions: BTreeMap<VolumeId, Version>,
     pub extents: BTreeMap<ExtentId, Extent>,
@@ -438,7 +442,9 @@ impl Records {
             Key::Session(id) => set(&mut self.sessions, id, decode(key, value)?),
             Key::Lease(id) => set(&mut self.leases, id, decode(key, value)?),
             Key::Credit(id) => set(&mut self.credits, id, decode(key, value)?),
-            Key::Use(session, id) => set(&mut self.uses, (session, id), decode(key, value)?),
+            Key::Sighting(session, id) => set(&mut self.sightings, (session, id), decode(key, value)?),
+            Key::Uses(id) => set(&mut self.uses, id, decode(key, value)?),
+            Key::HeldNames(id) => set(&mut self.held_names, id, decode(key, value)?),
             Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),
             Key::Version(id) => set(&mut self.versions, id, decode(key, value)?),
             Key::Extent(id) => set(&mut self.extents, id, decode(key, value)?),
@@ -467,6 +473,9 @@ impl Records {
         }
         if let Some(&id) = self.inconsistent.iter().find(|id| !self.extents.contains_key(id)) {
             return Err(RecordError::Dangling(Key::Inconsistent(id)));
+        }
+        if let Some(&id) = self.uses.keys().find(|id| !self.volumes.contains_key(id)) {
+            return Err(RecordError::Dangling(Key::Uses(id)));
         }
         for (&id, CreditRecord { credit, .. }) in &self.credits {
             let of_groups = credit.groups.iter().flat_map(|group| &group.nodes);

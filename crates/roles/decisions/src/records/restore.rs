@@ -74,7 +74,17 @@ pub fn restore(Backup { records: backup, metadata_version, .. }: &mut Backup) ->
         .extend(records.roster.map(|it| put(Key::Roster, &RosterRecord { supersedes_copies: false, ..it })));
     changes.extend(records.sessions.keys().map(|&session| delete(Key::Session(session))));
     changes.extend(records.leases.keys().map(|&session| delete(Key::Lease(session))));
-    changes.extend(records.uses.keys().map(|&(session, volume)| delete(Key::Use(session, volume))));
+    changes.extend(records.sightings.keys().map(|&(session, volume)| delete(Key::Sighting(session, volume))));
+    // Its attachments end, and the clients of the others may still come back.
+    for (id, mut record) in records.uses {
+        record.uses.retain(|it| it.user.id.attachment.is_none());
+        record.uses.iter_mut().for_each(|it| it.session = None);
+        changes.push(if record.uses.is_empty() {
+            delete(Key::Uses(id))
+        } else {
+            put(Key::Uses(id), &record)
+        });
+    }
     for (id, mut volume) in records.volumes {
         let last =
             records.extents.range(..=ExtentId { volume: id, number: ExtentNumber(u64::MAX) }).next_back();

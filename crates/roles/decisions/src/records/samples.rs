@@ -36,7 +36,9 @@ fn formats_match_their_samples() {
             sessions,
             leases,
             credits,
+            sightings,
             uses,
+            held_names,
             volumes,
             versions,
             extents,
@@ -60,7 +62,9 @@ fn formats_match_their_samples() {
         table(samples, "s/1", sessions);
         table(samples, "l/1", leases);
         table(samples, "c/1", credits);
-        table(samples, "u/1/1.2", uses);
+        table(samples, "u/1/1.2", sightings);
+        table(samples, "uses/1.2", uses);
+        table(samples, "held/1.2", held_names);
         table(samples, "v/1.2", volumes);
         table(samples, "t/1.2", versions);
         table(samples, "x/1.2.3", extents);

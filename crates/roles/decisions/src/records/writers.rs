@@ -136,6 +136,11 @@ impl Writers {
         Some(self.last_claims().find(|claim| claim.sharer.is_none_or(|id| id == attachment))?.writer)
     }
 
+    /// Whether the connection has made the last claim, for the volume or for one of its attachments.
+    pub fn is_writer(&self, connection: FencingToken) -> bool {
+        self.last_claims().any(|claim| claim.writer == connection)
+    }
+
     /// Whether a connection may be the writer of a volume that is not shared.
     pub fn may_have_writer(&self) -> bool {
         self.lowest_fencing_token != FencingToken::default()

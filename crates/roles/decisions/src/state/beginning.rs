@@ -48,7 +48,6 @@ impl ControllerState {
             self.volumes.add_volume(self.cx.now, &mut self.sessions, volume);
         }
         self.volumes.doubt_inherited_owners(self.cx.now);
-        self.sessions.expect_inherited_guests(self.cx.now, &self.volumes);
         self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);
         self.volumes.resume_former_hosts(&mut self.cx);
         self.versions.work_out_shared_policies(&self.volumes);

@@ -122,9 +122,11 @@ impl ControllerState {
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
         let found = self.volumes.lookup(&self.cx, &self.sessions, call)?;
         if let Some(&session) = call.session.get() {
-            self.sessions.note_lookup(&mut self.cx, session, found.info.id);
+            self.sessions.note_lookup(&mut self.cx, session, found.info.id, call.will_report.get().is_none());
         }
-        Some(LookedUp { is_name_checked: self.cell.are_names_checked(&self.cx), ..found })
+        let lasting_id = self.volumes[found.info.id].record.first_id.get().copied().unwrap_or(found.info.id);
+        let lasting_id = weir_core::compat::Added::if_switched_on(self.cell.cluster_version(), lasting_id);
+        Some(LookedUp { lasting_id, is_name_checked: self.cell.are_names_checked(&self.cx), ..found })
     }
 
     pub fn has_used_up_fencing_tokens(&self) -> bool {
@@ -176,7 +178,7 @@ impl ControllerState {
     }
 
     pub fn note_clients(&mut self, call: ReportClients) {
-        self.volumes.note_clients(&mut self.cx, &mut self.sessions, call)
+        self.volumes.note_clients(&mut self.cx, &self.sessions, call)
     }
 
     pub fn end_client_poll(&mut self, id: PollId) -> ClientList {
@@ -186,6 +188,7 @@ impl ControllerState {
     /// Ends the poll of these `volumes`. A missing gateway that was serving one of them counts as silent.
     pub fn list_clients(&mut self, id: PollId, volumes: &[VolumeId]) -> ClientList {
         let mut list = self.end_client_poll(id);
+        list.absent = self.absent_clients(volumes);
         for gateway in volumes.iter().flat_map(|&id| self.sessions.missing_gateways_of(self.cx.now, id)) {
             if !list.silent_gateways.contains(gateway) {
                 list.silent_gateways.push(gateway.clone());
@@ -197,9 +200,11 @@ impl ControllerState {
     /// A gateway that is not listed as silent has disconnected those clients, or can never serve them again.
     pub fn end_eviction(&mut self, id: PollId, call: &EvictClients) -> ClientList {
         self.volumes.end_lapsed_sessions(&mut self.cx, &mut self.sessions, id);
+        let absent = self.absent_clients(&call.volumes);
+        self.volumes.give_up_clients(&mut self.cx, &mut self.sessions, id, &call.whom);
         let mut list = self.end_client_poll(id);
         if call.whom == Whom::Connections(Vec::new()) {
-            self.sessions.give_up_missing_clients(&mut self.cx, &call.volumes);
+            list.absent = absent;
             // Otherwise nobody is disconnected, and a host that lives would not be noted again.
             for &id in call.volumes.iter().filter(|_| list.silent_gateways.is_empty()) {
                 self.volumes.note_hosts(&mut self.cx, id, Writers::with_hosts_given_up);
@@ -212,25 +217,6 @@ impl ControllerState {
             }
         }
         list
-    }
-
-    pub fn check_unused(&self, poll: PollId, advice: &str) -> Result<(), AdminError> {
-        self.volumes.check_unused(self.cx.now, &self.sessions, poll, advice)
-    }
-
-    /// Ends the poll, and takes the `step` if none of its volumes is in use.
-    pub fn if_unused<T>(
-        &mut self,
-        poll: PollId,
-        advice: &str,
-        step: impl FnOnce(&mut Self) -> Result<T, AdminError>,
-    ) -> Result<T, AdminError> {
-        let outcome = self.check_unused(poll, advice).and_then(|()| step(self));
-        if outcome.is_ok() {
-            self.volumes.end_lapsed_sessions(&mut self.cx, &mut self.sessions, poll);
-        }
-        self.end_client_poll(poll);
-        outcome
     }
 
     pub fn grow_volume(&mut self, call: GrowVolume) -> Result<(), AdminError> {
@@ -268,7 +254,7 @@ impl ControllerState {
     }
 
     pub fn note_departure(&mut self, id: SessionId) {
-        self.sessions.note_departure(&mut self.cx, &self.volumes, id)
+        self.sessions.note_departure(self.cx.now, id)
     }
 
     pub fn note_path_of_session(&mut self, id: SessionId, is_relayed: bool) {
@@ -340,7 +326,7 @@ impl ControllerState {
     }
 
     pub fn find_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, AdminError> {
-        self.versions.find_snapshots(&self.volumes, names)
+        self.versions.find_snapshots(&self.volumes, names, self.cell.cluster_version())
     }
 
     pub fn are_all_measured(&self) -> bool {

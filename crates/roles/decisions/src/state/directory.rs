@@ -118,6 +118,7 @@ impl ControllerState {
                 quotas: self.tenants.quotas().clone(),
             }),
             mark: Added::always(mark),
+            held: Added::if_switched_on(self.cell.cluster_version(), self.volumes.held_names().clone()),
             gone: if is_partial { call.since.map(|_| gone) } else { Added::default() },
         })
     }

@@ -2,9 +2,7 @@
 
 use weir_commands::tenants::{Allocation, SetTenant};
 use weir_core::VolumeId;
-use weir_core::compat::Added;
-use weir_core::compat::Gate;
-use weir_wire::control::ReportPlainClient;
+use weir_core::compat::{Added, Gate};
 use weir_wire::types::writers::{Attachment, Attachments};
 use weir_wire::{AdminError, refusal};
 
@@ -68,7 +66,8 @@ impl ControllerState {
         for id in Vec::from_iter(snapshots.chain([id])) {
             self.note_former_tenant(id);
             self.volumes.revise(&mut self.cx, &mut self.sessions, id, |info| info.tenant = tenant.clone());
-            self.volumes.note_new_tenant(id);
+            let others = weir_wire::types::writers::Whom::OtherTenants(tenant.clone());
+            self.sessions.give_up_clients(&mut self.cx, &self.volumes, id, &others, |_, _| false);
         }
         self.cx.wake();
     }
@@ -78,23 +77,13 @@ impl ControllerState {
         let is_left =
             |gateway: &&String| record.writers.attachments.all().all(|it| it.rank_of(gateway).is_none());
         let left = Vec::from_iter(before.all().flat_map(Attachment::gateways).filter(is_left));
-        let had_only_guests =
-            |gateway: &str| before.holder.is_some() && !record.writers.has_plain_clients_at(gateway);
-        self.sessions.note_detached(&mut self.cx, id, &left, had_only_guests);
-        let is_new = |gateway: &str| before.all().all(|it| it.rank_of(gateway).is_none());
-        self.volumes.note_hosts(&mut self.cx, id, |writers| {
-            writers.with_plain_clients(|gateway, has| {
-                has || is_new(gateway) && self.sessions.may_have_plain_clients(gateway, id)
-            })
-        });
+        // Only a holder has kept clients of the plain URI from writing.
+        if before.holder.is_some() {
+            self.sessions
+                .end_unreported_uses(&mut self.cx, id, |gateway| left.iter().any(|it| *it == gateway));
+        }
+        self.sessions.review_uses_of(&mut self.cx, &self.volumes, id);
         self.volumes.note_former_hosts(&mut self.cx, &mut self.sessions, Gate::ALWAYS, id, before);
-    }
-
-    /// The volume may have been detached since the client's lookup, so its use is noted again.
-    pub fn note_plain_client(&mut self, ReportPlainClient { session, volume, .. }: ReportPlainClient) {
-        let Some((caller, _)) = self.sessions.get(&session).zip(self.volumes.get(volume)) else { return };
-        self.volumes.note_plain_clients(&mut self.cx, volume, &caller.record.name, true);
-        self.sessions.note_lookup(&mut self.cx, session, volume);
     }
 
     /// Has the clients of these volumes and snapshots disconnected, and returns whether they may be deleted in this step.

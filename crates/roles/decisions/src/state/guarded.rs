@@ -6,7 +6,6 @@ use weir_commands::tenants::{AdjustQuota, Allocation, TenantQuota};
 use weir_commands::volumes::{AttachmentChange, ChangeAttachments, GrowVolume};
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
-use weir_wire::control::PollId;
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
@@ -103,9 +102,8 @@ impl ControllerState {
         self.set_quota(merged.clone()).map(|()| merged.quota)
     }
 
-    /// Ends the poll of the volume's clients.
-    pub fn detach_if_unused(&mut self, poll: PollId, call: &ChangeAttachments) -> Result<(), AdminError> {
-        let checked = self.listed_record(call.volume).and_then(|record| {
+    pub fn check_may_detach(&self, call: &ChangeAttachments) -> Result<(), AdminError> {
+        self.listed_record(call.volume).and_then(|record| {
             let ended = call.change.ends(&record.writers.attachments);
             if !ended.is_empty() {
                 self.check_unchanged(
@@ -114,12 +112,9 @@ impl ControllerState {
                 )?;
             }
             ended.into_iter().try_for_each(|it| {
-                self.volumes.check_attachment_unused(self.cx.now, &self.sessions, poll, &record.info, it)
+                self.volumes.check_attachment_unused(self.cx.now, &self.sessions, &record.info, it)
             })
-        });
-        let outcome = checked.and_then(|()| self.change_attachments(call));
-        self.end_client_poll(poll);
-        outcome
+        })
     }
 
     pub fn detach_others(&mut self, call: &DetachOthers) -> Result<(), AdminError> {

@@ -36,6 +36,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod upgrade;
+mod uses;
 mod validation;
 mod volumes;
 
@@ -209,7 +210,9 @@ impl ControllerState {
             failure_domain_warning,
         };
         state.scrubbing.recall_wrong_parity(&mut state.cx, &mut state.nodes);
-        state.sessions.inherit_uses(now, records.uses);
+        state.sessions.inherit_sightings(now, records.sightings);
+        state.sessions.inherit_uses(records.uses);
+        state.volumes.inherit_held_names(records.held_names);
         state.credits.keys().for_each(|&id| state.sessions.set_has_credit(id, true));
         state.note_memory(&state.cx.config.name.clone(), remembered);
         Beginning::new(state, records.volumes)
@@ -247,8 +250,6 @@ impl ControllerState {
         self.enforce_fences();
         self.volumes.pursue_vacatings(&mut self.cx, &mut self.sessions);
         self.volumes.pursue_former_hosts(&mut self.cx, &mut self.sessions);
-        self.volumes.survey_uses(&mut self.cx, &mut self.sessions);
-        self.sessions.give_up_detached_clients(&mut self.cx);
         let (space, is_repairing) = (self.space.summary(), self.repairs.is_repairing());
         self.volumes.offer_ownerless_volumes(&mut self.cx, &mut self.sessions, space, is_repairing);
         self.volumes.remind_owners_of_garbage(&mut self.cx, &mut self.sessions, space);

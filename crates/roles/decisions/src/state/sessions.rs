@@ -51,10 +51,9 @@ impl ControllerState {
             self.add_tallies(&tallies.each);
         }
         if let Some(in_use) = renew.in_use.get() {
-            for &volume in in_use.iter().filter(|&&volume| self.volumes.get(volume).is_some()) {
-                self.sessions.note_reported_use(&mut self.cx, id, volume);
-            }
-            self.sessions.end_unreported_uses(&mut self.cx, id);
+            let named = in_use.iter().copied().filter(|&volume| self.volumes.get(volume).is_some()).collect();
+            let stand_for_uses = weir_core::compat::Gate::<11>::open(self.cell.cluster_version()).is_err();
+            self.sessions.note_renewed_sightings(&mut self.cx, id, named, stand_for_uses);
         }
         if let Some(nodes) = renew.unreached_nodes.get().filter(|nodes| !nodes.is_empty()) {
             self.nodes.note_unreached(self.cx.now, nodes);
@@ -155,6 +154,17 @@ impl ControllerState {
     }
 
     pub fn claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
+        let claimed = self.make_claim(claim);
+        if let Some((writer, volume)) = claim.writer.zip(self.volumes.get(claim.volume))
+            && volume.record.writers.is_writer(writer.fencing_token)
+        {
+            self.sessions.note_takeover(&mut self.cx, &self.volumes, claim.volume, writer);
+        }
+        claimed
+    }
+
+    /// A claim that is made ahead ends nobody's use, since its client may never write.
+    fn make_claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
         let writers = |state: &Self| Some(state.volumes.get(claim.volume)?.record.writers.clone());
         let before = writers(self);
         let claimed = self.answer_claim(claim);
@@ -190,7 +200,7 @@ impl ControllerState {
         let claim = Claim { session, volume, held, writer, seen, claimant: Added::default() };
         self.volumes
             .allow_claim_ahead(&mut self.cx, self.cell.cluster_version(), &self.sessions, call, poll)
-            .then(|| (claim, self.claim(claim)))
+            .then(|| (claim, self.make_claim(claim)))
     }
 
     /// Whether a host whose attachment has ended might read what this claim's connection would write. The other writers of

@@ -168,6 +168,7 @@ impl ControllerState {
             let first_id = Added::always(first_id);
             let attachments_revision = self.volumes[volume].record.writers.attachments.revision;
             let is_in_doubt = self.volumes.is_in_doubt(snapshot);
+            let readers = self.sessions.take_uses(&mut self.cx, volume);
             self.delete_version(volume);
             // The lasting identifier stays, so a revision that came round again would fit late requests.
             let mut info = VolumeInfo { id, revision: settings.revision + 1, ..settings };
@@ -182,6 +183,7 @@ impl ControllerState {
                 attachments_revision,
                 is_in_doubt,
             });
+            readers.into_iter().for_each(|it| self.sessions.put_uses(&mut self.cx, id, it));
         }
         self.tidy_after_deletions();
         Ok(())

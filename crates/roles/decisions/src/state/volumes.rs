@@ -73,6 +73,7 @@ impl ControllerState {
 
     /// Deletes a volume that has no snapshots, and keeps its data if the cell is set to.
     fn discard_volume(&mut self, id: VolumeId) {
+        self.hold_name_if_used(id);
         if self.cx.config.keep_deleted.is_zero() {
             return self.delete_version(id);
         }
@@ -153,6 +154,7 @@ impl ControllerState {
         let id = self.volumes.find(from)?;
         self.volumes.check_is_not_vacated(id)?;
         self.versions.cancel_snapshots_of(&mut self.cx, id);
+        self.renamed_with(id).into_iter().for_each(|id| self.hold_name_if_used(id));
         self.volumes.rename(&mut self.cx, &mut self.sessions, id, call);
         Ok(())
     }
@@ -174,6 +176,9 @@ impl ControllerState {
     pub fn delete_snapshots(&mut self, snapshots: &[VolumeId]) -> Result<(), AdminError> {
         self.cell.check_store(self.cx.now)?;
         for &id in snapshots {
+            if self.volumes.listed_snapshot(id).is_some() {
+                self.hold_name_if_used(id);
+            }
             // A client of one that is in use must be stopped now.
             let must_wait =
                 self.trash.allowance() == 0 && self.volumes.owner_of(&self.sessions, id).is_none();

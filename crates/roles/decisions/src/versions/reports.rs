@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use weir_commands::snapshots::{SnapshotReport, parse_snapshot_name, volume_name_of};
 use weir_commands::status::SnapshotsReport;
 use weir_core::VolumeId;
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::slot::BLOCK_BYTES;
 use weir_wire::AdminError;
 
@@ -28,14 +29,20 @@ impl Versions {
         &self,
         volumes: &Volumes,
         names: &[String],
+        version: ClusterVersion,
     ) -> Result<Vec<SnapshotReport>, AdminError> {
         // A report walks the snapshot's clones, so a name that is repeated must not get a new one.
         let find = |name: &String| parse_snapshot_name(name).and_then(|_| volumes.find_snapshot(name));
         let ids = names.iter().map(find).collect::<Result<_, _>>()?;
-        Ok(once_for_each(ids, |id| self.report_on_snapshot(volumes, id)))
+        Ok(once_for_each(ids, |id| self.report_on_snapshot(volumes, id, version)))
     }
 
-    pub fn report_on_snapshot(&self, volumes: &Volumes, id: VolumeId) -> SnapshotReport {
+    pub fn report_on_snapshot(
+        &self,
+        volumes: &Volumes,
+        id: VolumeId,
+        version: ClusterVersion,
+    ) -> SnapshotReport {
         let (snapshot, freed) = (&volumes[id], self.freed_by_deleting(volumes, id));
         let volume_of = |id| volume_name_of(&volumes[id].record.info.name);
         SnapshotReport {
@@ -47,6 +54,7 @@ impl Versions {
             frees_bytes: freed.bytes,
             frees_raw_bytes: freed.raw_bytes,
             is_being_measured: freed.is_being_measured,
+            has_anchor: Added::if_switched_on(version, ()),
             clones: self.tree.children(id).filter(|&child| volume_of(child) != volume_of(id)).count() as u64,
         }
     }

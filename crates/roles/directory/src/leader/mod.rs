@@ -197,6 +197,7 @@ impl Leader {
             Err(why) => Err(why.clone()),
         };
         let record = |volume_index: &mut VolumeIndex| {
+            volume_index.check_not_held(&call.names, None)?;
             let mut rooms = rooms?;
             admission.as_ref().map_err(Clone::clone)?;
             for (cell, room) in &mut rooms {
@@ -232,6 +233,7 @@ impl Leader {
         let admitted = admitted.await;
         let record = |volume_index: &mut VolumeIndex| {
             let (snapshot, _) = admitted.as_ref().map_err(Clone::clone)?;
+            volume_index.check_not_held(&call.names, None)?;
             volume_index.create_clones(call, snapshot);
             Ok(())
         };
@@ -257,6 +259,7 @@ impl Leader {
             }
             self.check_knows_all_names(volume_index).and_then(|()| record(volume_index))
         };
+        self.learn_of_releases(names).await?;
         turn.check()?;
         let outcome = match self.change(record).await? {
             Ok(()) => self.wait_for_cells(names, verb, CELL_TIMEOUT).await?,
@@ -264,6 +267,15 @@ impl Leader {
         };
         let given = self.read(|volume_index| volume_index.check_given(request, names, &too_late)).await?;
         Ok(outcome.and(given))
+    }
+
+    /// Has the caller ask again if one of the names is held, and a cell may have released it since its last list.
+    async fn learn_of_releases(&self, names: &[String]) -> Answer<()> {
+        if self.look(|index| index.check_not_held(names, None)).is_ok() {
+            return Ok(());
+        }
+        let news = join_all(self.reconcilers.iter().map(|cell| cell.has_unlisted_names(self))).await;
+        if news.contains(&true) { Err(NotActive) } else { Ok(()) }
     }
 
     pub async fn delete(

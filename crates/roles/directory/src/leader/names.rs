@@ -58,6 +58,9 @@ impl Leader {
     ) -> Result<Outcome<()>, AdminError> {
         call.check().and(self.learn_all_names().await)?;
         let (to, mut refusal) = (slice::from_ref(&call.to), None);
+        if let Err(again) = self.learn_of_releases(to).await {
+            return Ok(Err(again));
+        }
         if !self.look(|index| index.has_recorded(call.request, to))? {
             let (cell, volume) = self.describe(&call.from).await?;
             let hold = |index: &mut VolumeIndex| match index.has_recorded(call.request, to)? {
@@ -90,6 +93,7 @@ impl Leader {
         let admitted = admitted.await;
         let record = |volume_index: &mut VolumeIndex| {
             let (info, _) = admitted.as_ref().map_err(Clone::clone)?;
+            volume_index.check_not_held(slice::from_ref(&call.name), Some(info.id))?;
             volume_index.undelete(call, info);
             Ok(())
         };

@@ -17,6 +17,7 @@ impl VolumeIndex {
     /// sent no change since it made the list.
     pub fn reconcile(&mut self, cell: CellId, volume_list: &VolumeList) -> Option<ChangeVolumes> {
         let in_question = self.take_in(cell, volume_list);
+        self.take_in_held_names(cell, volume_list);
         let request_of = |name| Some((name, self.listings[&cell].names.get(name)?.request));
         let listed: BTreeMap<&String, Option<u64>> = in_question.iter().filter_map(request_of).collect();
         self.rivals.remove(&cell);

@@ -20,6 +20,7 @@ fn call(request: u64) -> CreateVolumes {
 
 fn volume_list(names: &[&str]) -> VolumeList {
     VolumeList {
+        held: Default::default(),
         cluster_version: ClusterVersion::default(),
         permit: Permit(7),
         names: names.iter().map(|&name| name.into()).collect(),
@@ -44,6 +45,7 @@ fn after_a_crash(volume_index: VolumeIndex) -> VolumeIndex {
 fn formats_match_their_samples() {
     weir_samples::check("directory", |samples| {
         samples.of::<ClusterVersion>("c/CELL");
+        samples.of::<super::held_names::HeldInCell>("h/CELL");
         samples.of::<Entry>("n/NAME");
         samples.of::<TenantQuota>("q/TENANT");
         samples.of::<CellStore>("s/CELL");

@@ -24,6 +24,7 @@ use weir_wire::types::writers::AttachmentId;
 
 use super::CellLocator;
 use super::renewal::keep_lease;
+use super::uses::UseReports;
 use crate::dispatch::Dispatcher;
 use crate::shard::{CellState, Shard};
 
@@ -38,6 +39,7 @@ pub struct Membership {
     pub(super) dispatcher: Rc<Dispatcher>,
     pub shared: Arc<SharedCell>,
     pub(super) controllers: Rc<Controllers>,
+    pub uses: Rc<UseReports>,
     state: RefCell<CellState>,
     /// The recorders, as the last renewal has them.
     /// Each roster that a renewal has named lately, and when one last did.
@@ -52,7 +54,13 @@ pub struct Membership {
 }
 
 impl Membership {
-    pub(super) fn new(host: &Host, dispatcher: Rc<Dispatcher>, id: CellId, addresses: &[String]) -> Self {
+    pub(super) fn new(
+        host: &Host,
+        gateway: &str,
+        dispatcher: Rc<Dispatcher>,
+        id: CellId,
+        addresses: &[String],
+    ) -> Self {
         let controllers = Rc::new(Controllers::new(host, addresses));
         let shared = Arc::new(SharedCell::new(id, ControllerProxy(host.share(controllers.clone()))));
         let state =
@@ -62,6 +70,7 @@ impl Membership {
             host: host.clone(),
             dispatcher,
             shared,
+            uses: UseReports::new(host, gateway, controllers.clone()),
             controllers,
             state: state.into(),
             recorders: RefCell::default(),
@@ -110,7 +119,8 @@ impl Membership {
     }
 
     fn under(&self, session: Option<SessionId>, lookup: &Lookup) -> Lookup {
-        Lookup { session: session.map(Added::always).unwrap_or_default(), ..lookup.clone() }
+        let will_report = self.uses.gate().map(|gate| Added::new(gate, ())).unwrap_or_default();
+        Lookup { session: session.map(Added::always).unwrap_or_default(), will_report, ..lookup.clone() }
     }
 
     pub async fn until_in_session(&self) {
@@ -142,6 +152,7 @@ impl Membership {
     pub(super) fn update(&self, change: impl FnOnce(&mut CellState)) {
         change(&mut self.state.borrow_mut());
         self.dispatcher.update_cell(&self.state.borrow());
+        self.cluster_version().into_iter().for_each(|version| self.uses.note_version(version));
         self.is_refused.set(false);
         self.state_changed.raise();
     }
@@ -198,12 +209,13 @@ impl Membership {
     /// Returns what to tell the controller once nothing is served under the present session any more. A session that just
     /// fell silent would hold up deletions until its lease had run out.
     pub fn farewell(&self) -> impl Future<Output = ()> + use<> {
-        let controllers = self.controllers.clone();
+        let (controllers, uses) = (self.controllers.clone(), self.uses.clone());
         let call = self.session().map(|session| Leave { gate: Gate::ALWAYS, session });
         async move {
             if let Some(call) = call {
                 let _unless_unreachable = controllers.try_each(&call, ANSWER_WITHIN).await;
             }
+            uses.until_all_are_sent().await;
         }
     }
 

@@ -9,7 +9,9 @@ mod refusals;
 mod renewal;
 mod revisions;
 mod turns;
+mod uses;
 
 pub use locator::{CellLocator, Found, NotAttached};
 pub use membership::{Membership, SessionGuard};
 pub use turns::{Question, Turns, take_turn};
+pub use uses::{Conduct, Use};

@@ -3,29 +3,30 @@
 //! That follows from its [`Right`]. Without TLS, anybody sees all.
 
 use std::future::pending;
+use std::net::IpAddr;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::select;
 use weir_commands::snapshots::parse_snapshot_name;
-use weir_core::compat::Gate;
 use weir_core::{CellId, Identity, Role, SessionId};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
-use weir_wire::control::{LookedUp, Lookup, ReportPlainClient, Standing};
+use weir_wire::control::{Arrival, LookedUp, Lookup, Standing};
 use weir_wire::types::VolumeInfo;
+use weir_wire::types::uses::{Access, User};
 use weir_wire::types::writers::{
-    Attachment, AttachmentId, Attachments, ConnectionId, WriteRefusal, parse_export_name,
+    Anchor, Attachment, AttachmentId, ConnectionId, WriteRefusal, parse_export_name,
 };
 
 use super::Front;
 use super::quota::{Principal, Quota};
 use crate::changes::Base;
-use crate::discovery::{Found, Question, SessionGuard, Turns, take_turn};
+use crate::discovery::{Found, Question, SessionGuard, Turns, Use, take_turn};
 use crate::dispatch::Connecting;
 use crate::route::{Opened, Route};
 
-/// While the lookup of an attachment's name waits, the cells are asked this often whether it has another name now.
+/// While the lookup of a name with an anchor waits, the cells are asked this often whether it has another name now.
 const BETWEEN_QUESTIONS: Duration = Duration::from_millis(500);
 
 /// A volume that a client has been allowed to open.
@@ -48,36 +49,59 @@ pub struct Export {
     pub standing: Option<Standing>,
     /// See [`super::opening`].
     pub opened: Option<Opened>,
+    has_bare_name: bool,
+    /// The name in the client's certificate.
+    identity: Option<String>,
+    /// The name of a client that is an NVMe host.
+    pub nvme_host: Option<String>,
+    /// This is there once the client has chosen the export, and the gateway has a session.
+    pub usage: Option<Use>,
 }
 
 impl Export {
     /// Waits for a session if the gateway had none, and repeats the lookup under it. Meanwhile the client waits, as it would
     /// for a lease.
-    pub async fn find_session(&mut self, front: &Front) {
+    pub async fn find_session(&mut self) {
         let lookup = Lookup { tenant: self.connecting.tenant(), ..Lookup::of(&self.info.name) };
         while self.session.is_none() {
             self.guard.cell.until_in_session().await;
             match self.guard.cell.look_up(&lookup).await {
-                Some((session, found)) if found.info.id == self.info.id => {
-                    self.report_if_plain(front, session, &found.attachments).await;
-                    self.session = session;
-                }
+                Some((session, found)) if found.info.id == self.info.id => self.session = session,
                 _ => return,
             }
         }
     }
 
-    /// The end of an attachment would otherwise give this client up, if its gateway were silent then.
-    async fn report_if_plain(&self, front: &Front, session: Option<SessionId>, attachments: &Attachments) {
-        if let Some(session) = session
-            && self.connection.attachment.is_none()
-            && attachments.all().any(|it| it.rank_of(&front.locator.config.name).is_some())
-            && !self.info.shared
-        {
-            let cell = &self.guard.cell.shared;
-            let _turn = take_turn(Some(&self.quota.turns), Question::To(cell.id)).await;
-            let call = ReportPlainClient { gate: Gate::early(), session, volume: self.info.id };
-            Box::pin(cell.controllers.call_if_known(call)).await;
+    /// Begins to have the client's use recorded, unless that has been done or there is no session.
+    pub fn begin_use(&mut self, origin: Option<IpAddr>) {
+        let Some(session) = self.session.filter(|_| self.usage.is_none()) else { return };
+        let access = match self.nvme_host {
+            Some(_) => Access::NvmePath,
+            None if self.is_read_only => Access::ReadOnly,
+            None => Access::Writable,
+        };
+        let user = User {
+            id: self.connection,
+            access,
+            has_bare_name: self.has_bare_name,
+            name: super::session::name_of_client(self.nvme_host.clone().or(self.identity.clone()), origin),
+            tenant: self.connecting.tenant(),
+        };
+        let arrival = Arrival {
+            session,
+            volume: self.info.id,
+            found_as: self.info.name.clone(),
+            user,
+            is_served: false,
+        };
+        self.usage = Some(self.guard.cell.uses.begin(arrival));
+    }
+
+    /// Waits until the use is on record, and returns false if the client must not be served.
+    pub async fn is_recorded(&self) -> bool {
+        match &self.usage {
+            Some(usage) => usage.is_recorded().await,
+            None => false,
         }
     }
 
@@ -140,11 +164,11 @@ pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String
 pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Result<Export, OpenError> {
     let locator = &front.locator;
     let right = Right::of(client)?;
-    let (name, attachment) = parse_export_name(export).ok_or(OpenError::Unknown)?;
+    let (name, anchor) = parse_export_name(export).ok_or(OpenError::Unknown)?;
+    let attachment = anchor.and_then(Anchor::attachment);
     let tenant = match right {
         Right::Tenant(tenant) => Some(tenant),
         Right::Attachments(_) if attachment.is_none() => return Err(OpenError::Unknown),
-        // A token leads to its volume whatever the name is.
         Right::Snapshots if !name.contains('@') || attachment.is_some() => return Err(OpenError::Unknown),
         _ => None,
     };
@@ -152,10 +176,10 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     let lookup = Lookup { tenant: tenant.map(Into::into), ..Lookup::of(name) };
     let (found, quota) = if let Some(tenant) = tenant {
         let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
-        let found = find(front, lookup, attachment, Some(&quota.turns)).await;
+        let found = find(front, lookup, anchor, Some(&quota.turns)).await;
         (found.ok_or(OpenError::Unknown)?, quota)
     } else {
-        let found = find(front, lookup, attachment, None).await.ok_or(OpenError::Unknown)?;
+        let found = find(front, lookup, anchor, None).await.ok_or(OpenError::Unknown)?;
         let quota = front.quotas.admit(Principal::Volume(found.0.volume.info.id))?;
         (found, quota)
     };
@@ -163,6 +187,10 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         Found { guard, session, volume: LookedUp { info, fencing_token, attachments, standing, .. } },
         connecting,
     ) = found;
+    // An anchor leads to its volume whatever the name is.
+    if matches!(right, Right::Snapshots) && !info.is_snapshot {
+        return Err(OpenError::Unknown);
+    }
     if let Right::Attachments(hypervisor) = right
         && !attachments.all().any(|one| Some(one.id) == attachment && one.hypervisor() == hypervisor)
     {
@@ -181,7 +209,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
             return Err(OpenError::Attachment(reason));
         }
     };
-    let export = Export {
+    Ok(Export {
         guard,
         session,
         connecting,
@@ -195,17 +223,19 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         opened_at: front.host.now(),
         standing: standing.get().copied(),
         opened: None,
-    };
-    export.report_if_plain(front, session, &attachments).await;
-    Ok(export)
+        has_bare_name: anchor.is_none(),
+        identity: client.map(ToString::to_string),
+        nvme_host: None,
+        usage: None,
+    })
 }
 
-/// Finds a volume by its name or its attachment. An attachment's URI goes on leading to its volume after a rename,
+/// Finds a volume by its name or its anchor. A URI with an anchor goes on leading to its volume after a rename,
 /// whichever volume has the old name now.
 async fn find(
     front: &Front,
     lookup: Lookup,
-    attachment: Option<AttachmentId>,
+    anchor: Option<Anchor>,
     turns: Option<&Turns>,
 ) -> Option<(Found, Connecting)> {
     let locator = &front.locator;
@@ -213,10 +243,10 @@ async fn find(
         let connecting = locator.dispatcher.handshakes.begin(lookup);
         // The old name may wait for the directory or for another cell, which the volume does not need.
         let renamed = async {
-            let Some(id) = attachment else { return pending().await };
+            let Some(id) = anchor else { return pending().await };
             loop {
                 front.host.sleep(BETWEEN_QUESTIONS).await;
-                if locator.name_of_attached(id, turns).await.is_ok_and(|name| name != lookup.name) {
+                if locator.name_at(id, turns).await.is_ok_and(|name| name != lookup.name) {
                     return None;
                 }
             }
@@ -227,19 +257,42 @@ async fn find(
     };
     let (mut found, mut tried) = (look_up(&lookup).await, None);
     // The volume may be renamed again between the two questions.
-    while let Some(id) = attachment
-        && !found.as_ref().is_some_and(|(found, _)| found.volume.attachments.has(id))
-        && let Ok(name) = locator.name_of_attached(id, turns).await
+    while let Some(id) = anchor
+        && !found.as_ref().is_some_and(|(found, _)| has_anchor(&found.volume, id))
+        && let Ok(name) = locator.name_at(id, turns).await
         && tried.replace(name.clone()).as_ref() != Some(&name)
     {
         found = look_up(&Lookup { name, ..lookup.clone() }).await.or(found);
     }
-    found
+    // The client of an attachment that has ended is told so.
+    found.filter(|(found, _)| {
+        anchor.is_none_or(|it| it.attachment().is_some() || has_anchor(&found.volume, it))
+    })
+}
+
+fn has_anchor(volume: &LookedUp, anchor: Anchor) -> bool {
+    match anchor {
+        Anchor::Attachment(id) => volume.attachments.has(id),
+        Anchor::Volume(id) => volume.info.id == id || volume.lasting_id.get() == Some(&id),
+    }
+}
+
+/// Returns the present name of the snapshot that a client has asked for.
+async fn snapshot_name_of(
+    front: &Front,
+    client: Option<&Identity>,
+    export: &str,
+) -> Result<String, OpenError> {
+    match parse_export_name(export).ok_or(OpenError::Unknown)? {
+        (name, None) => Ok(name.into()),
+        (_, Some(_)) => Ok(open(front, client, export).await?.info.name),
+    }
 }
 
 /// Asks the controller for the size of an attachment's volume.
 pub async fn present_size(front: &Front, volume: &VolumeInfo, attachment: AttachmentId) -> Option<u64> {
-    let found = find(front, Lookup::of(&volume.name), Some(attachment), None).await?.0.volume;
+    let found =
+        find(front, Lookup::of(&volume.name), Some(Anchor::Attachment(attachment)), None).await?.0.volume;
     (found.info.id == volume.id && found.attachments.has(attachment)).then_some(found.info.size_bytes)
 }
 
@@ -249,8 +302,8 @@ pub async fn list_bases(
     client: Option<&Identity>,
     export: &str,
 ) -> Result<Vec<String>, OpenError> {
-    let Ok((volume, own)) = parse_snapshot_name(export) else { return Ok(Vec::new()) };
-    let Export { guard, quota, .. } = open(front, client, export).await?;
+    let Export { guard, quota, info, .. } = open(front, client, export).await?;
+    let Ok((volume, own)) = parse_snapshot_name(&info.name) else { return Ok(Vec::new()) };
     let _turn = take_turn(Some(&quota.turns), Question::To(guard.cell.shared.id)).await;
     let listed = guard.cell.snapshot_names(volume).await;
     let names = listed.iter().filter_map(|name| Some(parse_snapshot_name(name).ok()?.1));
@@ -265,7 +318,8 @@ pub async fn open_base(
     export: &str,
     name: &str,
 ) -> Result<Export, OpenError> {
-    let (volume, _) = parse_snapshot_name(export).map_err(|_| OpenError::Unknown)?;
+    let export = snapshot_name_of(front, client, export).await?;
+    let (volume, _) = parse_snapshot_name(&export).map_err(|_| OpenError::Unknown)?;
     let name = if name.contains('@') { name.into() } else { format!("{volume}@{name}") };
     parse_snapshot_name(&name).map_err(|_| OpenError::Unknown)?;
     open(front, client, &name).await

@@ -16,6 +16,8 @@ const OPENED_WITHIN: Duration = Duration::from_secs(15);
 const TAKEN_OVER_WITHIN: Duration = Duration::from_secs(3);
 /// Together with the opening, this is less than Linux waits for a Connect.
 const HELD_WITHIN: Duration = Duration::from_secs(40);
+/// This outlasts a controller's failover.
+const RECORDED_WITHIN: Duration = Duration::from_secs(5);
 const BETWEEN_TRIES: Duration = Duration::from_millis(2);
 
 pub type Hold = oneshot::Sender<()>;
@@ -27,6 +29,14 @@ pub async fn open_for_writes(front: &Front, export: &mut Export) {
     if !export.is_read_only {
         export.opened = front.host.timeout(OPENED_WITHIN, open(front, export)).await.ok().flatten();
     }
+}
+
+/// Has the client's use recorded, and returns false if that is refused. One that is let in before the answer is served only afterwards.
+///
+/// This comes first. The writer claims again once it hears of an opening, which shuts the connection out, so nothing slow may follow that.
+pub async fn record_use(front: &Front, export: &mut Export, origin: Option<std::net::IpAddr>) -> bool {
+    export.begin_use(origin);
+    export.usage.is_none() || front.host.timeout(RECORDED_WITHIN, export.is_recorded()).await.unwrap_or(true)
 }
 
 /// Makes a new connection the writer before it has sent anything, if its attachment has the volume and another gateway writes.

@@ -50,13 +50,10 @@ pub trait Client: Caller + Any {
     /// Whether the connection has been ended. Unlike [`Caller::has_hung_up`], this is cheap enough for every write.
     fn is_disconnected(&self) -> bool;
 
-    /// Call this before ending a connection whose client may be waiting, and has not been heard.
-    fn note_silence(&self) {}
+    fn note_write(&self) {}
 
-    /// Whether the connection has ended without a word from the client.
-    fn has_fallen_silent(&self) -> bool {
-        false
-    }
+    /// Call this when the client has said goodbye or is evicted. After any other end of its connection it may come back.
+    fn end_use(&self) {}
 
     /// Waits until the answers that have been given so far have left.
     fn flushed(&self) -> LocalBoxFuture<'_, ()> {

@@ -3,11 +3,11 @@
 use std::any::Any;
 use std::rc::Rc;
 
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_core::{FencingToken, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{PollId, ReportGuestGone};
-use weir_wire::types::writers::{ConnectionId, OpenClient, ShutOuts, Whom};
+use weir_wire::control::PollId;
+use weir_wire::types::writers::{OpenClient, ShutOuts, Whom};
 
 use super::{Client, Route};
 
@@ -87,6 +87,7 @@ impl Route {
         };
         for client in clients.iter().filter(|it| whom.includes(&self.describe(it), it.as_host())) {
             tracing::warn!(volume = self.info.name, client = client.name(), "{what}");
+            client.end_use();
             client.disconnect();
         }
     }
@@ -97,27 +98,6 @@ impl Route {
         if self.limits.is_deleted() {
             self.clients.borrow().iter().for_each(|client| client.disconnect());
         }
-    }
-
-    /// A guest that is cut off is on no list of clients, so the controller has to remember it.
-    /// An NVMe host says on its admin queue whether it has left, and so is reported from there.
-    pub(super) fn report_guest_gone(&self, id: ConnectionId, client: &dyn Client) {
-        let Some(attachment) = id
-            .attachment
-            .filter(|_| !self.has_moved.get() && !self.is_shut.get() && client.nvme_host().is_none())
-        else {
-            return;
-        };
-        let call = ReportGuestGone {
-            gate: Gate::early(),
-            volume: self.info.id,
-            attachment,
-            name: client.name(),
-            fencing_token: id.fencing_token,
-            fell_silent: client.has_fallen_silent(),
-        };
-        let controllers = self.cell.controllers.clone();
-        self.host.spawn(async move { _ = controllers.call_if_known(call).await });
     }
 
     pub fn shut_outs(&self, now: Instant) -> Option<ShutOuts> {

@@ -79,7 +79,6 @@ impl Route {
         }
         self.last_writers.borrow_mut().forget_eviction();
         self.released.take();
-        self.clients.borrow().iter().filter(|it| !it.is_disconnected()).for_each(|it| it.note_silence());
         self.disconnect_clients();
     }
 

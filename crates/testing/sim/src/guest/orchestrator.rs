@@ -27,7 +27,9 @@ pub struct Uri {
 
 impl Uri {
     fn attachment(&self) -> AttachmentId {
-        parse_export_name(&self.export).and_then(|(_, id)| id).expect("it is an attachment's URI")
+        parse_export_name(&self.export)
+            .and_then(|(_, anchor)| anchor?.attachment())
+            .expect("it is an attachment's URI")
     }
 
     pub fn nqn(&self) -> String {

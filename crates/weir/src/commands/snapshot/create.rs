@@ -5,7 +5,7 @@ use weir_admin::Client;
 use weir_admin::snapshots::Take;
 
 use super::{snapshot_name, unix_seconds};
-use crate::commands::volume::with_uri;
+use crate::commands::volume::line_with_uri;
 use crate::terminal::Output;
 use crate::terminal::phrase::some_of;
 
@@ -26,6 +26,7 @@ impl Create {
         let Self { names, together } = self;
         let take = Take { names, volumes: Vec::new(), together, unix_seconds: unix_seconds() };
         let taken = client.take_snapshots(&client.new_request(), take).await?;
-        output.show(&taken, || with_uri(client, &taken.created, format!("Took {}.", some_of(&taken.created))))
+        let uri = line_with_uri(client, &taken.created).await;
+        output.show(&taken, || format!("Took {}.{uri}", some_of(&taken.created)))
     }
 }

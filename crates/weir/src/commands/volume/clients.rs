@@ -15,20 +15,23 @@ pub struct Evict {
     /// As `weir volume clients` shows them
     #[arg(required_unless_present = "all", value_name = "ID")]
     ids: Vec<u64>,
-    /// Every client that it has now
+    /// Every client that it has now, also those that have gone without a goodbye
     #[arg(long, conflicts_with = "ids")]
     all: bool,
 }
 
 pub async fn list(client: &Client, name: &str, output: Output) -> Result<()> {
-    let all @ Clients { clients, silent_gateways } = &client.list_clients(&name.into()).await?;
+    let all @ Clients { clients, absent, silent_gateways } = &client.list_clients(&name.into()).await?;
     output.show(all, || {
         let listed = match (clients.is_empty(), silent_gateways.is_empty()) {
             (true, true) => format!("{name} has no clients.\n"),
             (true, false) => format!("{name} has no clients at the gateways that answered.\n"),
             (false, _) => table(clients),
         };
-        format!("{listed}{}", paint(DIM, note_on(silent_gateways))).trim_end().into()
+        let absent = String::from_iter(absent.iter().map(|Connection { client, gateway, .. }| {
+            format!("Absent without a goodbye: {client} at {gateway}. `weir volume evict {name} --all` gives it up.\n")
+        }));
+        format!("{listed}{absent}{}", paint(DIM, note_on(silent_gateways))).trim_end().into()
     })
 }
 
@@ -53,7 +56,7 @@ impl Evict {
             false => client.evict(&self.name.into(), &self.ids).await?,
         };
         output.show(done, || {
-            format!("Disconnected {} of {name}. A client may connect again.", count(evicted.len(), "client"))
+            format!("Evicted {} of {name}. A client may connect again.", count(evicted.len(), "client"))
         })
     }
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use weir_admin::{Client, volumes};
 use weir_core::size::Size;
 
-use super::{volume_name, with_uri};
+use super::{line_with_uri, volume_name};
 use crate::commands::snapshot::snapshot_name;
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Output, progress_bar};
@@ -32,7 +32,8 @@ impl MakeClones {
         let clones = volumes::MakeClones { snapshot: snapshot.into(), names, shared, tenant };
         let cloned = client.clone_snapshot(&client.new_request(), clones).await?;
         let said = format!("Cloned {} as {}.", cloned.origin, some_of(&cloned.created));
-        output.show(&cloned, || with_uri(client, &cloned.created, said))
+        let uri = line_with_uri(client, &cloned.created).await;
+        output.show(&cloned, || format!("{said}{uri}"))
     }
 }
 

@@ -6,8 +6,8 @@ use weir_admin::volumes::{self, policy_of};
 use weir_core::CellId;
 use weir_core::size::Size;
 
+use super::line_with_uri;
 use super::size::volume_size;
-use super::with_uri;
 use crate::terminal::Output;
 use crate::terminal::phrase::some_of;
 
@@ -50,6 +50,7 @@ impl Create {
         client.begin_cells_if_all_are_new().await?;
         let made = client.create_volumes(&client.new_request(), create).await?;
         let said = format!("Created {}: {size}, {policy}.", some_of(&made.created));
-        output.show(&made, || with_uri(client, &made.created, said))
+        let uri = line_with_uri(client, &made.created).await;
+        output.show(&made, || format!("{said}{uri}"))
     }
 }

@@ -6,6 +6,7 @@ mod clone;
 mod create;
 mod delete;
 mod deleted;
+mod held_names;
 mod loss;
 mod policy;
 mod report;
@@ -42,6 +43,9 @@ pub enum Command {
         /// List the deleted volumes that can still be brought back instead
         #[arg(long)]
         deleted: bool,
+        /// List the names that were freed under a client instead
+        #[arg(long, conflicts_with = "deleted")]
+        held_names: bool,
     },
     /// Show one volume, and who uses it
     Show {
@@ -90,9 +94,22 @@ pub enum Command {
     },
     /// Rename a volume and its snapshots, while it is in use
     ///
-    /// Its connections go on, and an attachment's URI stays valid. Any other client must use the new name when it next
-    /// connects.
-    Rename { name: String, new_name: String },
+    /// Its connections go on, and every URI that Weir has printed stays valid. It is refused if a client has opened it by its
+    /// name alone.
+    Rename {
+        name: String,
+        new_name: String,
+        /// Rename it under such a client too. The old name is then held
+        #[arg(long)]
+        force: bool,
+    },
+    /// Let a name be given out again that was freed under a client
+    ///
+    /// Make sure first that the client is gone, since it would take the name's next bearer for its own.
+    ReleaseName {
+        /// A volume's name, which stands for those of its snapshots too, or VOLUME@NAME
+        name: String,
+    },
     /// Give a volume and its snapshots to another tenant, and disconnect the old tenant's clients
     SetTenant(ChangeTenant),
     /// Delete volumes that are not in use: all of them, or none
@@ -137,8 +154,10 @@ impl Command {
             Self::Clone(clones) => clones.run(client, output).await,
             Self::Flatten(flatten) => flatten.run(client, output).await,
             Self::Policy(change) => change.run(client, output).await,
-            Self::List { deleted: true } => deleted::list(client, output).await,
-            Self::List { deleted: false } => report::list(client, output).await,
+            Self::List { held_names: true, .. } => held_names::list(client, output).await,
+            Self::ReleaseName { name } => held_names::release(client, &name, output).await,
+            Self::List { deleted: true, .. } => deleted::list(client, output).await,
+            Self::List { deleted: false, .. } => report::list(client, output).await,
             Self::Show { name } => report::show(client, &name, output).await,
             Self::Clients { name } => clients::list(client, &name, output).await,
             Self::Evict(evict) => evict.run(client, output).await,
@@ -162,7 +181,10 @@ impl Command {
                 let size = size.map_or("nothing".into(), |size| size.to_string());
                 output.show(&reserved, || format!("Reserved for {}: {size}.", reserved.name))
             }
-            Self::Rename { name, new_name } => {
+            Self::Rename { name, new_name, force } => {
+                if !force {
+                    client.check_may_rename(&(&name).into()).await?;
+                }
                 let renamed = client.rename_volume(&client.new_request(), &name.into(), &new_name).await?;
                 output.show(&renamed, || format!("{} is {new_name} now.", renamed.old_name))
             }
@@ -176,10 +198,17 @@ impl Command {
     }
 }
 
-/// Adds the URI to what is said of a single new volume or snapshot, if it is known.
-pub fn with_uri(client: &Client, names: &[String], said: String) -> String {
-    match (names, client.nbd_uris(&names[0]).first()) {
-        ([_], Some(uri)) => format!("{said}\n{uri}"),
-        _ => said,
-    }
+/// Returns what to add to the news of a single new volume or snapshot: its URI, if that is known.
+pub async fn line_with_uri(client: &Client, names: &[String]) -> String {
+    let export = match names {
+        [_] if client.nbd_addresses().is_empty() => None,
+        [name] if name.contains('@') => {
+            client.describe_snapshot(&name.into()).await.ok().map(|it| it.1.export_name())
+        }
+        [name] => client.volume(&name.into()).await.ok().map(|it| it.export),
+        _ => None,
+    };
+    export
+        .and_then(|it| client.nbd_uris(&it).into_iter().next())
+        .map_or(String::new(), |uri| format!("\n{uri}"))
 }

@@ -18,7 +18,7 @@ pub async fn list(client: &Client, output: Output) -> Result<()> {
 
 pub async fn show(client: &Client, name: &str, output: Output) -> Result<()> {
     let shown = client.volume_in_use(&name.into()).await?;
-    output.show(&shown, || details(&shown.volume, &shown.clients, client.nbd_uris(name)))
+    output.show(&shown, || details(&shown.volume, &shown.clients, client.nbd_uris(&shown.volume.export)))
 }
 
 fn table(volumes: &[Volume], has_cells: bool) -> String {

@@ -128,6 +128,8 @@ codes! {
     ErrorClass::Conflict => {
         /// Another volume or snapshot has that name.
         NameTaken = "name_taken",
+        /// The name was freed under a client, and is given out again only once an operator has released it.
+        NameHeld = "name_held",
         /// The volume or snapshot has been deleted, renamed or rolled back since the caller saw it.
         VolumeChanged = "volume_changed",
         /// The volume or snapshot is attached, or has clients.

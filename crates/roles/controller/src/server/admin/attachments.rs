@@ -12,7 +12,7 @@ use weir_decisions::state::ControllerState;
 use weir_wire::AdminError;
 use weir_wire::types::Outcome;
 
-use super::client_polls::change_after_client_poll;
+use super::uses::once_unused;
 use crate::server::leader::Leader;
 
 /// A fence that takes longer is reported as pending, and the caller asks again.
@@ -29,8 +29,10 @@ pub async fn detach_others(leader: Rc<Leader>, call: DetachOthers) -> Outcome<Fe
 }
 
 pub async fn detach_if_unused(leader: Rc<Leader>, turn: Rc<Turn>, call: ChangeAttachments) -> Outcome<Fence> {
-    let detach = |state: &mut ControllerState, poll| state.detach_if_unused(poll, &call);
-    let outcome = change_after_client_poll(&leader, &turn, vec![call.volume], detach).await?;
+    let check = |state: &ControllerState| state.check_may_detach(&call);
+    let outcome =
+        once_unused(&leader, Some(&turn), &[call.volume], check, |state| state.change_attachments(&call))
+            .await?;
     fence_after(leader, call.volume, outcome).await
 }
 

@@ -8,7 +8,6 @@ use futures::FutureExt;
 use futures::future::select;
 use weir_commands::admin::{EvictClients, ListClients};
 use weir_commands::scope::Scope;
-use weir_commands::turns::Turn;
 use weir_core::VolumeId;
 use weir_decisions::state::ControllerState;
 use weir_wire::control::PollId;
@@ -22,26 +21,13 @@ use crate::server::leader::Leader;
 const CLIENTS_LISTED_WITHIN: Duration = Duration::from_secs(1);
 
 /// Asks the gateways who has the volumes open, and then takes a `step` that ends the poll.
-pub async fn after_client_poll<T>(
+async fn after_client_poll<T>(
     leader: &Rc<Leader>,
     volumes: Vec<VolumeId>,
     step: impl FnOnce(&mut ControllerState, PollId) -> T,
 ) -> Answer<T> {
     let poll = leader.decide(|state| state.begin_client_poll(volumes));
     after_answers(leader, poll, step).await
-}
-
-/// Does the same for a step that changes something, which it takes only if no later command has begun meanwhile.
-pub async fn change_after_client_poll<T>(
-    leader: &Rc<Leader>,
-    turn: &Turn,
-    volumes: Vec<VolumeId>,
-    step: impl FnOnce(&mut ControllerState, PollId) -> T,
-) -> Answer<T> {
-    let in_turn = |state: &mut ControllerState, poll| {
-        turn.check().inspect_err(|_| _ = state.end_client_poll(poll)).map(|()| step(state, poll))
-    };
-    after_client_poll(leader, volumes, in_turn).await?
 }
 
 async fn after_answers<T>(

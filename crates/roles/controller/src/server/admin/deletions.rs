@@ -11,7 +11,7 @@ use weir_decisions::state::ControllerState;
 use weir_wire::refusal;
 use weir_wire::types::{NotActive, Outcome};
 
-use super::client_polls::{after_client_poll, change_after_client_poll};
+use super::uses::once_unused;
 use crate::server::evictions::{hold_for_fences, once_vacated};
 use crate::server::leader::Leader;
 
@@ -30,7 +30,7 @@ pub async fn remove_volumes(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolu
         let with_tenant = |id| (id, state.volumes()[id].record.info.tenant.clone());
         state.find_to_remove(&call).map(|ids| BTreeMap::from_iter(ids.into_iter().map(with_tenant)))
     };
-    let polled = match leader.look(find) {
+    let checked = match leader.look(find) {
         Ok(found) => found,
         Err(why) if call.deletion.force => {
             let ids = leader.look(|state| state.named_by(&call));
@@ -41,8 +41,8 @@ pub async fn remove_volumes(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolu
         Err(refusal) => return leader.confirmed(Err(refusal)).await,
     };
     let remove = |state: &mut ControllerState| {
-        // The poll and the check of the caller's scope hold only for what was there when they began.
-        let other = find(state)?.into_iter().find(|(id, tenant)| polled.get(id) != Some(tenant));
+        // The check of the uses and that of the caller's scope hold only for what was there when they began.
+        let other = find(state)?.into_iter().find(|(id, tenant)| checked.get(id) != Some(tenant));
         match other.map(|(id, _)| &state.volumes()[id].record.info) {
             Some(new) if new.is_snapshot => {
                 Err(refusal!(Busy, "{} has just been taken", new.title()).volume(&new.name))
@@ -51,7 +51,7 @@ pub async fn remove_volumes(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolu
             None => state.remove_volumes(&call),
         }
     };
-    let ids = Vec::from_iter(polled.keys().copied());
+    let ids = Vec::from_iter(checked.keys().copied());
     if call.deletion.force {
         return once_vacated(&leader, &turn, ids, call.purge, remove).await;
     }
@@ -64,8 +64,8 @@ pub async fn remove_volumes(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolu
         is_fenced.then(|| remove(state)).transpose()
     };
     let attempt = async || {
-        let step = |state: &mut ControllerState, poll| state.if_unused(poll, OR_FORCE, remove_if_fenced);
-        change_after_client_poll(&leader, &turn, ids.clone(), step).await.map(Result::transpose)
+        let check = |state: &ControllerState| state.check_unused(&ids, OR_FORCE);
+        once_unused(&leader, Some(&turn), &ids, check, remove_if_fenced).await.map(Result::transpose)
     };
     if let Some(outcome) = attempt().await? {
         return Ok(outcome);
@@ -77,8 +77,6 @@ pub async fn remove_volumes(leader: Rc<Leader>, turn: Rc<Turn>, call: RemoveVolu
 pub async fn mark_for_deletion(leader: Rc<Leader>, call: MarkForDeletion) -> Outcome<Marking> {
     let MarkForDeletion { permit, names } = call;
     let volumes = leader.look(|state| state.volumes().existing(&names));
-    let mark = |state: &mut ControllerState, poll| {
-        state.if_unused(poll, OR_FORCE, |state| state.mark_for_deletion(&volumes, permit))
-    };
-    after_client_poll(&leader, volumes.clone(), mark).await
+    let check = |state: &ControllerState| state.check_unused(&volumes, OR_FORCE);
+    once_unused(&leader, None, &volumes, check, |state| state.mark_for_deletion(&volumes, permit)).await
 }

@@ -8,6 +8,7 @@ mod nodes;
 mod queries;
 mod settings;
 mod snapshots;
+mod uses;
 
 use futures::FutureExt;
 use weir_commands::admin::{AdminCall, SavedStatus};
@@ -218,6 +219,11 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::RenameVolume(call, to) => answer(dispatcher, to, |state| {
             state.check_stands_alone().and_then(|()| state.rename_volume(&call))
         }),
+        AdminCall::CheckNameIsUnused(call, to) => {
+            dispatcher.answer_query(to, |leader| uses::check_name_unused(leader, call.volume))
+        }
+        AdminCall::ListHeldNames(_, to) => list(dispatcher, to, |state| state.volumes().held_names().clone()),
+        AdminCall::ReleaseNames(call, to) => answer(dispatcher, to, |state| state.release_names(&call)),
         AdminCall::ListDeleted(_, to) => list_deleted(dispatcher, to),
         AdminCall::FindLastBearers(call, to) => {
             look_up(dispatcher, to, |state| state.find_last_bearers(&call.names))

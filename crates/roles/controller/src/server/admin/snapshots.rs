@@ -11,7 +11,7 @@ use weir_core::VolumeId;
 use weir_decisions::state::ControllerState;
 use weir_wire::types::Outcome;
 
-use super::client_polls::change_after_client_poll;
+use super::uses::once_unused;
 use crate::server::evictions::once_vacated;
 use crate::server::leader::Leader;
 
@@ -44,14 +44,12 @@ pub async fn delete_snapshots(
 ) -> Outcome<()> {
     // A repeat must not be refused because of a hidden snapshot's owner.
     let is_listed = |id: &VolumeId| leader.look(|state| state.volumes().listed_snapshot(*id).is_some());
-    let listed = snapshots.iter().copied().filter(is_listed).collect();
+    let listed = Vec::from_iter(snapshots.iter().copied().filter(is_listed));
     let outcome = if force {
         once_vacated(&leader, &turn, listed, true, |state| state.delete_snapshots(&snapshots)).await?
     } else {
-        let delete = |state: &mut ControllerState, poll| {
-            state.if_unused(poll, OR_FORCE, |state| state.delete_snapshots(&snapshots))
-        };
-        change_after_client_poll(&leader, &turn, listed, delete).await?
+        let check = |state: &ControllerState| state.check_unused(&listed, OR_FORCE);
+        once_unused(&leader, Some(&turn), &listed, check, |state| state.delete_snapshots(&snapshots)).await?
     };
     if outcome.is_ok() {
         let reviewed = leader.wake.until(|| leader.look(ControllerState::are_all_measured));
@@ -75,8 +73,5 @@ pub async fn roll_back(
         scope.tenant().map_or(Ok(()), |tenant| state.check_quota_for_rollback(tenant, &call))?;
         state.roll_back(&call)
     };
-    change_after_client_poll(&leader, &turn, volumes.clone(), |state, poll| {
-        state.if_unused(poll, "", roll_back)
-    })
-    .await
+    once_unused(&leader, Some(&turn), &volumes, |state| state.check_unused(&volumes, ""), roll_back).await
 }

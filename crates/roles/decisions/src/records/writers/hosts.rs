@@ -1,14 +1,12 @@
 //! What a volume's record notes of its attachments' hosts: whether one that is away may come back.
-//! It also notes which of their gateways have clients of the plain URI, whom a detach does not give up.
+//! Only a guest that was let in before version 11 is noted here.
 //!
 //! Version 10 has no field for that. So a note has the form of a last claim, by an attachment that does not exist. Earlier
 //! releases never match such a claim. They keep it or drop it, so a note may be out of date.
 
-use std::collections::BTreeSet;
-
 use weir_core::FencingToken;
 use weir_core::compat::Added;
-use weir_wire::types::writers::{Attachment, AttachmentId, HostDigest};
+use weir_wire::types::writers::{AttachmentId, HostDigest};
 
 use super::{LastClaim, Writers};
 
@@ -18,9 +16,6 @@ use super::{LastClaim, Writers};
 enum Kind {
     FellSilent = 0xbb67_ae85_84ca_a73b,
 }
-
-/// Each note under this token has the digest of a gateway's name.
-const PLAIN_CLIENTS: Option<AttachmentId> = Some(AttachmentId(0x3c6e_f372_fe94_f82b));
 
 type Note = (HostDigest, FencingToken);
 
@@ -53,24 +48,13 @@ impl Writers {
         self.without_note_of(Kind::FellSilent, attachment, host)
     }
 
+    /// The attachment's guest is on the record of uses from now on.
+    pub fn without_waiting_guest(&self, attachment: AttachmentId) -> Self {
+        self.with_note(Kind::FellSilent, attachment, None)
+    }
+
     pub fn with_hosts_given_up(&self) -> Self {
         self.attachments.all().fold(self.clone(), |all, it| all.with_note(Kind::FellSilent, it.id, None))
-    }
-
-    pub fn has_plain_clients_at(&self, gateway: &str) -> bool {
-        self.last_claims().any(|it| it.sharer == PLAIN_CLIENTS && it == note_of_plain_clients_at(gateway))
-    }
-
-    /// `has_any` is asked about each gateway of the attachments, and is told what has been noted so far.
-    pub fn with_plain_clients(&self, has_any: impl Fn(&str, bool) -> bool) -> Self {
-        let gateways = BTreeSet::from_iter(self.attachments.all().flat_map(Attachment::gateways));
-        let chosen = gateways.into_iter().filter(|it| has_any(it, self.has_plain_clients_at(it)));
-        let new = Vec::from_iter(chosen.map(|it| note_of_plain_clients_at(it)));
-        let (old, others): (Vec<_>, Vec<_>) = self.last_claims().partition(|it| it.sharer == PLAIN_CLIENTS);
-        match new == old {
-            true => self.clone(),
-            false => Self { last_claims: Added::always([others, new].concat()), ..self.clone() },
-        }
     }
 
     /// Returns the notes without the claim. The volume must not be shared.
@@ -82,9 +66,7 @@ impl Writers {
     pub(super) fn without_ended(mut self) -> Self {
         let keys_for =
             |id| super::nvme_hosts::keys_of(id).into_iter().chain([Kind::FellSilent.key_for(id), Some(id)]);
-        let lasting = Vec::from_iter(
-            self.attachments.all().flat_map(|it| keys_for(it.id)).chain([None, PLAIN_CLIENTS]),
-        );
+        let lasting = Vec::from_iter(self.attachments.all().flat_map(|it| keys_for(it.id)).chain([None]));
         self.last_claims.get_mut().into_iter().for_each(|all| all.retain(|it| lasting.contains(&it.sharer)));
         self
     }
@@ -111,9 +93,4 @@ impl Writers {
         let all = new.into_iter().chain(self.last_claims().filter(|claim| claim.sharer != sharer));
         Self { last_claims: Added::always(all.collect()), ..self.clone() }.without_ended()
     }
-}
-
-fn note_of_plain_clients_at(gateway: &str) -> LastClaim {
-    let writer = FencingToken(HostDigest::of(gateway).0);
-    LastClaim { sharer: PLAIN_CLIENTS, writer, next_fencing_token: FencingToken::default() }
 }

@@ -16,7 +16,8 @@ impl ControllerState {
 
     pub fn list_snapshot_page(&self, window: &Window, prefix: &str) -> Vec<SnapshotReport> {
         let ids = self.volumes.snapshots_in(window, prefix).into_iter();
-        ids.map(|id| self.versions.report_on_snapshot(&self.volumes, id)).collect()
+        ids.map(|id| self.versions.report_on_snapshot(&self.volumes, id, self.cell.cluster_version()))
+            .collect()
     }
 
     pub fn provisioned(&self) -> Provisioned {
@@ -66,6 +67,7 @@ impl ControllerState {
             striped_extents: volume.kept.striped_extents,
             inherited_bytes: volume.record.holding.inherited_bytes,
             runs: volume.record.holding.runs,
+            has_anchor: weir_core::compat::Added::if_switched_on(self.cell.cluster_version(), ()),
             origin: self.versions.tree()[id].parent().and(volume.record.origin.clone()),
             snapshots: snapshots().count() as u64,
             snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),

@@ -32,8 +32,8 @@ fn an_answer_to_a_poll_of_a_lost_term_of_the_same_number_counts_for_no_other() {
         rig.cell.cx.term = true_number;
         poll
     });
-    for (answered, is_unused) in [(lost, false), (poll, true)] {
+    for (answered, is_answered) in [(lost, false), (poll, true)] {
         rig.cell.note_clients(ReportClients { session, poll: answered, clients: Vec::new() });
-        assert_eq!(rig.cell.check_unused(poll, "").is_ok(), is_unused);
+        assert_eq!(rig.cell.volumes.is_client_poll_answered(&rig.cell.sessions, poll), is_answered);
     }
 }

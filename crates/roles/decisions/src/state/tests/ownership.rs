@@ -354,10 +354,14 @@ fn a_tenant_s_lookup_of_another_s_volume_finds_nothing_and_is_no_use_of_it() {
     rig.cell
         .set_tenant(&SetTenant { name: "v".into(), tenant: Some("red".into()), seen: Default::default() })
         .unwrap();
+    let session = rig.join("g0");
     for (tenant, is_its_own) in [("blue", false), ("red", true)] {
-        let poll = rig.cell.begin_client_poll(vec![volume]);
-        let found = rig.cell.lookup(&Lookup { tenant: Some(tenant.into()), ..Lookup::of("v") });
-        assert_eq!((found.is_some(), rig.cell.check_unused(poll, "").is_err()), (is_its_own, is_its_own));
+        let session = weir_core::compat::Added::always(session);
+        let found = rig.cell.lookup(&Lookup { tenant: Some(tenant.into()), session, ..Lookup::of("v") });
+        assert_eq!(
+            (found.is_some(), rig.cell.check_unused(&[volume], "").is_err()),
+            (is_its_own, is_its_own)
+        );
     }
 }
 

@@ -231,13 +231,13 @@ fn the_directory_is_told_all_names_after_a_failover_or_thousands_of_changes() {
 }
 
 #[test]
-fn a_command_that_has_waited_for_a_poll_does_not_act_on_a_volume_that_has_a_new_tenant() {
+fn a_command_that_has_waited_for_a_goodbye_does_not_act_on_a_volume_that_has_a_new_tenant() {
     let mut rig = Rig::new(&[64; 5]);
     let (_, head) = rig.attach(copies(3));
     give(&mut rig, "v", "red").unwrap();
-    let poll = rig.cell.begin_client_poll(vec![head.volume]);
+    let before = rig.cell.infos_of(&[head.volume]);
     give(&mut rig, "v", "blue").unwrap();
-    assert_eq!(rig.cell.check_unused(poll, "").map_err(|why| why.code), Err(ErrorCode::VolumeChanged));
+    assert_eq!(rig.cell.check_same_tenants(&before).map_err(|why| why.code), Err(ErrorCode::VolumeChanged));
 }
 
 #[test]

@@ -23,7 +23,8 @@ pub async fn serve(front: Rc<Front>, listener: Box<dyn Listener>) {
 
 async fn serve_client(front: Rc<Front>, stream: Rc<dyn Stream>) {
     let origin = stream.origin();
-    match front.within_handshake(origin, weir_nbd::negotiate(stream, front.host.tls(), &*front)).await {
+    let visit = Visit { front: front.clone(), origin };
+    match front.within_handshake(origin, weir_nbd::negotiate(stream, front.host.tls(), &visit)).await {
         Some(Ok(negotiated)) => hand_off(&front, negotiated).await,
         Some(Err(error)) => tracing::debug!(%error, "a handshake ended without an export"),
         None => {}
@@ -31,7 +32,7 @@ async fn serve_client(front: Rc<Front>, stream: Rc<dyn Stream>) {
 }
 
 /// Hands the connection to its volume's shard, and returns when it has ended.
-async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
+async fn hand_off(front: &Front, negotiated: Negotiated<Visit>) {
     let Negotiated { export, bitmaps, stream, inbox, dialect } = negotiated;
     let Some(mut admitted) = Box::pin(session::admit(front, export, bitmaps, &*stream)).await else { return };
     let unread = inbox.into_buffer();
@@ -42,17 +43,23 @@ async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
     admitted.ended().await;
 }
 
-impl Catalog for Front {
+/// What one client's handshake needs.
+struct Visit {
+    front: Rc<Front>,
+    origin: Option<std::net::IpAddr>,
+}
+
+impl Catalog for Visit {
     type Export = Export;
     /// A dirty bitmap is named after its base.
     type Bitmap = Export;
 
     async fn names(&self, client: Option<&Identity>) -> Result<Vec<String>, Unavailable> {
-        Ok(exports::list(self, client).await?)
+        Ok(exports::list(&self.front, client).await?)
     }
 
     async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Export, ExportInfo), Unavailable> {
-        let export = exports::open(self, client, name).await?;
+        let export = exports::open(&self.front, client, name).await?;
         let info = ExportInfo {
             size_bytes: export.info.size_bytes,
             is_read_only: export.is_read_only,
@@ -62,12 +69,16 @@ impl Catalog for Front {
         Ok((export, info))
     }
 
-    async fn choose(&self, export: &mut Export) {
-        opening::open_for_writes(self, export).await;
+    async fn choose(&self, export: &mut Export) -> bool {
+        let may_be_served = opening::record_use(&self.front, export, self.origin).await;
+        if may_be_served {
+            opening::open_for_writes(&self.front, export).await;
+        }
+        may_be_served
     }
 
     async fn bitmap_names(&self, client: Option<&Identity>, export: &str) -> Vec<String> {
-        exports::list_bases(self, client, export).await.unwrap_or_default()
+        exports::list_bases(&self.front, client, export).await.unwrap_or_default()
     }
 
     async fn find_bitmap(
@@ -76,7 +87,7 @@ impl Catalog for Front {
         export: &str,
         name: &str,
     ) -> Result<Export, Unavailable> {
-        Ok(exports::open_base(self, client, export, name).await?)
+        Ok(exports::open_base(&self.front, client, export, name).await?)
     }
 }
 

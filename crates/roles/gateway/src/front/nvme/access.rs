@@ -72,7 +72,12 @@ impl Nvme {
         if let Some((_, controller)) = self.controllers.borrow().range(all).next() {
             return controller.key;
         }
-        let volume = self.front.locator.name_of_attached(attachment, Some(&self.strangers)).await.ok()?;
+        let volume = self
+            .front
+            .locator
+            .name_at(weir_wire::types::writers::Anchor::Attachment(attachment), Some(&self.strangers))
+            .await
+            .ok()?;
         look_up(&self.front, &volume, attachment).await.ok()?.attachment?.nvme_key.get().copied()
     }
 }

@@ -60,7 +60,8 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         (path, mpsc::unbounded());
     let volume = export.info.clone();
     let key = export.attachment.as_ref().and_then(|made| made.nvme_key.get().copied());
-    let presence = Presence::report(&front.host, &export, attachment, &connect.host);
+    let is_unreported = export.guard.cell.uses.gate().is_none();
+    let presence = is_unreported.then(|| Presence::report(&front.host, &export, attachment, &connect.host));
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
         return;
     };
@@ -81,7 +82,7 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
         size_questions: SizeQuestions::default(),
         replies: Replies::new(dialect),
         admitted: Some(admitted).into(),
-        presence: Some(presence).into(),
+        presence: presence.into(),
         queues: Cell::new(0),
     });
     connect.accept(&controller.replies, id);
@@ -194,11 +195,12 @@ impl Controller {
             Kind::Command => match Command(pdu.header) {
                 command if Admin::tells_size(&command) => self.size_questions.add_command(command)?,
                 command => {
-                    if Admin::asks_for_shutdown(&command)
-                        && let Some(presence) = self.presence.take()
-                    {
+                    if Admin::asks_for_shutdown(&command) {
+                        self.admitted.borrow_mut().iter_mut().for_each(Admitted::note_goodbye);
                         self.end_session(front);
-                        presence.end(&self.host).await;
+                        if let Some(presence) = self.presence.take() {
+                            presence.end(&self.host).await;
+                        }
                     }
                     self.admin.borrow_mut().execute(&command, &self.replies)
                 }

@@ -1,4 +1,4 @@
-//! Tells a cell that an NVMe host has a path, and that it has shut it down.
+//! Tells a cell before version 11 that an NVMe host has a path, and that it has shut it down.
 //!
 //! Any other end of a path says nothing. A connection is also closed by a host that is about to connect again, or by a network
 //! that has cut it off.

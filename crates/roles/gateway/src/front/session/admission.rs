@@ -15,7 +15,7 @@ use weir_wire::types::writers::ConnectionId;
 use super::tenure::Tenure;
 use super::{Join, Session};
 use crate::changes::Base;
-use crate::discovery::SessionGuard;
+use crate::discovery::{Conduct, SessionGuard, Use};
 use crate::front::Front;
 use crate::front::exports::{self, Destination, Export};
 use crate::front::quota::{Principal, Quota};
@@ -39,6 +39,8 @@ pub struct Admission {
     pub gateway_budget: Arc<SharedBudget>,
     pub cell_budgets: CellBudgets,
     pub inbox_room: Arc<InboxRoom>,
+    /// There is one for the volume and one for each base.
+    pub(super) conduct: Vec<Arc<Conduct>>,
     /// The session has [ended](Admitted::ended) once every copy of this has been dropped.
     _is_open: Arc<oneshot::Sender<()>>,
 }
@@ -51,6 +53,7 @@ pub struct Admitted {
     /// This goes with the first queue.
     admission: Option<Admission>,
     ended: oneshot::Receiver<()>,
+    uses: Vec<Use>,
     _tenure: Option<Rc<Tenure>>,
     _held: Vec<(SessionGuard, ConnectionPermit<Principal, Quota>)>,
 }
@@ -64,15 +67,27 @@ pub async fn admit(
     stream: &dyn Stream,
 ) -> Option<Admitted> {
     for opened in bases.iter_mut().chain([&mut export]) {
-        let mut found = Box::pin(opened.find_session(front));
-        while front.host.timeout(LOOK_FOR_HANG_UP_EVERY, &mut found).await.is_err() {
-            if stream.peer_has_closed() {
-                return None;
+        let mut recorded = Box::pin(async {
+            opened.find_session().await;
+            opened.begin_use(stream.origin());
+            opened.usage.iter().for_each(|usage| usage.conduct.note_let_in());
+            opened.is_recorded().await
+        });
+        let is_recorded = loop {
+            match front.host.timeout(LOOK_FOR_HANG_UP_EVERY, &mut recorded).await {
+                Ok(is_recorded) => break is_recorded,
+                Err(_) if stream.peer_has_closed() => return None,
+                Err(_) => {}
             }
+        };
+        if !is_recorded {
+            return None;
         }
     }
+    let uses = Vec::from_iter(bases.iter_mut().chain([&mut export]).filter_map(|it| it.usage.take()));
     if bases.iter().chain([&export]).any(Export::is_evicted) {
         tracing::warn!(volume = export.info.name, "an operator has evicted a client that was connecting");
+        uses.iter().for_each(|it| it.conduct.note_final());
         return None;
     }
     let (id, destination, (is_open, ended)) = (export.connection, export.destination(), oneshot::channel());
@@ -89,11 +104,12 @@ pub async fn admit(
         gateway_budget: front.budget.clone(),
         cell_budgets: cell_budgets.clone(),
         inbox_room: Arc::new(InboxRoom::new(export.quota.budget.clone(), front.budget.clone(), cell_budgets)),
+        conduct: uses.iter().map(|it| it.conduct.clone()).collect(),
         _is_open: Arc::new(is_open),
     };
     let _tenure = front.tenures.watch(&front.locator, &export);
     let _held = bases.into_iter().chain([export]).map(|opened| (opened.guard, opened.quota)).collect();
-    Some(Admitted { id, destination, admission: Some(admission), ended, _tenure, _held })
+    Some(Admitted { id, destination, admission: Some(admission), ended, uses, _tenure, _held })
 }
 
 impl Admitted {
@@ -104,6 +120,10 @@ impl Admitted {
             Some(admission) => join(Session::open(route, admission)),
             None => Session::find(&route, fencing_token).map_or((), join),
         });
+    }
+
+    pub fn note_goodbye(&mut self) {
+        self.uses.drain(..).for_each(|it| it.conduct.note_final());
     }
 
     pub async fn ended(&mut self) {

@@ -19,7 +19,7 @@ use std::rc::Rc;
 pub use admission::{Admission, Admitted, admit};
 pub use batch::Batch;
 use futures::future::LocalBoxFuture;
-pub use peer::Peer;
+pub use peer::{Peer, name_of_client};
 pub use reservation::Reservation;
 pub use socket::{Halt, Intake, Socket};
 pub use tenure::Tenures;

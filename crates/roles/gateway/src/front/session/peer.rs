@@ -27,7 +27,6 @@ pub struct Peer {
     queues: RefCell<Vec<Weak<dyn Queue>>>,
     is_paused: Cell<bool>,
     is_disconnected: Cell<bool>,
-    has_fallen_silent: Cell<bool>,
 }
 
 impl Peer {
@@ -43,7 +42,6 @@ impl Peer {
             queues,
             is_paused,
             is_disconnected,
-            has_fallen_silent: Cell::default(),
         }
     }
 
@@ -63,6 +61,15 @@ impl Peer {
     }
 }
 
+pub fn name_of_client(identity: Option<String>, origin: Option<std::net::IpAddr>) -> String {
+    match (identity, origin.filter(|address| !address.is_loopback())) {
+        (Some(identity), Some(address)) => format!("{identity} from {address}"),
+        (Some(identity), None) => identity,
+        (None, Some(address)) => format!("a client from {address}"),
+        (None, None) => "a local client".into(),
+    }
+}
+
 impl Caller for Peer {
     /// A closed socket does not show that, since the client may have asked for its last answers first.
     fn has_hung_up(&self) -> bool {
@@ -74,12 +81,7 @@ impl Client for Peer {
     fn name(&self) -> String {
         let identity = self.admission.identity.as_ref().map(ToString::to_string);
         let identity = self.nvme_host().map(Sighting::name).or(identity);
-        match (identity, self.admission.origin.filter(|address| !address.is_loopback())) {
-            (Some(identity), Some(address)) => format!("{identity} from {address}"),
-            (Some(identity), None) => identity,
-            (None, Some(address)) => format!("a client from {address}"),
-            (None, None) => "a local client".into(),
-        }
+        name_of_client(identity, self.admission.origin)
     }
 
     fn nvme_host(&self) -> Option<&Sighting> {
@@ -118,12 +120,12 @@ impl Client for Peer {
         self.is_disconnected.get()
     }
 
-    fn note_silence(&self) {
-        self.has_fallen_silent.set(true);
+    fn note_write(&self) {
+        self.admission.conduct.iter().for_each(|it| it.note_write());
     }
 
-    fn has_fallen_silent(&self) -> bool {
-        self.has_fallen_silent.get()
+    fn end_use(&self) {
+        self.admission.conduct.iter().for_each(|it| it.note_final());
     }
 
     fn flushed(&self) -> LocalBoxFuture<'_, ()> {

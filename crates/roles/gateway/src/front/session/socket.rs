@@ -48,9 +48,7 @@ impl<Unread> Socket<Unread> {
                     host.sleep(LOOK_FOR_PAUSE_EVERY).await;
                 }
             });
-            if outbox.pump_warily(self.session.host(), &*stream).await.is_err_and(|it| shows_silence(&it)) {
-                self.session.peer.note_silence();
-            }
+            let _ = outbox.pump_warily(self.session.host(), &*stream).await;
         }
         self.session.peer.disconnect();
     }
@@ -91,12 +89,6 @@ impl<Unread> Socket<Unread> {
             Some((stream.detach().ok()?, unread))
         }
     }
-}
-
-/// Whether a connection has failed without a word from its other end.
-fn shows_silence(error: &io::Error) -> bool {
-    use io::ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
-    matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown)
 }
 
 /// Why no more is being read.
@@ -156,9 +148,6 @@ impl Intake<'_> {
                 if !session.host().is_behind() {
                     self.taken = 0;
                 }
-            }
-            if matches!(&filled, Poll::Ready(Err(error)) if shows_silence(error)) {
-                session.peer.note_silence();
             }
             filled.map_err(Halt::from)
         })

@@ -3,7 +3,9 @@
 mod abandoned_requests;
 mod ended_rights;
 mod fences;
+mod goodbyes;
 mod growth;
+mod held_names;
 mod late_writes;
 pub mod nvme;
 mod nvme_hosts;

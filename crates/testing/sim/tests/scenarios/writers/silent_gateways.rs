@@ -126,7 +126,7 @@ fn a_volume_is_not_deleted_while_a_gateway_without_a_lease_forwards_writes_to_it
 }
 
 #[test]
-fn what_a_missing_gateway_served_is_in_use_until_it_is_back_or_given_up_or_replaced() {
+fn what_a_missing_gateway_served_is_in_use_until_it_is_given_up_although_the_gateway_is_back_or_replaced() {
     for (shared, way) in [false, true].into_iter().flat_map(|shared| (0..3).map(move |way| (shared, way))) {
         let cluster = Cluster::new(1, Shape::roomy(5));
         let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), shared);
@@ -144,7 +144,7 @@ fn what_a_missing_gateway_served_is_in_use_until_it_is_back_or_given_up_or_repla
         let write = guest.begin_write(0..1);
         match way {
             0 => cluster.heal(),
-            1 => drop(cluster.ask(&EvictClients { volumes, whom: Whom::Connections(Vec::new()) })),
+            1 => super::nvme::give_up_absent_hosts(&cluster, &volume),
             _ => {
                 cluster.process(Gateway(1)).lose_power();
                 cluster.heal()
@@ -153,6 +153,10 @@ fn what_a_missing_gateway_served_is_in_use_until_it_is_back_or_given_up_or_repla
         cluster.world.run_for(10 * SECOND);
         cluster.restart(Controller(0));
         cluster.world.run_for(10 * SECOND);
+        if way != 1 {
+            assert!(is_deletion_refused_for_g1(&cluster), "shared: {shared}, way {way}");
+            super::nvme::give_up_absent_hosts(&cluster, &volume);
+        }
         assert_eq!(cluster.ask(&deletion(false)), Ok(()), "shared: {shared}, way {way}");
         cluster.heal();
         assert_ne!(cluster.wait("the write", write), Outcome::Done);
@@ -173,7 +177,7 @@ fn neither_a_volume_nor_a_snapshot_is_deleted_under_a_reader_whose_gateway_stall
     assert!(
         cluster
             .ask(&delete_snapshot)
-            .is_err_and(|why| why.code == ErrorCode::GatewaySilent && why.is_about(Subject::Gateway, "g1"))
+            .is_err_and(|why| why.code == ErrorCode::VolumeInUse && why.is_about(Subject::Gateway, "g1"))
     );
     cluster.process(Gateway(1)).resume();
     drop(of_snapshot);
@@ -183,7 +187,7 @@ fn neither_a_volume_nor_a_snapshot_is_deleted_under_a_reader_whose_gateway_stall
     assert!(
         cluster
             .ask(&deletion(false))
-            .is_err_and(|why| why.code == ErrorCode::GatewaySilent && why.is_about(Subject::Gateway, "g1"))
+            .is_err_and(|why| why.code == ErrorCode::VolumeInUse && why.is_about(Subject::Gateway, "g1"))
     );
 }
 

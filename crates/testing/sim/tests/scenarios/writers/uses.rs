@@ -15,7 +15,7 @@ use super::fences::can_write;
 use super::nvme::{attach, attached, give_up_absent_hosts, patient, shut_down, unchecked};
 use crate::{MILLISECOND, SECOND, plain_client};
 
-fn detach_if_unused(cluster: &Cluster, volume: &Volume) -> Result<(), ErrorCode> {
+pub fn detach_if_unused(cluster: &Cluster, volume: &Volume) -> Result<(), ErrorCode> {
     let (report, change) = (cluster.report_on(volume), AttachmentChange::Detach);
     let call = ChangeAttachments { volume: report.info.id, revision: report.attachments.revision, change };
     cluster.ask(&DetachIfUnused { gate: Gate::early(), call }).map(drop).map_err(|why| why.code)
@@ -37,9 +37,11 @@ fn a_guest_is_expected_back_at_a_restarted_gateway_despite_another_client_or_a_f
         cluster.world.run_for(12 * SECOND);
         let early = detach_if_unused(&cluster, &volume);
         cluster.world.run_for(20 * SECOND);
-        [early, detach_if_unused(&cluster, &volume)]
+        let late = detach_if_unused(&cluster, &volume);
+        give_up_absent_hosts(&cluster, &volume);
+        [early, late, detach_if_unused(&cluster, &volume)]
     });
-    assert_eq!(outcomes, [[Err(ErrorCode::VolumeInUse), Ok(())]; 2]);
+    assert_eq!(outcomes, [[Err(ErrorCode::VolumeInUse), Err(ErrorCode::VolumeInUse), Ok(())]; 2]);
 }
 
 #[test]
@@ -173,12 +175,10 @@ fn an_attachment_is_unused_as_soon_as_its_host_has_shut_its_last_path_down() {
     assert_eq!(detach_if_unused(&cluster, &volume), Ok(()));
 }
 
-// It looks just like a QEMU that has been killed.
 #[test]
-#[should_panic(expected = "the client may still be trying")]
 fn an_nbd_client_whose_connection_was_reset_as_it_was_cut_off_keeps_its_attachment() {
     let (cluster, volume, uris) = attached(0, false);
-    drop(cluster.connect(&volume, &uris[0]).unwrap());
+    plain_client(&cluster, 0, &uris[0].export).close();
     cluster.world.run_for(120 * SECOND);
     assert!(detach_if_unused(&cluster, &volume).is_err(), "the client may still be trying");
 }

@@ -1,0 +1,45 @@
+//! How a gateway tells its cell who uses each volume.
+
+use serde::{Deserialize, Serialize};
+use weir_core::compat::Gate;
+use weir_core::{FencingToken, SessionId, VolumeId};
+
+use crate::types::uses::User;
+
+/// Says which connections have come to a gateway and gone. The reply has those of the arrivals that must not be served.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportUses {
+    pub gate: Gate<11>,
+    pub gateway: String,
+    /// This rises with each report, and the next is sent only when the last has been answered.
+    pub serial: u64,
+    pub arrivals: Vec<Arrival>,
+    pub departures: Vec<Departure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    pub session: SessionId,
+    pub volume: VolumeId,
+    /// The name that its lookup has found.
+    pub found_as: String,
+    pub user: User,
+    /// It was let in before `weir upgrade finish`, so it is too late to refuse it.
+    pub is_served: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Departure {
+    pub volume: VolumeId,
+    pub fencing_token: FencingToken,
+    /// The client has said goodbye, has been evicted, or was never let in. Otherwise it may come back.
+    pub is_final: bool,
+    pub has_written: bool,
+}
+
+/// Asks for the present name of the volume or the snapshot with this lasting identifier.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FindName {
+    pub gate: Gate<11>,
+    pub lasting_id: VolumeId,
+}

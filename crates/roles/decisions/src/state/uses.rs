@@ -1,0 +1,73 @@
+//! The calls that keep and read the record of uses, and the names that are held.
+
+use std::time::Duration;
+
+use weir_commands::names::ReleaseNames;
+use weir_commands::seen::no_longer_the_same;
+use weir_core::compat::Added;
+use weir_core::{FencingToken, VolumeId};
+use weir_wire::AdminError;
+use weir_wire::control::ReportUses;
+use weir_wire::types::VolumeInfo;
+use weir_wire::types::writers::OpenClient;
+
+use super::ControllerState;
+
+impl ControllerState {
+    pub fn note_uses(&mut self, call: ReportUses) -> Vec<FencingToken> {
+        self.sessions.note_uses(&mut self.cx, &mut self.volumes, call)
+    }
+
+    /// Returns for how long to wait before one of these volumes is refused, if a client may be just leaving it.
+    pub fn patience_for(&self, ids: &[VolumeId]) -> Option<Duration> {
+        ids.iter().filter_map(|&id| self.sessions.patience_for(id)).max()
+    }
+
+    pub(super) fn absent_clients(&self, ids: &[VolumeId]) -> Added<11, Vec<(String, OpenClient)>> {
+        let absent = Vec::from_iter(ids.iter().flat_map(|&id| self.sessions.absent_clients(self.cx.now, id)));
+        if absent.is_empty() {
+            Added::default()
+        } else {
+            Added::if_switched_on(self.cell.cluster_version(), absent)
+        }
+    }
+
+    pub fn infos_of(&self, ids: &[VolumeId]) -> Vec<VolumeInfo> {
+        ids.iter().filter_map(|&id| Some(self.volumes.get(id)?.record.info.clone())).collect()
+    }
+
+    /// Fails if one of the volumes has got another tenant while a command waited. Its caller's scope was checked before that.
+    pub fn check_same_tenants(&self, before: &[VolumeInfo]) -> Result<(), AdminError> {
+        let is_given_away =
+            |it: &&VolumeInfo| self.volumes.get(it.id).is_some_and(|now| now.record.info.tenant != it.tenant);
+        before.iter().find(is_given_away).map_or(Ok(()), |it| Err(no_longer_the_same(&it.name)))
+    }
+
+    /// Whoever acts on a success must do so in the same step.
+    pub fn check_unused(&self, ids: &[VolumeId], advice: &str) -> Result<(), AdminError> {
+        self.volumes.check_unused(self.cx.now, &self.sessions, ids, advice)
+    }
+
+    /// Returns the volume and its snapshots, which a rename gives new names.
+    pub fn renamed_with(&self, id: VolumeId) -> Vec<VolumeId> {
+        let snapshots =
+            self.volumes.get(id).into_iter().flat_map(|it| self.volumes.snapshots_of(&it.record.info.name));
+        self.volumes.get(id).map(|_| id).into_iter().chain(snapshots).collect()
+    }
+
+    pub fn check_name_unused(&self, id: VolumeId) -> Result<(), AdminError> {
+        self.volumes.check_names_unused(self.cx.now, &self.sessions, &self.renamed_with(id))
+    }
+
+    pub(super) fn hold_name_if_used(&mut self, id: VolumeId) {
+        self.volumes.hold_name_if_used(&mut self.cx, &self.sessions, self.cell.cluster_version(), id);
+    }
+
+    pub fn release_names(&mut self, call: &ReleaseNames) -> Result<(), AdminError> {
+        self.cell.check_store(self.cx.now)?;
+        if self.volumes.release_names(&mut self.cx, call) && self.cx.config.has_directory {
+            self.cell.outdate_volume_list(&mut self.cx)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,199 @@
+//! Tells a cell of each connection before its client is let in, and of how it has ended.
+//!
+//! One report is under way at a time, and the next has all that has happened meanwhile. So thousands of guests that connect at
+//! once cost a few commits. Nothing that a connected client does waits for a report.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use weir_core::FencingToken;
+use weir_core::compat::{ClusterVersion, Gate};
+use weir_host::{Host, Signal};
+use weir_wire::Controllers;
+use weir_wire::control::{Arrival, Departure, ReportGuestGone, ReportUses};
+use weir_wire::types::uses::Access;
+
+/// The controller takes a report in one step.
+const MAX_EVENTS_PER_REPORT: usize = 512;
+
+enum Event {
+    /// The sender is dropped if the client must not be served.
+    Arrival(Arrival, oneshot::Sender<()>),
+    Departure(Departure),
+}
+
+pub struct UseReports {
+    host: Host,
+    gateway: String,
+    controllers: Rc<Controllers>,
+    gate: Cell<Option<Gate<11>>>,
+    /// The connections that were let in before version 11. They are reported once that is switched on.
+    unreported: RefCell<BTreeMap<FencingToken, Arrival>>,
+    waiting: RefCell<VecDeque<Event>>,
+    serial: Cell<u64>,
+    is_sending: Cell<bool>,
+    all_sent: Signal,
+}
+
+/// What a connection's thread finds out about its client.
+#[derive(Default)]
+pub struct Conduct {
+    may_come_back: AtomicBool,
+    has_written: AtomicBool,
+}
+
+/// One connection's use of its volume. Its end is reported when this is dropped.
+pub struct Use {
+    reports: Rc<UseReports>,
+    arrival: Arrival,
+    /// This is `None` if there is nothing to wait for.
+    recorded: Option<Shared<oneshot::Receiver<()>>>,
+    pub conduct: Arc<Conduct>,
+}
+
+impl Conduct {
+    /// Call this when the client may have learned that it has the volume.
+    pub fn note_let_in(&self) {
+        self.may_come_back.store(true, Ordering::SeqCst);
+    }
+
+    /// Call this when the client has said goodbye, or has been evicted.
+    pub fn note_final(&self) {
+        self.may_come_back.store(false, Ordering::SeqCst);
+    }
+
+    pub fn note_write(&self) {
+        self.has_written.store(true, Ordering::SeqCst);
+    }
+}
+
+impl UseReports {
+    pub fn new(host: &Host, gateway: &str, controllers: Rc<Controllers>) -> Rc<Self> {
+        let (gate, unreported, waiting, serial, is_sending, all_sent) = Default::default();
+        let (host, gateway) = (host.clone(), gateway.into());
+        Rc::new(Self { host, gateway, controllers, gate, unreported, waiting, serial, is_sending, all_sent })
+    }
+
+    /// Returns `None` until the cell is known to take reports.
+    pub fn gate(&self) -> Option<Gate<11>> {
+        self.gate.get()
+    }
+
+    pub fn note_version(self: &Rc<Self>, version: ClusterVersion) {
+        if self.gate.get().is_none()
+            && let Ok(gate) = Gate::open(version)
+        {
+            self.gate.set(Some(gate));
+            for arrival in self.unreported.take().into_values() {
+                self.send(Event::Arrival(Arrival { is_served: true, ..arrival }, oneshot::channel().0));
+            }
+        }
+    }
+
+    pub fn begin(self: &Rc<Self>, arrival: Arrival) -> Use {
+        let (answer, recorded) = oneshot::channel();
+        match self.gate.get() {
+            Some(_) => self.send(Event::Arrival(arrival.clone(), answer)),
+            None => _ = self.unreported.borrow_mut().insert(arrival.user.id.fencing_token, arrival.clone()),
+        }
+        let recorded = self.gate.get().map(|_| recorded.shared());
+        Use { reports: self.clone(), arrival, recorded, conduct: Arc::default() }
+    }
+
+    pub async fn until_all_are_sent(&self) {
+        self.all_sent.until(|| !self.is_sending.get()).await;
+    }
+
+    fn send(self: &Rc<Self>, event: Event) {
+        self.waiting.borrow_mut().push_back(event);
+        if let Some(gate) = self.gate.get()
+            && !self.is_sending.replace(true)
+        {
+            self.host.spawn(self.clone().send_all(gate));
+        }
+    }
+
+    async fn send_all(self: Rc<Self>, gate: Gate<11>) {
+        while !self.waiting.borrow().is_empty() {
+            self.serial.update(|serial| serial + 1);
+            let (arrivals, departures, mut answers) = Default::default();
+            let mut report = ReportUses {
+                gate,
+                gateway: self.gateway.clone(),
+                serial: self.serial.get(),
+                arrivals,
+                departures,
+            };
+            self.take_events(&mut report, &mut answers);
+            let refused = self.controllers.call(&report).await;
+            for (token, answer) in answers {
+                if !refused.contains(&token) {
+                    let _unless_gone = answer.send(());
+                }
+            }
+        }
+        self.is_sending.set(false);
+        self.all_sent.raise();
+    }
+
+    fn take_events(&self, report: &mut ReportUses, answers: &mut Vec<(FencingToken, oneshot::Sender<()>)>) {
+        let mut waiting = self.waiting.borrow_mut();
+        let count = waiting.len().min(MAX_EVENTS_PER_REPORT);
+        for event in waiting.drain(..count) {
+            match event {
+                Event::Arrival(arrival, answer) => {
+                    answers.push((arrival.user.id.fencing_token, answer));
+                    report.arrivals.push(arrival);
+                }
+                Event::Departure(departure) => report.departures.push(departure),
+            }
+        }
+    }
+
+    /// Before version 11, only the volume's record can note that an attachment's guest may come back. An NVMe host's
+    /// [presence](crate::front::nvme) is reported by itself.
+    fn report_guest_gone(&self, Arrival { volume, user, .. }: Arrival, fell_silent: bool) {
+        if let Some(attachment) = user.id.attachment.filter(|_| user.access != Access::NvmePath) {
+            let (gate, fencing_token, controllers) =
+                (Gate::early(), user.id.fencing_token, self.controllers.clone());
+            let call =
+                ReportGuestGone { gate, volume, attachment, name: user.name, fencing_token, fell_silent };
+            self.host.spawn(async move { _ = controllers.call_if_known(&call).await });
+        }
+    }
+}
+
+impl Use {
+    /// Waits for the cell's answer. If it is false, the volume has gone or changed since the client's lookup.
+    pub async fn is_recorded(&self) -> bool {
+        match self.recorded.clone() {
+            Some(recorded) => recorded.await.is_ok(),
+            None => true,
+        }
+    }
+}
+
+impl Drop for Use {
+    fn drop(&mut self) {
+        let (volume, fencing_token) = (self.arrival.volume, self.arrival.user.id.fencing_token);
+        let Conduct { may_come_back, has_written } = &*self.conduct;
+        let (is_final, has_written) =
+            (!may_come_back.load(Ordering::SeqCst), has_written.load(Ordering::SeqCst));
+        let unreported = self.reports.unreported.borrow_mut().remove(&fencing_token);
+        match unreported {
+            Some(arrival) => self.reports.report_guest_gone(arrival, !is_final),
+            None => self.reports.send(Event::Departure(Departure {
+                volume,
+                fencing_token,
+                is_final,
+                has_written,
+            })),
+        }
+    }
+}
