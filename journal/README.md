@@ -54,6 +54,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [snapshots](snapshots.md): snapshots and clones as a tree of versions, in which each extent has one keeper
 - [sorting-for-backups](sorting-for-backups.md): making backups of nightly snapshots fast, without copying what they share
 - [unaligned-writes](unaligned-writes.md): logging a part of a block, and filling it out later
+- [uses-and-names](uses-and-names.md): one record of uses that only a goodbye, an eviction or a takeover ends, URIs with an anchor, and held names
 - [wide-volumes](wide-volumes.md): memory that follows the hot blocks, and a cleaner that chased its own checkpoints
 
 ## Nodes
@@ -266,6 +267,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A guarded rename was refused although it had worked](bugs/guarded-rename-refused.md)
 - [The directory checked a guard long before the cell acted](bugs/guards-checked-too-early.md)
 - [A takeover guessed where the log ended (L7, and the takeover's side of L3)](bugs/guessed-log-end.md)
+- [A running guest's disk was rolled back, or became another tenant's](bugs/guest-loses-its-disk.md)
 - [A half-finished upgrade said that going back was safe (M17)](bugs/half-finished-upgrade.md)
 - [A node acknowledged writes to a disk that it knew to be gone](bugs/hidden-disks-take-writes.md)
 - [Flash whose writes hung stayed in service (R7)](bugs/hung-writes.md)

@@ -42,6 +42,6 @@ To refuse unless the host has shut its controller down was rejected. Every clien
 
 **Cost.** A leftover attachment also needs an operator if its host disconnected while it reached no gateway, or died together with its gateways. `weir bench` now shuts down when it is done.
 
-**What is left.** NBD keeps the old rule, since a killed QEMU closes its connection just so, and `if_unused` is there to end its attachment. `an_nbd_client_whose_connection_was_reset_as_it_was_cut_off_keeps_its_attachment` is expected to fail.
+**What was left.** NBD kept the old rule, since a killed QEMU closes its connection just so. In 0.4.0 [only a goodbye ends a use](../uses-and-names.md) there too.
 
 **Tests.** `a_host_whose_connections_were_reset_as_it_was_cut_off_keeps_its_attachment` was an expected failure. `a_host_keeps_its_attachment_if_its_gateway_restarts_before_it_is_seen_to_be_cut_off` has the other case.

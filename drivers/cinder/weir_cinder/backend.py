@@ -43,6 +43,10 @@ class Backend:
         _apply(volume, settings)
         return True
 
+    def export_of(self, name: str) -> str:
+        """It leads to this volume or to none, whoever has the name by then. An API server of 0.3 gives only the name."""
+        return str(Volume(self._api, name).seen.get("export", name))
+
     def grow(self, name: str, size_gib: int) -> None:
         Volume(self._api, name).grow(size_gib * GIB)
 

@@ -222,12 +222,12 @@ class WeirDriver(driver.VolumeDriver):
             image_utils.fetch_to_raw(context, image_service, image_id, raw, block, size=volume.size, run_as_root=False)
             if not any(it.host for it in _present_records(volume)):
                 self._backend.release(volume.name)
-            self._images.write(Path(raw), volume.name)
+            self._images.write(Path(raw), self._backend.export_of(volume.name))
 
     @_translated()
     def copy_volume_to_image(self, context: Any, volume: Any, image_service: Any, image_meta: Json) -> None:
         with image_utils.temporary_file() as raw:
-            self._images.read(volume.name, Path(raw))
+            self._images.read(self._backend.export_of(volume.name), Path(raw))
             volume_utils.upload_volume(context, image_service, image_meta, raw, volume, run_as_root=False)
 
     def validate_connector(self, connector: Json) -> None:

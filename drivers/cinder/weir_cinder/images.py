@@ -21,16 +21,16 @@ class Images:
         self._host, self._port = split_address(gateway_address, NBD_PORT)
         self._credentials = credentials.absolute()
 
-    def write(self, raw_file: Path, volume: str) -> None:
+    def write(self, raw_file: Path, export: str) -> None:
         """The image's holes are written too, as zeros, since the volume may have held something else."""
-        self._convert("-n", "-W", "-f", "raw", str(raw_file.absolute()), "--target-image-opts", self._export(volume))
+        self._convert("-n", "-W", "-f", "raw", str(raw_file.absolute()), "--target-image-opts", self._opened(export))
 
-    def read(self, volume: str, raw_file: Path) -> None:
-        self._convert("--image-opts", self._export(volume), "-O", "raw", str(raw_file.absolute()))
+    def read(self, export: str, raw_file: Path) -> None:
+        self._convert("--image-opts", self._opened(export), "-O", "raw", str(raw_file.absolute()))
 
-    def _export(self, volume: str) -> str:
+    def _opened(self, export: str) -> str:
         """With `driver=nbd` alone, nothing that a tenant has written is taken for the header of a format."""
-        where: dict[str, object] = {"driver": "nbd", "host": self._host, "port": self._port, "export": volume}
+        where: dict[str, object] = {"driver": "nbd", "host": self._host, "port": self._port, "export": export}
         how = {"tls-creds": "tls", "tls-hostname": GATEWAY_NAME, "reconnect-delay": RECONNECT_SECONDS}
         return _options(where | how)
 

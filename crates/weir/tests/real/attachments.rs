@@ -139,9 +139,8 @@ fn a_volume_that_is_attached_or_has_a_client_is_deleted_only_by_force() {
         cluster.attach("g1", "read", reading).unwrap();
         let writing = async |client: &Client| {
             client.write(0, vec![1; 4096].into()).await?;
-            eventually("the writer is named", || {
-                refusal("written").contains("a local client at g0 (writing)")
-            });
+            assert!(refusal("written").contains("a local client at g0"));
+            assert!(cluster.run("volume show written").contains("a local client at g0 (writing)"));
             cluster.run("volume delete written attached --yes --force");
             Ok(())
         };

@@ -39,5 +39,6 @@ mod threads;
 mod tiering;
 mod upgrades;
 mod usage;
+mod uses;
 mod versions;
 mod volumes;

@@ -1,0 +1,69 @@
+# Who uses a volume, and what its name stands for
+<!-- Volumes: one record of uses that only a goodbye, an eviction or a takeover ends, URIs with an anchor, and held names -->
+
+## The problem
+
+Whether a volume was unused came from five sources: a poll of every gateway, a record for each session that ended 2 s after its renewals left the volume out, 20 s of
+grace after a restart, a note of whether a socket had failed with a timeout or a reset, and a survey every 5 s of clients of the plain URI. Each had been added for one bug.
+[Two bugs](bugs/guest-loses-its-disk.md) were left, beside [the reset](bugs/cinder-ends-a-waiting-guest.md#a-reset-looked-like-a-hang-up). In each, a live guest and a dead one send the same bytes, so no further source could have helped.
+
+## Uses
+
+| Option | Why, or why not |
+|---|---|
+| A longer grace | QEMU reconnects only at its next request, which may be in a month |
+| One flag for each attachment and gateway, cleared at a goodbye | `qemu-img info` on the same URI says goodbye too, and would clear the guest's flag. It has no place for the plain URI |
+| An entry made by the lookup | It saves a round trip. But lookups are also made for `NBD_OPT_INFO` and for sizes, and one whose answer is lost leaves an entry that no gateway will ever end |
+| **An entry for each connection, which its gateway reports** | Chosen. The gateway knows of every entry that it has asked for, so it can end each |
+
+The model (`weir_model::uses`) has two clients and four connections, and finds each of six planted flaws. Its first run also corrected the promise: a client whose handshake straddles
+another's write is overtaken although it was let in afterwards. "Later" means a later fencing token, as it does for writing.
+
+Four details took thought.
+
+- **A claim that is made ahead is no takeover.** A visitor that rests for 2 s becomes the writer without a write. It ends other uses only if its departure says that it wrote.
+- **A takeover ends only uses without a connection.** An overtaken client that is still connected goes on reading. So no entry needs a flag.
+- **The record must not grow with reconnections.** Of the absent entries that end together, only the latest is kept. To keep the oldest is one of the model's flaws.
+- **An absent reader stops no deletion.** Otherwise each interrupted backup would stop the pruning of snapshots. It loses nothing but a name, and that is held.
+
+**What failed.** The report first ran beside the opening for writes, to save time. But a writer claims again as soon as it hears of an opening, which shuts the new connection out.
+With disks of 10 ms, `what_an_attachment_s_older_connection_has_forwarded_is_dropped_once_a_newer_one_writes` found the wider window. The report now comes first.
+
+## Names
+
+| Option | Why, or why not |
+|---|---|
+| Serve a freed name only to new clients | A returning client's handshake is the same as a new one's |
+| Hold every freed name for a time | That is a timer again, and it would refuse the common swap of two names |
+| Let a renamed volume keep answering to its old name | The guest would go on, but each lookup and the directory would need aliases. The refusal tells the operator before any harm |
+| **Print an anchor, and hold a bare name only if a client has it** | Chosen. Those who use what Weir prints never meet a held name |
+
+The refusal of a rename is a courtesy that the command asks for first. Safety rests on the hold, which the cell makes in the step that frees the name. The directory frees a name only on a
+list from its cell, and that list has the held names, so no commit in two phases was needed.
+
+## What it costs
+
+- A handshake takes one more call, with a commit. The lookup no longer commits. A gateway has one report under way, with up to 512 events. With commits of 100 ms, 600 simulated guests connect within 5 s, where a commit each would take 60 s.
+- A refusal for a connected client takes 1 s, since its goodbye may be on its way. A command on an unused volume no longer waits for any gateway, nor is it refused because an unrelated one is silent.
+- A killed client that could write needs an eviction or a detach. So does a guest that was cut off, came back, only read, and left: that looks like a visit. On a shared volume's plain URI, no write ends another use.
+- A goodbye is lost if its gateway dies before a controller has it.
+- Held names stay until they are released, and nothing bounds their number.
+
+## What remains
+
+- Before the finish of the upgrade nothing new can be stored. So no name is held, the record for each session stands for a use, and the notes of silent guests and `ReportShutdown` stay. They can go with version 10.
+  A gateway's restart no longer ends such a use, but a reset on the plain URI does.
+- While the recorders cannot save, a use is only in the store. It is lost with that, though a claim to write still waits until all before it is saved.
+- Going on from a backup of the metadata forgets the uses and the holds since then.
+
+## Replaced tests
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `an_nbd_client_whose_connection_was_reset_as_it_was_cut_off_keeps_its_attachment` | No longer expected to fail. It calls `close`, since a client that is dropped with nothing outstanding now says goodbye | The gateway gets the same bytes as before |
+| `a_guest_is_expected_back_at_a_restarted_gateway_despite_another_client_or_a_failover` | The detach is refused after 20 s too, and succeeds after an eviction | It demands one more refusal |
+| `what_a_missing_gateway_served_is_in_use_until_it_is_back_or_given_up_or_replaced` | Renamed. The gateway's return or replacement no longer frees the volume | It demands two more refusals, and the same success after an eviction |
+| `neither_a_volume_nor_a_snapshot_is_deleted_under_a_reader_whose_gateway_stalls` | The code is `volume_in_use`, not `gateway_silent` | The same commands are refused, and name the gateway |
+| `a_volume_that_is_attached_or_has_a_client_is_deleted_only_by_force` | "(writing)" is looked for in `volume show`, not in the refusal | The refusal must name the client at once, not eventually |
+| Three unit tests that called `check_unused` with a poll: of a lost term's answer, another tenant's lookup, and a new tenant | They ask the poll, the record, and the check of tenants | Each has the same scene and outcome |
+| The script `guest-reconnects-to-another-volume delete` | Its scene needs the freed name to be given out, which is now refused. `a_guest_of_a_bare_name_never_reaches_the_next_volume_of_that_name` takes its place | It demands the refusal, the guest's error, and untouched bytes in the next bearer. `a_guest_of_a_printed_uri_follows_a_rename_and_gets_nothing_after_a_deletion` has the scene with the name given out |
