@@ -92,6 +92,13 @@ impl Route {
         let _permit =
             scheduler.admit_metadata(if self.owned().is_some() { 0 } else { self.info.size_bytes }).await;
         let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
+        // A session's end disconnects its clients. The claim of one that waited for the next session would shut out its successor.
+        let is_there = |it: &Rc<dyn Client>| {
+            Some(it.fencing_token()) == writer.map(|id| id.fencing_token) && !it.has_hung_up()
+        };
+        if writer.is_some() && !self.clients.borrow().iter().any(is_there) {
+            return Ok(None);
+        }
         let held = self.owned().map(|volume| volume.ownership.epoch);
         let claimant = match self.info.shared {
             true => Added::always(self.last_writers.borrow_mut().claimant(|| self.host.random())),
