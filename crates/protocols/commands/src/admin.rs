@@ -8,6 +8,7 @@ use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{CellId, ExtentId, Term, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::types::disk::DiskCommand;
+use weir_wire::types::uses::HeldNames;
 use weir_wire::types::writers::{ClientList, Whom};
 use weir_wire::types::{Answer, Outcome, Portal};
 
@@ -97,7 +98,7 @@ weir_rpc::service! {
         1723: NoteOutlived by Operator | Platform => Outcome<()>,
         1724: GetNamingRequest by Operator | Platform | TenantAdmin => Answer<Option<u64>>,
         2202: CheckNameIsUnused by Operator | Platform => Outcome<()>,
-        2203: ListHeldNames by Operator | Platform => Answer<weir_wire::types::uses::HeldNames>,
+        2203: ListHeldNames by Operator | Platform => Answer<HeldNames>,
         2204: ReleaseNames by Operator | Platform => Outcome<()>,
         453: PurgeVolumes by Operator | Platform => Outcome<()>,
         455: SetTenant by Controller | Operator | Platform => Outcome<()>,

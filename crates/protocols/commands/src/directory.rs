@@ -9,6 +9,7 @@ use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
 use weir_wire::control::spares::GetReadiness;
 use weir_wire::control::{ListNames, Ping};
+use weir_wire::types::uses::HeldNames;
 use weir_wire::types::{Answer, Outcome, VolumeInfo};
 
 use crate::admin::ListCells;
@@ -182,7 +183,7 @@ pub struct VolumeList {
     /// no volume has now.
     pub gone: Added<10, Vec<String>>,
     /// All the names that the cell holds, since they were freed under a client.
-    pub held: Added<11, weir_wire::types::uses::HeldNames>,
+    pub held: Added<11, HeldNames>,
 }
 
 /// A cell's copy of the whole cluster's quotas.

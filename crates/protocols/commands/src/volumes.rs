@@ -6,7 +6,7 @@ use weir_core::{CellId, Policy, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::usage::{Caps, Usage};
-use weir_wire::types::writers::{Attachment, AttachmentId, Attachments};
+use weir_wire::types::writers::{Attachment, AttachmentId, Attachments, export_name_of};
 
 use crate::checks::{check_names, check_size, check_tenant};
 use crate::seen::Seen;
@@ -71,9 +71,9 @@ pub struct VolumeReport {
 impl VolumeReport {
     /// Returns the name under which a client opens it without an attachment.
     pub fn export_name(&self) -> String {
-        self.has_anchor.get().map_or(self.info.name.clone(), |()| {
-            weir_wire::types::writers::export_name_of(&self.info.name, self.lasting_id())
-        })
+        self.has_anchor
+            .get()
+            .map_or(self.info.name.clone(), |()| export_name_of(&self.info.name, self.lasting_id()))
     }
 
     /// Returns an identifier that no rollback changes, once version 9 has been switched on.

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
-use crate::support::{Cluster, refuse, spec, succeed};
+use crate::support::{Cluster, eventually, refuse, spec, succeed};
 
 /// QEMU's own client, which connects again only at its next request.
 struct Qemu(Child, BufReader<ChildStdout>);
@@ -72,7 +72,7 @@ fn an_idle_guest_s_disk_is_not_rolled_back_after_its_gateway_s_restart_or_a_visi
 
     assert!(guest.can("read -P 0x22 0 64k") && guest.can("write -P 0x33 0 64k"));
     guest.quit();
-    crate::support::eventually("its goodbye is heard", || {
+    eventually("its goodbye is heard", || {
         cluster.json("volume clients disk")["absent"] == serde_json::json!([])
     });
     cluster.run("snapshot rollback disk@old --yes");

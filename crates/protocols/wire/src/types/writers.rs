@@ -10,7 +10,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 use weir_core::compat::{Added, Gate};
-use weir_core::{FencingToken, Identity, NvmeKey, Role, VolumeId, is_plain_name};
+use weir_core::{CellId, FencingToken, Identity, NvmeKey, Role, VolumeId, is_plain_name};
 
 use crate::types::nvme_hosts::{NvmeHost, is_nvme_host};
 use crate::{AdminError, refusal};
@@ -231,10 +231,9 @@ pub fn export_name_of(name: &str, lasting_id: VolumeId) -> String {
 pub fn parse_export_name(export: &str) -> Option<(&str, Option<Anchor>)> {
     let Some((name, anchor)) = export.split_once('/') else { return Some((export, None)) };
     let anchor = match anchor.split_once('.') {
-        Some((cell, serial)) => Anchor::Volume(VolumeId {
-            cell: weir_core::CellId(cell.parse().ok()?),
-            serial: serial.parse().ok()?,
-        }),
+        Some((cell, serial)) => {
+            Anchor::Volume(VolumeId { cell: CellId(cell.parse().ok()?), serial: serial.parse().ok()? })
+        }
         None => Anchor::Attachment(anchor.parse().ok()?),
     };
     Some((name, Some(anchor)))

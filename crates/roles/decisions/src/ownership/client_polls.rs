@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_core::{SessionId, VolumeId};
+use weir_core::{FencingToken, SessionId, VolumeId};
 use weir_wire::control::{Notification, PollId, ReportClients};
 use weir_wire::types::writers::{ClientList, OpenClient, Whom};
 
@@ -165,9 +165,8 @@ impl Volumes {
                     || clients.any(|(_, it)| it.fencing_token.is_none_or(|it| it == token))
             };
             // A poll's number is a fencing token too, so a connection with a lower one was there to be listed.
-            let is_unknown = |session, token: weir_core::FencingToken| {
-                token.0 < id.0 && !silent.contains(&session) && !may_be(token)
-            };
+            let is_unknown =
+                |session, token: FencingToken| token.0 < id.0 && !silent.contains(&session) && !may_be(token);
             sessions.give_up_clients(cx, self, volume, whom, is_unknown);
         }
     }

@@ -10,6 +10,7 @@ use weir_core::{ExtentNumber, Policy, Root, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Notification, PollId};
 use weir_wire::types::usage::Usage;
+use weir_wire::types::uses::HeldNames;
 use weir_wire::{AdminError, refusal};
 
 use super::Sessions;
@@ -124,7 +125,7 @@ pub struct Volumes {
     /// The volumes whose summary may have come to need a refit since it was last looked at.
     pub with_unexamined_summary: BTreeSet<VolumeId>,
     pub(super) client_polls: BTreeMap<PollId, ClientPoll>,
-    pub(super) held_names: weir_wire::types::uses::HeldNames,
+    pub(super) held_names: HeldNames,
     pub(super) evictions: BTreeMap<VolumeId, Eviction>,
     pub(super) former_hosts: BTreeMap<VolumeId, Canvass>,
     pub(super) vacatings: Vec<Vacating>,

@@ -3,7 +3,7 @@
 use weir_commands::tenants::{Allocation, SetTenant};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
-use weir_wire::types::writers::{Attachment, Attachments};
+use weir_wire::types::writers::{Attachment, Attachments, Whom};
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
@@ -66,7 +66,7 @@ impl ControllerState {
         for id in Vec::from_iter(snapshots.chain([id])) {
             self.note_former_tenant(id);
             self.volumes.revise(&mut self.cx, &mut self.sessions, id, |info| info.tenant = tenant.clone());
-            let others = weir_wire::types::writers::Whom::OtherTenants(tenant.clone());
+            let others = Whom::OtherTenants(tenant.clone());
             self.sessions.give_up_clients(&mut self.cx, &self.volumes, id, &others, |_, _| false);
         }
         self.cx.wake();

@@ -1,7 +1,6 @@
 //! Gateways' renewals and claims, as far as they reach beyond sessions and volumes.
 
-use weir_core::compat::Added;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentNumber, MetadataVersion, PieceId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{
@@ -52,7 +51,7 @@ impl ControllerState {
         }
         if let Some(in_use) = renew.in_use.get() {
             let named = in_use.iter().copied().filter(|&volume| self.volumes.get(volume).is_some()).collect();
-            let stand_for_uses = weir_core::compat::Gate::<11>::open(self.cell.cluster_version()).is_err();
+            let stand_for_uses = Gate::<11>::open(self.cell.cluster_version()).is_err();
             self.sessions.note_renewed_sightings(&mut self.cx, id, named, stand_for_uses);
         }
         if let Some(nodes) = renew.unreached_nodes.get().filter(|nodes| !nodes.is_empty()) {

@@ -1,5 +1,6 @@
 //! Has a connection that may write [opened](crate::route::Opened) on its volume's thread, before its handshake ends.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -16,8 +17,6 @@ const OPENED_WITHIN: Duration = Duration::from_secs(15);
 const TAKEN_OVER_WITHIN: Duration = Duration::from_secs(3);
 /// Together with the opening, this is less than Linux waits for a Connect.
 const HELD_WITHIN: Duration = Duration::from_secs(40);
-/// This outlasts a controller's failover.
-const RECORDED_WITHIN: Duration = Duration::from_secs(5);
 const BETWEEN_TRIES: Duration = Duration::from_millis(2);
 
 pub type Hold = oneshot::Sender<()>;
@@ -31,12 +30,12 @@ pub async fn open_for_writes(front: &Front, export: &mut Export) {
     }
 }
 
-/// Has the client's use recorded, and returns false if that is refused. One that is let in before the answer is served only afterwards.
+/// Has the client's use recorded, and returns false if that is refused. Without a session, that is left to its admission.
 ///
 /// This comes first. The writer claims again once it hears of an opening, which shuts the connection out, so nothing slow may follow that.
-pub async fn record_use(front: &Front, export: &mut Export, origin: Option<std::net::IpAddr>) -> bool {
+pub async fn record_use(export: &mut Export, origin: Option<IpAddr>) -> bool {
     export.begin_use(origin);
-    export.usage.is_none() || front.host.timeout(RECORDED_WITHIN, export.is_recorded()).await.unwrap_or(true)
+    export.usage.is_none() || export.is_recorded().await
 }
 
 /// Makes a new connection the writer before it has sent anything, if its attachment has the volume and another gateway writes.

@@ -9,7 +9,7 @@ pub async fn list(client: &Client, output: Output) -> Result<()> {
     let held = client.held_names().await?;
     output.show(&held, || {
         let mut table = Table::new(["name", "was that of"]);
-        held.iter().for_each(|it| _ = table.row([it.name.clone(), it.id.to_string()]));
+        held.iter().for_each(|it| table.row([it.name.clone(), it.id.to_string()]));
         if held.is_empty() { "No name is held.".into() } else { table.to_string().trim_end().into() }
     })
 }

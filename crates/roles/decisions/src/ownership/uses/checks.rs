@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use weir_core::VolumeId;
 use weir_core::compat::Added;
+use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::uses::{Access, User};
@@ -50,7 +50,7 @@ impl Sessions {
             .or_else(|| has_reported().then_some(GOODBYE_HEARD_WITHIN))
     }
 
-    fn is_leased(&self, now: Instant, id: weir_core::SessionId) -> bool {
+    fn is_leased(&self, now: Instant, id: SessionId) -> bool {
         self.get(&id).is_some_and(|it| !it.lease.has_run_out(now))
     }
 

@@ -6,6 +6,7 @@ use weir_commands::scope::Scope;
 use weir_commands::snapshots::{SnapshotReport, volume_name_of};
 use weir_commands::volumes::VolumeReport;
 use weir_core::VolumeId;
+use weir_core::compat::Added;
 
 use crate::state::ControllerState;
 
@@ -67,7 +68,7 @@ impl ControllerState {
             striped_extents: volume.kept.striped_extents,
             inherited_bytes: volume.record.holding.inherited_bytes,
             runs: volume.record.holding.runs,
-            has_anchor: weir_core::compat::Added::if_switched_on(self.cell.cluster_version(), ()),
+            has_anchor: Added::if_switched_on(self.cell.cluster_version(), ()),
             origin: self.versions.tree()[id].parent().and(volume.record.origin.clone()),
             snapshots: snapshots().count() as u64,
             snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),

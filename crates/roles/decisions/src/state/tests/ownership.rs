@@ -1,6 +1,7 @@
 use weir_commands::tenants::SetTenant;
 use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, CreateVolumes};
 use weir_core::SessionId;
+use weir_core::compat::Added;
 use weir_core::size::{GIB, TIB};
 use weir_wire::ErrorCode;
 use weir_wire::control::{
@@ -356,7 +357,7 @@ fn a_tenant_s_lookup_of_another_s_volume_finds_nothing_and_is_no_use_of_it() {
         .unwrap();
     let session = rig.join("g0");
     for (tenant, is_its_own) in [("blue", false), ("red", true)] {
-        let session = weir_core::compat::Added::always(session);
+        let session = Added::always(session);
         let found = rig.cell.lookup(&Lookup { tenant: Some(tenant.into()), session, ..Lookup::of("v") });
         assert_eq!(
             (found.is_some(), rig.cell.check_unused(&[volume], "").is_err()),
@@ -407,7 +408,7 @@ fn a_tenure_outlasts_a_failover_and_many_leases_but_only_for_the_same_claimant()
     let (session, volume) = (rig.join("g0"), rig.create("v", copies(3)).unwrap());
     let tenure_of = |rig: &mut Rig, claimant| {
         rig.run(12.0);
-        let claimant = weir_core::compat::Added::always(claimant);
+        let claimant = Added::always(claimant);
         let claimed =
             rig.cell.claim(Claim { session, volume, held: None, seen: None, writer: None, claimant });
         let Ok(Claimed::Granted(grant)) = claimed else { panic!("{claimed:?}") };

@@ -6,6 +6,7 @@ mod connection;
 mod goodbye;
 mod requests;
 
+use std::net::IpAddr;
 use std::rc::Rc;
 
 use weir_core::Identity;
@@ -46,7 +47,7 @@ async fn hand_off(front: &Front, negotiated: Negotiated<Visit>) {
 /// What one client's handshake needs.
 struct Visit {
     front: Rc<Front>,
-    origin: Option<std::net::IpAddr>,
+    origin: Option<IpAddr>,
 }
 
 impl Catalog for Visit {
@@ -70,7 +71,7 @@ impl Catalog for Visit {
     }
 
     async fn choose(&self, export: &mut Export) -> bool {
-        let may_be_served = opening::record_use(&self.front, export, self.origin).await;
+        let may_be_served = opening::record_use(export, self.origin).await;
         if may_be_served {
             opening::open_for_writes(&self.front, export).await;
         }

@@ -12,7 +12,7 @@ use weir_core::NvmeKey;
 use weir_host::net::Stream;
 use weir_nvme::KeyIdentity;
 use weir_tls::psk::{FIRST_BYTE, Offer};
-use weir_wire::types::writers::AttachmentId;
+use weir_wire::types::writers::{Anchor, AttachmentId};
 
 use super::{Nvme, look_up};
 
@@ -72,12 +72,8 @@ impl Nvme {
         if let Some((_, controller)) = self.controllers.borrow().range(all).next() {
             return controller.key;
         }
-        let volume = self
-            .front
-            .locator
-            .name_at(weir_wire::types::writers::Anchor::Attachment(attachment), Some(&self.strangers))
-            .await
-            .ok()?;
+        let volume =
+            self.front.locator.name_at(Anchor::Attachment(attachment), Some(&self.strangers)).await.ok()?;
         look_up(&self.front, &volume, attachment).await.ok()?.attachment?.nvme_key.get().copied()
     }
 }

@@ -35,7 +35,7 @@ use weir_nvme::Broken;
 use weir_nvme::target::{self, Connect, Greeted, PathState, Replies};
 use weir_tls::Doorway;
 use weir_wire::types::nvme_hosts::Sighting;
-use weir_wire::types::writers::{Attachment, AttachmentId};
+use weir_wire::types::writers::{Anchor, Attachment, AttachmentId};
 
 use super::exports::{self, Export, OpenError};
 use super::{Front, opening};
@@ -158,8 +158,7 @@ impl Nvme {
     async fn open(&self, connect: &Connect, proof: &Proof, seen: Sighting) -> Result<Path, Refusal> {
         let front = &*self.front;
         let attachment = AttachmentId::from_nqn(&connect.subsystem).ok_or(Refusal::NoSuchAttachment)?;
-        let volume =
-            front.locator.name_at(weir_wire::types::writers::Anchor::Attachment(attachment), None).await?;
+        let volume = front.locator.name_at(Anchor::Attachment(attachment), None).await?;
         let mut export = look_up(front, &volume, attachment).await?;
         // One that was made while NVMe was off is for NBD, where its client may need credentials too.
         let made = export.attachment.as_ref().filter(|made| made.serves_nvme());
@@ -172,7 +171,7 @@ impl Nvme {
         let is_anothers = binding::bind(&front.host, &export, attachment, &seen).await?.boxed_local();
         export.nvme_host = Some(seen.name());
         // If that is refused, the host is not admitted, and learns why when it connects again.
-        opening::record_use(front, &mut export, None).await;
+        opening::record_use(&mut export, None).await;
         // A host turns to its preferred path at once. If it were still writing through a standby, the new path would be closed
         // at its first write, again and again.
         if rank == 0 && has_standby && !self.is_leaving.get() {

@@ -1,6 +1,7 @@
 //! A session's client as its volume's route sees it: all of its queues together.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::net::IpAddr;
 use std::rc::{Rc, Weak};
 
 use futures::future::{LocalBoxFuture, join_all};
@@ -61,7 +62,7 @@ impl Peer {
     }
 }
 
-pub fn name_of_client(identity: Option<String>, origin: Option<std::net::IpAddr>) -> String {
+pub fn name_of_client(identity: Option<String>, origin: Option<IpAddr>) -> String {
     match (identity, origin.filter(|address| !address.is_loopback())) {
         (Some(identity), Some(address)) => format!("{identity} from {address}"),
         (Some(identity), None) => identity,

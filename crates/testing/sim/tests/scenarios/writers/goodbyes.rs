@@ -1,8 +1,9 @@
 //! A writer's use ends only with its own goodbye, an eviction, or a later writer's takeover.
 
 use futures::future::join_all;
-use weir_commands::admin::EvictClients;
-use weir_commands::snapshots::{RollBack, RollbackTarget};
+use weir_commands::admin::{EvictClients, ListClients};
+use weir_commands::snapshots::{FindSnapshots, RollBack, RollbackTarget};
+use weir_commands::volumes::CreateVolumes;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Shape};
@@ -23,7 +24,7 @@ fn with_snapshot(cluster: Cluster) -> Cluster {
 }
 
 fn roll_back(cluster: &Cluster) -> Result<(), AdminError> {
-    let call = weir_commands::snapshots::FindSnapshots { names: vec!["disk@old".into()] };
+    let call = FindSnapshots { names: vec!["disk@old".into()] };
     let snapshot = cluster.ask(&call).unwrap().remove(0);
     let targets = vec![RollbackTarget { volume: snapshot.volume, snapshot: snapshot.info.id }];
     cluster.ask(&RollBack { request: cluster.world.host().random(), targets })
@@ -155,8 +156,7 @@ fn a_guest_that_is_cut_off_again_and_again_is_on_record_once() {
     let cluster = with_snapshot(Cluster::new(1, shape()));
     (0..50).for_each(|nth| plain_client(&cluster, nth % 2, "disk").close());
     cluster.world.run_for(SECOND);
-    let list =
-        cluster.ask(&weir_commands::admin::ListClients { volumes: vec![cluster.volumes()[0].info.id] });
+    let list = cluster.ask(&ListClients { volumes: vec![cluster.volumes()[0].info.id] });
     assert_eq!(list.absent.get().map(Vec::len), Some(1));
 }
 
@@ -166,7 +166,7 @@ fn guests_that_connect_together_share_their_commits() {
     let cluster = Cluster::new(1, shape());
     let names = Vec::from_iter((0..GUESTS).map(|nth| format!("v{nth}")));
     let (size_bytes, policy) = (1 << 20, copies(3));
-    let creation = weir_commands::volumes::CreateVolumes {
+    let creation = CreateVolumes {
         request: 1,
         names: names.clone(),
         size_bytes,

@@ -3,7 +3,7 @@
 use weir_commands::names::{
     CheckNameIsUnused, ListHeldNames, PurgeVolumes, ReleaseNames, RenameVolume, UndeleteVolume,
 };
-use weir_commands::snapshots::DeleteSnapshots;
+use weir_commands::snapshots::{CreateSnapshots, DeleteSnapshots};
 use weir_commands::volumes::{CreateVolumes, DeleteVolumes};
 use weir_core::CellId;
 use weir_core::compat::Gate;
@@ -139,7 +139,7 @@ fn a_snapshot_s_absent_reader_does_not_stop_its_deletion_but_holds_its_name_and_
     let snapshots = vec![cluster.report_on_snapshot(&cluster.snapshot(&volume, "daily")).info.id];
     plain_client(&cluster, 0, "disk@daily").close();
     cluster.ask(&DeleteSnapshots { snapshots, force: false }).unwrap();
-    let again = weir_commands::snapshots::CreateSnapshots {
+    let again = CreateSnapshots {
         request: 1,
         names: vec!["disk@daily".into()],
         together: false,
