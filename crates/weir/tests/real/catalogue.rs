@@ -23,11 +23,14 @@ fn assert_refused(cluster: &Cluster, line: &str, words: &str) {
 fn a_volume_is_renamed_under_its_clients_and_an_attachment_s_uri_still_leads_to_it() {
     in_one_cell_and_in_two("", |cluster| {
         let load = Load::start(cluster, "", "");
+        assert_refused(cluster, "volume rename load-0 busy", "by its name alone");
         assert_eq!(
-            cluster.json("volume rename load-0 busy"),
+            cluster.json("volume rename load-0 busy --force"),
             json!({ "name": "busy", "old_name": "load-0" })
         );
         load.await_progress();
+        assert_refused(cluster, "volume rename busy load-0", "release-name load-0");
+        cluster.run("volume release-name load-0");
         cluster.run("volume rename busy load-0");
         load.finish();
 

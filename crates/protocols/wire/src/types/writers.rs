@@ -450,11 +450,7 @@ impl ClientList {
             (*volume, format!("{name} at {gateway}{}", if *is_writer { " (writing)" } else { "" }))
         });
         let silent = self.silent_owners.iter();
-        let absent =
-            self.absent.get().into_iter().flatten().map(|(gateway, OpenClient { volume, name, .. })| {
-                (*volume, format!("{name} at {gateway} (absent, without a goodbye)"))
-            });
-        clients.chain(absent).chain(
+        clients.chain(
             silent.map(|(gateway, volume)| {
                 (*volume, format!("any clients of {gateway}, which does not answer"))
             }),

@@ -82,6 +82,8 @@ pub struct VolumeInUse {
     pub volume: Volume,
     /// Its clients, in words.
     pub clients: Vec<String>,
+    /// Those that have gone without a goodbye, and may come back.
+    pub absent: Vec<String>,
 }
 
 impl Attachment {
@@ -192,6 +194,13 @@ impl Client {
         let list = cell.ask(&ListClients { volumes: vec![report.info.id] }).await?;
         Ok(VolumeInUse {
             volume: Volume::new(self, report),
+            absent: list
+                .absent
+                .get()
+                .into_iter()
+                .flatten()
+                .map(|(gateway, it)| format!("{} at {gateway}", it.name))
+                .collect(),
             clients: list.in_words().map(|(_, words)| words).collect(),
         })
     }

@@ -18,7 +18,9 @@ pub async fn list(client: &Client, output: Output) -> Result<()> {
 
 pub async fn show(client: &Client, name: &str, output: Output) -> Result<()> {
     let shown = client.volume_in_use(&name.into()).await?;
-    output.show(&shown, || details(&shown.volume, &shown.clients, client.nbd_uris(&shown.volume.export)))
+    let absent = shown.absent.iter().map(|client| format!("{client} (absent, without a goodbye)"));
+    let clients = Vec::from_iter(shown.clients.iter().cloned().chain(absent));
+    output.show(&shown, || details(&shown.volume, &clients, client.nbd_uris(&shown.volume.export)))
 }
 
 fn table(volumes: &[Volume], has_cells: bool) -> String {
