@@ -328,15 +328,11 @@ class RaceTest(DriverCase):
 
     def test_a_deletion_spares_a_guest_that_is_between_connections(self) -> None:
         volume = self.create()
-        away = [export := self.attach(volume, "h1")]
-
-        def handle(_method: str, target: str, send: Send) -> Json:
-            answer = send()
-            if "/clients" in target and away:
-                self.connect_guest(away.pop())
-            return answer
-
-        with intercepted(handle), self.assertRaises(VolumeIsBusy):
+        export = self.attach(volume, "h1")
+        with subprocess.Popen(qemu_io(export), stdin=subprocess.PIPE, stdout=subprocess.PIPE) as guest:
+            assert guest.stdout and guest.stdout.read(1), "its prompt comes once it has connected"
+            guest.kill()
+        with self.assertRaises(VolumeIsBusy):
             self.driver.delete_volume(volume)
         self.assertTrue(can(export, "write 0 4k"))
 

@@ -13,7 +13,7 @@ from contextlib import nullcontext
 
 from .api import Api, Json, WeirError, plain_name, split_address, unless
 from .records import ReadRecords, Record
-from .volume import LINGER_SECONDS, Volume
+from .volume import Volume
 
 LOG = logging.getLogger(__name__)
 
@@ -21,8 +21,6 @@ PATHS = 2
 NVME_PORT = 4420
 # A gateway that is restarted is back within this time.
 RESTART_SECONDS = 3
-# Linux tries a lost path again every 10 s.
-RECONNECT_SECONDS = 12
 POLL_SECONDS = 0.5
 MAX_CHOICES = 5
 
@@ -104,24 +102,8 @@ class Attachments:
     def end_leftovers(self, volume: Volume) -> None:
         """Ends all attachments of a volume that Cinder takes for detached, or none. An operator's have no key."""
         if volume.attachments and all(it["key"] for it in volume.attachments):
-            self._await_returning_hosts(volume)
-            volume.detach(None, if_unused=True)
+            volume.detach_once_unused()
             volume.look()
-
-    def _await_returning_hosts(self, volume: Volume) -> None:
-        """Weir cannot see a host that is between connections, so each gets the time and the gateways to come back."""
-        gateways = {gateway for it in volume.attachments for gateway in it["gateways"]}
-        began = quiet_since = time.monotonic()
-        while time.monotonic() - quiet_since < RECONNECT_SECONDS:
-            heard = volume.get("clients")
-            away = gateways - (set(self._running()) - set(heard["silent_gateways"]))
-            if heard["clients"] or away:
-                quiet_since = time.monotonic()
-            if quiet_since - began > LINGER_SECONDS:
-                why = "has a client" if heard["clients"] else f"a host may be waiting for {', '.join(sorted(away))}"
-                advice = "If no guest needs it, use `weir volume detach`"
-                raise WeirError(f"'{volume.name}' is still attached, and {why}. {advice}", "volume_in_use")
-            time.sleep(POLL_SECONDS)
 
     def _make(self, volume: Volume, host: str, identity: Json) -> Json:
         key = plain_name(host)

@@ -76,6 +76,10 @@ class Volume:
         query = self._unchanged() | ({"if_unused": "true"} if if_unused else {})
         self._api.call("DELETE", "volumes", self.name, "attachments", *([key] if key else []), query=query)
 
+    def detach_once_unused(self) -> None:
+        """Ends all attachments. Weir refuses that for as long as a host has not said goodbye."""
+        self._once_unused("DELETE", "attachments", query=self._unchanged() | {"if_unused": "true"})
+
     def roll_back(self, snapshot: str, volume_id: str) -> None:
         body = {"snapshot": snapshot, "volume_id": volume_id}
         self.seen = self._once_unused("POST", "rollback", body=body, query=self._unchanged())

@@ -58,6 +58,7 @@ impl Route {
         let claimed_after = self.permits.all_openings();
         if self.may_ask_for(&**client).map_err(|_| ClaimError::Closed)?
             && self.permit_of(id, openings).is_none()
+            && self.is_there_once_leased(&**client).await
             && let Some(lease) = self.claim_for_request(Some(id)).await?
         {
             let epoch = self.writable_epoch().filter(|_| !client.has_hung_up());
@@ -65,6 +66,12 @@ impl Route {
             self.permits.replace(self.sharer_of(id), permit);
         }
         Ok(())
+    }
+
+    /// A session's end disconnects its clients. A claim for one under the next session would shut out its next connection.
+    async fn is_there_once_leased(&self, client: &dyn Caller) -> bool {
+        self.cell.lease_changed.until_some(|| self.cell.leased_session()).await;
+        !client.has_hung_up()
     }
 
     fn may_ask_for(&self, client: &dyn Caller) -> Result<bool, IoError> {
@@ -92,13 +99,6 @@ impl Route {
         let _permit =
             scheduler.admit_metadata(if self.owned().is_some() { 0 } else { self.info.size_bytes }).await;
         let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
-        // A session's end disconnects its clients. The claim of one that waited for the next session would shut out its successor.
-        let is_there = |it: &Rc<dyn Client>| {
-            Some(it.fencing_token()) == writer.map(|id| id.fencing_token) && !it.has_hung_up()
-        };
-        if writer.is_some() && !self.clients.borrow().iter().any(is_there) {
-            return Ok(None);
-        }
         let held = self.owned().map(|volume| volume.ownership.epoch);
         let claimant = match self.info.shared {
             true => Added::always(self.last_writers.borrow_mut().claimant(|| self.host.random())),

@@ -76,7 +76,11 @@ fn a_guest_keeps_its_attachment_while_its_gateway_is_stopped() {
 
     guest.kill().and_then(|()| guest.wait()).unwrap();
     cluster.ensure_running();
-    eventually("it is unused", || user.send("DELETE volumes/disk/attachments/h1?if_unused=true").0 == 204);
+    user.is_refused(409, "volume_in_use", "DELETE volumes/disk/attachments/h1?if_unused=true");
+    eventually("it is given up", || {
+        cluster.command("volume evict disk --all").output().unwrap().status.success()
+    });
+    user.expect(204, "DELETE volumes/disk/attachments/h1?if_unused=true");
 }
 
 #[test]
