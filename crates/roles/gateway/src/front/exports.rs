@@ -50,7 +50,7 @@ pub struct Export {
     /// See [`super::opening`].
     pub opened: Option<Opened>,
     has_bare_name: bool,
-    /// The name in the client's certificate.
+    /// The name in the client's certificate, or what else is known of it.
     identity: Option<String>,
     /// The name of a client that is an NVMe host.
     pub nvme_host: Option<String>,
@@ -322,7 +322,8 @@ pub async fn open_base(
     let (volume, _) = parse_snapshot_name(&export).map_err(|_| OpenError::Unknown)?;
     let name = if name.contains('@') { name.into() } else { format!("{volume}@{name}") };
     parse_snapshot_name(&name).map_err(|_| OpenError::Unknown)?;
-    open(front, client, &name).await
+    let identity = Some(format!("a client that compares it with {export}"));
+    Ok(Export { identity, ..open(front, client, &name).await? })
 }
 
 /// Starts to read `base` on its own shard, for the client of `export`.
