@@ -45,8 +45,12 @@ impl Vm {
         Self::connect(cluster, &self.gateway, &self.export).is_some_and(|mut again| again.write())
     }
 
+    fn say_goodbye(&mut self) {
+        self.socket.write_all(&[&b"\x25\x60\x95\x13\0\0\0\x02"[..], &[0; 20]].concat()).unwrap();
+    }
+
     fn hang_up(&self, cluster: &Cluster, clients_left: usize) {
-        self.socket.shutdown(std::net::Shutdown::Both).unwrap();
+        let _unless_closed = self.socket.shutdown(std::net::Shutdown::Both);
         eventually("the client has gone", || {
             items(&cluster.json("volume show disk")["clients"]).len() == clients_left
         });
@@ -141,6 +145,7 @@ fn a_disk_that_is_never_written_outlasts_any_number_of_migrations_whether_they_s
             if succeeds {
                 std::mem::swap(&mut vm, &mut other);
             }
+            other.say_goodbye();
             other.hang_up(&cluster, 1);
         }
         assert_eq!(items(&cluster.json("volume show disk")["migrations"]).len(), 32);
