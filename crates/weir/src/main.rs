@@ -11,6 +11,7 @@ mod allocator;
 mod authority;
 mod commands;
 mod credentials;
+mod duration;
 mod files;
 mod install;
 mod local;

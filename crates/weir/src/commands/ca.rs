@@ -21,7 +21,7 @@ pub enum Command {
     Create {
         #[arg(value_name = "DIR")]
         directory: PathBuf,
-        #[arg(long, default_value = "20years", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "20years", value_name = "DURATION", value_parser = crate::duration::parse)]
         valid_for: Duration,
         /// Take over from the authority in this directory, so that one revocation list serves for the certificates of both
         #[arg(long, value_name = "DIR")]
@@ -57,7 +57,7 @@ pub struct Issue {
     /// A name or address by which clients reach this gateway or API server, or its peers this etcd member. May be repeated
     #[arg(long = "host", value_name = "HOST")]
     hosts: Vec<String>,
-    #[arg(long, default_value = "2years", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2years", value_name = "DURATION", value_parser = crate::duration::parse)]
     valid_for: Duration,
     // It replaces credentials with no restart, a gain that has not been measured. It is off so that a mistyped
     // directory loses no key. Turn it on before a certificate expires. See journal/security.md.

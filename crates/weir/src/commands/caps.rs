@@ -41,11 +41,13 @@ fn ops(text: &str) -> Result<NonZeroU64> {
 }
 
 fn bandwidth(text: &str) -> Result<NonZeroU64> {
+    let is_like_bits = text.strip_suffix('b').is_some_and(|rest| rest.ends_with(char::is_uppercase));
+    anyhow::ensure!(!is_like_bits, "'{text}' could mean bits: give bytes a second, like 125MB");
     NonZeroU64::new(text.parse::<Size>()?.0).context("a cap cannot be zero")
 }
 
 fn burst(text: &str) -> Result<NonZeroU32> {
-    let seconds = humantime::parse_duration(text)?.as_secs();
+    let seconds = crate::duration::parse(text)?.as_secs();
     NonZeroU32::new(seconds.try_into().unwrap_or(u32::MAX)).context("a burst is at least a second's worth")
 }
 
@@ -75,4 +77,16 @@ pub fn in_words(caps: Caps) -> String {
 pub fn with_defaults_in_words(own: Caps, in_force: Caps) -> String {
     let whose = if own == in_force { "" } else { ", with its tenant's defaults" };
     format!("{}{whose}", in_words(in_force))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_bits_are_taken_for_bytes_and_no_minutes_for_months() {
+        assert!(["100Mb", "1 Gb", "100Mbit", "100Mbps"].iter().all(|text| bandwidth(text).is_err()));
+        assert!(["100MB", "100mb"].iter().all(|text| bandwidth(text).unwrap().get() == 100_000_000));
+        assert!(burst("1h 5M").is_err() && burst("5m").unwrap().get() == 300);
+    }
 }

@@ -18,7 +18,7 @@ pub struct Args {
     #[arg(long, value_name = "NUMBER")]
     cell: Option<u16>,
     /// Fail after this long without progress
-    #[arg(long, default_value = "20s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "20s", value_name = "DURATION", value_parser = crate::duration::parse)]
     timeout: Duration,
     #[command(flatten)]
     consent: Consent,

@@ -21,7 +21,7 @@ pub enum Command {
     Throttle {
         name: String,
         /// Added to every disk request, like 50ms. 0ms ends it
-        #[arg(long, group = "fault", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        #[arg(long, group = "fault", value_name = "DURATION", value_parser = crate::duration::parse)]
         add_latency: Option<Duration>,
         /// This disk answers every request with an I/O error: its path, the number of a slow disk from 0, or `flash`
         #[arg(long, group = "fault", value_name = "DISK")]
@@ -38,7 +38,7 @@ pub enum Command {
     Maintain {
         name: String,
         /// If it is still away after this long, it is rebuilt. At most 24h
-        #[arg(long = "for", default_value = "30m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        #[arg(long = "for", default_value = "30m", value_name = "DURATION", value_parser = crate::duration::parse)]
         period: Duration,
     },
     /// Take a node back into service, ending its maintenance or its drain, or undoing `forget`

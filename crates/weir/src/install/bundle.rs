@@ -126,7 +126,7 @@ pub struct MakeBundle {
     #[arg(long = "host", value_name = "HOST")]
     hosts: Vec<String>,
     /// How long its credentials last
-    #[arg(long, default_value = "2years", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2years", value_name = "DURATION", value_parser = crate::duration::parse)]
     valid_for: Duration,
     /// Where to put it [default: MACHINE.bundle]
     #[arg(long, value_name = "FILE")]

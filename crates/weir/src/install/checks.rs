@@ -137,6 +137,7 @@ mod tests {
             ("CONTROLER_FLAGS=", "meant to be CONTROLLER_FLAGS?"),
             ("controllers=s1:7000", "meant to be CONTROLLERS?"),
             ("CONTROLLER_FLAGS=--rebuild-after ten", "invalid value 'ten'"),
+            ("CONTROLLER_FLAGS=--rebuild-after 10M", "minutes or months"),
             ("CONTROLLER_FLAGS=--http 0.0.0.0:7480", "cannot be used multiple times"),
             ("GATEWAY_FLAGS=--controllers s1:7000 s2:7000", "unexpected argument 's2:7000'"),
             ("GATEWAY_FLAGS=", "--controllers"),

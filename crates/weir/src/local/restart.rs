@@ -42,7 +42,7 @@ pub struct Restart {
     #[arg(value_name = "NAME")]
     names: Vec<String>,
     /// How long to wait for the cluster to be whole, before each step
-    #[arg(long, default_value = "10m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10m", value_name = "DURATION", value_parser = crate::duration::parse)]
     give_up_after: Duration,
     /// Call off the restart that is under way, once the process whose turn it is has come back
     #[arg(long, conflicts_with = "names")]

@@ -36,14 +36,14 @@ pub struct Spec {
     /// By default, nodes with one `machine` are one failure domain, and any other node is its own.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub failure_domain: Option<FailureDomain>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub rebuild_after: Option<Duration>,
     /// This takes the same values as `weir controller --after-blackout`, and counts for more than `WEIR_AFTER_BLACKOUT`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after_blackout: Option<AfterBlackout>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub encode_after: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub keep_deleted: Option<Duration>,
     pub throttle: bool,
     // It gains what `--credentials` does, with an authority that is made for the cluster. It is off because a local
@@ -339,6 +339,7 @@ mod tests {
             ("[[gateways]]\nrak = \"a\"", "line 2: unknown field `rak`"),
             ("metadata = \"zookeeper\"", "line 1: unknown variant `zookeeper`"),
             ("rebuild_after = \"soon\"", "line 1: invalid value: string \"soon\", expected a duration"),
+            ("rebuild_after = \"10M\"", "line 1: '10M' could mean minutes or months"),
             ("[[nodes]]\nflash = 1\ncapacity = \"big\"", "line 3: 'big' is not a size"),
             ("[[nodes]]\nflash = 1", "line 1: missing field `capacity`"),
             ("cells = 8", "cells = 8, but"),

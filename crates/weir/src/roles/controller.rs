@@ -35,7 +35,7 @@ pub struct Controller {
     #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
     state_dir: Option<PathBuf>,
     /// How long a node may be away before its pieces are rebuilt [default: 10m]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crate::duration::parse)]
     rebuild_after: Option<Duration>,
     // With go-on, a blackout from which a node does not return needs no operator. It is off because the cell then serves older
     // bytes if the disks of two other nodes have gone back too. Turn it on where disks are never put back from images, and nobody is
@@ -44,10 +44,10 @@ pub struct Controller {
     #[arg(long, env = "WEIR_AFTER_BLACKOUT", default_value = "wait", value_name = "wait|go-on")]
     after_blackout: AfterBlackout,
     /// How long data stays replicated after its last write [default: 10m]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crate::duration::parse)]
     encode_after: Option<Duration>,
     /// How long a deleted volume can be brought back, and takes its space. The last one given counts [default: 1d]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, overrides_with = "keep_deleted")]
+    #[arg(long, value_name = "DURATION", value_parser = crate::duration::parse, overrides_with = "keep_deleted")]
     keep_deleted: Option<Duration>,
     /// What no two pieces of an extent may share. The cell records it, and keeps a wider one that it has
     /// [default: what the cell has. In a new cell it is machine, and a node with no --machine is one by itself]
