@@ -73,6 +73,20 @@ impl SpaceAccounts {
         Ok(())
     }
 
+    /// A stripe that the cell cannot hold would leave the data as copies, or even turn its stripes into copies.
+    /// The usual stripe may wait for the cell to grow, as that of a new volume does.
+    pub fn check_can_change_stripe(&self, present: Policy, wanted: Policy) -> Result<(), AdminError> {
+        let gain =
+            |policy: Policy| policy.stripe().map(|stripe| self.map.stripe_gain(stripe, policy.copies()));
+        let Some(Err(why)) = gain(wanted) else { return Ok(()) };
+        let only_loses_stripes = wanted.copies() == present.copies() && matches!(gain(present), Some(Ok(_)));
+        let is_usual = Policy::with_usual_stripe(wanted.copies()).is_ok_and(|usual| usual == wanted);
+        if wanted.stripe() == present.stripe() || is_usual && !only_loses_stripes {
+            return Ok(());
+        }
+        Err(refusal!(TooFewFailureDomains, "{why}: add nodes, or choose a narrower stripe or none"))
+    }
+
     /// Works out what follows from the members' sizes alone.
     pub fn measure_members(
         &mut self,

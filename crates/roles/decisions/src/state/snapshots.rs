@@ -242,6 +242,8 @@ impl ControllerState {
         };
         self.volumes.check_is_not_vacated(self.volumes.find(&name)?)?;
         self.space.check_has_domains_for(policy)?;
+        self.space
+            .check_can_change_stripe(self.volumes[self.volumes.find(&name)?].record.info.policy, policy)?;
         change.affected.iter().for_each(|&(_, policy)| self.space.evaluate_stripe_of(policy));
         let growth_bytes = self.check_has_room_to_convert(&name, policy, &change.affected)?;
         // A snapshot that has been taken and is not listed yet would keep the old policy.

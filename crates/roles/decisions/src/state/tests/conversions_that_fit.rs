@@ -4,6 +4,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_commands::volumes::ChangePolicy;
+use weir_core::Policy;
+use weir_wire::ErrorCode;
 
 use super::rig::*;
 
@@ -35,6 +37,36 @@ fn convert(node_mib: &[u64], percent: u64) -> bool {
 #[test]
 fn where_there_are_too_few_nodes_for_the_stripe() {
     convert(&[256; 6], 80);
+}
+
+#[test]
+fn a_stripe_that_the_cell_cannot_hold_is_refused_before_anything_is_converted() {
+    let policy = |copies, stripe: &str| Policy::new(copies, stripe.parse().ok()).unwrap();
+    for (nodes, present, wanted, is_accepted) in [
+        (8, policy(3, "4+2"), policy(3, "10+2"), false),
+        (8, policy(3, "none"), policy(3, "10+2"), false),
+        (6, policy(3, "3+2"), policy(3, "4+2"), false),
+        (13, policy(3, "4+2"), policy(3, "10+2"), true),
+        (6, policy(2, "4+1"), policy(3, "4+2"), true),
+        (8, policy(3, "4+2"), policy(3, "none"), true),
+    ] {
+        let mut rig = Rig::new(&vec![256; nodes]);
+        let (_, owned) = rig.attach(present);
+        rig.write(owned, 4);
+        let outcome = rig.cell.change_policy(ChangePolicy {
+            name: "v".into(),
+            policy: wanted,
+            seen: Default::default(),
+        });
+        let expected =
+            if is_accepted { (Ok(()), wanted) } else { (Err(ErrorCode::TooFewFailureDomains), present) };
+        let policy = rig.cell.volumes[owned.volume].record.info.policy;
+        assert_eq!(
+            (outcome.map_err(|why| why.code), policy),
+            expected,
+            "{present} to {wanted} on {nodes} nodes"
+        );
+    }
 }
 
 #[test]
