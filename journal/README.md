@@ -170,6 +170,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Two bad sectors on flash kept a node from starting (R9)](bugs/bad-sectors.md)
 - [A busy clone's flattening stood still](bugs/busy-flattening-stands-still.md)
 - [A change of a cap refilled its burst](bugs/cap-refills-burst.md)
+- [`10M` meant ten months](bugs/capital-m-meant-months.md)
 - [Under a low cap, NVMe commands were sent back for ever](bugs/capped-commands-never-end.md)
 - [A client that took the gateways in turn had a cap at each (P46)](bugs/caps-in-turn.md)
 - [A snapshot kept for ever the cap that it was taken under (P46)](bugs/caps-of-snapshots.md)
@@ -425,6 +426,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One lost row took all three summaries, and so the volume](bugs/summaries-in-one-row.md)
 - [Nodes at each other's addresses were taken for one another (L2)](bugs/swapped-addresses.md)
 - [Disks that started under another name were erased (L1)](bugs/swapped-disks.md)
+- [One tenant filled the cell within its quota](bugs/tenant-fills-the-cell.md)
 - [A gateway that could not start a thread panicked (G10)](bugs/thread-limit.md)
 - [Tries of one change used up its quota](bugs/tries-use-up-a-quota.md)
 - [Trims of shared blocks stopped a full cell (H3)](bugs/trims-of-shared-blocks.md)
@@ -458,6 +460,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [What must wait for a controller](bugs/waits-in-an-outage.md)
 - [Some warnings of status reached no alert (P145)](bugs/warnings-without-alerts.md)
 - [A sector that failed for a while lost its block for good](bugs/weak-sectors.md)
+- [Asking for wider stripes turned stripes into copies](bugs/wide-stripe-doubled-the-space.md)
 - [A very wide stripe hung the controller](bugs/wide-stripe-hangs-the-controller.md)
 - [`recover --without` failed although it had worked](bugs/without-running-nodes.md)
 - [An evicted client's write landed after the command had returned (P47)](bugs/write-after-eviction.md)

@@ -1,7 +1,8 @@
 //! The calls about which tenant a volume belongs to, and how much each tenant may have.
 //!
 //! A quota bounds the sizes of a tenant's volumes, not what has been written to them. So it is checked when an
-//! operator asks for more, and never fails a guest's write.
+//! operator asks for more, and never fails a guest's write. Snapshots and deleted volumes are bounded in the same way: a
+//! tenant that keeps too much gets nothing new, and its volumes can then add at most their sizes.
 
 use std::collections::BTreeMap;
 use std::num::{NonZeroU32, NonZeroU64};
@@ -15,26 +16,62 @@ use weir_wire::{AdminError, refusal};
 use crate::checks::check_tenant;
 use crate::seen::Seen;
 
+/// A tenant gets nothing new while it stores more than this many times its quota's size. That leaves room for the
+/// snapshots of full volumes, and for a successor to each volume that is deleted.
+const MAX_STORED_PER_SIZE: u64 = 2;
+/// Empty snapshots take room in the metadata too.
+const MAX_KEPT_PER_VOLUME: u64 = 256;
+
+/// All that a tenant keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    /// The data of its volumes, snapshots and deleted volumes.
+    pub bytes: u64,
+    pub snapshots_and_deleted: u64,
+}
+
+impl Stored {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            bytes: self.bytes.saturating_add(other.bytes),
+            snapshots_and_deleted: self.snapshots_and_deleted.saturating_add(other.snapshots_and_deleted),
+        }
+    }
+}
+
 /// What some volumes count against a quota.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Allocation {
     pub volumes: u64,
     /// The sum of their sizes.
     pub size_bytes: u64,
+    /// A cell lists this for the tenants that have a quota.
+    pub stored: Added<11, Stored>,
 }
 
 impl Allocation {
     pub fn of(volumes: usize, size_bytes_each: u64) -> Self {
-        Self { volumes: volumes as u64, size_bytes: size_bytes_each.saturating_mul(volumes as u64) }
+        Self {
+            volumes: volumes as u64,
+            size_bytes: size_bytes_each.saturating_mul(volumes as u64),
+            ..Self::default()
+        }
     }
 
     /// Returns what it takes to grow one volume.
     pub fn of_growth(from_bytes: u64, to_bytes: u64) -> Self {
-        Self { volumes: 0, size_bytes: to_bytes.saturating_sub(from_bytes) }
+        Self { size_bytes: to_bytes.saturating_sub(from_bytes), ..Self::default() }
     }
 
     pub fn plus(self, other: Self) -> Self {
+        let mut stored = self.stored;
+        match (stored.get_mut(), other.stored.get()) {
+            (Some(sum), Some(&more)) => *sum = sum.plus(more),
+            (Some(_), None) => {}
+            (None, _) => stored = other.stored,
+        }
         Self {
+            stored,
             volumes: self.volumes.saturating_add(other.volumes),
             size_bytes: self.size_bytes.saturating_add(other.size_bytes),
         }
@@ -55,8 +92,46 @@ impl TenantQuota {
         Self { volumes, size_bytes, default_caps: Added::default() }
     }
 
-    /// Checks that the tenant may have `more`. One that is over a limit is refused only what adds to that limit.
+    /// Checks that the tenant may take more room for new volumes, growth or snapshots. It is `stored` with those.
+    pub fn check_stored(self, tenant: &str, stored: Stored) -> Result<(), AdminError> {
+        let most_bytes = self.size_bytes.map_or(u64::MAX, |size| size.saturating_mul(MAX_STORED_PER_SIZE));
+        let most_kept = self.volumes.map_or(u64::MAX, |volumes| volumes.saturating_mul(MAX_KEPT_PER_VOLUME));
+        let excess = if stored.bytes > most_bytes {
+            format!(
+                "stores {} with its snapshots and deleted volumes, and its quota allows {}",
+                Size(stored.bytes),
+                Size(most_bytes)
+            )
+        } else if stored.snapshots_and_deleted > most_kept {
+            format!(
+                "would have {} snapshots and deleted volumes, and its quota allows {most_kept}",
+                stored.snapshots_and_deleted
+            )
+        } else {
+            return Ok(());
+        };
+        let why = refusal!(
+            QuotaExceeded,
+            "tenant '{tenant}' {excess}: delete snapshots, or have deleted volumes purged"
+        );
+        Err(why.tenant(tenant))
+    }
+
+    /// Checks that the tenant may have `more`.
     pub fn admit(self, tenant: &str, held: Allocation, more: Allocation) -> Result<(), AdminError> {
+        self.admit_back(tenant, held, more)?;
+        match held.stored.get() {
+            Some(&stored) if more.volumes > 0 => self.check_stored(tenant, stored),
+            Some(&stored) if more.size_bytes > 0 => {
+                Self { volumes: None, ..self }.check_stored(tenant, stored)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Does the same for a deleted volume, whose data the tenant stores already.
+    /// One that is over a limit is refused only what adds to that limit.
+    pub fn admit_back(self, tenant: &str, held: Allocation, more: Allocation) -> Result<(), AdminError> {
         let total = held.plus(more);
         let refusal = |wanted, most| {
             refusal!(

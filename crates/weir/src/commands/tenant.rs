@@ -71,7 +71,8 @@ async fn list(client: &Client, output: Output) -> Result<()> {
         if tenants.is_empty() {
             return "No tenant has a volume or a quota.".into();
         }
-        let mut table = Table::new(["tenant", ">volumes", ">quota", ">size", ">quota", "default caps"]);
+        let mut table =
+            Table::new(["tenant", ">volumes", ">quota", ">size", ">quota", ">stored", "default caps"]);
         for Tenant { name, held, quota, default_caps } in tenants {
             table.row([
                 name.clone(),
@@ -79,6 +80,7 @@ async fn list(client: &Client, output: Output) -> Result<()> {
                 quota.volumes.map_or("-".into(), |most| most.to_string()),
                 Size(held.size_bytes).to_string(),
                 quota.size_bytes.map_or("-".into(), |most| Size(most).to_string()),
+                held.stored.get().map_or("-".into(), |stored| Size(stored.bytes).to_string()),
                 default_caps.map_or("-".into(), caps::in_words),
             ]);
         }

@@ -115,9 +115,10 @@ fn a_quota_holds_for_all_cells_together_and_for_every_way_of_getting_more() {
         }
         cluster.run("volume grow b --size 6MiB");
         let quota = json!({ "volumes": 3, "size_bytes": 10 << 20 });
+        let stored = json!({ "bytes": 0, "snapshots_and_deleted": 2 });
         assert_eq!(
             cluster.json("tenant list"),
-            json!([{ "name": "red", "volumes": 2, "size_bytes": 10 << 20, "quota": quota }])
+            json!([{ "name": "red", "volumes": 2, "size_bytes": 10 << 20, "stored": stored, "quota": quota }])
         );
 
         cluster.run("volume set-tenant b --none");

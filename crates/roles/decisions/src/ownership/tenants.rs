@@ -1,13 +1,16 @@
 //! Tenants' volumes and their quotas. A cell that has a directory only keeps a copy of the quotas, which the directory checks.
 
-use weir_commands::tenants::{Allocation, Allocations, Quotas, SetQuota};
-use weir_core::compat::Added;
+use std::collections::BTreeMap;
+
+use weir_commands::snapshots::volume_name_of;
+use weir_commands::tenants::{Allocation, Allocations, Quotas, SetQuota, Stored, TenantQuota};
+use weir_core::compat::{Added, Gate};
 use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::usage::Caps;
 
-use super::Volumes;
+use super::{Volume, Volumes};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::records::Key;
@@ -56,11 +59,68 @@ impl Tenants {
         tenant: Option<&str>,
         more: Allocation,
     ) -> Result<(), AdminError> {
-        let tenant = tenant.filter(|_| !self.has_directory);
-        let Some((tenant, quota)) = tenant.and_then(|tenant| self.quotas.get_key_value(tenant)) else {
-            return Ok(());
-        };
-        quota.admit(tenant, volumes.allocations().remove(tenant).unwrap_or_default(), more)
+        let Some((tenant, quota)) = self.quota_to_check(tenant) else { return Ok(()) };
+        // This is never sent, so it need not wait for the switch.
+        quota.admit(
+            tenant,
+            self.allocations(volumes, Some(Gate::early())).remove(tenant).unwrap_or_default(),
+            more,
+        )
+    }
+
+    pub fn check_quota_for_undeletion(&self, volumes: &Volumes, info: &VolumeInfo) -> Result<(), AdminError> {
+        let Some((tenant, quota)) = self.quota_to_check(info.tenant.as_deref()) else { return Ok(()) };
+        let held = volumes.allocations().remove(tenant).unwrap_or_default();
+        quota.admit_back(tenant, held, Allocation::of(1, info.size_bytes))
+    }
+
+    fn quota_to_check<'a>(&self, tenant: Option<&'a str>) -> Option<(&'a str, TenantQuota)> {
+        let tenant = tenant.filter(|_| !self.has_directory)?;
+        Some((tenant, *self.quotas.get(tenant)?))
+    }
+
+    /// No directory hears of snapshots, so each cell checks what the tenants store in it.
+    pub fn check_quota_for_snapshots(&self, volumes: &Volumes, names: &[String]) -> Result<(), AdminError> {
+        let owner = |name: &String| volumes.named(volume_name_of(name))?.record.info.tenant.as_deref();
+        let mut wanted = BTreeMap::<&str, u64>::new();
+        for tenant in names.iter().filter_map(owner).filter(|&tenant| self.quotas.contains_key(tenant)) {
+            *wanted.entry(tenant).or_default() += 1;
+        }
+        let stored = if wanted.is_empty() { BTreeMap::new() } else { self.stored(volumes) };
+        wanted.into_iter().try_for_each(|(tenant, snapshots_and_deleted)| {
+            let with_them = stored[tenant].plus(Stored { bytes: 0, snapshots_and_deleted });
+            self.quotas[tenant].check_stored(tenant, with_them)
+        })
+    }
+
+    /// With the `gate`, it also says what each tenant that has a quota stores.
+    pub fn allocations(&self, volumes: &Volumes, gate: Option<Gate<11>>) -> Allocations {
+        let mut allocations = volumes.allocations();
+        if let Some(gate) = gate {
+            for (tenant, stored) in self.stored(volumes) {
+                allocations.entry(tenant.into()).or_default().stored = Added::new(gate, stored);
+            }
+        }
+        allocations
+    }
+
+    /// Data counts by the room that its extents take, since a count of live blocks lags by a checkpoint. No version counts
+    /// for more than its size, so the garbage of a volume that is being overwritten stops nothing.
+    fn stored<'a>(&self, volumes: &'a Volumes) -> BTreeMap<&'a str, Stored> {
+        let mut by_tenant = BTreeMap::<&str, Stored>::new();
+        for (_, Volume { record, kept, .. }) in
+            volumes.iter().filter(|(_, volume)| !volume.record.is_remains())
+        {
+            let info = &record.info;
+            let Some(tenant) = info.tenant.as_deref().filter(|&it| self.quotas.contains_key(it)) else {
+                continue;
+            };
+            let bytes = info.size_bytes.min(kept.raw_bytes / u64::from(info.policy.copies()));
+            let snapshots_and_deleted = (info.is_snapshot || !record.is_listed).into();
+            let sum = by_tenant.entry(tenant).or_default();
+            *sum = sum.plus(Stored { bytes, snapshots_and_deleted });
+        }
+        by_tenant
     }
 }
 

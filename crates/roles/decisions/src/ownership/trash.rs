@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use weir_commands::names::{DeletedVolume, UndeleteVolume};
 use weir_commands::status::DeletedReport;
-use weir_commands::tenants::Allocation;
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 use weir_host::Instant;
@@ -126,7 +125,7 @@ impl Trash {
         let id =
             Some(call.volume).filter(|&id| volumes.is_kept_as_deleted(id)).ok_or_else(|| call.too_late())?;
         let info = &volumes[id].record.info;
-        tenants.check_quota(volumes, info.tenant.as_deref(), Allocation::of(1, info.size_bytes))?;
+        tenants.check_quota_for_undeletion(volumes, info)?;
         self.take_out_of_trash(volumes, id);
         volumes.forget_eviction(id);
         let record = &mut volumes.volume_mut(id).record;

@@ -307,6 +307,7 @@ impl ControllerState {
             &mut self.volumes,
             (call, revisions, wanted_at),
             |volumes, heads| {
+                self.tenants.check_quota_for_snapshots(volumes, &call.names)?;
                 heads.iter().try_for_each(|&head| self.space.check_has_room_to_share(volumes, head))?;
                 let distinct = heads.iter().copied().collect();
                 self.space.check_can_spare_garbage_of(volumes, &distinct)?;

@@ -6,7 +6,7 @@ use weir_commands::directory::WATCH_EVERY;
 use weir_commands::guarded::IfUnchanged;
 use weir_commands::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_commands::seen::Bearer;
-use weir_commands::tenants::Allocation;
+use weir_commands::tenants::{Allocation, TenantQuota};
 use weir_commands::turns::Turn;
 use weir_wire::types::{Outcome, VolumeInfo};
 use weir_wire::{AdminError, refusal};
@@ -87,7 +87,9 @@ impl Leader {
         }
         let admitted = async {
             let info = self.describe_deleted(call).await?;
-            let admission = self.admit(info.tenant.as_deref(), Allocation::of(1, info.size_bytes)).await?;
+            let admission = self
+                .admit_by(TenantQuota::admit_back, info.tenant.as_deref(), Allocation::of(1, info.size_bytes))
+                .await?;
             Ok::<_, AdminError>((info, admission))
         };
         let admitted = admitted.await;

@@ -68,6 +68,15 @@ impl Leader {
         tenant: Option<&str>,
         more: Allocation,
     ) -> Result<Admission<'_>, AdminError> {
+        self.admit_by(TenantQuota::admit, tenant, more).await
+    }
+
+    pub(super) async fn admit_by(
+        &self,
+        rule: fn(TenantQuota, &str, Allocation, Allocation) -> Result<(), AdminError>,
+        tenant: Option<&str>,
+        more: Allocation,
+    ) -> Result<Admission<'_>, AdminError> {
         if tenant.is_some() {
             self.learn_all_names().await?;
         }
@@ -83,7 +92,7 @@ impl Leader {
             why.reworded(|why| format!("cannot check the quota of tenant '{tenant}': {why}")).tenant(tenant)
         })?;
         let held = cells.iter().filter_map(|cell| cell.get(tenant)).copied().fold(coming, Allocation::plus);
-        quota.admit(tenant, held, more).map(|()| Admission { _guard: Some(guard) })
+        rule(quota, tenant, held, more).map(|()| Admission { _guard: Some(guard) })
     }
 
     pub async fn grow(&self, turn: &Turn, call: &GrowVolume, revisions: Option<Revisions>) -> Outcome<()> {

@@ -17,6 +17,7 @@ use weir_commands::guarded::Revisions;
 use weir_commands::scope::Scope;
 use weir_commands::seen::Bearer;
 use weir_commands::upgrade::ProcessReport;
+use weir_core::compat::Gate;
 use weir_decisions::Output;
 use weir_decisions::state::ControllerState;
 use weir_rpc::{Call, Responder};
@@ -249,7 +250,10 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         }
         AdminCall::ListAllocations(_, to) => {
             let scope = Scope::of(to.caller());
-            list(dispatcher, to, |state| scope.tenants(state.volumes().allocations()))
+            list(dispatcher, to, |state| {
+                let gate = Gate::open(state.cell().cluster_version()).ok();
+                scope.tenants(state.tenants().allocations(state.volumes(), gate))
+            })
         }
         AdminCall::StartScrub(_, to) => {
             query_as(Output::Errand, dispatcher, to, ControllerState::start_scrub)

@@ -4,6 +4,7 @@ mod deleted_volumes;
 mod desk;
 mod guards;
 mod interruptions;
+mod kept_data;
 mod long_lists;
 mod new_policy;
 mod pending_names;
