@@ -107,3 +107,8 @@ In all four, an extent of 2 copies had both behind the firewall, and status said
 | `injected_latency_slows_an_unthrottled_node…` | It expects exactly two delays for a probe, where it expected exactly one |
 | `hundreds_of_trickling_pieces…` | The limit of 33% now leaves out the looks, which have a limit of their own: a quarter of the rest. **In sum that allows more than before,** by what the looks cost |
 | `two_failure_domains_behind_one_firewall…` | It hides the same pair as before, unless that has both copies of some extent, and then the next pair. Its seeds, times and assertion are the same |
+| The scenarios of `hand_over.rs` | Their recovery had to last over 11 s, and now ended just short of that. It replays 12,000 blocks instead of 8,000, and takes 14 s. The assertions are the same |
+| `a_guest_goes_on_if_the_controllers_are_lost_again_while…`, which is expected to fail | Its steps of 200 ms now missed the open bug. It takes steps of 100 ms, which include the old ones |
+
+Two scenarios failed on the first build with the look, and passed unchanged on the next two, so they depend on the schedule. Neither has been traced.
+`requests_wait_under_two_seconds_while_a_slow_store_loses…` saw a wait of 2.04 s, and `a_volume_that_outruns_its_cleaner_in_a_full_cell…` four writes of over 100 ms.

@@ -191,7 +191,7 @@ fn a_guest_goes_on_if_the_controllers_are_lost_again_while_its_used_credit_is_be
         cluster.heal();
         cluster.stores[0].set_faults(|faults| faults.delay = 100 * MILLISECOND);
     };
-    for delay in (0..9000).step_by(200).map(|count| count * MILLISECOND) {
+    for delay in (0..9000).step_by(100).map(|count| count * MILLISECOND) {
         let cluster = Cluster::new(1, shape(5));
         let guest = writer(&cluster, &replicated(&cluster, 2, BLOCKS));
         use_credit(&cluster, &guest);

@@ -13,8 +13,8 @@ use crate::{MILLISECOND, SECOND, replicated};
 /// Returns a volume whose owner has died. With no checkpoint, and a slow network, the replay takes many seconds.
 fn with_a_long_recovery() -> (Cluster, Rc<Volume>) {
     let cluster = Cluster::new(1, Shape { gateways: 4, max_extent_slots: 4, ..Shape::roomy(6) });
-    let volume = replicated(&cluster, 2, 8000);
-    cluster.attach(&volume, 3).write(0..8000);
+    let volume = replicated(&cluster, 2, 12_000);
+    cluster.attach(&volume, 3).write(0..12_000);
     cluster.process(Gateway(3)).crash();
     let slow = Latency::between(20 * MILLISECOND, 21 * MILLISECOND);
     cluster.world.adjust(|conditions| conditions.network_latency = slow);
