@@ -38,6 +38,7 @@ They do not count earlier, since a rolling upgrade waits between its steps until
 For that extent, version 11 lets a sealed extent be up to twice as long as one that is written (`MAX_STORED_SLOTS`). A location has always had 20 bits for the slot, so only the checks of nodes, jobs and bitmaps had to change.
 We had proposed a second extent for the repeats. That would have needed a new record, with rules for its keeping, squeezing and deletion.
 
+The tests are `fragile_data_counts_as_degraded…` and `a_summary_of_version_9_that_ends_a_full_extent_gets_repeats`. A node was also given a piece of that length once, but no whole cluster has refitted a full extent.
 It costs the first hours after an upgrade from 0.2.0 one rewrite at a time for each gateway, at the nodes' background share, where the pace allowed a tenth of the spindles.
 
 ## What was rejected

@@ -2,10 +2,11 @@
 
 use std::ops::RangeBounds;
 
+use weir_admin::Client;
 use weir_core::slot::SLOT_BYTES;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Ledger};
-use weir_wire::WarningCode;
+use weir_wire::{ErrorCode, WarningCode};
 use weir_world::Drive;
 
 use super::lost_slots::{NONE, cell, shape, spare_bytes, until_whole, warns_of_loss};
@@ -237,4 +238,29 @@ fn a_reader_goes_on_through_a_refit_and_no_later_term_refits_again() {
     cluster.restart(Controller(0));
     cluster.world.run_for(30 * SECOND);
     assert_eq!((pieces(), has_fragile_data(&cluster), spare_bytes(&cluster)), (refitted, false, 0));
+}
+
+#[test]
+fn fragile_data_counts_as_degraded_and_an_upgrade_is_not_finished_before_it_has_been_rewritten() {
+    let cluster = Cluster::with_old_data(1, shape(false));
+    let snapshot = squeezed(&cluster);
+    let gateways = || (0..cluster.shape.gateways).map(Gateway);
+    gateways().for_each(|gateway| cluster.process(gateway).crash());
+    cluster.world.run_for(20 * SECOND);
+    assert_eq!(cluster.status().degraded_bytes, 0, "a rolling upgrade would wait for ever");
+
+    cluster.finish_upgrade();
+    let client = Client::at(&cluster.world.host(), &cluster.shape.front_addresses());
+    let refusal = cluster.wait("a refusal", client.await_fragile_data(drop)).unwrap_err();
+    assert!(
+        refusal.code == ErrorCode::UpgradeBlocked && refusal.to_string().contains("a gateway"),
+        "{refusal}"
+    );
+    assert_ne!(cluster.status().degraded_bytes, 0);
+
+    gateways().for_each(|gateway| cluster.ensure_running(gateway));
+    cluster.wait("the rewrite", client.await_fragile_data(drop)).unwrap();
+    assert!(!has_fragile_data(&cluster) && cluster.status().degraded_bytes == 0);
+    lose_slots_tagged(&cluster, &BITMAP_TAG, 0..1);
+    assert_eq!(snapshot.unreadable(), NONE);
 }
