@@ -149,7 +149,7 @@ fn the_client_of_an_undeleted_volume_stays_connected_when_the_volume_changes_thr
 #[test]
 fn a_thread_is_not_stopped_while_a_scrub_waits_for_it() {
     let shape = Shape { gateways: 1, gateway_threads: Threads::default(), ..Shape::roomy(5) };
-    let cluster = Cluster::before_upgrade(1, shape);
+    let cluster = Cluster::with_old_data(1, shape);
     cluster.attach(&crate::replicated(&cluster, 3, 4096), 0).write(0..4096);
     cluster.begin_checking_jobs();
     let guests: Vec<_> = volumes(&cluster, 6, false).iter().map(|volume| cluster.attach(volume, 0)).collect();
