@@ -145,7 +145,6 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [fuzzing](fuzzing.md): getting behind the checksums
 - [open-at-0.3.1](open-at-0.3.1.md): leads that nobody has confirmed
-- [open-bugs](open-bugs.md): the bugs that are still open
 - [outside-checks](outside-checks.md): the outside checks of the fixes since 0.3.0
 - [promise-check](promise-check.md): each promise, and whether a real cluster kept it through faults
 - [replaced-tests](replaced-tests.md): each test that was replaced or loosened while the review's bugs were fixed, and whether it is as strict

@@ -1,7 +1,7 @@
 # What became of the faults that 0.3.0 admitted
 <!-- Finding out whether it is right: what became of each fault that 0.3.0 admitted -->
 
-An independent review of 4c34823a listed every loss, wait and refusal that the journal and the manual admitted, as K1 to K136. Each counts as a bug until it is fixed, or shown to have no safe fix. K125 to K136 are about speed, and are [known issues](../docs/reference/known-issues.md#speed-and-memory). [The open bugs](open-bugs.md) name the tests of what is left.
+An independent review of 4c34823a listed every loss, wait and refusal that the journal and the manual admitted, as K1 to K136. Each counts as a bug until it is fixed, or shown to have no safe fix. K125 to K136 are about speed, and are [known issues](../docs/reference/known-issues.md#speed-and-memory). [The open bugs](../docs/reference/known-issues.md) name the tests of what is left.
 
 | | What it was | What became of it |
 |---|---|---|

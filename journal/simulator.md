@@ -298,7 +298,7 @@ The kinds took turns, from seed 84110000 on, without `--crowded`. b4296b2e has t
 | 9ec143b3 | 3,500 | 84120089, [a lost seal](bugs/seal-lost-with-the-store.md), and 84150132, [a credit of one group](bugs/rare-seeds.md). Both are mended |
 | a77f192c | 2,000 | 84200133, a slow scrub, which is mended |
 | 4fa8aa29 | 500 | None |
-| f59ae17f | 1,100 | 84230073 with `--snapshots`: [kept pieces](open-bugs.md) |
+| f59ae17f | 1,100 | 84230073 with `--snapshots`: [kept pieces](../docs/reference/known-issues.md) |
 | c099771d | 2,700 | None |
 | b4296b2e | 6,400 | 84390271 with `--snapshots`, which also ends with pieces that no record names |
 

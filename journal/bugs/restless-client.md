@@ -16,4 +16,4 @@ like any other, is served only after `rebuild_after`. Counting the wait as progr
 An independent review tried twelve ways for the third node to be half dead. One that no gateway could reach was waited for for ever, which is [mended](guessed-log-end.md).
 
 A second review ran the first case with real processes and a `rebuild_after` of 30 s. The client was served after 33 s.
-With the default of ten minutes it was served after 603 s. The first review's script gives up after 120 s, so it still fails, but by [the wait for the third copy](../open-bugs.md) (P16) and not by this bug.
+With the default of ten minutes it was served after 603 s. The first review's script gives up after 120 s, so it still fails, but by [the wait for the third copy](../../docs/reference/known-issues.md) (P16) and not by this bug.

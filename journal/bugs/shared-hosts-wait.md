@@ -1,6 +1,6 @@
 # Hosts of a shared volume wait, or are dropped
 
-These are open. None gives a wrong byte, and each has [a test that is expected to fail](../open-bugs.md).
+These are open. None gives a wrong byte, and each has [a test that is expected to fail](../../docs/reference/known-issues.md).
 
 ## In an outage
 
