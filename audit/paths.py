@@ -117,6 +117,8 @@ async def held_path(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds
         # The path is either the one in use, or one that the held write is the first to use again.
         if cluster.random.random() < 0.5:
             await host.request("write", *place)
+            # That write may have cost the path its connection, and have gone over another.
+            held = next((path for path in host.live_paths() if path is host.connection), held)
         flowing = host.proxies[held.gateway].flowing
         flowing.clear()
         held.send("write", *place)

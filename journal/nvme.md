@@ -34,6 +34,7 @@ A host without multipath uses up one of a command's five retries each time.
 | `hosts_without_multipath_that_overwrite_each_others_blocks_use_up_no_retries` | `hosts_that_overwrite_each_others_blocks_all_get_their_writes_done`. **It is weaker,** since it allows the five retries that Linux does. No path can be closed without using one |
 | `the_old_writes_of_hosts_that_connect_again…` | Its hosts have now really been connected before. Its neighbour gets its reconnect delay on top of its 1 s, and each host ends with a read, since an overwrite would close its path |
 | The expected failures `thirty_slow_hosts…` and `a_host_that_has_rested_since_its_gateway_restarted…` | Both pass. The first one's hosts have now really been connected before |
+| The audit's trial `held-path` | It holds up the path over which its first write has gone. It used to hold up the one that it had chosen, which that write may now close. Its host then waited 20 s on a new path behind the trial's own block |
 | The seeds' check that some write was sent back | That some write on a superseded path was shut out. The checker now also knows when an NVMe path is superseded, and wants none of its writes acknowledged |
 
 The other scenarios keep their scenes, limits and demands. Their hosts connect again where they used to send a write again.

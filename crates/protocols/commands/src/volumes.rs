@@ -92,6 +92,7 @@ pub struct ChangeAttachments {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a change is rare, and is not kept")]
 pub enum AttachmentChange {
     Attach(Attachment, AttachMode),
     /// Ends every attachment.

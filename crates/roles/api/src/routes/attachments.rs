@@ -125,8 +125,7 @@ pub struct NewAttachment {
     #[serde(default)]
     nvme_tls: bool,
     /// The NVMe host that it is for. That needs version 11. Whatever is left out is taken from the first host that connects.
-    #[serde(default)]
-    host: NvmeHost,
+    host: Option<NvmeHost>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -158,6 +157,7 @@ pub async fn attach(
         Mode::Migrate => AttachMode::Migrate,
         Mode::Force => AttachMode::Force,
     };
+    let host = new.host.unwrap_or_default();
     let attach = async move |client: &Client| {
         let attach = Attach {
             volume: named(name, id),
@@ -166,7 +166,7 @@ pub async fn attach(
             mode,
             accepts_late_writes: false,
             nvme_tls: new.nvme_tls,
-            host: nvme_hosts::NvmeHost::named(new.host.nqn, new.host.id.as_deref(), &new.host.addresses)?,
+            host: nvme_hosts::NvmeHost::named(host.nqn, host.id.as_deref(), &host.addresses)?,
             made_for: Added::always(made_for),
             revision,
         };

@@ -393,7 +393,7 @@ fn every_command_of_four_full_queues_ends_in_its_turn_under_a_cap_that_takes_min
     let job = async |nth: u64| {
         loop {
             let command = insist(&cluster, || async {
-                host.sleep(SECOND / 20 * u32::from(nth % 7 == 0)).await;
+                host.sleep(SECOND / 20 * u32::from(nth.is_multiple_of(7))).await;
                 match nth % 2 {
                     0 => path.read(nth * 16384, 16 * KIB).await.map(drop),
                     _ => path.write(nth * 16384, filled(1, 16 * KIB)).await,
