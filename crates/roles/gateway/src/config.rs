@@ -37,6 +37,8 @@ pub struct NvmeConfig {
     /// Where hosts are told to connect.
     pub advertise: String,
     pub networks: Vec<IpNet>,
+    /// The network of the interface that has the advertised address.
+    pub subnet: Option<IpNet>,
 }
 
 impl Config {

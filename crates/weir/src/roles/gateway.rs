@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use if_addrs::IfAddr;
 use ipnet::IpNet;
 use weir_core::Role;
 use weir_core::size::Size;
@@ -75,7 +76,18 @@ fn nvme_config(listen: String, networks: Vec<IpNet>) -> NvmeConfig {
     let on_all_addresses = listen.parse::<SocketAddr>().ok().filter(|at| at.ip().is_unspecified());
     let facing =
         on_all_addresses.and_then(|at| Some(SocketAddr::new(address_facing(networks.first()?)?, at.port())));
-    NvmeConfig { advertise: facing.map_or(listen.clone(), |at| at.to_string()), listen, networks }
+    let advertise = facing.map_or(listen.clone(), |at| at.to_string());
+    let subnet = advertise.parse::<SocketAddr>().ok().and_then(|at| subnet_of(at.ip()));
+    NvmeConfig { advertise, listen, networks, subnet }
+}
+
+fn subnet_of(own: IpAddr) -> Option<IpNet> {
+    let interface = if_addrs::get_if_addrs().ok()?.into_iter().find(|it| it.ip() == own)?;
+    let bits = match interface.addr {
+        IfAddr::V4(address) => address.prefixlen,
+        IfAddr::V6(address) => address.prefixlen,
+    };
+    IpNet::new(own, bits).ok().map(|it| it.trunc())
 }
 
 /// To connect a datagram socket only looks a route up, and sends nothing.
@@ -134,5 +146,11 @@ mod tests {
     fn hosts_are_told_the_address_that_faces_their_network_unless_one_is_given() {
         let told = |listen: &str| nvme_config(listen.into(), vec!["127.0.0.0/8".parse().unwrap()]).advertise;
         assert_eq!(["[::]:4420", "127.0.0.9:1", "h1:2"].map(told), ["127.0.0.1:4420", "127.0.0.9:1", "h1:2"]);
+    }
+
+    #[test]
+    fn a_portals_subnet_is_that_of_its_interface_whatever_networks_are_trusted() {
+        let subnet = |listen: &str| nvme_config(listen.into(), vec![IpNet::default()]).subnet;
+        assert_eq!(["127.0.0.1:1", "h1:2"].map(subnet), ["127.0.0.0/8".parse().ok(), None]);
     }
 }

@@ -35,7 +35,7 @@ pub struct Sighting {
     pub id: Option<String>,
     pub address: IpAddr,
     pub gateway: String,
-    /// The length of the prefix of a trusted network that has both this address and the gateway's portal.
+    /// The length of the prefix of the smallest known network that has both this address and the gateway's portal.
     pub network_bits: Option<u8>,
 }
 

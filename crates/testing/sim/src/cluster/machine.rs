@@ -159,6 +159,7 @@ impl Cluster {
                 listen: machine.nvme_address(),
                 advertise: machine.nvme_address(),
                 networks: vec![Default::default()],
+                subnet: None,
             }),
             listen: machine.address(),
             advertise: machine.address(),

@@ -23,14 +23,18 @@ const LOOK_FOR_THE_SWITCH_EVERY: Duration = Duration::from_secs(1);
 impl Nvme {
     pub(super) fn sighting_of(&self, connect: &Connect, address: IpAddr) -> Sighting {
         let portal = self.config.advertise.parse::<SocketAddr>().ok().map(|it| it.ip());
-        let shared =
-            self.config.networks.iter().filter(|it| portal.is_some_and(|portal| it.contains(&portal)));
+        let shared = self
+            .config
+            .networks
+            .iter()
+            .chain(&self.config.subnet)
+            .filter(|it| portal.is_some_and(|portal| it.contains(&portal)));
         Sighting {
             nqn: Some(connect.host.clone()),
             id: Some(connect.host_id.to_string()),
             address,
             gateway: self.front.locator.config.name.clone(),
-            network_bits: shared.filter(|it| it.contains(&address)).map(|it| it.prefix_len()).min(),
+            network_bits: shared.filter(|it| it.contains(&address)).map(|it| it.prefix_len()).max(),
         }
     }
 }
