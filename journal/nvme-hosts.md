@@ -69,3 +69,4 @@ All are in `writers::nvme_hosts` unless the row says otherwise. Each successor t
 | The model `rival_hosts`, and `a_host_is_forgotten_once_an_earlier_release…` | The model `nvme_hosts`, and `the_host_that_the_last_release_has_noted…` in `records/writers/nvme_hosts.rs` |
 
 `a_standby_of_an_earlier_release_admits_no_second_nvme_host_while_nobody_leads` keeps its name. The leader now dies during the second host's Connect, at 60 moments, and not before its write.
+`hosts_whose_attachment_has_ended_pin_little_with_half_writes` now gives each of its 16 hosts an attachment of one shared volume. Its load and its limit are the same.

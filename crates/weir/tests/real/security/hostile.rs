@@ -182,15 +182,16 @@ fn add_queue(
 fn hosts_whose_attachment_has_ended_pin_little_with_half_writes() {
     const ANY: [u8; 2] = [0xff; 2];
     let cluster = Cluster::start(&spec("nvme = true", &[256; 4]));
-    cluster.run("volume create disk --size 16MiB");
-    let target = &cluster.json("volume attach disk --gateway g0")["nvme"];
-    let hosts = Vec::from_iter((0..16).map(|nth| format!("nqn.host{nth}")));
-    let _paths = Vec::from_iter(hosts.iter().map(|host| add_queue(target, host, 0, ANY).unwrap()));
+    cluster.run("volume create disk --size 16MiB --shared");
+    let attach =
+        |nth| (cluster.json("volume attach disk --gateway g0")["nvme"].take(), format!("nqn.host{nth}"));
+    let hosts = Vec::from_iter((0..16).map(attach));
+    let _paths = Vec::from_iter(hosts.iter().map(|(target, host)| add_queue(target, host, 0, ANY).unwrap()));
     cluster.run("volume detach disk");
     let (before, write, mut hoard) =
         (peak_mib(&cluster, "g0"), capsule([1; 64], &vec![1; 8 << 20]), Vec::new());
     // Taken in, these would pin 512 MiB.
-    for host in &hosts {
+    for (target, host) in &hosts {
         let mut admin = None;
         eventually("it is shown an empty subsystem", || {
             admin = add_queue(target, host, 0, ANY);
