@@ -19,7 +19,7 @@ fn black_out(cluster: &Cluster, dead: usize) -> String {
 }
 
 fn advice(status: &Value) -> Option<String> {
-    let warning = items(&status["warnings"]).iter().find(|it| it["code"] == "awaits_go_on")?;
+    let warning = items(&status["warning_details"]).iter().find(|it| it["code"] == "awaits_go_on")?;
     Some(warning["message"].as_str()?.split_once("`weir ")?.1.split('`').next()?.into())
 }
 

@@ -200,7 +200,6 @@ fn a_node_is_not_declared_lost_for_the_time_that_it_has_waited_for_the_store_to_
 /// Of three recorders, a blank one and one that has restarted would be too many.
 #[test]
 fn a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_recovered_unaided() {
-    weir_sim::give_word_in_advance();
     for seed in 0..4 {
         let cluster = cell_of(5, seed);
         let (volume, old) = (replicated(&cluster, 3, BLOCKS), cluster.stores[0].image());
@@ -239,6 +238,6 @@ fn nodes_whose_maintenance_has_been_accepted_can_all_be_stopped_at_once() {
     assert!(saves_changes(&cluster));
 }
 
-again_at_a_word! {
+again_with_the_word_in_advance! {
     a_store_that_goes_back_just_after_the_recorders_began_to_shrink_to_three_is_recovered_unaided,
 }

@@ -109,7 +109,6 @@ fn a_node_whose_maintenance_had_just_ended_is_waited_for() {
 
 #[test]
 fn a_node_that_is_wiped_as_soon_as_it_has_been_drained_is_not_waited_for() {
-    weir_sim::give_word_in_advance();
     for seed in 0..8 {
         let (cluster, volume) = cluster_with_a_volume(seed);
         cluster.attach(&volume, 0).write(0..8);
@@ -652,6 +651,6 @@ fn writes_go_on_with_a_node_in_maintenance_and_as_many_dead_as_the_policy_surviv
     }
 }
 
-again_at_a_word! {
+again_with_the_word_in_advance! {
     a_node_that_is_wiped_as_soon_as_it_has_been_drained_is_not_waited_for,
 }
