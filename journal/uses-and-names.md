@@ -69,5 +69,6 @@ list from its cell, and that list has the held names, so no commit in two phases
 | `a_guest_keeps_its_attachment_while_its_gateway_is_stopped` | The killed guest must be evicted | It demands one more refusal |
 | Cinder's `test_a_deletion_spares_a_guest_that_is_between_connections` | The guest's connection is reset, and it does not come back while the driver waits. The driver's own wait of 12 s is gone | The same refusal and write, without the guest's help |
 | `a_disk_that_is_never_written_outlasts_any_number_of_migrations_whether_they_succeed_or_fail` | The end that leaves says goodbye. Without that, the 33rd migration is refused until an eviction | The same 40 migrations must succeed |
+| `a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_client` | It evicts before its rollback, since a client left just before a gateway of 0.3.1 stopped | The load and the bytes are checked as before |
 | Three unit tests that called `check_unused` with a poll: of a lost term's answer, another tenant's lookup, and a new tenant | They ask the poll, the record, and the check of tenants | Each has the same scene and outcome |
 | The script `guest-reconnects-to-another-volume delete` | Its scene needs the freed name to be given out, which is now refused. `a_guest_of_a_bare_name_never_reaches_the_next_volume_of_that_name` takes its place | It demands the refusal, the guest's error, and untouched bytes in the next bearer. `a_guest_of_a_printed_uri_follows_a_rename_and_gets_nothing_after_a_deletion` has the scene with the name given out |

@@ -147,6 +147,8 @@ fn a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_cl
     assert_eq!(cluster_version(&cluster), VERSION);
     load.finish();
     ["old", "new", "newest"].into_iter().for_each(|volume| cluster.verify("g0", volume));
+    // Its first client left just before a gateway of the last release stopped, and such a gateway reports no goodbye.
+    cluster.run("volume evict old --all");
     cluster.run("snapshot rollback old@before --yes");
     cluster.verify("g1", "old");
 
