@@ -8,6 +8,7 @@
 | Kind | What it does and checks |
 |---|---|
 | `--commands` | Up to eight platforms take volumes through their lives with `weir-admin`, under all faults, of which half lose the store. Each command is repeated until it is confirmed, so every later look has one right answer. Clients open each name while its command is under way, and their reads are checked |
+| `--resting` | 256 to 682 volumes that rest between small writes, on four nodes whose tables have 2,048 entries. No overwrite or trim may be refused |
 | `--lifelike` | The same commands, with extents of 1,024 to 16,384 slots, real sizes of cache, volumes of up to four zones, and threads that fall behind. The loaded volumes are capped, grown and reserved, also under NVMe hosts |
 | `--outages` | Three outages, at any moment after failovers, snapshots, drains, migrations and restarts, on unequal nodes. Each request must be answered within 6 s, apart from [five limits](../crates/testing/sim/src/outages/limits.rs), and no client may be disconnected |
 | `--promised-room` | Reservations, growth, policies, drains, undeletions, snapshots, rollbacks and flattenings, while one volume keeps filling the cell. Reserved writes and overwrites must be taken, and drains, flattenings and conversions must end |

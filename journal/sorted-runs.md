@@ -236,6 +236,8 @@ A flush frees three copies for one stripe, and a merge of one run needs one outp
 - Check a flush against the counts, as `map/live_slots` checks a squeeze: it must have copied what is still counted in its sources, less the old places of deferred blocks.
 - The checkpoint that an output waits for must not delete its sources, or the output meets `OtherSources`.
 - A log that rests is ended, and a checkpoint whose replay begins in the next extent lets all of it be flushed. `Checkpointer::reuse_last` makes that.
+- [Entries of the nodes' tables run out too](bugs/resting-volumes-fill-the-tables.md). `gc/tidying` stays, and the keeper calls it at each rest. Its merge is then a flush of the short log
+  and a merge of the short runs, and the limits of 48 and 128 runs count only for runs that are worth their entries. The seeds of `--resting` check it.
 - A slot holds several blocks. So an overwrite must not evict it from flash, and an output's slot gets the heat of its hottest entry. `Packer::push` returns the place for that.
 - Decompressing takes up to 9 µs. Cache plain blocks, and decompress long reads on the pool.
 - No job may build a stripe for which `Shape::is_safe_in` fails. The keeper rewrites that extent instead, with an order for its own rectangle.

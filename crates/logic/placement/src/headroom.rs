@@ -83,12 +83,16 @@ impl<'a> Headroom<'a> {
 
     /// Returns the lower of the two levels, in bytes of data. It is negative if the headroom is broken.
     pub fn free_bytes(&self, scheme: Scheme) -> i128 {
-        let by_entries = self.of_entries(|entries| entries.level(scheme.width()));
         let kept_bytes =
             self.change.narrowing.or(self.bytes.space_map.narrowing).map_or(0, |it| it.growth_bytes);
         let by_bytes =
             self.bytes.level(scheme.width()) - i128::from(kept_bytes.div_ceil(scheme.width() as u64));
-        by_bytes.min(by_entries.unwrap_or(i128::MAX)) * scheme.data_pieces() as i128
+        (by_bytes * scheme.data_pieces() as i128).min(self.free_entry_bytes(scheme).unwrap_or(i128::MAX))
+    }
+
+    /// Returns the level in entries alone, as the bytes of data that they are worth.
+    pub fn free_entry_bytes(&self, scheme: Scheme) -> Option<i128> {
+        self.of_entries(|entries| entries.level(scheme.width()) * scheme.data_pieces() as i128)
     }
 
     /// The slacks in bytes alone, by which nodes are chosen.

@@ -88,6 +88,11 @@ impl SpaceMap {
         (frees.len() >= scheme.width()).then(|| bound_without_headroom_bytes(&frees, scheme))
     }
 
+    /// Returns what [`Self::free_bytes`] would be if only the entries of the nodes' tables counted.
+    pub fn free_entry_bytes(&self, scheme: Scheme) -> u64 {
+        Headroom::now(self).free_entry_bytes(scheme).map_or(u64::MAX, clamp)
+    }
+
     /// Whether new extents of `scheme` will run out of entries in the nodes' tables while most of the bytes that
     /// they could have are still free.
     pub fn is_short_of_entries(&self, scheme: Scheme) -> bool {

@@ -20,6 +20,7 @@
 //! | A confirmed command holds, and a client reaches only what it has named | `commands`, in [`run_with_commands`] and [`run_lifelike`] |
 //! | Connected clients go on without controllers | [`run_with_outages`] |
 //! | No accepted command takes promised room, and every accepted job ends | [`run_with_promised_room`] |
+//! | Volumes that rest between writes are refused no overwrite, however small the nodes' tables | [`run_resting`] |
 //! | Requests are answered soon after the last fault | `check::liveness` |
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
 
@@ -38,6 +39,7 @@ mod nemesis;
 mod outages;
 mod promised_room;
 mod random_choices;
+mod resting;
 mod run;
 mod snapshots;
 mod timeline;
@@ -52,6 +54,7 @@ pub use full::{run_full, run_full_with_other_timing};
 pub use guest::{Guest, Lag, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume};
 pub use outages::{OutageTally, run_with_outages, run_with_outages_excusing_no_move};
 pub use promised_room::{RoomTally, run_with_promised_room};
+pub use resting::run_resting;
 pub use run::{
     Report, replay_command, run, run_crowded, run_lifelike, run_with_bad_sectors, run_with_checked_jobs,
     run_with_commands, run_with_late_signatures, run_with_nvme_hosts, run_with_snapshots,

@@ -67,6 +67,9 @@ struct Kind {
     /// A cell that is full, with snapshots and perhaps a node in maintenance, and with no other fault.
     #[arg(long, group = "twist")]
     full: bool,
+    /// Many volumes that rest between small writes, on nodes with small tables.
+    #[arg(long, group = "twist")]
+    resting: bool,
     /// Operators give commands of every kind while the leader runs ahead, and its store is lost.
     #[arg(long, group = "twist")]
     commands: bool,
@@ -107,6 +110,7 @@ impl Kind {
         weir_linux::keep_spare_blocks();
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
+            _ if self.resting => weir_sim::run_resting(seed),
             _ if self.commands => println!("{:?}", weir_sim::run_with_commands(seed)),
             _ if self.lifelike => println!("{:?}", weir_sim::run_lifelike(seed)),
             _ if self.outages => println!("{:?}", weir_sim::run_with_outages(seed)),
@@ -130,6 +134,7 @@ impl Kind {
             (self.cells, "--cells"),
             (self.snapshots, "--snapshots"),
             (self.full, "--full"),
+            (self.resting, "--resting"),
             (self.commands, "--commands"),
             (self.lifelike, "--lifelike"),
             (self.outages, "--outages"),

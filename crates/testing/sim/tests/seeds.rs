@@ -125,6 +125,14 @@ fn full_cells_end_every_request_and_take_overwrites() {
 }
 
 #[test]
+fn many_resting_volumes_leave_room_in_small_tables() {
+    for seed in drawn(0..3) {
+        let outcome = std::panic::catch_unwind(|| weir_sim::run_resting(seed));
+        assert!(outcome.is_ok(), "replay with: {} --resting", replay_command(seed));
+    }
+}
+
+#[test]
 fn clusters_that_check_their_jobs_keep_every_promise() {
     for seed in drawn(0..20) {
         let outcome = std::panic::catch_unwind(|| run_with_checked_jobs(seed));

@@ -245,7 +245,13 @@ pub struct Space {
     /// This rises from 0, where room begins to be tight, to 1, where all writes wait for the cleaners. From a half on,
     /// the room is nearly gone.
     pub crowding: Added<10, f32>,
+    /// This is set while the nodes' tables are filling. A volume at rest then keeps at most two extents with fewer live slots.
+    pub short_extent_slots: Added<11, u32>,
 }
+
+/// So many entries of the nodes' tables are kept for each copy of a volume that holds something: for its next write, for
+/// merging that with its [short extents](Space::short_extent_slots), and for the checkpoint that frees as many again.
+pub const ENTRIES_TO_OVERWRITE: u64 = 3;
 
 impl Space {
     pub fn crowding(&self) -> f32 {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use weir_core::compat::Added;
-use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{PieceId, Policy, Scheme, slot};
 use weir_host::Instant;
 use weir_wire::control::{Space, WriteAdmission};
@@ -119,7 +119,11 @@ impl SpaceAccounts {
         volumes.measure_snapshots();
         self.keep_room_for_shared_trims(volumes);
         let unshared = Unshared::among(volumes);
-        self.levels.iter_mut().for_each(|level| level.keep_room_for_uncleaned(volumes.heads(), unshared));
+        let written = volumes.listed_heads().filter(|head| head.kept.extents > 0).count();
+        for level in &mut self.levels {
+            level.keep_room_for_uncleaned(volumes.heads(), unshared);
+            level.keep_entries_for(written, self.map.bytes_per_entry().unwrap_or(0));
+        }
         self.count_promises(volumes);
         self.read_levels();
     }
@@ -130,6 +134,7 @@ impl SpaceAccounts {
             self.deficit_bytes = self.map.deficit_bytes();
             for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
                 level.free_bytes = self.map.free_bytes(Scheme::Copies(copies));
+                level.free_entry_bytes = self.map.free_entry_bytes(Scheme::Copies(copies));
                 level.reachable_bytes = self
                     .map
                     .reachable_bytes(Scheme::Copies(copies))
@@ -205,12 +210,24 @@ impl SpaceAccounts {
             )
         };
         let small_extent_slots = self.small_extent_slots(extents);
+        let lacks_entries = !nodes.misses_most_nodes(cx.now)
+            && volumes
+                .copies_in_use()
+                .any(|copies| self.domains > copies.into() && self.level(copies).are_entries_scarce());
+        let short_extent_slots = match self.map.bytes_per_entry().filter(|_| lacks_entries) {
+            Some(bytes) => {
+                let slots = (bytes / BLOCK_BYTES as u64).min(small_extent_slots.into()) as u32;
+                Added::if_switched_on(self.settings.cluster_version, slots)
+            }
+            None => Added::default(),
+        };
 
         let is_overfilled = self.deficit_bytes > 0 && self.is_overfilled();
         let summary = Space {
             write_admission: self.levels.map(|level| level.write_admission),
             garbage_allowance,
             small_extent_slots,
+            short_extent_slots,
             under_pressure,
             refuses_shared_trims: Added::always(is_scarce),
             is_overfilled: Added::always(is_overfilled),

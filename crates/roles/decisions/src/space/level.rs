@@ -20,7 +20,7 @@ use weir_core::Scheme;
 use weir_core::slot::{self, BLOCK_BYTES};
 use weir_host::Instant;
 use weir_placement::{OWN_MAP_BYTES, Reserves, less_block_maps};
-use weir_wire::control::{Open, WriteAdmission};
+use weir_wire::control::{ENTRIES_TO_OVERWRITE, Open, WriteAdmission};
 
 use crate::ownership::Volumes;
 
@@ -56,6 +56,10 @@ pub struct Level {
     pub free_bytes: u64,
     /// The part of those that lies on nodes which take new pieces.
     pub(super) reachable_bytes: u64,
+    /// What the free entries of the nodes' tables are worth. The free bytes are never more.
+    pub(super) free_entry_bytes: u64,
+    /// What the entries are worth that volumes need in order to be overwritten.
+    kept_entry_bytes: u64,
     /// What the nodes could take if no room were kept for a rebuild, unless too few of them take anything.
     pub(super) bare_room_bytes: Option<u64>,
     pub growth_bytes: u64,
@@ -116,6 +120,8 @@ impl Default for Level {
         Self {
             free_bytes: 0,
             reachable_bytes: 0,
+            free_entry_bytes: 0,
+            kept_entry_bytes: 0,
             bare_room_bytes: None,
             growth_bytes: 0,
             gc_bytes: 0,
@@ -167,6 +173,30 @@ impl Level {
         let held_bytes =
             (volumes as u64 * slot::bytes_of(OVERHEAD_SLOTS)).saturating_sub(self.growth_bytes / 8);
         self.overhead_bytes = beyond(unshared.all * OWN_MAP_BYTES) - self.own_map_bytes + held_bytes;
+    }
+
+    pub(super) fn keep_entries_for(&mut self, written_volumes: usize, bytes_per_entry: u64) {
+        self.kept_entry_bytes = written_volumes as u64 * ENTRIES_TO_OVERWRITE * bytes_per_entry;
+    }
+
+    /// Returns what the kept entries take of the free bytes. That is nothing while long extents leave entries to spare, and
+    /// the bytes that are kept for each volume come with their entries too.
+    fn table_bytes(&self) -> u64 {
+        let spare_bytes = self.free_entry_bytes.saturating_sub(self.free_bytes);
+        self.kept_entry_bytes
+            .saturating_sub(spare_bytes)
+            .saturating_sub(self.uncleaned_bytes + self.own_map_bytes)
+    }
+
+    /// Whether new blocks will soon be refused for want of entries, so that volumes should give back all that they can.
+    pub(super) fn are_entries_scarce(&self) -> bool {
+        self.free_entry_bytes.saturating_sub(self.kept_entry_bytes)
+            < self.growth_bytes + self.growth_bytes / 2
+    }
+
+    /// Whether most of the entries that new data could have are kept for overwrites.
+    pub fn is_spent_on_entries(&self) -> bool {
+        self.kept_entry_bytes > self.free_entry_bytes.saturating_sub(self.growth_bytes) / 2
     }
 
     /// Returns the last reserve. In a small cell it takes more than half to clean a largest extent.
@@ -259,6 +289,7 @@ impl Level {
             self.flattening_bytes,
             self.unstriping_bytes,
             self.own_map_bytes,
+            self.table_bytes(),
         ]
         .into_iter()
         .fold(0, u64::saturating_add)

@@ -138,6 +138,7 @@ impl SpaceAccounts {
                 under_pressure: false,
                 refuses_shared_trims: Default::default(),
                 is_overfilled: Default::default(),
+                short_extent_slots: Default::default(),
                 useless_stripes: Default::default(),
                 crowding: Default::default(),
             },

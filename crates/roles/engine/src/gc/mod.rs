@@ -6,7 +6,7 @@
 //! cleaning](cut_priority). A snapshot has a [`squeezer`] instead, and a head gives up its share in what snapshots
 //! keep by [`copying_out`]. A volume that makes garbage faster than it is cleaned is held to a [`pace`].
 //! The same task puts blocks that overwrites have [scattered](scatter) back in order, which is [`arranging`].
-//! For the sake of backups it also does some [`sorting`].
+//! For the sake of backups it also does some [`sorting`], and for that of the nodes' tables some [`tidying`].
 
 mod accounting;
 mod arranging;
@@ -26,6 +26,7 @@ mod scatter;
 mod sorting;
 mod squeeze_plan;
 mod squeezer;
+mod tidying;
 mod victims;
 mod zones;
 
@@ -40,6 +41,7 @@ pub use cutter::Cutter;
 pub use pace::WritePace;
 pub use refit::refit;
 pub use squeezer::Squeezer;
+use tidying::Tidying;
 use victims::{Candidate, GcParams, GcStats};
 use weir_core::Scheme;
 use weir_core::slot::BLOCK_BYTES;
@@ -90,6 +92,9 @@ pub struct Collector {
     has_nothing_due: Cell<bool>,
     is_review_wanted: Cell<bool>,
     was_at_rest: Cell<bool>,
+    were_entries_scarce: Cell<bool>,
+    /// When the volume was last tidied, unless entries have become scarce since.
+    tidied_at: Cell<Option<Instant>>,
     /// Whether some garbage or some small extents are waiting only for time to pass.
     is_putting_off: Cell<bool>,
     /// Whether other work has had a round since flattening was last tried. A busy volume always has other work.
@@ -124,6 +129,8 @@ impl Collector {
             has_nothing_due: Cell::new(false),
             is_review_wanted: Cell::new(false),
             was_at_rest: Cell::new(false),
+            were_entries_scarce: Cell::new(false),
+            tidied_at: Cell::new(None),
             is_putting_off: Cell::new(false),
             is_flattening_next: Cell::new(false),
             next_look_at: Cell::default(),
@@ -188,6 +195,11 @@ impl Collector {
         }
         let is_over_allowance = self.extents.garbage().0 > 0 && (!at_rest || is_under_pressure);
         let is_time_to_look = host.now() >= self.next_look_at.get() || is_under_pressure;
+        let are_entries_scarce = self.ownership.cell.space().short_extent_slots.get().is_some();
+        if !self.were_entries_scarce.replace(are_entries_scarce) && are_entries_scarce {
+            self.tidied_at.set(None);
+            self.wake();
+        }
         if self.was_at_rest.replace(at_rest) != at_rest
             || (is_time_to_look && (self.is_putting_off.get() || is_over_allowance))
             || self.is_sorting_due()
@@ -208,6 +220,16 @@ impl Collector {
     fn rest_after(&self) -> Duration {
         let after = if self.is_under_pressure() { REST_AFTER_UNDER_PRESSURE } else { REST_AFTER };
         after.min(self.ownership.cell.settings().encode_after)
+    }
+
+    fn due_tidying(&self, candidates: &[Candidate]) -> Tidying {
+        let now = self.ownership.host.now();
+        let is_tidy = self.tidied_at.get().is_some_and(|at| now - at <= self.log.unwritten_for());
+        if is_tidy || !self.is_at_rest() {
+            return Tidying::Nothing;
+        }
+        let extents = candidates.iter().map(|extent| (extent.number, extent.live_slots()));
+        tidying::choose(extents, self.ownership.cell.space().short_extent_slots.get().copied())
     }
 
     /// Returns the garbage for each live byte that the cell has room for in this volume.
@@ -294,8 +316,8 @@ impl Collector {
         }
         self.is_flattening_next.set(true);
         let (host, space) = (&self.ownership.host, self.ownership.cell.space());
-        let (mut candidates, stats) = self.accounting.measure();
-        self.next_look_at.set(host.now() + BETWEEN_LOOKS_PER_EXTENT * candidates.len() as u32);
+        let (now, (mut candidates, stats)) = (host.now(), self.accounting.measure());
+        self.next_look_at.set(now + BETWEEN_LOOKS_PER_EXTENT * candidates.len() as u32);
         let (params, overrun) = (self.params(stats.live), stats.overrun(self.share_of_allowance()));
         self.log.set_affordable_slots(self.affordable_open_slots(stats));
 
@@ -304,13 +326,20 @@ impl Collector {
             candidates.retain(|extent| self.accounting.pays_for_its_copies(extent));
         }
         let mut victims = victims::choose(&candidates, stats, params);
+        let tidying = if victims.is_empty() { self.due_tidying(&candidates) } else { Tidying::Nothing };
+        if let Tidying::Merge(short) = &tidying {
+            candidates.retain(|extent| short.binary_search(&extent.number).is_ok());
+            victims.push(candidates.iter().copied().take(victims::MAX_VICTIMS).collect());
+        }
         drop(candidates);
         self.write_pace
             .set_overrun(overrun, stats.after_cleaning(&victims).overrun(self.share_of_allowance()));
         if victims.is_empty() && self.cleaner.forget_failures() {
             return Ok(Step::Done);
         }
-        let is_optional = !space.under_pressure && victims::is_optional(&victims, stats, params);
+        let is_optional = !space.under_pressure
+            && tidying == Tidying::Nothing
+            && victims::is_optional(&victims, stats, params);
         // In an overload a volume may seem to be at rest only because its clients are held up.
         let is_overloaded = is_optional && self.ownership.cell.nodes.are_overloaded();
         let can_wait = is_optional && !params.at_rest;
@@ -332,6 +361,7 @@ impl Collector {
             (self.checkpointer.take_request() || host.buggify()) && self.map.borrow().changed_pages() > 0;
         // At rest arranging goes first, since it would move most of the cleaner's survivors again.
         let is_checkpoint_due = dead_goes_first
+            || tidying == Tidying::Checkpoint
             || was_requested
             || self.checkpointer.replay_would_be_long()
             || (overrun < 1.0 && self.sort().await?)
@@ -357,6 +387,9 @@ impl Collector {
         }
         let began = host.now();
         self.checkpointer.checkpoint().await?;
+        if tidying != Tidying::Nothing {
+            self.tidied_at.set(Some(now));
+        }
         let raw_slot_bytes = BLOCK_BYTES as f64 * f64::from(self.ownership.limits.policy().copies());
         self.write_pace
             .note_checkpoint(host.now() - began, (stats.dead - stats.floor).max(0.0) / raw_slot_bytes);

@@ -277,7 +277,9 @@ impl ControllerState {
             });
         }
         let is_short_of_entries = |copies| {
-            domains > usize::from(copies) && self.space.map().is_short_of_entries(Scheme::Copies(copies))
+            domains > usize::from(copies)
+                && (self.space.map().is_short_of_entries(Scheme::Copies(copies))
+                    || self.space.level(copies).is_spent_on_entries())
         };
         if self.volumes.copies_in_use().any(is_short_of_entries) {
             warnings.push(
