@@ -113,6 +113,11 @@ impl CopyEnd {
         Label { note: codec::seal(NOTE, &Note { contents: self.contents, signature }).into(), ..label }
     }
 
+    /// Returns its length when it held nothing that was out of date. A draft has none yet.
+    pub fn first_bytes(&self) -> Option<u64> {
+        self.contents.first_bytes
+    }
+
     /// Whether the copy has doubled since it was a draft, and grown by `least_bytes`. Each change is thus written twice.
     pub fn is_due_for_compaction(&self, least_bytes: u64) -> bool {
         self.contents.first_bytes.is_some_and(|first| self.bytes - first >= first.max(least_bytes))

@@ -90,6 +90,14 @@ pub struct Disks {
     pub astray: Added<9, Vec<String>>,
     /// The paths that lead to disks whose labels have another identity than the node, each with that identity.
     pub strangers: Added<10, BTreeMap<String, DiskId>>,
+    pub copy_room: Added<11, CopyRoom>,
+}
+
+/// The most that one device of each tier can give to a recorder's copy of the metadata and its draft together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyRoom {
+    pub flash_bytes: u64,
+    pub spindle_bytes: u64,
 }
 
 /// The checksums of the two descriptions of a mount.

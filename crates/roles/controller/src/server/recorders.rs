@@ -3,7 +3,7 @@
 //! Each node has a task of its own, so a slow one holds up nobody. Whatever is committed while a call is under way goes
 //! with the next.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
@@ -82,6 +82,8 @@ pub struct RecorderLink {
     name: String,
     link: RefCell<Option<Link>>,
     shipping: weir_host::Outage,
+    /// How many volumes and snapshots its copy began with, or more if another term began it.
+    first_versions: Cell<usize>,
 }
 
 /// A copy or a draft, and the version whose whole state it holds.
@@ -94,6 +96,7 @@ impl RecorderLink {
             name: name.into(),
             link: RefCell::default(),
             shipping: Default::default(),
+            first_versions: Cell::new(usize::MAX),
         }
     }
 
@@ -274,6 +277,7 @@ impl RecorderLink {
         loop {
             while copy.0.edition() == seal.edition()
                 && !copy.0.is_due_for_compaction(self.least_growth_bytes())
+                && !self.is_cramped(&copy.0)
                 && !self.leader.host.buggify()
             {
                 self.ship_next(ballot, &mut copy).await?;
@@ -297,6 +301,12 @@ impl RecorderLink {
         }
     }
 
+    fn is_cramped(&self, end: &CopyEnd) -> bool {
+        let (first_bytes, first_versions) =
+            (end.first_bytes().unwrap_or(end.bytes), self.first_versions.get());
+        self.leader.look(|state| state.is_copy_cramped(&self.name, end.bytes, first_bytes, first_versions))
+    }
+
     fn least_growth_bytes(&self) -> u64 {
         let size_in =
             |nodes: &Membership| Some(nodes[nodes.named(&self.name).ok()?].record.profile.capacity_bytes);
@@ -315,8 +325,10 @@ impl RecorderLink {
 
     async fn draft(&self, ballot: Ballot) -> Result<Shipped, Failure> {
         let mut end = CopyEnd::of_draft(CopyId(self.leader.host.random()), &*self.leader.seal);
+        let versions = self.leader.look(ControllerState::recorded_versions);
         let send = async |changes: Vec<u8>| self.send(ballot, &mut end, &changes, None).await;
         let version = self.leader.leadership.read_state(&*self.leader.seal, send).await?;
+        self.first_versions.set(versions);
         Ok((end, version))
     }
 
@@ -327,6 +339,13 @@ impl RecorderLink {
 
     async fn catch_up(&self, ballot: Ballot, (end, version): &mut Shipped) -> Result<(), Failure> {
         let (changes, latest) = self.leader.leadership.changes_since(*version, &*self.leader.seal).await?;
+        let would_leave = |first_bytes| {
+            let bytes = end.bytes + changes.len() as u64;
+            self.leader.look(|state| state.would_copy_leave_home(&self.name, bytes, first_bytes))
+        };
+        if end.first_bytes().is_some_and(would_leave) {
+            return Err(RecorderError::Full.into());
+        }
         *version = latest;
         self.send(ballot, end, &changes, Some(latest)).await
     }

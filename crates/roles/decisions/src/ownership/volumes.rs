@@ -249,6 +249,11 @@ impl Volumes {
         }
     }
 
+    /// Counts volumes and snapshots, whether or not they are listed.
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
     /// Returns the number of volumes that can be written.
     pub fn heads(&self) -> usize {
         self.by_name.len()

@@ -344,6 +344,10 @@ impl SpaceAccounts {
                 if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };
             level.could_grow =
                 fits_once_striped || fits_once_moved || with(likely_bytes) > level.new_data_floor_bytes();
+            if self.is_metadata_full {
+                level.write_admission = WriteAdmission::Overwrites;
+                (level.could_grow, level.awaits_rewrites) = (false, false);
+            }
             level.shortage = None;
             return level;
         }

@@ -109,6 +109,8 @@ pub struct SpaceAccounts {
     /// The raw bytes that have entered or left the space map since the levels were read from it.
     changed_bytes: u64,
     is_tight: bool,
+    /// Whether the recorders have no room for the records of more data.
+    pub is_metadata_full: bool,
     /// Until when some writer is taken to be waiting for space.
     waiting_until: Instant,
     garbage: GarbagePlan,
@@ -162,6 +164,7 @@ impl SpaceAccounts {
             reserve_drawn_at: Instant::default(),
             changed_bytes: 0,
             is_tight: false,
+            is_metadata_full: false,
             waiting_until: Instant::default(),
             garbage: GarbagePlan::default(),
             cover_check: Default::default(),

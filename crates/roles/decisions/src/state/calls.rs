@@ -300,6 +300,7 @@ impl ControllerState {
         revisions: Revisions,
         wanted_at: weir_host::Instant,
     ) -> Result<Creation, AdminError> {
+        let can_record = self.check_can_record(call.names.len());
         let creation = self.versions.create_snapshots(
             &mut self.cx,
             &mut self.cell,
@@ -308,6 +309,7 @@ impl ControllerState {
             (call, revisions, wanted_at),
             |volumes, heads| {
                 self.tenants.check_quota_for_snapshots(volumes, &call.names)?;
+                can_record.clone()?;
                 heads.iter().try_for_each(|&head| self.space.check_has_room_to_share(volumes, head))?;
                 let distinct = heads.iter().copied().collect();
                 self.space.check_can_spare_garbage_of(volumes, &distinct)?;

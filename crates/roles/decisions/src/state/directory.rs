@@ -42,6 +42,7 @@ impl ControllerState {
         self.space.check_has_domains_for(
             Policy::new(copies, None).map_err(|why| refusal!(InvalidRequest, "{why}"))?,
         )?;
+        self.check_can_record(1)?;
         self.space.read_levels();
         self.update_admission();
         let unwritten = self.volumes.listed_heads().map(|volume| &volume.record).map(|record| {

@@ -20,6 +20,7 @@ mod leases;
 mod log;
 mod lost_slots;
 mod memories;
+mod metadata_room;
 mod namesakes;
 mod new_policy;
 mod nodes;
@@ -114,6 +115,7 @@ pub struct ControllerState {
 
     extents: Extents,
     space: SpaceAccounts,
+    metadata_room: metadata_room::MetadataRoom,
     policy_check: Option<LongCheck>,
 
     jobs: Jobs,
@@ -173,6 +175,7 @@ impl ControllerState {
             began: now,
             clock: CellClock::new(now, records.clock, leaderless_interval),
             roster_ticket: None,
+            metadata_room: Default::default(),
             recovery: RecoveryState::new(sure_history, backup),
             lacked_versions: BTreeMap::new(),
             cx,
@@ -264,6 +267,7 @@ impl ControllerState {
         self.give_up_unsaved_pieces();
         self.repairs.observe_clients(self.cx.now, &self.space, &self.jobs, &self.counters, &self.latencies);
         self.with_repairs(|repairs, env| repairs.watch_repairs(env));
+        self.watch_metadata_room();
         self.space.watch_room(self.cx.now, &mut self.volumes);
         self.watch_credits();
         self.rebalance();
@@ -274,7 +278,9 @@ impl ControllerState {
     pub fn take_effects(&mut self) -> Effects {
         self.hide_new_ids();
         self.space.save_piece_ids(&mut self.cx);
-        self.cx.take_effects()
+        let effects = self.cx.take_effects();
+        self.count_unsaved(&effects.changes);
+        effects
     }
 
     pub fn has_changes(&self) -> bool {

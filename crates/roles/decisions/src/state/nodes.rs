@@ -51,6 +51,7 @@ impl ControllerState {
         self.nodes.note_ack(&self.cx, id, &beat);
         let change = self.nodes.note_heartbeat(&mut self.cx, &mut self.counters, id, &beat);
         self.follow_node_change(id, change);
+        self.note_copy_room(&beat.profile.name, beat.disks.copy_room.get().copied());
         self.space.note_free_entries(id, beat.disks.free_entries.get().copied());
         let disks = self.nodes.update_disks(&mut self.cx, id, beat.disks);
         self.recheck_on(id, disks.extents);

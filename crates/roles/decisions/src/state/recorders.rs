@@ -210,7 +210,7 @@ impl ControllerState {
             Some(Candidate { name, domain: &node.domain, labels, fitness, flash_bytes: *flash_bytes })
         });
         let mut candidates = Vec::from_iter(candidates);
-        if self.cell.has_never_had_volumes() {
+        if self.cell.has_never_had_volumes() || self.cramped_copy().is_some() {
             reopen_cramped_seats(&mut candidates);
         }
         choose_panel(&candidates)

@@ -23,6 +23,7 @@ impl ControllerState {
         let snapshot = self.volumes.find_snapshot(name)?;
         self.space.check_has_room_to_share(&self.volumes, snapshot)?;
         self.space.check_has_room_for_clones(&self.volumes, snapshot, count)?;
+        self.check_can_record(count)?;
         Ok(self.volumes[snapshot].record.info.clone())
     }
 
@@ -70,8 +71,8 @@ impl ControllerState {
             commit.garbage = garbage;
             self.commit(commit)?;
             let has_room = self
-                .space
-                .check_can_spare_garbage_at_cut(&self.volumes, garbage)
+                .check_can_record(1)
+                .and_then(|()| self.space.check_can_spare_garbage_at_cut(&self.volumes, garbage))
                 .and_then(|()| self.space.keep_room_for_trims_after_cut(&self.volumes, &self.extents, head));
             if let Err(reason) = has_room {
                 self.versions.refuse_cut(&mut self.cx, cut, reason);

@@ -75,7 +75,7 @@ impl ControllerState {
     }
 
     pub(super) fn writable_bytes_without(&self, suspects: &[NodeId], copies: u8) -> u64 {
-        if self.space.has_given_up(self.cx.now, copies) {
+        if self.space.has_given_up(self.cx.now, copies) || self.space.is_metadata_full {
             return 0;
         }
         self.space.writable_bytes(self.backlog(), &self.volumes, copies, suspects)

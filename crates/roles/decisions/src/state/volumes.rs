@@ -33,6 +33,7 @@ impl ControllerState {
         }
         self.cell.check_store(self.cx.now)?;
         self.space.check_has_domains_for(policy)?;
+        self.check_can_record(names.len())?;
         self.tenants.check_quota(
             &self.volumes,
             tenant.as_deref(),

@@ -29,6 +29,7 @@ use piece::pages_for;
 pub use piece::{Piece, State, locate, shares_page};
 pub use restore::{Restore, SpindleState, records_in};
 use room::FIRST_OF_ROOMS;
+pub use room::most_room_pages;
 pub use segments::{RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments};
 pub use space::Access;
 use space::Space;

@@ -19,6 +19,16 @@ const MAX_PARTS: u64 = 8;
 const SPINDLE_PAGES_PER_SLOT: [u64; MAX_PARTS as usize] = [1024, 512, 256, 128, 64, 32, 32, 32];
 const MIN_PART_SLOTS: u64 = 32;
 
+fn part_slots(spindle_pages: u64, one_in: u64) -> u32 {
+    (spindle_pages / one_in).clamp(MIN_PART_SLOTS, MAX_EXTENT_SLOTS.into()) as u32
+}
+
+/// Returns the pages of a room that has all its parts.
+pub fn most_room_pages(spindle_pages: u64) -> u64 {
+    let parts = SPINDLE_PAGES_PER_SLOT.map(|one_in| u64::from(pages_for(part_slots(spindle_pages, one_in))));
+    parts.iter().sum()
+}
+
 fn identifiers_on(spindle: DeviceId) -> Range<PieceId> {
     let first = FIRST_OF_ROOMS.0 + (spindle.0 >> 27) * MAX_PARTS;
     PieceId(first)..PieceId(first + MAX_PARTS)
@@ -40,8 +50,7 @@ impl Catalog {
         let id =
             self.pieces.range(all.clone()).next_back().map_or(all.start, |(last, _)| PieceId(last.0 + 1));
         all.contains(&id).then_some(())?;
-        let one_in = SPINDLE_PAGES_PER_SLOT[(id.0 - all.start.0) as usize];
-        let slots = (spindle_pages / one_in).clamp(MIN_PART_SLOTS, MAX_EXTENT_SLOTS.into()) as u32;
+        let slots = part_slots(spindle_pages, SPINDLE_PAGES_PER_SLOT[(id.0 - all.start.0) as usize]);
         let empty =
             Piece::new(spindle, self.space.allocate_on(spindle, pages_for(slots))?, slots, State::Sealed);
         self.pieces.insert(id, Piece { destaged: slots, length: slots, accepted: slots, ..empty });

@@ -1,11 +1,11 @@
 //! Finds the copy among the node's devices, and moves it to the one that suits it best.
 //!
-//! That is flash. A spindle has the copy while the node has no flash that works, or once the copy has outgrown it.
+//! That is flash. A spindle has the copy while the node has no flash that works, or while the copy is too large for it.
 
 use std::rc::Rc;
 
 use futures::future::join_all;
-use weir_wire::recorder::{Kept, Label, RecorderError, Target, Write};
+use weir_wire::recorder::{CopyId, Kept, Label, RecorderError, Target, Write};
 
 use super::copy::StoredCopy;
 use crate::cache::FlashCache;
@@ -13,7 +13,7 @@ use crate::format::DeviceId;
 use crate::store::{Room, Store};
 
 /// A copy goes back to flash only if the room there is this many times its size, since it needs two areas and will grow.
-const ROOM_PER_COPY: u64 = 4;
+const ROOM_PER_COPY: u64 = 3;
 
 pub struct Home {
     store: Rc<Store>,
@@ -23,19 +23,13 @@ pub struct Home {
     outdated: Vec<StoredCopy>,
     /// The devices as they were at the last search.
     searched: Vec<(DeviceId, bool, bool)>,
-    has_outgrown_flash: bool,
+    /// The size of a room on flash that has been too small, and the copy of that time. Only a later one may fit again.
+    outgrown: Option<(u64, Option<CopyId>)>,
 }
 
 impl Home {
     pub fn new(store: Rc<Store>, cache: Rc<FlashCache>) -> Self {
-        Self {
-            store,
-            cache,
-            copy: None,
-            outdated: Vec::new(),
-            searched: Vec::new(),
-            has_outgrown_flash: false,
-        }
+        Self { store, cache, copy: None, outdated: Vec::new(), searched: Vec::new(), outgrown: None }
     }
 
     fn devices(&self) -> Vec<(DeviceId, bool, bool)> {
@@ -102,18 +96,21 @@ impl Home {
 
     /// Call this when the room is full.
     pub async fn try_other_tier(&mut self, kept: &Kept) {
-        let is_on_flash = |home: &Self| home.copy.as_ref().is_some_and(|copy| copy.room.is_on_flash());
-        self.has_outgrown_flash = is_on_flash(self);
+        let flash = self.copy.as_ref().map(|copy| copy.room.clone()).filter(Room::is_on_flash);
+        self.outgrown = flash.as_ref().map(|room| (room.size_bytes(), self.label().map(|label| label.copy)));
         self.settle(kept).await;
-        self.has_outgrown_flash &= !is_on_flash(self);
+        let present = self.copy.as_ref().map(|copy| copy.room.device());
+        self.outgrown.take_if(|_| present == flash.map(|room| room.device()));
     }
 
     fn best_room(&self) -> Option<Room> {
+        let outgrown = self.outgrown.filter(|&(_, copy)| copy == self.label().map(|label| label.copy));
         let merit = |room: &Room| {
             let is_present = self.copy.as_ref().is_some_and(|copy| copy.room.device() == room.device());
             let fits =
                 self.copy.as_ref().is_none_or(|copy| copy.bytes() <= room.size_bytes() / ROOM_PER_COPY);
-            let is_fit_flash = room.is_on_flash() && !self.has_outgrown_flash && (is_present || fits);
+            let is_outgrown = outgrown.is_some_and(|(bytes, _)| room.size_bytes() <= bytes);
+            let is_fit_flash = room.is_on_flash() && !is_outgrown && (is_present || fits);
             (!room.is_draining(), is_fit_flash, !room.is_on_flash(), is_present, room.device_bytes())
         };
         self.store.rooms().into_iter().filter(Room::is_writable).max_by_key(merit)

@@ -12,10 +12,11 @@ use futures::future::{join_all, try_join_all};
 use weir_device::{Device, Tier};
 use weir_wire::node::Class;
 use weir_wire::recorder::RecorderError;
+use weir_wire::types::disk::CopyRoom;
 
 use super::Store;
 use super::disk::Disk;
-use crate::catalog::DeferredFrees;
+use crate::catalog::{DeferredFrees, most_room_pages};
 use crate::format::copy::BLOCK_BYTES;
 use crate::format::{DeviceId, PAGE};
 
@@ -25,11 +26,27 @@ pub struct Room {
     disk: Rc<Disk>,
 }
 
+/// This leaves a quarter to the cache, which must lend what is written.
+fn bytes_on_flash(disk: &Disk) -> Option<u64> {
+    let cache_bytes = disk.flash_geometry().map(|geometry| geometry.cache_end() - geometry.cache().start)?;
+    Some(cache_bytes / 4 * 3 / BLOCK_BYTES * BLOCK_BYTES)
+}
+
 impl Store {
     /// Returns a room, which may be empty, on each device that can be read.
     pub fn rooms(self: &Rc<Self>) -> Vec<Room> {
         let readable = self.disks().into_iter().filter(|disk| disk.is_readable() && self.is_member(disk));
         readable.map(|disk| Room { store: self.clone(), disk }).collect()
+    }
+
+    pub fn copy_room(&self) -> CopyRoom {
+        let disks = self.disks();
+        let in_service = || disks.iter().filter(|disk| disk.is_in_service());
+        let spindle_pages = in_service().filter_map(|disk| Some(disk.spindle_geometry()?.data_pages)).max();
+        CopyRoom {
+            flash_bytes: in_service().filter_map(|disk| bytes_on_flash(disk)).max().unwrap_or(0),
+            spindle_bytes: spindle_pages.map_or(0, most_room_pages) * PAGE,
+        }
     }
 
     pub(super) fn room_pages_on(&self, disk: &Disk) -> u64 {
@@ -62,12 +79,9 @@ impl Room {
         self.disk.is_draining.get()
     }
 
-    /// Returns how much can be addressed. On flash that leaves a quarter to the cache, which must lend what is written.
+    /// Returns how much can be addressed.
     pub fn size_bytes(&self) -> u64 {
-        match self.disk.flash_geometry().map(|geometry| geometry.cache_end() - geometry.cache().start) {
-            Some(cache_bytes) => cache_bytes / 4 * 3 / BLOCK_BYTES * BLOCK_BYTES,
-            None => self.store.room_pages_on(&self.disk) * PAGE,
-        }
+        bytes_on_flash(&self.disk).unwrap_or_else(|| self.store.room_pages_on(&self.disk) * PAGE)
     }
 
     /// Whether pages that hold no copy may be written. A journal that has not been read may give them to a piece.

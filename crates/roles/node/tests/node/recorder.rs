@@ -229,6 +229,22 @@ fn a_copy_that_outgrows_flash_moves_to_a_spindle_and_one_that_outgrows_that_is_r
 }
 
 #[test]
+fn a_copy_that_is_small_again_returns_to_flash_and_gives_its_spindle_back() {
+    let rig = Rig::new(1, config(96, 1024, false));
+    let usable_bytes = || rig.next_heartbeat().profile.usable_bytes;
+    record(&rig, 1, 0..20 * KIB, 1).unwrap();
+    let before = usable_bytes();
+    assert_eq!(record(&rig, 2, 0..900 * KIB, 2), Err(RecorderError::Full));
+    rig.world.run_for(20 * SECOND);
+    record(&rig, 3, 0..900 * KIB, 2).unwrap();
+    rig.world.run_for(20 * SECOND);
+    assert!(usable_bytes() < before);
+    record(&rig, 4, 0..20 * KIB, 3).unwrap();
+    rig.world.run_for(20 * SECOND);
+    assert_eq!((usable_bytes(), checked_revision(&rig)), (before, Some(3)));
+}
+
+#[test]
 fn a_copy_that_moves_to_a_spindle_takes_little_more_than_it_needs() {
     let rig = Rig::new(1, config(1536, 1024, false));
     record(&rig, 1, 0..100 * KIB, 1).unwrap();

@@ -136,6 +136,8 @@ codes! {
         LossCouldStopWrites = "loss_could_stop_writes",
         /// The nodes' tables of pieces will be full before their disks.
         PieceTablesFilling = "piece_tables_filling",
+        /// The metadata is close to the room that a recorder has for it, so new volumes and snapshots will be refused.
+        MetadataFilling = "metadata_filling",
         /// Space is short, and `weir volume purge` would free some.
         DeletedVolumesHoldSpace = "deleted_volumes_hold_space",
         /// A cell is close to its limit of snapshots.

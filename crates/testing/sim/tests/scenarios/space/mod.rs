@@ -7,6 +7,7 @@ mod full_cells;
 mod layout;
 mod long_stripes;
 mod many_volumes;
+mod metadata_room;
 mod narrowing;
 mod promised_room;
 mod reservations;
