@@ -70,6 +70,31 @@ impl SpaceAccounts {
 
     /// Whether some extents would be too wide if these members were lost, and are sure to fit as copies.
     pub fn could_narrow_without(&self, volumes: &Volumes, extents: &Extents, without: &[NodeId]) -> bool {
+        self.sure_narrowing_without(volumes, extents, without).is_some()
+    }
+
+    /// Returns the free bytes that the loss of these members would leave, with the room kept that it takes to narrow.
+    pub(super) fn free_bytes_after_losing(
+        &self,
+        volumes: &Volumes,
+        extents: &Extents,
+        lost: &[NodeId],
+        scheme: Scheme,
+    ) -> u64 {
+        match self.sure_narrowing_without(volumes, extents, lost) {
+            Some(narrowing) => {
+                u64::try_from(self.map.free_bytes_if_narrowed(narrowing, lost, scheme)).unwrap_or(0)
+            }
+            None => self.map.free_bytes_without(lost, scheme),
+        }
+    }
+
+    fn sure_narrowing_without(
+        &self,
+        volumes: &Volumes,
+        extents: &Extents,
+        without: &[NodeId],
+    ) -> Option<Narrowing> {
         let domains = self.map.domains_without(without);
         let copies = u64::from(volumes.copies_in_use().max().unwrap_or_default());
         let (mut new_raw_bytes, mut old_piece_bytes) = (0, 0);
@@ -80,7 +105,8 @@ impl SpaceAccounts {
         let mut narrowing = Narrowing::new(domains, new_raw_bytes, old_piece_bytes);
         // That counts on a piece in every domain, but those on the lost members free no room for the others.
         narrowing.growth_bytes += without.iter().map(|&node| self.map.held_from(domains, node)).sum::<u64>();
-        new_raw_bytes > 0 && self.bytes_lacking_to_narrow(volumes, narrowing, without) == Some(0)
+        (new_raw_bytes > 0 && self.bytes_lacking_to_narrow(volumes, narrowing, without) == Some(0))
+            .then_some(narrowing)
     }
 
     /// Chooses the nodes for an extent's narrower scheme. Where not all fit, it takes no more than new data could, so the

@@ -5,6 +5,7 @@ use weir_core::{NodeId, Policy, Scheme, Stripe};
 use weir_placement::{less_block_maps, less_copied_leaves};
 
 use super::{Backlog, SpaceAccounts};
+use crate::extents::Extents;
 use crate::ownership::Volumes;
 
 impl SpaceAccounts {
@@ -14,16 +15,17 @@ impl SpaceAccounts {
         backlog: Backlog,
         volumes: &Volumes,
         copies: u8,
-        suspects: &[NodeId],
+        suspects: Option<(&[NodeId], &Extents)>,
     ) -> u64 {
         let shared_bytes = volumes.inherited_bytes();
         let writable = |copies: u8| {
             let mut level = *self.level(copies);
             level.conversion_bytes = backlog.conversion_bytes / u64::from(copies);
-            if !suspects.is_empty() {
+            if let Some((suspects @ [_, ..], extents)) = suspects {
                 let after = self.level_without(volumes, copies, suspects);
                 level.unstriping_bytes = level.unstriping_bytes.max(after.unstriping_bytes);
-                let left_bytes = self.map.free_bytes_without(suspects, Scheme::Copies(copies));
+                let left_bytes =
+                    self.free_bytes_after_losing(volumes, extents, suspects, Scheme::Copies(copies));
                 level.reachable_bytes = level.reachable_bytes.min(left_bytes);
             }
             let bytes = level.writable_bytes(volumes.heads(), self.settings.max_extent_slots);
@@ -54,7 +56,7 @@ impl SpaceAccounts {
         let usual = || Policy::with_usual_stripe(copies).ok()?.stripe();
         let stripe = in_use.min_by_key(|stripe| 1000 * stripe.width() / stripe.data()).or_else(usual);
         let (level, promised_bytes) =
-            (self.level(copies), self.writable_bytes(backlog, volumes, copies, &[]));
+            (self.level(copies), self.writable_bytes(backlog, volumes, copies, None));
         let is_useful = |&stripe: &Stripe| self.map.stripe_gain(stripe, copies).is_ok() && !level.is_short();
         let Some(scheme) = stripe.filter(is_useful).map(Scheme::Stripe) else { return promised_bytes };
         // New data arrives as copies, so it is their reserve that stays free.

@@ -78,6 +78,6 @@ impl ControllerState {
         if self.space.has_given_up(self.cx.now, copies) || self.space.is_metadata_full {
             return 0;
         }
-        self.space.writable_bytes(self.backlog(), &self.volumes, copies, suspects)
+        self.space.writable_bytes(self.backlog(), &self.volumes, copies, Some((suspects, &self.extents)))
     }
 }

@@ -62,6 +62,18 @@ fn is_accepted(cluster: &Cluster, volume: &Volume, policy: Policy) -> bool {
 }
 
 #[test]
+fn a_suspect_whose_loss_would_narrow_the_stripes_leaves_room_on_offer() {
+    let (cluster, volume) = striped(shape(7, 8), policy(3, "4+2"), 512);
+    cluster.process(Node(0)).pause();
+    cluster
+        .wait_until("a suspect", || cluster.status().nodes.iter().any(|it| it.state == NodeState::Suspect));
+    let offered = (cluster.status().free_bytes["3"] / BLOCK_BYTES as u64) as u32;
+    assert!(offered > 512, "a nearly empty cell offers {offered} blocks");
+    lose(&cluster, 0..1);
+    cluster.attach(&volume, 0).write(512..512 + offered);
+}
+
+#[test]
 fn stripes_without_a_spare_domain_become_copies_within_the_first_bound_while_writes_go_on() {
     let cases = [(7, 1, 3, "4+2"), (8, 2, 3, "4+2"), (7, 2, 3, "4+2"), (6, 1, 2, "4+1"), (4, 1, 2, "2+1")];
     for ((nodes, losses, copies, stripe), checks_jobs) in
