@@ -309,6 +309,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Maintenance was accepted for nodes without which nothing could be saved](bugs/maintenance-of-recorders.md)
 - [After 128 starts, intact disks were said to have lost writes](bugs/many-starts.md)
 - [With thousands of volumes, a small cell refused room that it had offered](bugs/many-volumes-lose-offered-room.md)
+- [Metadata outgrew the recorders, or took a full cell's headroom](bugs/metadata-outgrows-the-recorders.md)
 - [A migration could undo a write, or take a running guest's disk away](bugs/migration.md)
 - [Status advised forcing a healthy guest's volume, and missed a stopped gateway](bugs/missing-gateways.md)
 - [Moves between threads stopped readers in an outage](bugs/moves-before-an-outage.md)
@@ -378,6 +379,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A node or disk that was replaced under a leader of 0.2.0 shut the node out](bugs/replaced-under-an-old-leader.md)
 - [A disk that dropped off its bus was never used again (R5)](bugs/replugged-disks.md)
 - [A `weir restart` that was cut short could not be repeated for five minutes](bugs/restart-cannot-be-repeated.md)
+- [Guests that wrote now and then filled the nodes' tables](bugs/resting-volumes-fill-the-tables.md)
 - [A guest that has rested since a change of owner cannot write in an outage](bugs/resting-writer-waits.md)
 - [After a blackout, a client that kept changing gateways was never served (H6)](bugs/restless-client.md)
 - [A restore erased every store below its etcd prefix (P49)](bugs/restore-above-other-stores.md)
