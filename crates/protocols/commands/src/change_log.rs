@@ -79,7 +79,11 @@ impl Change {
     }
 
     pub fn asked_in<C: Call>(self, to: &Responder<C>) -> Asked {
-        Asked { call: self.plain_call.unwrap_or(C::NAME), change: self, from: to.replier() }
+        self.asked_by(C::NAME, to.replier())
+    }
+
+    pub fn asked_by(self, call: &'static str, from: Replier) -> Asked {
+        Asked { call: self.plain_call.unwrap_or(call), change: self, from }
     }
 }
 

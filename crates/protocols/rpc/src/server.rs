@@ -134,6 +134,13 @@ impl Replier {
         self.connection.principal.get().and(self.connection.caller.as_ref())
     }
 
+    /// Returns whether the caller's release fits the cluster, and tells it why if not.
+    pub fn check_caller_fits(&self, cluster: ClusterVersion) -> bool {
+        let Err(mismatch) = cluster.admit(self.caller_version) else { return true };
+        frame::send(&self.connection.outbox, Head::bare(Kind::Misfit), &mismatch.to_string(), Bytes::new());
+        false
+    }
+
     /// Decodes a call if the caller may make it.
     pub fn admit<C: Call>(&self, message: &[u8]) -> Result<C, FrameError> {
         match self.agent() {
@@ -167,9 +174,7 @@ impl<C: Call> Responder<C> {
 
     /// Passes the call on unless its caller's release does not fit the cluster. Such a caller is told why instead.
     pub fn if_caller_fits(self, cluster: ClusterVersion) -> Option<Self> {
-        let Err(mismatch) = cluster.admit(self.0.caller_version) else { return Some(self) };
-        frame::send(&self.0.connection.outbox, Head::bare(Kind::Misfit), &mismatch.to_string(), Bytes::new());
-        None
+        self.0.check_caller_fits(cluster).then_some(self)
     }
 
     /// A reply is in the newest format that both ends have, so that it carries codes whatever the

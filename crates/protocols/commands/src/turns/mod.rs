@@ -144,7 +144,16 @@ impl Turn {
     where
         C: Call<Reply = Answer<T>>,
     {
-        let whose = book_of(to.caller());
+        match self.go_ahead(turns, to.caller()) {
+            Ok(()) => return Some(to),
+            Err(stamp) => to.reply_with(Err(NotActive), stamp),
+        }
+        None
+    }
+
+    /// Fails with the stamp that is to go with the answer, unless the call may go ahead.
+    pub fn go_ahead(&self, turns: &Rc<Turns>, caller: Option<&Identity>) -> Result<(), Bytes> {
+        let whose = book_of(caller);
         let stamp = self.stamp_of(turns);
         // A repeat voids no stamp, so two changes cannot void each other's for ever.
         if stamp.is_none() && !self.names.is_empty() {
@@ -156,10 +165,9 @@ impl Turn {
         self.admitted.get_or_init(|| (turns.clone(), whose));
         let is_recent = stamp.is_some_and(|stamp| turns.host.now() - Instant(stamp.given_at) < STAMP_LASTS);
         if !self.preface.is_some_and(Preface::is_change) || is_recent && self.check().is_ok() {
-            return Some(to);
+            return Ok(());
         }
-        to.reply_with(Err(NotActive), compat::encode(&turns.stamp()).into());
-        None
+        Err(compat::encode(&turns.stamp()).into())
     }
 
     /// Has the caller ask again if a later command has begun. A call that waits before it acts must do this as it acts.

@@ -24,6 +24,7 @@ use weir_wire::types::{Answer, NotActive, Outcome};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::Dispatcher;
+use super::asker::{Asker, Reply, Take, erase};
 use super::leader::Leader;
 
 /// Every caller has given up by then, or has asked again.
@@ -31,6 +32,8 @@ const HOLD_UNSAVED: Duration = Duration::from_secs(20);
 /// A forced call is answered within this time, and so before its caller asks again.
 const HOLD_FORCED: Duration = Duration::from_secs(1);
 const HOLD_STATUS_IF_ASTRAY: Duration = Duration::from_millis(500);
+
+type RefusalIn = Box<dyn Fn(&Reply) -> Option<&AdminError>>;
 
 /// Answers the calls of operators and the directory. A call counts as a change unless it is said to be something else.
 /// The second field is what the log has yet to say of the call.
@@ -55,9 +58,9 @@ impl<'a> Commands<'a> {
     }
 
     /// Every change that an operator could ask for is logged. The directory logs those that it passes on.
-    fn to_log<C: Call>(&self, to: &Responder<C>) -> Option<Asked> {
-        let change = self.1.take().or_else(|| C::CALLERS.contains(&Role::Operator).then(Change::default));
-        change.map(|change| change.asked_in(to))
+    fn to_log(&self, to: &Asker) -> Option<Asked> {
+        let change = self.1.take().or_else(|| to.roles.contains(&Role::Operator).then(Change::default));
+        change.map(|change| to.asked(change))
     }
 
     /// Refuses a call of any kind.
@@ -130,14 +133,19 @@ impl<'a> Commands<'a> {
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,
     {
-        let asked = self.to_log(&to);
-        self.answer_query(to, |leader| {
+        let (to, take) = erase(to, take);
+        self.change(to, Box::new(move |reply| refusal_in(reply.downcast_ref()?)), take);
+    }
+
+    fn change(&self, to: Asker, refusal_in: RefusalIn, take: Take) {
+        let (asked, is_directory) = (self.to_log(&to), to.roles == [Role::Controller]);
+        let take = |leader: Rc<Leader>| {
             // A refusal would be untrue if the right store had carried out an earlier try.
             if !leader.decide(|state| state.takes_commands()) {
                 return ready(Err(NotActive)).boxed_local();
             }
             // A cell without nodes has no volume to lose, and the directory gives out no name until every cell has answered.
-            let needs_save = C::CALLERS != [Role::Controller] || leader.look(ControllerState::has_nodes);
+            let needs_save = !is_directory || leader.look(ControllerState::has_nodes);
             let logged = asked.map(Asked::log);
             let outcome = take(leader.clone());
             async move {
@@ -152,7 +160,8 @@ impl<'a> Commands<'a> {
                 Ok(outcome)
             }
             .boxed_local()
-        });
+        };
+        self.hold(Output::Confirmation, to, Box::new(take));
     }
 
     /// Answers a call by which an operator ends a wait for nodes, so that it cannot wait for them itself. If it has
@@ -162,23 +171,38 @@ impl<'a> Commands<'a> {
         C: Call<Reply = Outcome<T>>,
         F: Future<Output = Outcome<T>> + 'static,
     {
+        let (to, take) = erase(to, take);
+        let refusal_in =
+            |reply: &Reply| reply.downcast_ref::<Result<T, AdminError>>()?.as_ref().err().cloned();
+        self.end_wait(to, refusal_in, |why| Box::new(Err::<T, _>(why)), take);
+    }
+
+    fn end_wait(
+        &self,
+        to: Asker,
+        refusal_in: fn(&Reply) -> Option<AdminError>,
+        refuse: fn(AdminError) -> Reply,
+        take: Take,
+    ) {
         let asked = self.to_log(&to);
-        self.answer_as(Output::EndOfWait, to, |leader| {
+        let take = |leader: Rc<Leader>| {
             if let Err(stale) = leader.decide(|state| state.check_store()) {
-                return leader.confirmed(Err(stale)).boxed_local();
+                return leader.confirmed(refuse(stale)).boxed_local();
             }
             let logged = asked.map(Asked::log);
             let outcome = take(leader.clone());
             async move {
                 let outcome = outcome.await?;
-                logged.zip(outcome.as_ref().err()).into_iter().for_each(|(it, why)| it.note_refusal(why));
-                if outcome.is_ok() && !is_saved_within(&leader, HOLD_FORCED).await? {
-                    return Ok(Err(refusal!(Unconfirmed, "{UNSAVED}")));
+                let refusal = refusal_in(&outcome);
+                logged.zip(refusal.as_ref()).into_iter().for_each(|(it, why)| it.note_refusal(why));
+                if refusal.is_none() && !is_saved_within(&leader, HOLD_FORCED).await? {
+                    return Ok(refuse(refusal!(Unconfirmed, "{UNSAVED}")));
                 }
                 Ok(outcome)
             }
             .boxed_local()
-        });
+        };
+        self.hold(Output::EndOfWait, to, Box::new(take));
     }
 
     /// Answers a call that changes nothing in the store, or one that the methods above have dealt with. The answer leaves
@@ -201,21 +225,32 @@ impl<'a> Commands<'a> {
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,
     {
-        match output.may_run_ahead() {
-            true => self.answer_ahead(to, take),
-            false => self.answer_ahead(to, |leader| {
-                take(leader.clone()).and_then(|answer| once_saved(leader, answer))
-            }),
+        let (to, take) = erase(to, take);
+        self.hold(output, to, take);
+    }
+
+    fn hold(&self, output: Output, to: Asker, take: Take) {
+        if output.may_run_ahead() {
+            return self.admit(to, take);
         }
+        let take = |leader: Rc<Leader>| {
+            take(leader.clone()).and_then(|answer| once_saved(leader, answer)).boxed_local()
+        };
+        self.admit(to, Box::new(take));
     }
 
     /// Leaves it to `take` to wait for the recorders.
-    pub fn answer_ahead<C, T, F>(&self, to: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
+    pub fn answer_ahead<C, T: 'static, F>(&self, to: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
     where
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,
     {
-        let asked = self.1.take().map(|change| change.asked_in(&to));
+        let (to, take) = erase(to, take);
+        self.admit(to, take);
+    }
+
+    fn admit(&self, to: Asker, take: Take) {
+        let asked = self.1.take().map(|change| to.asked(change));
         let take = |leader| {
             asked.map(Asked::log);
             take(leader)
@@ -223,8 +258,9 @@ impl<'a> Commands<'a> {
         let Some(leader) = self.0.leader_for(&to).filter(|_| !self.is_astray()) else {
             return to.reply(Err(NotActive));
         };
-        if let Some(to) = self.2.admit(&leader.turns, to) {
-            self.0.answer(to, take);
+        match self.2.go_ahead(&leader.turns, to.from.caller()) {
+            Ok(()) => self.0.dispatch(to, Box::new(take)),
+            Err(stamp) => to.reply_with(Err(NotActive), stamp),
         }
     }
 }

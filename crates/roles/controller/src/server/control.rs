@@ -5,6 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::TryFutureExt;
+use futures::future::LocalBoxFuture;
 use futures::future::{ready, try_join};
 use weir_core::compat::Added;
 use weir_core::{Epoch, VolumeId};
@@ -86,10 +88,14 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::Renew(_, to) if to.caller_has_hung_up() => {}
         ControlCall::Claim(_, to) if to.caller_has_hung_up() => {}
         // Without a version, nothing would refuse these.
-        ControlCall::Join(Join { seen: None, .. }, to) if dispatcher.is_for_another_store(&to) => {
+        ControlCall::Join(Join { seen: None, .. }, to)
+            if dispatcher.is_for_another_store(to.store_meant()) =>
+        {
             to.reply(Err(NotActive))
         }
-        ControlCall::Renew(Renew { seen: None, .. }, to) if dispatcher.is_for_another_store(&to) => {
+        ControlCall::Renew(Renew { seen: None, .. }, to)
+            if dispatcher.is_for_another_store(to.store_meant()) =>
+        {
             to.reply(Err(NotActive))
         }
         ControlCall::Join(call @ Join { seen, .. }, to) => dispatcher.answer(to, |leader| {
@@ -261,18 +267,24 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
 /// away to try again.
 fn once<T, F: Future<Output = Answer<T>>>(
     leader: Rc<Leader>,
-    is_ready: impl Fn(&ControllerState) -> bool,
+    is_ready: impl Fn(&ControllerState) -> bool + 'static,
     take: impl FnOnce(Rc<Leader>) -> F,
 ) -> impl Future<Output = Answer<T>> {
     // This is a step, so that an absence from the store is noticed first.
     if leader.decide(|state| is_ready(state)) {
         return take(leader).left_future();
     }
-    async move {
+    until_ready(leader, Box::new(is_ready)).and_then(take).right_future()
+}
+
+fn until_ready(
+    leader: Rc<Leader>,
+    is_ready: Box<dyn Fn(&ControllerState) -> bool>,
+) -> LocalBoxFuture<'static, Answer<Rc<Leader>>> {
+    Box::pin(async move {
         let _ = leader.host.timeout(HOLD_UNTIL_READY, leader.wake.until(|| leader.look(&is_ready))).await;
-        if leader.decide(|state| is_ready(state)) { take(leader).await } else { Err(NotActive) }
-    }
-    .right_future()
+        leader.decide(|state| is_ready(state)).then_some(leader).ok_or(NotActive)
+    })
 }
 
 /// These calls change nothing if they are repeats, and only a confirmation then shows that the epoch is current.
@@ -292,12 +304,15 @@ fn answer_when_saved<C: Call<Reply = Answer<T>>, T: 'static>(
     step: impl FnOnce(&mut ControllerState) -> T + 'static,
 ) {
     let take = |leader: Rc<Leader>| {
-        let reply = try_join(leader.confirmed(leader.decide(step)), leader.saved(()));
-        async move {
-            leader.host.timeout(HOLD_UNTIL_SAVED, reply).await.or(Err(NotActive))?.map(|(reply, ())| reply)
-        }
+        let reply = leader.decide(step);
+        until_confirmed_and_saved(leader).map_ok(|()| reply)
     };
     dispatcher.answer(to, |leader| once(leader, is_ready, take));
+}
+
+fn until_confirmed_and_saved(leader: Rc<Leader>) -> LocalBoxFuture<'static, Answer<()>> {
+    let both = try_join(leader.confirmed(()), leader.saved(()));
+    Box::pin(async move { leader.host.timeout(HOLD_UNTIL_SAVED, both).await.or(Err(NotActive))?.map(drop) })
 }
 
 fn answer_from_records<C: Call<Reply = Answer<T>>, T: 'static>(

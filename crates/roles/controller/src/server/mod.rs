@@ -1,6 +1,7 @@
 //! The I/O around the state machine: standing by, serving calls, writing the store and calling nodes.
 
 mod admin;
+mod asker;
 mod authorization;
 mod commands;
 mod control;
@@ -37,10 +38,11 @@ use weir_host::Host;
 use weir_metastore::{Fitness, Follower, Replica, Seal, Store, Unsealed};
 use weir_rpc as rpc;
 use weir_rpc::{Call, Responder, Role};
+use weir_wire::control::ControlCall;
 use weir_wire::control::spares::{Duty, Readiness};
-use weir_wire::control::{ControlCall, Join, Renew};
 use weir_wire::types::{Answer, NotActive};
 
+use self::asker::{Asker, Take, erase};
 use self::commands::Commands;
 use self::leader::Leader;
 use self::reach::Callers;
@@ -213,41 +215,45 @@ impl Dispatcher {
         Readiness { name: self.name.clone(), duty }
     }
 
-    fn is_for_another_store<C: Call>(&self, responder: &Responder<C>) -> bool {
+    fn is_for_another_store(&self, meant: Option<StoreId>) -> bool {
         let own = self.leader.borrow().as_ref().map(|leader| leader.leadership.metadata_version().store);
-        responder.store_meant().is_some_and(|store| Some(store) != own)
+        meant.is_some_and(|store| Some(store) != own)
     }
 
     /// Returns the leader, unless the caller means another store's. The two calls that carry the caller's metadata
     /// version get through all the same, and are refused by it. That is how status learns of an empty or wrong store.
-    fn leader_for<C: Call>(&self, responder: &Responder<C>) -> Option<Rc<Leader>> {
-        let gets_through =
-            [Join::METHOD, Renew::METHOD].contains(&C::METHOD) || !self.is_for_another_store(responder);
+    fn leader_for(&self, to: &Asker) -> Option<Rc<Leader>> {
+        let gets_through = to.shows_version || !self.is_for_another_store(to.store_meant);
         // A gateway would stay with this controller, though another store's leads the cell.
         let is_passed_over = |leader: &Rc<Leader>| {
-            C::CALLERS == [Role::Gateway] && leader.look(ControllerState::is_led_elsewhere)
+            to.roles == [Role::Gateway] && leader.look(ControllerState::is_led_elsewhere)
         };
         self.leader.borrow().clone().filter(|leader| gets_through && !is_passed_over(leader))
     }
 
     /// `take` runs at once, so calls take effect in the order in which they came. What it returns may wait.
-    fn answer<C, T, F>(&self, responder: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
+    fn answer<C, T: 'static, F>(&self, responder: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
     where
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,
     {
+        let (to, take) = erase(responder, take);
+        self.dispatch(to, take);
+    }
+
+    fn dispatch(&self, to: Asker, take: Take) {
         // Every task that waits has one reference.
-        let leader = self.leader_for(&responder).filter(|leader| Rc::strong_count(leader) < MAX_CALLS_HELD);
-        let Some(leader) = leader else { return responder.reply(Err(NotActive)) };
+        let leader = self.leader_for(&to).filter(|leader| Rc::strong_count(leader) < MAX_CALLS_HELD);
+        let Some(leader) = leader else { return to.reply(Err(NotActive)) };
         // Nodes and gateways are refused when they join, with an answer that they understand.
-        let responder = match C::CALLERS.contains(&Role::Operator) {
-            true => responder.if_caller_fits(leader.look(|state| state.cluster_version())),
-            false => Some(responder),
-        };
-        let Some(responder) = responder else { return };
+        if to.roles.contains(&Role::Operator)
+            && !to.from.check_caller_fits(leader.look(|state| state.cluster_version()))
+        {
+            return;
+        }
         let reply = take(leader.clone());
         self.host.spawn(async move {
-            responder.reply(reply.await);
+            to.reply(reply.await);
             drop(leader);
         });
     }
