@@ -172,6 +172,7 @@ fn a_new_cell_takes_no_command_and_saves_nothing_until_it_has_recorders() {
     rig.are_recorders_reachable = true;
     rig.run(1.0);
     assert!(rig.cell.takes_commands() && rig.cell.nodes.is_saved(ticket));
+    rig.cell.begin_cell().unwrap();
     assert_eq!(rig.cell.status().warnings, []);
 }
 

@@ -346,6 +346,7 @@ fn status_looks_at_a_sample_of_a_large_cell_and_misses_no_node_for_having_few_pi
     let few = rig.nodes[5].pieces.len();
     assert!((1..=16).contains(&few));
 
+    rig.cell.cx.config.after_blackout = weir_core::AfterBlackout::GoOn;
     // A new leader has checked no node, so every extent is in doubt.
     (0..6).for_each(|node| rig.kill(node));
     rig.fail_over();

@@ -133,6 +133,7 @@ fn a_rolled_back_store_hands_no_old_checkpoint_to_a_gateway_that_knows_better() 
 /// Half of the nodes are lost, one by one. After a blackout, all of the others return but one.
 fn is_granted_after_losses_and_a_blackout(nodes: usize) -> bool {
     let mut rig = Rig::new(&vec![64; nodes]);
+    rig.cell.cx.config.after_blackout = weir_core::AfterBlackout::GoOn;
     let (session, owned) = rig.attach(copies(2));
     for node in 0..nodes / 2 {
         rig.kill(node);
@@ -162,6 +163,7 @@ fn a_cell_that_has_shrunk_to_three_waits_for_one_node_after_a_blackout_as_one_do
 #[test]
 fn nodes_whose_loss_no_quorum_has_saved_are_waited_for() {
     let mut rig = Rig::new(&[64; 4]);
+    rig.cell.cx.config.after_blackout = weir_core::AfterBlackout::GoOn;
     let (session, owned) = rig.attach(copies(2));
     (0..4).for_each(|node| rig.kill(node));
     rig.run(60.0);

@@ -334,6 +334,7 @@ fn trying_an_older_backup_does_not_cut_off_the_end_of_a_log_if_its_missing_node_
 /// The other copies may have been cut or deleted since the backup.
 #[test]
 fn trying_an_older_backup_waits_for_a_missing_copy_of_a_log_and_does_not_cut_off_its_end() {
+    weir_sim::give_word_in_advance();
     for (seed, restarts_nodes) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let cluster = settled_volume(seed);
         write(&cluster, 0..1, NEW);

@@ -57,6 +57,7 @@ fn a_trim_whose_leaf_has_been_cleaned_since_the_backup_costs_only_the_blocks_of_
 
 #[test]
 fn the_last_writes_to_a_lost_leaf_do_not_hang_the_volume_though_one_of_their_copies_returns_late() {
+    weir_sim::give_word_in_advance();
     for (seed, trims) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut away = 0;
         let cluster = restored_without_a_leaf(seed, |cluster| {
