@@ -150,6 +150,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [replaced-tests](replaced-tests.md): each test that was replaced or loosened while the review's bugs were fixed, and whether it is as strict
 - [review-of-lost-stores](review-of-lost-stores.md): lost stores, detaches and paged grants on real processes, and three bugs in terms and epochs
 - [review](review.md): the code as a newcomer reads it, and tests that were changed after they failed
+- [rooms-of-the-controller](rooms-of-the-controller.md): why the controller's decisions are a crate of their own, how its loops were cut, and what boxing its answers saves
 - [rooms](rooms.md): how the crates were split, what holds their order, and why slots pass through `protect` and `reveal`
 - [seeds-like-users](seeds-like-users.md): seeds with real commands and sizes, with outages, and with promised room
 - [simulator-speed](simulator-speed.md): a flat profile, and what fewer copies, spare blocks and a guided build each gained
@@ -387,6 +388,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A restore served older bytes, with no error](bugs/restore-in-silence.md)
 - [A restore wiped another cell's metadata (M6)](bugs/restore-into-wrong-cell.md)
 - [After a restore, writes from before the backup read as older bytes (M5)](bugs/restore-serves-old-bytes.md)
+- [The directory denied a name that a restored cell listed](bugs/restored-name-denied.md)
 - [A restored cell brings back old names (M7)](bugs/restored-names.md)
 - [After a restore, snapshots hid writes beyond their size (P6)](bugs/restored-size.md)
 - [A disk that came back empty counted as whole](bugs/returning-disks.md)

@@ -63,8 +63,7 @@ The third trap is for whoever changes the format of slots. The new one cannot be
 
 - **The controller's 313 unit tests had never had recorders.** Their rig did not answer a canvass, so all of them ran on witnesses, which no cell had used since 0.3.0. The rig's nodes now follow the production `Recorder` and `Holder`. 23 tests failed on that.
 - **Most scenarios of restores skipped the recorders too.** They erased the roster from the backup, by a function that only tests called. They now do what `weir metadata recover --without` does.
-- That exposed a wrong answer of 0.3.x. A restored cell lists its volumes as soon as the recorders have answered, but told its directory that it was down until its nodes had sent heartbeats. For up to half a second the directory
-  denied a name that the cell listed. The cell now says that it has a new list whenever it would give one. `a_name_that_a_restored_cell_lists_is_not_denied` fails without that.
+- That exposed [a wrong answer of 0.3.x](bugs/restored-name-denied.md).
 - The check that a leader stores nothing too new switched itself off as soon as a node had a copy, which was right only from 9 to 10. It now goes by the cell's version alone.
 
 ## Replaced tests
