@@ -31,5 +31,5 @@ Every call and every closure had its own copy of the futures that admit a comman
 The trait gained less than I expected. Its table of methods made the compiler generate the check of turns and the change log for all 130 calls, where only commands had needed them.
 The struct holds what is known of a call as data, and its only generic part casts the reply back and encodes it.
 
-It costs about five small allocations for each call to the controller, which no request of a guest waits for. I did not measure that.
+It costs about five small allocations for each call to the controller. I did not measure that.
 In the second row the largest parts were the code that drops values (475 KiB) and the encoders (198 KiB), which follow the number of types.
