@@ -30,6 +30,8 @@ Each node reports what one device of each tier can give to a copy. The rules are
 
 ## What is left
 
+The first cell now refuses after 11,500 snapshots, and the second after 20,000 volumes. It takes every overwrite, and rebuilds a node.
+Nothing compares the metadata with etcd's quota of 4 GiB. By calculation that takes millions of volumes.
 The limits hold from version 11 on. A cell that has stopped already under an earlier release needs a larger flash device in its recorders.
 On a node without flash the room on the spindle does not shrink. It passes a 64th only through the records of extents.
 

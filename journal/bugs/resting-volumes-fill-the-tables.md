@@ -33,8 +33,10 @@ The controller's part counts only extents, and `gc/tidying` takes only their num
 ## What it costs
 
 A cell holds at most a fifth as many written volumes as it can hold extents. That is about 12,000 on four spindles of 3 to 256 GiB, and 15 times as many on spindles of 4 TB.
+Such a cell also offers less than large writes could fill. On four nodes of 100 GiB, 5,000 guests took 25 turns with no refusal. They held 24,000 to 37,000 extents
+in the last seven turns, and 11 to 31 GiB were offered just after each. The 500 guests on small nodes were offered nothing at those moments, with all their extents open.
 Reading the levels takes one more search for each number of copies.
 
 ## Tests
 
-`many_resting_volumes_leave_room_in_small_tables` runs the seeds of `--resting`, with eight, five and three entries for each volume.
+`many_resting_volumes_leave_room_in_small_tables` runs the seeds of `--resting`, with eight, five and three entries for each volume. Without the fix they are refused overwrites in rounds 11, 8 and 8.
