@@ -288,6 +288,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A late spindle was given up at once if its node had a dead one](bugs/late-disk-beside-a-dead-one.md)
 - [Disks that came late turned writes into zeros (L3)](bugs/late-disks.md)
 - [After a takeover, a volume's first write waited behind the others' backlogs](bugs/late-first-write.md)
+- [A restored backup dropped writes on credit because nodes called a moment late](bugs/late-holders-of-a-backup.md)
 - [A purge that had been called off destroyed a kept volume](bugs/late-purge.md)
 - [Late spindles made a volume wait for a dead node (R8)](bugs/late-spindles.md)
 - [A late request without guards undid later ones](bugs/late-unguarded-requests.md)

@@ -131,7 +131,7 @@ impl ControllerState {
     }
 
     /// A backup keeps its credits, and not their sessions. What their notes show is taken before any volume is granted. Since an
-    /// operator must accept a loss anyway, no holder is waited for.
+    /// operator must accept a loss anyway, a holder is waited for only until it is suspect.
     pub(super) fn has_credits_of_a_backup(&self) -> bool {
         self.cell.has_been_restored() && self.credits.keys().any(|id| !self.sessions.contains_key(id))
     }
@@ -229,7 +229,9 @@ impl ControllerState {
         }
         let is_of_backup = !self.sessions.contains_key(&session);
         let is_gone = |&id: &NodeId| {
-            self.nodes[id].record.forgotten || is_of_backup && !self.nodes[id].answers(self.cx.now)
+            // A node that has yet to find this leader is still up.
+            let node = &self.nodes[id];
+            node.record.forgotten || is_of_backup && !node.is_up() && !node.answers(self.cx.now)
         };
         for id in Vec::from_iter(self.credits[&session].silent_holders().filter(is_gone)) {
             self.credits.give_up_holder(&mut self.cx, session, id);

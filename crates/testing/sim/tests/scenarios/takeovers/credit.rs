@@ -13,7 +13,7 @@ use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
 
-use crate::{MILLISECOND, SECOND, cut_off, give_up, plain_client, replicated};
+use crate::{MILLISECOND, SECOND, cut_off, give_up, is_read_within, plain_client, replicated};
 
 pub(super) const BLOCKS: u32 = 256;
 
@@ -138,6 +138,28 @@ fn a_backup_from_during_an_outage_finds_what_was_written_on_credit() {
     let id = cluster.report_on(&volume).info.id;
     let _unless_needless = cluster.ask(&AcceptLoss { gate: Gate::ALWAYS, request: 1, volume: id });
     cluster.read_back(&volume, 1);
+}
+
+#[test]
+fn a_backup_gives_up_no_holder_of_notes_that_is_a_moment_late_and_waits_for_none_that_is_gone() {
+    for (seed, late) in (0..).zip([0..7, 0..4, 3..7]) {
+        let cluster = Cluster::new(seed, shape(7));
+        let (volume, _guest) = written_on_credit(&cluster);
+        cluster.restore_store_from_itself();
+        cluster.process(Node(seed as usize)).lose_power();
+        let late = Vec::from_iter(late.filter(|&node| node != seed as usize));
+        late.iter().for_each(|&node| cluster.process(Node(node)).pause());
+        bring_back_controllers(&cluster);
+        cluster.world.run_for(2 * SECOND);
+        cluster.heal_but_for(&[seed as usize]);
+        let id = cluster.report_on(&volume).info.id;
+        cluster.ask(&AcceptLoss { gate: Gate::ALWAYS, request: 1, volume: id }).unwrap();
+        // The log may wait for the node, but the grant does not.
+        is_read_within(&cluster, &volume, 1, 20 * SECOND);
+        assert!(cluster.report_on(&volume).owner.is_some(), "seed {seed}");
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+    }
 }
 
 #[test]
