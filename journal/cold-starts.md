@@ -76,5 +76,15 @@ About forty scenarios expected such service unaided. They now give the word in a
 - The test of a forgotten quorum wrote through another gateway at once. It now demands that this write waits, also across a failover, and makes the same last check after 65 minutes.
 - The test of a dead gateway's notes accepted any answer but older bytes. It now demands none, and the newer bytes once the third holder is back.
 - `a_new_cell_holds_up_no_other_while_its_nodes_join_and_needs_no_command` now demands that the cell takes no volume before the command, and one afterwards.
+  It repeats one creation throughout. The directory carries out a creation that got no answer once the cell is begun, so a second request for that name was rightly refused. It also opens the volume, and creates another.
+- Four more scenarios met the wait once they ran with recorders. They give the word in advance, and three have a copy in `at_a_word`.
+
+  | Scenario | Why it waits |
+  |---|---|
+  | `a_store_that_is_rolled_back_by_less_than_a_heartbeat_...` | Five of seven recorders are forgotten, and the gateway's machine restarts, so nothing shows that its last run has stopped. Status advised starting it, and now says when that helps |
+  | `nodes_that_started_without_their_journals_...` | After a blackout, one recorder's journal stays away |
+  | `the_last_writes_to_a_lost_leaf_..._returns_late` | A backup is restored while a recorder is away |
+  | `trying_an_older_backup_waits_for_a_missing_copy_...` | The same. It asserts that the log waits for that node, which the word would end, so it has no copy |
+- The second controller of `a_leader_that_is_left_with_one_of_three_recorders_...` is started by hand, and now gets the cell's setting too.
 - `a_controller_takes_no_call_that_is_meant_for_another_clusters` begins its cell first. The test of a controller's objection splits the advised names at commas, as the command does.
 - A seed draws either setting. With the default, it reads everything back after a destroying blackout twice: at the word, and again once the nodes are forgotten.

@@ -118,9 +118,9 @@ impl ControllerState {
             ),
             (true, false) => (
                 Vec::from_iter(gateways.iter().map(|name| name.as_str())),
-                "may still serve its volumes, if it is cut off with the nodes that have been forgotten. Start it, or let it reach the \
-                 controller. That risk also ends 65 minutes after its last call, unless every recorder was forgotten. If you have \
-                 made sure that it has stopped",
+                "may still serve its volumes, if it is cut off with the nodes that have been forgotten. Let it reach the controller, \
+                 or start it if its machine has not restarted since. That risk also ends 65 minutes after its last call, unless every \
+                 recorder was forgotten. If you have made sure that it has stopped",
             ),
             (true, true) => return None,
         };

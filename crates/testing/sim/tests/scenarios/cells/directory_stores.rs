@@ -927,9 +927,14 @@ fn a_new_cell_holds_up_no_other_while_its_nodes_join_and_takes_volumes_once_it_i
     assert_eq!(opens(&cluster, "a"), Some(true));
     cluster.heal();
     cluster.world.run_for(30 * SECOND);
-    assert!(!create(&cluster, "b", 2), "an erased store has passed for a new one");
+    // A creation that got no answer may yet be carried out, so the same one is repeated.
+    let (directory, call) = (client_of(&cluster, Directory(0)), creation(&cluster, "b", 2));
+    let is_created = || cluster.world.try_block_on(30 * SECOND, directory.call(&call)) == Some(Ok(()));
+    assert!(!is_created(), "an erased store has passed for a new one");
     cluster.begin_cell(2);
-    cluster.wait_until("the cell to take a volume", || create(&cluster, "b", 2));
+    cluster.wait_until("the cell to take a volume", is_created);
+    assert_eq!(opens(&cluster, "b"), Some(true));
+    assert!(create(&cluster, "c", 2));
 }
 
 #[test]

@@ -227,6 +227,7 @@ fn a_node_that_starts_without_its_journal_and_one_that_is_slow_to_boot_do_not_le
 
 #[test]
 fn nodes_that_started_without_their_journals_are_heard_once_those_return_or_are_given_up() {
+    weir_sim::give_word_in_advance();
     for are_given_up in [false, true] {
         let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(NODES) });
         let volume = replicated(&cluster, 2, 8);
@@ -653,4 +654,8 @@ fn writes_go_on_with_a_node_in_maintenance_and_as_many_dead_as_the_policy_surviv
 
 again_with_the_word_in_advance! {
     a_node_that_is_wiped_as_soon_as_it_has_been_drained_is_not_waited_for,
+}
+
+again_at_a_word! {
+    nodes_that_started_without_their_journals_are_heard_once_those_return_or_are_given_up after 61 * crate::SECOND,
 }

@@ -700,7 +700,8 @@ fn a_leader_that_is_left_with_one_of_three_recorders_lets_nobody_read_what_a_sec
         [first, Node(kept), Gateway(0)].into_iter().for_each(|it| cluster.partition(it, other));
     }
     let (other, store) = (cluster.world.start(&second.to_string()), MemoryStore::default());
-    let config = weir_controller::Config::new(other.name(), &second.address());
+    let mut config = weir_controller::Config::new(other.name(), &second.address());
+    config.after_blackout = cluster.shape.after_blackout;
     let running = weir_controller::run(other.host(), config, store.connect(&other.host(), "other"));
     other.spawn(async move { drop(running.await) });
     cluster.world.run_for(30 * SECOND);

@@ -258,3 +258,7 @@ fn a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them() {
     trimmed.expect("the trim is refused");
     assert_eq!(read(&cluster, 0), Some(0));
 }
+
+again_at_a_word! {
+    the_last_writes_to_a_lost_leaf_do_not_hang_the_volume_though_one_of_their_copies_returns_late,
+}

@@ -85,6 +85,7 @@ fn status_does_not_advise_forgetting_the_nodes_that_refuse_an_old_store() {
 
 #[test]
 fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
+    weir_sim::give_word_in_advance();
     for are_holders_late in [false, true] {
         let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(7) });
         let volume = replicated(&cluster, 2, 8);
@@ -568,4 +569,8 @@ fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_may_h
         let warnings = cluster.status().warnings;
         assert!(warnings[0].message.contains(&names), "seed {seed}: {warnings:?}");
     }
+}
+
+again_at_a_word! {
+    a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data after 11 * crate::SECOND,
 }
