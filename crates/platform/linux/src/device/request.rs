@@ -14,6 +14,9 @@ use super::huge_pages::ReadBuffers;
 
 /// Linux accepts no more buffers than this in one system call.
 const MAX_PARTS: usize = 1024;
+/// Linux passes EAGAIN on to io_uring's caller if it cannot issue a request again itself, as in an interrupt. That says
+/// nothing about the disk, so the call is made again. A disk that answers nothing else has failed.
+pub const MAX_RESUBMISSIONS: u32 = 32;
 
 pub enum Request {
     /// `into` holds what has been read so far.
@@ -97,13 +100,23 @@ impl Request {
     }
 
     /// Takes the result of the call that [`Request::next_call`] described, and says whether the request is done.
+    /// The caller keeps `resubmissions` with the request, beginning at zero.
     ///
     /// # Safety
     ///
     /// For a read, the kernel must have filled as many bytes as `result` says.
-    pub unsafe fn advance(&mut self, result: io::Result<usize>) -> io::Result<bool> {
+    pub unsafe fn advance(&mut self, result: io::Result<usize>, resubmissions: &mut u32) -> io::Result<bool> {
         let mut done_bytes = match result {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(false),
+            // A sync that has failed may have dropped writes, which a second would not report.
+            Err(error)
+                if error.kind() == io::ErrorKind::WouldBlock
+                    && !matches!(self, Self::Sync)
+                    && *resubmissions < MAX_RESUBMISSIONS =>
+            {
+                *resubmissions += 1;
+                return Ok(false);
+            }
             result => result?,
         };
         match self {
@@ -128,7 +141,7 @@ impl Request {
 
     /// Does the whole request on this thread.
     pub fn perform(mut self, file: &File) -> io::Result<Self> {
-        let fd = file.as_raw_fd();
+        let (fd, mut resubmissions) = (file.as_raw_fd(), 0);
         loop {
             // SAFETY: the call points into buffers that `self` owns, and that nothing else uses meanwhile.
             let status = unsafe {
@@ -142,7 +155,7 @@ impl Request {
             };
             let result = usize::try_from(status).map_err(|_| io::Error::last_os_error());
             // SAFETY: that is the kernel's own result for the call.
-            if unsafe { self.advance(result) }? {
+            if unsafe { self.advance(result, &mut resubmissions) }? {
                 return Ok(self);
             }
         }

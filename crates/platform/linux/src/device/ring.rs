@@ -54,6 +54,7 @@ struct Operation {
     device: Arc<OpenDevice>,
     request: Request,
     call: Option<Call>,
+    resubmissions: u32,
     stage: Stage,
 }
 
@@ -99,6 +100,7 @@ impl Ring {
             device,
             request,
             call: None,
+            resubmissions: 0,
             stage: Stage::InFlight(None),
         });
         self.unsubmitted.borrow_mut().push(key);
@@ -141,8 +143,9 @@ impl Ring {
         for completion in &mut completions {
             let (key, status) = (completion.user_data() as usize, completion.result());
             let result = usize::try_from(status).map_err(|_| io::Error::from_raw_os_error(-status));
+            let Operation { request, resubmissions, .. } = &mut operations[key];
             // SAFETY: that is the kernel's own result for the operation's call.
-            match unsafe { operations[key].request.advance(result) } {
+            match unsafe { request.advance(result, resubmissions) } {
                 Ok(false) => unsubmitted.push(key),
                 outcome => {
                     match std::mem::replace(&mut operations[key].stage, Stage::Finished(outcome.map(drop))) {

@@ -146,3 +146,20 @@ fn a_device_knows_when_its_path_can_no_longer_be_followed() {
         assert!(device.is_superseded_at(&path).await.unwrap());
     });
 }
+
+#[test]
+fn a_write_that_gets_eagain_is_made_again_a_bounded_number_of_times_and_a_sync_never() {
+    let after = |mut request: Request, refusals: u32| {
+        let mut resubmissions = 0;
+        let mut results = (0..refusals).map(|_| Err(io::Error::from_raw_os_error(libc::EAGAIN)));
+        // SAFETY: it is no read.
+        let mut advance = |result| unsafe { request.advance(result, &mut resubmissions) };
+        results.try_for_each(|result| advance(result).map(|is_done| assert!(!is_done))).ok()?;
+        advance(Ok(PAGE_BYTES)).ok()
+    };
+    let write =
+        || Request::Write { offset: 0, parts: [page(1)].into(), durability: Durability::OnCompletion };
+    assert_eq!(after(write(), request::MAX_RESUBMISSIONS), Some(true));
+    assert_eq!(after(write(), request::MAX_RESUBMISSIONS + 1), None);
+    assert_eq!(after(Request::Sync, 1), None);
+}
