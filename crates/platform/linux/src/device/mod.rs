@@ -176,8 +176,7 @@ impl BlockDevice for RealDevice {
         if self.device.backing == Backing::Memory {
             return self.start_read(offset, bytes, BytesMut::with_capacity(bytes), Wanted::All);
         }
-        // A disk reads whole physical sectors anyway, and some take far longer over a request for a part of one.
-        let sectors = covering(offset, bytes, self.device.physical_sector_bytes);
+        let sectors = covering(offset, bytes, self.device.sector_bytes);
         let (skipped_bytes, sector_bytes) =
             ((offset - sectors.start) as usize, (sectors.end - sectors.start) as usize);
         let part = skipped_bytes..skipped_bytes + bytes;

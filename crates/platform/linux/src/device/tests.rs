@@ -163,3 +163,18 @@ fn a_write_that_gets_eagain_is_made_again_a_bounded_number_of_times_and_a_sync_n
     assert_eq!(after(write(), request::MAX_RESUBMISSIONS + 1), None);
     assert_eq!(after(Request::Sync, 1), None);
 }
+
+#[test]
+fn the_sectors_of_a_disk_that_emulates_smaller_ones_are_its_physical_ones() {
+    // The temporary folder may be in memory, which has no disk below it.
+    let scratch = tempfile::tempdir_in("/var/tmp").unwrap();
+    let disk = scratch.path().metadata().unwrap().dev();
+    let queue = scratch.path().join(format!("{}:{}/queue", rustix::fs::major(disk), rustix::fs::minor(disk)));
+    std::fs::create_dir_all(&queue).unwrap();
+    // No write covers more than a page, so no larger sector could be mended.
+    for reported in ["4096\n", "16384\n"] {
+        std::fs::write(queue.join("physical_block_size"), reported).unwrap();
+        let device = open::open_as_described(&scratch.path().join("disk"), Some(SIZE), scratch.path());
+        assert_eq!(device.unwrap().sector_bytes, PAGE_BYTES);
+    }
+}
