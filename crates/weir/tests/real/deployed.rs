@@ -335,3 +335,23 @@ fn the_runbook_s_steps_bring_in_the_node_of_a_machine_that_has_been_replaced() {
     });
     site.cluster.verify("g0", "resting");
 }
+
+/// Linux has no zoned loop device, so the node is shown a description of one, in mounts of its own.
+#[test]
+fn a_host_managed_zoned_disk_is_refused_and_left_blank() {
+    let cluster = Cluster::start(&crate::support::spec("", &[64; 3]));
+    let (disk, model) = (LoopDevice::attach(&cluster, 64, 512), cluster.path("zoned"));
+    std::fs::write(&model, "host-managed\n").unwrap();
+    let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();
+    let (ip, _) = controller.rsplit_once(':').unwrap();
+    let mut node = Command::new("timeout");
+    node.args(["60", "unshare", "--mount", "sh", "-ec", r#"mount --bind "$0" "$1"; shift; exec "$@""#]);
+    node.arg(model).arg(format!("{}/queue/zoned", disk.path.replace("/dev/", "/sys/block/")));
+    node.arg(cluster.named().get_program()).env("WEIR_CLUSTER_NAME", cluster.name().unwrap());
+    node.env_remove("WEIR_CREDENTIALS").args(["node", "--name", "zoned", "--controllers", &controller]);
+    node.args(["--listen", &format!("{ip}:7199"), "--slow-disk", &disk.path]);
+    node.arg("--flash-disk").arg(format!("{}=16MiB", cluster.path("flash").display()));
+    let said = String::from_utf8(node.output().unwrap().stderr).unwrap();
+    assert!(said.contains("host-managed"), "the disk was taken: {said}");
+    assert!(std::fs::read(&disk.path).unwrap().iter().all(|&byte| byte == 0));
+}
