@@ -187,7 +187,6 @@ fn long_version() -> &'static str {
 
 fn main() -> ExitCode {
     allocator::allow_huge_pages_on_request();
-    allocator::keep_returning_free_memory();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(help) if !help.use_stderr() => help.exit(),
@@ -199,6 +198,10 @@ fn main() -> ExitCode {
             return ExitCode::from(2);
         }
     };
+    if matches!(cli.command, Command::Gateway(_)) {
+        roles::Gateway::become_io_flusher();
+    }
+    allocator::keep_returning_free_memory();
     if cli.tcp_only {
         weir_linux::use_tcp_only();
     }

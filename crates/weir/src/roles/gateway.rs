@@ -98,10 +98,23 @@ fn address_facing(network: &IpNet) -> Option<IpAddr> {
 }
 
 impl Gateway {
+    /// A gateway may serve its own machine's disks. An allocation that waited for their dirty pages would then wait for
+    /// ever, and this tells Linux not to. Only later threads inherit it, so it must come before any is started.
+    pub fn become_io_flusher() {
+        // `run` reports a refusal, once there is a log.
+        let _ = rustix::process::configure_io_flusher_behavior(true);
+    }
+
     pub async fn run(mut self, host: Host, output: Output) -> Result<()> {
         self.common.check_exposure(&host, Role::Gateway, &self.nbd)?;
         super::begin("gateway", &self.common, output)?;
         weir_linux::tune_for_a_gateway();
+        if self.nvme.is_some() && rustix::process::is_io_flusher() != Ok(true) {
+            tracing::warn!(
+                "without CAP_SYS_RESOURCE and Linux 5.6, this gateway can hang when memory is short, if its own \
+                 machine writes through it"
+            );
+        }
         let succession = match &self.lock_file {
             Some(path) => gateway_lock::take(&host, path).await?,
             None => Succession::default(),

@@ -60,6 +60,22 @@ fn a_node_that_may_make_a_ring_but_not_run_it_serves_with_its_pool() {
     drop(filtered);
 }
 
+/// Only later threads inherit the state. The test watches the calls, since it may itself lack the capability.
+#[test]
+fn a_gateway_asks_to_be_an_io_flusher_before_it_starts_a_thread() {
+    // It gets no further than its credentials, which are missing.
+    let scratch = tempfile::tempdir().unwrap();
+    let mut strace = Command::new("strace");
+    strace.arg("-etrace=prctl,clone,clone3").arg(weir().get_program());
+    strace.args(["gateway", "--name", "g", "--listen", "127.0.0.1:1", "--controllers", "127.0.0.1:1"]);
+    let calls = strace.arg("--credentials").arg(scratch.path()).output().unwrap().stderr;
+    let calls = String::from_utf8_lossy(&calls);
+    let (before_threads, _) = calls.split_once("clone").expect("it starts a thread");
+    assert!(before_threads.contains("prctl(PR_SET_IO_FLUSHER, 1"), "{calls}");
+    let unit = include_str!("../../../../deploy/systemd/weir-gateway.service");
+    assert!(unit.lines().any(|line| line == "AmbientCapabilities=CAP_SYS_RESOURCE"));
+}
+
 #[test]
 fn a_gateway_serves_while_nobody_reads_its_log() {
     let cluster = Cluster::start(&spec("gateways = 1", &[64; 3]));
