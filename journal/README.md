@@ -360,6 +360,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [What one seed in a thousand found](bugs/rare-seeds.md)
 - [Without controllers, a reader stopped if its volume had no owner](bugs/reader-without-an-owner.md)
 - [Clones that were only read stopped all writes](bugs/reading-clones-stops-writes.md)
+- [Real disks and kernels do more than files did](bugs/real-disks.md)
 - [A recovery said that the metadata was whole](bugs/recovery-says-whole.md)
 - [A recovery kept asking for names that it had been given](bugs/recovery-without-two-never-ends.md)
 - [Refusals and lists confirmed changes that a recovery undid](bugs/refusal-confirms-unsaved-change.md)

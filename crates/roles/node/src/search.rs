@@ -9,7 +9,6 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use weir_core::DiskId;
 use weir_core::compat::Gate;
 use weir_device::{Device, Tier};
@@ -20,7 +19,7 @@ use weir_wire::control::rejoin::{CannotRejoin, RecordedDisks, ReportBlank, Which
 
 use crate::disks::Disks;
 use crate::format::{DeviceId, Label};
-use crate::store::{DiskError, Flags, Founding, Opening, Store, read_label};
+use crate::store::{DiskError, Flags, Founding, Opening, Store, Straggler, read_label};
 use crate::{Config, StartError};
 
 /// The paths are looked at again if no controller has answered for this long.
@@ -38,6 +37,8 @@ pub struct Search {
     /// The devices that have been tried since then. They had no list of members, or the controller turned them away.
     tried: BTreeSet<DeviceId>,
     has_warned: bool,
+    /// What the next try does about a slow spindle.
+    straggler: Straggler,
     /// The identity of disks that have joined an erased store, and have never been used.
     unused: Option<DiskId>,
     /// Why no controller has answered, if so.
@@ -90,7 +91,9 @@ impl Found {
             Some((path, why)) if self.devices.is_empty() => {
                 Err(StartError::Config(format!("cannot open {path}: {why}")))
             }
-            Some((path, _)) => Err(DiskError::Incomplete { path: path.clone() }.into()),
+            Some((path, why)) => {
+                Err(DiskError::Incomplete { path: path.clone(), why: why.to_string() }.into())
+            }
         }
     }
 }
@@ -106,6 +109,7 @@ impl Search {
             recorded: None,
             tried,
             has_warned: false,
+            straggler: Straggler::LeaveBehind,
             unused: None,
             last_error: Rc::default(),
         }
@@ -125,7 +129,8 @@ impl Search {
         // These have connections of their own, since an earlier release hangs up.
         let listeners = Rc::new(Controllers::new(&self.host, &self.config.controllers));
         loop {
-            let found = self.look(disks).await;
+            let straggler = std::mem::replace(&mut self.straggler, Straggler::Await);
+            let found = self.look(disks, straggler).await;
             let chosen = self.choose(&controllers, &found).await?;
             self.last_error.replace(controllers.last_error());
             let Some((node, founding)) = chosen else {
@@ -137,7 +142,7 @@ impl Search {
             // A node that is let rejoin may have nothing to begin on until a late disk has come.
             let awaits_a_disk = founding == Founding::WithAny && !found.unopened.is_empty();
             let devices = found.into_devices(disks, node).await;
-            match self.open(disks, devices, node, founding).await {
+            match self.open(disks, devices, node, founding, straggler).await {
                 Ok(store) => return Ok(store),
                 Err(DiskError::NoList) => {}
                 Err(error) if error.is_transient() || awaits_a_disk => {
@@ -175,11 +180,11 @@ impl Search {
         self.host.sleep(OPEN_PAUSE).await;
     }
 
-    async fn look(&self, disks: &Disks) -> Found {
+    async fn look(&self, disks: &Disks, straggler: Straggler) -> Found {
         // Only commands can have left a node with no disk that its flags name.
         let recorded = self.recorded.as_ref().filter(|it| it.list_changes > Some(0));
         let (devices, unopened) = disks.open_all(recorded.map_or(&[], |it| &it.paths)).await;
-        let labels = join_all(devices.iter().map(read_label)).await;
+        let labels = straggler.read_all(&self.host, devices.iter().map(|it| (it, read_label(it)))).await;
         let mut found =
             Found { unopened, has_unreadable_label: labels.iter().any(Result::is_err), ..Found::default() };
         for (device, label) in devices.into_iter().zip(labels.into_iter().map(Result::unwrap_or_default)) {
@@ -244,6 +249,7 @@ impl Search {
         mut devices: Vec<Device>,
         node: DiskId,
         founding: Founding,
+        straggler: Straggler,
     ) -> Result<Rc<Store>, DiskError> {
         let leave = self.recorded.as_ref().and_then(|it| it.leave);
         let format_foreign = self.config.format_foreign || leave.is_some_and(|it| it.overwrite);
@@ -255,6 +261,7 @@ impl Search {
             has_old_journal: false,
             flags: self.flags.clone(),
             withdrawn: None,
+            straggler,
         };
         devices.retain(|device| founding == Founding::Never || self.flags.name(&device.config().path));
         let mut store = Store::open(&self.host, devices, &opening).await?;
@@ -287,6 +294,7 @@ impl Search {
             has_old_journal: stopped.has_old_journal(),
             flags: self.flags.clone(),
             withdrawn: Some(stopped.withdrawn()),
+            straggler: Straggler::Await,
         };
         loop {
             match Store::open(&self.host, devices.clone(), &opening).await {

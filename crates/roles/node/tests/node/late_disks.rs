@@ -487,3 +487,54 @@ fn witness(rig: &Rig, revision: u64) {
     rig.next_heartbeat();
     rig.call(&RecordMetadataVersion { metadata_version: metadata_version(revision) }).unwrap();
 }
+
+/// Starts a node with nine pieces again, after a page of one spindle has gone bad.
+fn start_with_a_bad_page(page: u64, fails_after: std::time::Duration) -> Rig {
+    let mut rig = Rig::small(1);
+    (0..9).for_each(|piece| rig.put(piece, 10).unwrap());
+    rig.restart();
+    rig.process.lose_power();
+    let drive = rig.drives(SPINDLE).remove(0);
+    drive.spoil_sectors(page * 4096..(page + 1) * 4096);
+    drive.linger_on_bad_sectors(fails_after);
+    rig.start();
+    rig.world.run_for(20 * SECOND);
+    rig
+}
+
+/// A drive whose error recovery is limited takes 7 s over a bad sector.
+#[test]
+fn a_node_starts_without_a_spindle_that_lingers_on_bad_sectors_and_takes_it_back_later() {
+    // The page with the table's snapshot takes its records along, however quickly it fails.
+    assert_eq!(whole_pieces(&start_with_a_bad_page(3, SECOND / 1000)).len(), 6);
+    for (place, page, kept) in [("label", 0, 9), ("spare page", 2, 9), ("snapshot", 3, 6), ("table", 9, 9)] {
+        let rig = start_with_a_bad_page(page, 7 * SECOND);
+        assert!(rig.controller.last_heartbeat.borrow().is_some(), "the node waits for one spindle's {place}");
+        assert!(state_of(&rig, SPINDLE).is_lost(), "{place}");
+        assert_eq!(whole_pieces(&rig).len(), 6, "{place}");
+        rig.append(9, 20, 0..10).unwrap();
+
+        rig.world.run_for(600 * SECOND);
+        assert_eq!(
+            (state_of(&rig, SPINDLE), whole_pieces(&rig).len()),
+            (DiskState::Active, kept + 1),
+            "{place}"
+        );
+    }
+}
+
+#[test]
+fn a_node_waits_for_a_slow_spindle_that_it_cannot_start_without() {
+    let mut rig = Rig::small(1);
+    (0..9).for_each(|piece| rig.put(piece, 10).unwrap());
+    rig.restart();
+    rig.record_disks();
+    rig.process.lose_power();
+    drives_but(&rig, SPINDLE).iter().for_each(Drive::fail);
+    let drive = rig.drives(SPINDLE).remove(0);
+    drive.spoil_sectors(0..512);
+    drive.linger_on_bad_sectors(12 * SECOND);
+    rig.start();
+    rig.world.run_for(600 * SECOND);
+    assert_eq!(state_of(&rig, SPINDLE), DiskState::Active);
+}

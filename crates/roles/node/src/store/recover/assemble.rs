@@ -14,6 +14,7 @@ use weir_host::Host;
 
 use super::identify::{DiskError, Identity, check_fit, format, identify, read_label, write_label};
 use super::load::{JournalReader, JournalRecords, read_table};
+use super::straggler::Straggler;
 use crate::format::{
     DeviceId, FlashGeometry, Frames, Label, Member, Membership, Salt, SavedMetadataVersions, SpindleGeometry,
     Table,
@@ -74,6 +75,7 @@ pub struct Opening {
     pub flags: Flags,
     /// The members whose paths are withdrawn, if the last store knows. A command may have named any other.
     pub withdrawn: Option<BTreeSet<DeviceId>>,
+    pub straggler: Straggler,
 }
 
 /// Whether disks that have no list of members are formatted, and made into a new one.
@@ -104,9 +106,8 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, opening: &Opening) -> R
             Err(error) => unusable.push((device, error)),
         }
     }
-    for ((device, _), loaded) in
-        own.iter().zip(join_all(own.iter().map(|(it, label)| load(it, *label))).await)
-    {
+    let loads = own.iter().map(|(device, label)| (device, load(device, *label)));
+    for ((device, _), loaded) in own.iter().zip(opening.straggler.read_all(host, loads).await) {
         match loaded {
             Ok((disk, metadata)) => disk_set.add(disk, metadata),
             Err(error @ DiskError::LaterRelease { .. }) => return Err(error),
@@ -121,7 +122,9 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, opening: &Opening) -> R
     if !withdrawn.is_empty() && disk_set.disks.is_empty() {
         return Err(DiskError::NoList);
     }
-    join_all(disk_set.disks.iter().map(repair_interrupted_write)).await;
+    let repairs =
+        disk_set.disks.iter().filter_map(|it| Some((it.device.as_ref()?, repair_interrupted_write(it))));
+    opening.straggler.read_all(host, repairs).await;
 
     if disk_set.membership.members.is_empty() {
         // The list of members may be on a disk that cannot be read, and a new list must not compete with it.

@@ -52,10 +52,10 @@ pub enum DiskError {
     #[error("{path} is the same disk as {other}, or a copy of it: give each disk by one path")]
     SameDisk { path: String, other: String },
     #[error(
-        "{path} cannot be opened, and none of the other disks says what the node consists of: a new node starts \
-         only with all of its disks"
+        "{path} cannot be opened ({why}), and none of the other disks says what the node consists of: a new node \
+         starts only with all of its disks"
     )]
-    Incomplete { path: String },
+    Incomplete { path: String, why: String },
     #[error("{path} was formatted for the other tier: give it as such")]
     OtherTier { path: String },
     #[error("{path} was formatted with {formatted_bytes} bytes, and has fewer now")]
