@@ -21,4 +21,8 @@ but did so only if an extent was asked for at such a moment, and for the same pu
 
 **The test.** `a_write_waits_for_the_last_nodes_of_a_mass_failure_but_not_for_ever`.
 
-**The cost.** If the rest stay away or are forgotten, the refusal comes a minute later. Only the leader remembers that minute, so a failover ends it early. An independent test of 16e52f7f showed that on real processes, and `a_write_waits_for_the_last_nodes_of_a_mass_failure_after_a_failover_too` is expected to fail.
+**The cost.** If the rest stay away or are forgotten, the refusal comes a minute later.
+
+**After a failover.** Only the leader remembered that minute, so a failover ended it early, as an independent test of 16e52f7f showed on real processes. A new leader now begins the minute anew, and ends it once it has heard every node.
+To wait only for nodes with pieces was tried, and failed: repair had already moved theirs, and the cell still lacked their failure domains. To store the time would need a record, and a clock that controllers share.
+Where a node is dead for good, writes that were being refused wait for a minute after each failover. The test is `a_write_waits_for_the_last_nodes_of_a_mass_failure_after_a_failover_too`, which now also demands the refusal in the end.

@@ -156,9 +156,7 @@ impl SpaceAccounts {
     ) {
         self.write_off_absent_nodes(cx.now, nodes);
         self.forget_waits_if_unsettled(backlog, nodes);
-        if backlog.is_mass_failure {
-            self.mass_failure_at = Some(cx.now);
-        }
+        self.note_awaited_nodes(cx.now, backlog, nodes);
         let in_use = volumes.copies_in_use().map(|copies| self.level(copies));
         let margin_bytes =
             in_use.map(|level| level.free_bytes.saturating_sub(level.new_data_floor_bytes())).min();

@@ -102,6 +102,8 @@ pub struct SpaceAccounts {
     waits: [Waits; 2],
     /// When repair last waited for the nodes of a mass failure.
     mass_failure_at: Option<Instant>,
+    /// When this term began, as long as some node has not been heard in it.
+    unheard_since: Option<Instant>,
     waiters: BTreeMap<VolumeId, turns::Waiter>,
     reserve_grant: Option<VolumeId>,
     /// When any volume last drew on the last reserve.
@@ -158,6 +160,7 @@ impl SpaceAccounts {
             written_off_bytes: 0,
             waits: Default::default(),
             mass_failure_at: None,
+            unheard_since: None,
             waiters: BTreeMap::new(),
             levels: [Level::default(); 2],
             reserve_grant: None,

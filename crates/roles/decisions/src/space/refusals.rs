@@ -69,9 +69,19 @@ impl SpaceAccounts {
         }
     }
 
+    /// A new leader cannot tell whether the nodes that it has yet to hear are the last of a mass failure, so it takes them for that.
+    pub(super) fn note_awaited_nodes(&mut self, now: Instant, backlog: Backlog, nodes: &Membership) {
+        if backlog.is_mass_failure {
+            self.mass_failure_at = Some(now);
+        }
+        let is_unheard = |node: &&Node| !node.heard && !node.record.forgotten;
+        self.unheard_since =
+            nodes.iter().map(|(_, node)| node).filter(is_unheard).map(|it| it.absent_since).min();
+    }
+
     /// A mass failure ends as soon as the first nodes are back, and the others are then likely to follow.
     pub(super) fn awaits_rest_of_mass_failure(&self, now: Instant) -> bool {
-        self.mass_failure_at.is_some_and(|at| now - at < TIMEOUT_WHILE_RECOVERING)
+        self.mass_failure_at.max(self.unheard_since).is_some_and(|at| now - at < TIMEOUT_WHILE_RECOVERING)
     }
 
     /// Notes that an extent could not be placed. Returns whether the clients that wait for it are to be refused.

@@ -383,7 +383,6 @@ fn a_trim_is_answered_after_two_of_four_nodes_are_lost() {
 }
 
 #[test]
-#[should_panic(expected = "writes are refused")]
 fn a_write_waits_for_the_last_nodes_of_a_mass_failure_after_a_failover_too() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 20 * SECOND, ..Shape::roomy(5) });
     let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
@@ -396,4 +395,6 @@ fn a_write_waits_for_the_last_nodes_of_a_mass_failure_after_a_failover_too() {
     cluster.restart(weir_sim::Machine::Controller(0));
     cluster.world.run_for(35 * SECOND);
     assert!(!cluster.status().warns(WarningCode::AllWritesRefused), "writes are refused");
+    cluster.world.run_for(60 * SECOND);
+    assert!(cluster.status().warns(WarningCode::AllWritesRefused), "writes wait for ever");
 }
