@@ -116,5 +116,18 @@ The test is `giving_up_a_spindle_that_was_missing_at_the_start_casts_doubt_only_
 The same now goes for a spindle that was in use. Before a journal is given up, the tables are told which pieces will be shortened, and the running incarnation then stays intact too.
 The tests are `a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that` and `giving_up_a_journal_casts_no_doubt_on_a_copy_that_is_written_just_afterwards`.
 
-**What is left.** The gap remains for a spindle with a piece that the controller has yet to seal or delete, and for a journal whose losses a table could not take. The expected failure above shows it.
-An empty, damaged record of that piece on another spindle would close it. But a removed spindle may be added again with its pieces, and that record would then hide what may be the last copy. A list of such pieces in the membership is a new format.
+**A spindle with open pieces.** The gap remained until the controller had sealed or deleted those, since a restart forgot which they were. An empty, damaged record of each on another spindle was rejected: a removed spindle may be added again, and that record would then hide what may be the last copy.
+From version 11 on the membership lists them, and the running incarnation stays intact for all others. No lost piece can pass for intact:
+
+- The list, the removal and the incarnations are one record, so they are saved together or not at all.
+- A start recalls each listed piece as lost. One that has come back with its spindle may lack its tail, so the node then vouches for no earlier incarnation, as it did before.
+- A piece is struck off when it is sealed or deleted, which is when the incarnation used to be vouched for again.
+
+The expected failure, `giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards`, now passes, and three tests after it try those rules.
+
+**What is left.** The gap remains for over 64 open pieces, since the membership must fit the smallest table, and for a journal whose losses a table could not take.
+
+### Replaced tests
+
+`copies_that_are_opened_after_a_spindle_was_replaced_are_intact_once_the_lost_ones_are_sealed` demanded the gap itself: that a whole copy is not intact before the seal. Its successor, which ends in `listed_or_sealed`, demands the same at version 10.
+At version 11 it demands that the whole copies are intact, and at both that the lost one is not, which the old test did not ask.

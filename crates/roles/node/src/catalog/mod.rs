@@ -46,7 +46,7 @@ use crate::format::{Change, DeviceId, Span};
 pub struct Catalog {
     pieces: BTreeMap<PieceId, Piece>,
     damaged: BTreeSet<PieceId>,
-    /// The unsealed pieces that were lost with a spindle while the node was running.
+    /// The unsealed pieces that were lost with a spindle while the node was running, or that its membership lists as such.
     lost: BTreeSet<PieceId>,
     /// Those of them that a takeover may still ask about, because the controller has not sealed or deleted them.
     lost_while_open: BTreeSet<PieceId>,
@@ -133,6 +133,16 @@ impl Catalog {
     /// Whether a piece has been lost of which no record is left, and which a takeover may still ask about.
     pub fn has_lost_open_pieces(&self) -> bool {
         !self.lost_while_open.is_empty()
+    }
+
+    pub fn lost_open_pieces(&self) -> &BTreeSet<PieceId> {
+        &self.lost_while_open
+    }
+
+    /// Notes that a piece of which no record is left was open when it was lost.
+    pub fn recall_lost(&mut self, id: PieceId) {
+        self.lost.insert(id);
+        self.lost_while_open.insert(id);
     }
 
     pub fn accept_append(&mut self, append: &Append, slots: u32) -> Result<(), NodeError> {

@@ -108,6 +108,8 @@ pub struct Membership {
     pub open_incarnations: Added<10, Vec<Incarnation>>,
     /// This keeps version 8 from starting, since it would not see frames that a secret marks.
     pub has_secret: Added<9, ()>,
+    /// The open pieces that were given up with a spindle, until they are sealed or deleted. No incarnation is intact for them.
+    pub lost_pieces: Added<11, Vec<PieceId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -218,8 +218,7 @@ impl Store {
             let pieces = self.catalog.borrow_mut().remove_spindle(disk.id);
             if was_unknown || !pieces.is_empty() {
                 // A takeover asks only about open pieces.
-                let is_past_asking = !self.catalog.borrow().has_lost_open_pieces();
-                self.note_loss(is_past_asking.then_some(self.incarnation));
+                self.note_loss(self.list_lost_pieces().then_some(self.incarnation));
             }
             pieces.into_iter().for_each(|piece| self.forget_piece(piece));
         }

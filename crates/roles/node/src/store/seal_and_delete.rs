@@ -71,6 +71,7 @@ impl Store {
             self.catalog.borrow_mut().delete(id, &mut deferred_frees);
             self.forget_piece(id);
         }
+        self.strike_off_lost_pieces();
         self.dispatch_destages();
         let committed = self.commit().await;
         for id in shortened {

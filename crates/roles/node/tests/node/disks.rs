@@ -114,9 +114,10 @@ fn an_open_copy_that_was_lost_with_a_replaced_spindle_is_not_authoritative() {
 }
 
 #[test]
-fn copies_that_are_opened_after_a_spindle_was_replaced_are_intact_once_the_lost_ones_are_sealed() {
-    for is_sealed in [false, true] {
-        let mut rig = Rig::small(1);
+fn copies_that_are_opened_after_a_spindle_was_replaced_are_intact_once_the_lost_ones_are_listed_or_sealed() {
+    for (is_upgraded, is_sealed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut rig =
+            if is_upgraded { Rig::small(1) } else { Rig::before_upgrade(1, config(16, 2048, false)) };
         let opened = rig.incarnation();
         (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
         rig.drives(SPINDLE)[0].fail();
@@ -129,7 +130,11 @@ fn copies_that_are_opened_after_a_spindle_was_replaced_are_intact_once_the_lost_
         rig.append(3, 20, 0..10).unwrap();
         rig.process.lose_power();
         rig.restart();
-        assert_eq!(rig.fence(3, opened).unwrap().intact, is_sealed);
+        assert_eq!(rig.fence(3, opened).unwrap().intact, is_sealed || is_upgraded);
+        let mut earlier =
+            [0, 1, 2].map(|piece| rig.fence(piece, opened).map(|it| (it.slots, it.intact)).unwrap());
+        earlier.sort_unstable();
+        assert!(is_sealed || earlier == [(0, false), (10, is_upgraded), (10, is_upgraded)], "{earlier:?}");
     }
 }
 
@@ -269,11 +274,67 @@ fn giving_up_a_journal_casts_no_doubt_on_a_copy_that_is_written_just_afterwards(
     lose_power_after_giving_up_an_open_piece(FLASH, Tier::Flash);
 }
 
-// P16: this lasts until the controller has sealed or deleted that piece.
 #[test]
-#[should_panic(expected = "a copy that has lost nothing is not intact")]
 fn giving_up_a_spindle_with_an_open_piece_casts_no_doubt_on_a_copy_that_is_written_just_afterwards() {
     lose_power_after_giving_up_an_open_piece("slow", Tier::Slow);
+}
+
+/// Opens so many pieces, and gives up all spindles with them. Returns the incarnation that took them.
+fn give_up_open_pieces(rig: &Rig, pieces: u64) -> weir_core::Incarnation {
+    let opened = rig.incarnation();
+    (1..=pieces).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+    rig.world.run_for(5 * SECOND);
+    rig.drives("slow").iter().for_each(Drive::fail);
+    rig.world.run_for(12 * SECOND);
+    add(rig, "added", Tier::Slow, 16 << 20);
+    for disk in rig.config.disks.iter().filter(|disk| disk.tier == Tier::Slow) {
+        command(rig, &disk.path, DiskAction::Remove).unwrap();
+    }
+    opened
+}
+
+#[test]
+fn an_open_piece_that_was_given_up_is_not_intact_and_is_reported_through_any_restarts_until_it_is_deleted() {
+    let mut rig = Rig::small(1);
+    let opened = give_up_open_pieces(&rig, 3);
+    for _ in 0..3 {
+        rig.process.lose_power();
+        rig.restart();
+        rig.world.run_for(5 * SECOND);
+        assert!((1..=3).all(|piece| !rig.fence(piece, opened).unwrap().intact));
+        assert_eq!(rig.piece_list(), [(1, 0, 0), (2, 0, 0), (3, 0, 0)]);
+    }
+    rig.seal_and_delete(&[(1, 10)], &[2]);
+    rig.process.lose_power();
+    rig.restart();
+    assert_eq!(rig.piece_list(), [(3, 0, 0)]);
+    assert!(!rig.fence(3, opened).unwrap().intact);
+}
+
+#[test]
+fn an_open_piece_that_comes_back_with_its_spindle_is_not_intact() {
+    let mut rig = Rig::small(1);
+    let opened = give_up_open_pieces(&rig, 3);
+    rig.drives(SPINDLE)[0].revive();
+    command(&rig, SPINDLE, DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false }).unwrap();
+    for _ in 0..2 {
+        rig.world.run_for(10 * SECOND);
+        assert!(rig.piece_list().iter().any(|&(_, _, reserved_slots)| reserved_slots > 0));
+        assert!((1..=3).all(|piece| !rig.fence(piece, opened).unwrap().intact));
+        rig.process.lose_power();
+        rig.restart();
+    }
+}
+
+#[test]
+fn open_pieces_that_cannot_be_listed_as_lost_are_not_intact_either() {
+    let roomy = || config(64, 4096, false);
+    for (mut rig, pieces) in [(Rig::new(1, roomy()), 70), (Rig::before_upgrade(1, roomy()), 3)] {
+        let opened = give_up_open_pieces(&rig, pieces);
+        rig.process.lose_power();
+        rig.restart();
+        assert!((1..=pieces).all(|piece| !rig.fence(piece, opened).unwrap().intact));
+    }
 }
 
 fn lose_power_after_a_drain_of_flash(rig: &Rig) {
