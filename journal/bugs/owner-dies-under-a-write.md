@@ -33,3 +33,7 @@ since the owner's last answer, or once 4,096 connections have repeated writes in
 
 A write is safe only if no other connection has written its bytes since its own was opened. Who wrote what is kept in the owner's memory, and neither the log nor a checkpoint has room for it.
 So a new owner must refuse, or [a late write could land](late-write-on-shared-volume.md). Since the rule holds for attachments too, only those that accept late writes outlast an owner. No fix has been tried.
+
+An owner that stops in good order could hand that memory over, and this was weighed on paper. It is up to 7 MiB for each volume, which is too much for the metadata, and the next owner is chosen only after the release, when the old one may be gone.
+So it would go into the last checkpoint, as a new kind of slot. The next owner must then prove that nobody was granted the volume in between, also after a restored store, and must carry over evictions and the numbers of repeated writes.
+A mistake there lets a late write land, where today a client connects again. So it stays open until it has a model.

@@ -59,3 +59,4 @@ An append that is abandoned is taken out of those. To its node that looks like a
 **The cost.** One write to a socket is offered about 2 MiB at most, unless a single call is larger. No format has changed.
 
 **What is left.** The first appends are still abandoned, and up to 2 MiB on each link are carried in vain. The cleaner's large calls still seem to make logs move, as in the slowest seeds above. The expected failure stays, unchanged: its seeds take 23.5 and 21.8 s.
+The one longer wait that was tried made it worse, as the table shows. A fix must tell a full link at the gateway from a slow node before the first timeout. That changes when every write goes around a late node, so it needs the main job's measurements.
