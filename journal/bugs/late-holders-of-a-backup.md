@@ -8,6 +8,6 @@ The leader ended the credit 60 ms into its term, and the nodes called 300 ms int
 
 **Fix.** A holder is given up only once it is suspect, which takes 4 s in a new term. After a restore with a holder away, no volume is granted for that long.
 
-**Tests.** That scenario, and the next in [`credit.rs`](../../crates/testing/sim/tests/scenarios/takeovers/credit.rs), in which some or all holders are 2 s late and one is away.
+**Tests.** That scenario, and the next in [`credit.rs`](../../crates/testing/sim/tests/scenarios/takeovers/credit.rs), in which the gateway and one holder are away too.
 
 **Rejected.** Waiting for every holder. The operator accepts a loss after any such restore, and no volume of the cell, not even a new one, is granted while a backup's credit is open.

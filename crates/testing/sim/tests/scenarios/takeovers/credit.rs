@@ -140,18 +140,17 @@ fn a_backup_from_during_an_outage_finds_what_was_written_on_credit() {
     cluster.read_back(&volume, 1);
 }
 
+/// The nodes are trying each controller in turn, so the leader can reach them before they have found it.
 #[test]
 fn a_backup_gives_up_no_holder_of_notes_that_is_a_moment_late_and_waits_for_none_that_is_gone() {
-    for (seed, late) in (0..).zip([0..7, 0..4, 3..7]) {
+    for seed in 0..7 {
         let cluster = Cluster::new(seed, shape(7));
         let (volume, _guest) = written_on_credit(&cluster);
         cluster.restore_store_from_itself();
-        cluster.process(Node(seed as usize)).lose_power();
-        let late = Vec::from_iter(late.filter(|&node| node != seed as usize));
-        late.iter().for_each(|&node| cluster.process(Node(node)).pause());
+        // The gateway would hand in its notes.
+        [Gateway(0), Node(seed as usize)].into_iter().for_each(|it| cluster.process(it).lose_power());
+        cluster.world.run_for(seed as u32 * 150 * MILLISECOND);
         bring_back_controllers(&cluster);
-        cluster.world.run_for(2 * SECOND);
-        cluster.heal_but_for(&[seed as usize]);
         let id = cluster.report_on(&volume).info.id;
         cluster.ask(&AcceptLoss { gate: Gate::ALWAYS, request: 1, volume: id }).unwrap();
         // The log may wait for the node, but the grant does not.
