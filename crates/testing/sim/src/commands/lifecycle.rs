@@ -256,9 +256,17 @@ impl Disk {
 
     async fn change_policy(&mut self) {
         let copies = self.rng.random_range(self.volume.policy.copies()..=3);
-        let policy = random_policy(copies, self.operator.domains, &mut self.rng);
-        self.insist_with_guard("convert", async |it, named| change_policy(it, named, policy).await).await;
-        self.expected.policy = policy;
+        let policy = Cell::new(random_policy(copies, self.operator.domains, &mut self.rng));
+        let convert = async |it: &Client, named: &Named| {
+            let outcome = change_policy(it, named, policy.get()).await;
+            // No repetition helps with a stripe that the cell cannot hold, so the operator takes the refusal's advice.
+            if outcome.as_ref().is_err_and(|why| why.to_string().contains("a narrower stripe or none")) {
+                policy.set(Policy::new(copies, None).expect("copies need no stripe"));
+            }
+            outcome
+        };
+        self.insist_with_guard("convert", convert).await;
+        self.expected.policy = policy.get();
     }
 
     async fn grow(&mut self) {
