@@ -2,8 +2,9 @@
 
 use weir_core::compat;
 use weir_wire::types::Extent;
+use weir_wire::types::writers::AttachmentId;
 
-use super::{CreditRecord, Key, VolumeRecord};
+use super::{CreditRecord, Key, UsesRecord, VolumeRecord};
 
 /// Returns the record after `change` has been shown each of its secrets, in a fixed order. It is None if there are none.
 fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u8])) -> Option<Vec<u8>> {
@@ -23,17 +24,26 @@ fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u
         Key::Volume(_) => {
             let mut volume: VolumeRecord = compat::decode(value).ok()?;
             volume.writers.tokens_mut().next()?;
-            for token in volume.writers.tokens_mut() {
-                let mut secret = token.0.to_le_bytes();
-                change(&mut secret);
-                token.0 = u64::from_le_bytes(secret);
-            }
+            volume.writers.tokens_mut().for_each(|token| change_token(token, &mut change));
             let keys = volume.writers.attachments.all_mut().filter_map(|it| it.nvme_key.get_mut());
             keys.for_each(|key| change(&mut key.0));
             Some(compat::encode(&volume))
         }
+        Key::Uses(_) => {
+            let mut record: UsesRecord = compat::decode(value).ok()?;
+            record.uses.iter().find(|it| it.user.id.attachment.is_some())?;
+            let tokens = record.uses.iter_mut().filter_map(|it| it.user.id.attachment.as_mut());
+            tokens.for_each(|token| change_token(token, &mut change));
+            Some(compat::encode(&record))
+        }
         _ => None,
     }
+}
+
+fn change_token(token: &mut AttachmentId, change: impl FnOnce(&mut [u8])) {
+    let mut secret = token.0.to_le_bytes();
+    change(&mut secret);
+    token.0 = u64::from_le_bytes(secret);
 }
 
 /// Returns the record with zeros for its secrets, and those laid end to end, unless it has none.
