@@ -259,7 +259,7 @@ impl Leader {
             }
             self.check_knows_all_names(volume_index).and_then(|()| record(volume_index))
         };
-        self.learn_of_releases(names).await?;
+        self.learn_of_releases(names).await;
         turn.check()?;
         let outcome = match self.change(record).await? {
             Ok(()) => self.wait_for_cells(names, verb, CELL_TIMEOUT).await?,
@@ -269,13 +269,11 @@ impl Leader {
         Ok(outcome.and(given))
     }
 
-    /// Has the caller ask again if one of the names is held, and a cell may have released it since its last list.
-    async fn learn_of_releases(&self, names: &[String]) -> Answer<()> {
-        if self.look(|index| index.check_not_held(names, None)).is_ok() {
-            return Ok(());
+    /// A cell may have released a held name since its last list.
+    async fn learn_of_releases(&self, names: &[String]) {
+        if self.look(|index| index.check_not_held(names, None)).is_err() {
+            join_all(self.reconcilers.iter().map(|cell| cell.learn_held_names(self))).await;
         }
-        let news = join_all(self.reconcilers.iter().map(|cell| cell.has_unlisted_names(self))).await;
-        if news.contains(&true) { Err(NotActive) } else { Ok(()) }
     }
 
     pub async fn delete(

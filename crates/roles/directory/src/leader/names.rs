@@ -58,9 +58,7 @@ impl Leader {
     ) -> Result<Outcome<()>, AdminError> {
         call.check().and(self.learn_all_names().await)?;
         let (to, mut refusal) = (slice::from_ref(&call.to), None);
-        if let Err(again) = self.learn_of_releases(to).await {
-            return Ok(Err(again));
-        }
+        self.learn_of_releases(to).await;
         if !self.look(|index| index.has_recorded(call.request, to))? {
             let (cell, volume) = self.describe(&call.from).await?;
             let hold = |index: &mut VolumeIndex| match index.has_recorded(call.request, to)? {

@@ -17,7 +17,7 @@ pub struct HeldInCell {
 }
 
 impl VolumeIndex {
-    pub(super) fn take_in_held_names(&mut self, cell: CellId, list: &VolumeList) {
+    pub fn take_in_held_names(&mut self, cell: CellId, list: &VolumeList) {
         let names = list.held.get().filter(|names| !names.0.is_empty()).cloned();
         let held =
             Gate::open(list.cluster_version).ok().zip(names).map(|(gate, names)| HeldInCell { gate, names });

@@ -343,6 +343,19 @@ impl Reconciler {
         }
     }
 
+    /// Takes in the names that the cell holds now, unless it is failing.
+    pub async fn learn_held_names(&self, leader: &Leader) {
+        let list = async {
+            let _permit_in_use = self.permit_in_use.lock().await;
+            let list = self.list(leader).await.ok()?;
+            leader.change(|index| index.take_in_held_names(self.cell, &list)).await.ok()
+        };
+        if !self.is_failing() {
+            let _the_last_list_stands = leader.host.timeout(2 * CALL_TIMEOUT, list).await;
+            self.wake();
+        }
+    }
+
     /// Whether the cell is up and may have names that no list has shown, as when it has just come back from a restore.
     pub async fn has_unlisted_names(&self, leader: &Leader) -> bool {
         if !self.has_looked.get() || leader.look(|index| index.is_known_to_be_unchecked(self.cell)) {
