@@ -34,4 +34,6 @@ An unlabelled node that joins at the address of a member now belongs to that mem
 | Derive the domain from the present address | An upgrade would merge a cell's domains and could stop its writes, while the two releases disagreed |
 | Let the node label itself with its address | A node that holds pieces may not change its label, so it could never get another address or a real label |
 
-Members of older cells keep their domains, and status names those that share an address and pieces until they have labels. The tests are the two in `failure_domains` whose names begin with `unlabelled`.
+An independent test then labelled such nodes one by one. The first took its new label and the others kept its old name, so the machine split again. An unlabelled node now follows any label at its address.
+
+Members of older cells keep their domains, and status names those that share an address and pieces until they have labels. The tests are those in `failure_domains` whose names have `unlabelled`.

@@ -164,7 +164,6 @@ impl Membership {
     }
 
     fn register_new(&mut self, cx: &mut Context, cell: &CellInfo, beat: &Heartbeat) -> NodeId {
-        let presume = |machine: &str| Added::if_switched_on(cell.cluster_version(), machine.into());
         let record = NodeRecord {
             profile: beat.profile.clone(),
             disk: beat.disk,
@@ -183,7 +182,7 @@ impl Membership {
             trust: Added::default(),
             drained_disks: Added::default(),
             disk_list: Added::default(),
-            presumed_machine: self.machine_at_address_of(&beat.profile).map(presume).unwrap_or_default(),
+            presumed_machine: self.newly_presumed_machine(cell, &beat.profile, None),
             excused_below: Added::default(),
         };
         let id = self.add_node(cx, record, NodeState::Suspect);
@@ -209,7 +208,11 @@ impl Membership {
             return None;
         }
         let (known, told) = (&record.profile, &beat.profile);
-        let registration = if (record.incarnation, record.disk) != (beat.incarnation, beat.disk)
+        let presumed_machine = self.newly_presumed_machine(cell, told, Some(record));
+        let registration = if presumed_machine.get().is_some() {
+            self.node_mut(id).record.presumed_machine = presumed_machine;
+            Registration::Restarted(self.reregister(cx, id, beat))
+        } else if (record.incarnation, record.disk) != (beat.incarnation, beat.disk)
             || (&known.address, &known.labels) != (&told.address, &told.labels)
         {
             Registration::Restarted(self.reregister(cx, id, beat))

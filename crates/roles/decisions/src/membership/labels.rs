@@ -3,11 +3,13 @@
 use std::net::IpAddr;
 
 use weir_core::NodeId;
+use weir_core::compat::Added;
 use weir_wire::control::NodeProfile;
 
 use super::{Membership, Node};
 use crate::FailureDomain;
 use crate::cell_info::CellInfo;
+use crate::records::NodeRecord;
 
 impl Node {
     pub fn has_address_and_no_label(&self) -> bool {
@@ -41,11 +43,26 @@ impl Membership {
         }
     }
 
-    /// Returns the machine of the first member that has the address of this unlabelled node.
-    pub(super) fn machine_at_address_of(&self, profile: &NodeProfile) -> Option<&str> {
-        let mut members = self.iter().map(|(_, node)| &node.record).filter(|record| !record.forgotten);
-        let neighbour = members.find(|record| share_host(&record.profile, profile));
-        neighbour.filter(|_| profile.labels.machine.is_none()).map(|it| it.domain(FailureDomain::Machine))
+    /// Returns the machine that an unlabelled node is to be taken for from now on, if that is news. A label at its address always
+    /// counts. Any other member there counts only as the node joins, so that no upgrade or new address merges domains.
+    pub(super) fn newly_presumed_machine(
+        &self,
+        cell: &CellInfo,
+        profile: &NodeProfile,
+        known: Option<&NodeRecord>,
+    ) -> Added<11, String> {
+        if profile.labels.machine.is_some() || host_of(&profile.address).is_none() {
+            return Added::default();
+        }
+        let members = self.all.iter().map(|node| &node.record).filter(|record| !record.forgotten);
+        let mut neighbours =
+            members.filter(|it| it.profile.name != profile.name && share_host(&it.profile, profile));
+        let labelled = neighbours.clone().find(|it| it.profile.labels.machine.is_some());
+        let machine = labelled.or_else(|| neighbours.next().filter(|_| known.is_none()));
+        let machine = machine.map(|it| it.domain(FailureDomain::Machine));
+        let news =
+            machine.filter(|&machine| known.is_none_or(|it| it.domain(FailureDomain::Machine) != machine));
+        news.map(|it| Added::if_switched_on(cell.cluster_version(), it.into())).unwrap_or_default()
     }
 
     /// Whether two nodes fail together, by their labels, or by their addresses where a label is missing.

@@ -105,7 +105,7 @@ pub struct NodeRecord {
     pub trust: Added<9, Trust>,
     pub drained_disks: Added<9, DiskId>,
     pub disk_list: Added<10, DiskList>,
-    /// The machine of the member at whose address it joined. It counts while the node has no label of its own.
+    /// The machine of the other members at its address. It counts while the node has no label of its own.
     pub presumed_machine: Added<11, String>,
     /// An operator has said that logs go on without its pieces below this one, for as long as those are silent.
     pub excused_below: Added<11, PieceId>,

@@ -152,7 +152,7 @@ fn share_addresses(rig: &mut Rig, network: &str) {
 fn unlabelled_nodes_that_join_at_one_address_are_one_machine_unless_that_is_loopback() {
     for (network, machines) in [("192.0.2", 4), ("127.0.0", 8)] {
         let mut rig = Rig::new(&[]);
-        (0..8).for_each(|_| _ = rig.add_node(128));
+        (0..8).for_each(|_| rig.add_node(128));
         share_addresses(&mut rig, network);
         rig.run(0.2);
         rig.fail_over();
@@ -161,6 +161,26 @@ fn unlabelled_nodes_that_join_at_one_address_are_one_machine_unless_that_is_loop
         rig.write(owned, 60);
         assert_eq!((crowded(&rig) == 0, rig.cell.space.domains()), (machines == 4, machines));
         assert!(!rig.warns("two pieces on one machine"));
+    }
+}
+
+#[test]
+fn an_unlabelled_node_follows_the_label_that_another_at_its_address_gets_or_joins_with() {
+    for joins_labelled in [false, true] {
+        let mut rig = Rig::new(&[]);
+        (0..8).for_each(|_| rig.add_node(128));
+        share_addresses(&mut rig, "192.0.2");
+        if !joins_labelled {
+            rig.run(5.0);
+        }
+        for node in (usize::from(joins_labelled)..8).step_by(2) {
+            rig.nodes[node].beat.profile.labels.machine = Some(format!("m{}", node / 2));
+            rig.restart(node);
+        }
+        rig.run(5.0);
+        let (_, owned) = rig.attach(copies(3));
+        rig.write(owned, 60);
+        assert_eq!((crowded(&rig), rig.cell.space.domains()), (0, 4));
     }
 }
 
