@@ -18,14 +18,14 @@ pub struct RecoverMetadata {
 /// says that it has stopped. The reply comes at once. Repeat the call until it is [`Recovery::Whole`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GoOn {
-    pub gate: Gate<10>,
+    pub gate: Gate<11>,
     pub without: Vec<String>,
 }
 
 /// An operator's word that a cell without volumes is new, and not one whose store has been erased.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BeginCell {
-    pub gate: Gate<10>,
+    pub gate: Gate<11>,
 }
 
 /// How far the recovery of a store has come.

@@ -88,7 +88,7 @@ impl Client {
     /// Has a cell go on without these nodes after a cold start. Returns once it has taken that word.
     pub async fn go_on(&self, order: &Recover) -> Result<Recovered> {
         let cell = *one_of(&self.cells().await?, order.cell)?;
-        let call = GoOn { gate: Gate::ALWAYS, without: order.without.clone() };
+        let call = GoOn { gate: Gate::early(), without: order.without.clone() };
         let doubts =
             cell.recover_cell(&call, order.patience, |_| ()).await.map_err(|why| match why.code {
                 ErrorCode::RecoveryWaits => {
@@ -105,7 +105,7 @@ impl Client {
         if cell.is_some() {
             cells = vec![*one_of(&cells, cell)?];
         }
-        let begin = async |cell: &Client| cell.change(&BeginCell { gate: Gate::ALWAYS }).await?;
+        let begin = async |cell: &Client| cell.change(&BeginCell { gate: Gate::early() }).await?;
         join_all(cells.into_iter().map(begin)).await.into_iter().collect::<Result<()>>()?;
         Ok(Begun { begun: true })
     }

@@ -31,7 +31,13 @@ fn unpack_and_switch_to_version_10() -> Cluster {
     cluster.install(last_release());
     cluster.run("up --detach c0 n0 n1 n2 n3 n4 n5 n6 n7");
     finish_upgrade(&cluster);
-    cluster.run("volume create after-the-switch --size 1MiB");
+    // A node stores the new version when it next joins, at the latest.
+    cluster.run("down");
+    cluster.run("up --detach c0 n0 n1 n2 n3 n4 n5 n6 n7");
+    cluster.await_status("every node is up", |status| {
+        items(&status["nodes"]).iter().all(|it| it["state"] == "up")
+    });
+    cluster.run("scrub --wait");
     cluster.run("down");
     cluster.install(THIS_RELEASE);
     cluster

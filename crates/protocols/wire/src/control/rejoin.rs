@@ -22,7 +22,7 @@ pub struct WhichDisks {
 /// and a cold start does not wait for it. A controller of the last release hangs up on this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportBlank {
-    pub gate: Gate<10>,
+    pub gate: Gate<11>,
     pub name: String,
 }
 

@@ -146,7 +146,7 @@ fn an_empty_directory_learns_the_names_from_the_cells_and_deletes_nothing() {
 }
 
 #[test]
-fn records_of_version_8_are_read_once_every_cell_has_version_9() {
+fn records_of_version_8_are_read_once_every_cell_has_version_10() {
     let mut standby = Standby::default();
     standby.apply(b"c/2", Some(&[8, 8]));
     standby.apply(b"n/a", Some(&[8, 2, 1, 9, 1]));
@@ -154,7 +154,7 @@ fn records_of_version_8_are_read_once_every_cell_has_version_9() {
         standby.check_readable(),
         Err(Unreadable::Release(Mismatch::TooNew { cluster: 8, .. }))
     ));
-    standby.apply(b"c/2", Some(&[9, 9]));
+    standby.apply(b"c/2", Some(&[10, 10]));
     let volume_index = standby.into_volume_index().unwrap();
     assert_eq!((volume_index.cells(), volume_index.cell_of("a")), (3, Some(CellId(2))));
     assert_eq!(volume_index.has_recorded(9, &["a".into()]), Ok(true));

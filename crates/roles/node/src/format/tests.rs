@@ -72,7 +72,9 @@ fn a_frame_of_a_table_has_these_bytes() {
         &[1, 5, 0x81, 2],                  // its span
         &[0, 0],                           // no provenance, not known to be uncut
     ];
-    assert!(FRAMES.encode(&batch(2, true, 9)) == frame_with(&header.concat()));
+    let mut batch = batch(2, true, 9);
+    batch.metadata_versions.metadata_versions.cluster_version = 9.try_into().unwrap();
+    assert!(FRAMES.encode(&batch) == frame_with(&header.concat()));
 }
 
 #[test]
@@ -112,7 +114,7 @@ fn journal_header() -> JournalHeader {
 #[test]
 fn a_frame_of_the_journal_has_these_bytes() {
     let start = FRAMES.encode_start(&journal_header(), 1);
-    assert_eq!(start[48..68], [9, 6, 5, 0, 0, 0, 0, 0, 0, 9, 0, 0, 1, 7, 1, 8, 1, 9, 4, 1]);
+    assert_eq!(start[48..68], [10, 6, 5, 0, 0, 0, 0, 0, 0, 10, 0, 0, 1, 7, 1, 8, 1, 9, 4, 1]);
     assert_eq!(start.len(), 96);
 }
 

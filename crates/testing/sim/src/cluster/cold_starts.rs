@@ -51,7 +51,7 @@ fn advised_word(status: &Status) -> Option<GoOn> {
     let (_, advice) =
         status.warning(WarningCode::AwaitsGoOn)?.message.split_once("`weir go-on --without ")?;
     let without = advice.split([' ', '`']).next()?.split(',').map(String::from).collect();
-    Some(GoOn { gate: Gate::ALWAYS, without })
+    Some(GoOn { gate: Gate::early(), without })
 }
 
 impl Cluster {
@@ -64,7 +64,7 @@ impl Cluster {
     #[track_caller]
     pub fn go_on(&self) {
         self.wait_until("status to advise a word", || self.advised_word().is_some());
-        let call = GoOn { gate: Gate::ALWAYS, without: self.advised_word().expect("nothing has changed") };
+        let call = GoOn { gate: Gate::early(), without: self.advised_word().expect("nothing has changed") };
         self.wait_until("the word to be taken", || self.ask(&call) == Recovery::Whole);
     }
 

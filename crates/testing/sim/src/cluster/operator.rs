@@ -150,7 +150,7 @@ impl Cluster {
 
     #[track_caller]
     pub fn begin_cell(&self, cell: usize) {
-        self.ask_cell(cell, &BeginCell { gate: Gate::ALWAYS }).expect("the cell has this release's version");
+        self.ask_cell(cell, &BeginCell { gate: Gate::early() }).expect("the cell has this release's version");
     }
 
     /// Gives `weir metadata dismiss` whenever the first cell waits for a recorder that has lost its copy, as a small one does
