@@ -162,6 +162,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 ## Bugs
 
 - [A repeated abort took the running guest's disk](bugs/abort-beside-a-lingering-source.md)
+- [A printed URI reached another volume in a cluster that was built anew](bugs/anchors-repeated-in-a-new-cluster.md)
 - [While a volume was being arranged, its writes stopped for up to 18 s (G11)](bugs/arranging-stops-writes.md)
 - [A forced attach fenced nobody, and an attach landed after its detach](bugs/attach-by-key.md)
 - [After a failover, an attachment was made without NVMe](bugs/attachment-without-nvme.md)

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Added;
-use weir_core::{VolumeId, is_plain_name};
+use weir_core::{StoreId, VolumeId, is_plain_name};
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::writers::export_name_of;
 use weir_wire::{AdminError, refusal};
@@ -105,7 +105,7 @@ pub struct SnapshotReport {
     /// Whether the two figures above are out of date, because a neighbouring snapshot has just been deleted.
     pub is_being_measured: bool,
     /// Every gateway serves it under its identifier.
-    pub has_anchor: Added<11, ()>,
+    pub anchored_in: Added<11, StoreId>,
     /// How many other volumes were cloned from it, and have not been flattened.
     pub clones: u64,
 }
@@ -172,9 +172,9 @@ pub struct FlattenVolume {
 impl SnapshotReport {
     /// Returns the name under which a client opens it.
     pub fn export_name(&self) -> String {
-        self.has_anchor
+        self.anchored_in
             .get()
-            .map_or(self.info.name.clone(), |()| export_name_of(&self.info.name, self.info.id))
+            .map_or(self.info.name.clone(), |&store| export_name_of(&self.info.name, self.info.id, store))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, Policy, VolumeId};
+use weir_core::{CellId, Policy, StoreId, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::usage::{Caps, Usage};
@@ -65,15 +65,15 @@ pub struct VolumeReport {
     /// About how many runs of consecutive slots its blocks lay in at its last checkpoint.
     pub runs: Added<10, u64>,
     /// Every gateway serves it under its lasting identifier, and its name is held if it is freed under a client.
-    pub has_anchor: Added<11, ()>,
+    pub anchored_in: Added<11, StoreId>,
 }
 
 impl VolumeReport {
     /// Returns the name under which a client opens it without an attachment.
     pub fn export_name(&self) -> String {
-        self.has_anchor
-            .get()
-            .map_or(self.info.name.clone(), |()| export_name_of(&self.info.name, self.lasting_id()))
+        self.anchored_in.get().map_or(self.info.name.clone(), |&store| {
+            export_name_of(&self.info.name, self.lasting_id(), store)
+        })
     }
 
     /// Returns an identifier that no rollback changes, once version 9 has been switched on.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
-use weir_core::{FencingToken, SessionId, VolumeId};
+use weir_core::{FencingToken, SessionId, StoreId, VolumeId};
 
 use crate::types::uses::User;
 
@@ -42,4 +42,5 @@ pub struct Departure {
 pub struct FindName {
     pub gate: Gate<11>,
     pub lasting_id: VolumeId,
+    pub store: StoreId,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
 use weir_core::{
-    Epoch, ExtentNumber, FencingToken, Lineage, MetadataVersion, Restoration, SessionId, VolumeId,
+    Epoch, ExtentNumber, FencingToken, Lineage, MetadataVersion, Restoration, SessionId, StoreId, VolumeId,
 };
 
 use super::Refusal;
@@ -48,7 +48,7 @@ pub struct LookedUp {
     pub is_name_checked: Added<9, bool>,
     /// The token's term has saved nothing, so a store that lacks this version may give the same tokens again.
     pub unsaved_version: Added<10, MetadataVersion>,
-    pub lasting_id: Added<11, VolumeId>,
+    pub anchor: Added<11, (VolumeId, StoreId)>,
 }
 
 /// Whether a volume's owner must [hear of](crate::forward::Operation::Open) a new connection that may write, before its

@@ -10,7 +10,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, FencingToken, Identity, NvmeKey, Role, VolumeId, is_plain_name};
+use weir_core::{CellId, FencingToken, Identity, NvmeKey, Role, StoreId, VolumeId, is_plain_name};
 
 use crate::types::nvme_hosts::{NvmeHost, is_nvme_host};
 use crate::{AdminError, refusal};
@@ -218,21 +218,24 @@ impl Attachment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Anchor {
     Attachment(AttachmentId),
-    /// The lasting identifier of a volume or a snapshot.
-    Volume(VolumeId),
+    /// The lasting identifier of a volume or a snapshot, and the store of its cell. Every cell counts its identifiers from
+    /// zero, so only the store tells it from a cell that is later built at the same addresses.
+    Volume(VolumeId, StoreId),
 }
 
 /// Returns the name under which a client opens that volume or snapshot without an attachment.
-pub fn export_name_of(name: &str, lasting_id: VolumeId) -> String {
-    format!("{name}/{lasting_id}")
+pub fn export_name_of(name: &str, lasting_id: VolumeId, store: StoreId) -> String {
+    format!("{name}/{lasting_id}.{:016x}", store.0)
 }
 
 /// Splits what a client asked for into a name and perhaps an anchor. Returns `None` if it is malformed.
 pub fn parse_export_name(export: &str) -> Option<(&str, Option<Anchor>)> {
     let Some((name, anchor)) = export.split_once('/') else { return Some((export, None)) };
     let anchor = match anchor.split_once('.') {
-        Some((cell, serial)) => {
-            Anchor::Volume(VolumeId { cell: CellId(cell.parse().ok()?), serial: serial.parse().ok()? })
+        Some((cell, rest)) => {
+            let (serial, store) = rest.split_once('.')?;
+            let id = VolumeId { cell: CellId(cell.parse().ok()?), serial: serial.parse().ok()? };
+            Anchor::Volume(id, StoreId(u64::from_str_radix(store, 16).ok()?))
         }
         None => Anchor::Attachment(anchor.parse().ok()?),
     };

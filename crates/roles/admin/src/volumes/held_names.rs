@@ -59,7 +59,7 @@ impl Client {
     pub async fn check_may_rename(&self, volume: &Named) -> Result<()> {
         self.check_may::<CheckNameIsUnused>()?;
         match self.describe(volume).await {
-            Ok((cell, report)) if report.has_anchor.get().is_some() => {
+            Ok((cell, report)) if report.anchored_in.get().is_some() => {
                 cell.ask(&CheckNameIsUnused { gate: Gate::early(), volume: report.info.id }).await?
             }
             Err(why) if why.class.is_worth_retrying() => Err(why),

@@ -230,9 +230,9 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             let is_ready = |state: &ControllerState| state.is_validated() && state.knows_all_names();
             once(leader, is_ready, |leader| leader.confirmed(leader.decide(|state| state.note_uses(call))))
         }),
-        ControlCall::FindName(call, to) => {
-            answer_with_denials(dispatcher, to, move |state| state.volumes().name_of(call.lasting_id))
-        }
+        ControlCall::FindName(call, to) => answer_with_denials(dispatcher, to, move |state| {
+            state.name_at_anchor(call.lasting_id, call.store)
+        }),
         ControlCall::ReportShutdown(call, to) => dispatcher.answer(to, |leader| {
             once(leader, ControllerState::is_validated, |leader| note_shutdown(leader, call))
         }),

@@ -58,7 +58,7 @@ impl Volumes {
             is_name_checked,
             fencing_token,
             unsaved_version: Added::default(),
-            lasting_id: Added::default(),
+            anchor: Added::default(),
         })
     }
 

@@ -10,7 +10,7 @@ use weir_commands::names::{DeletedVolume, UndeleteVolume};
 use weir_commands::snapshots::{CreateSnapshots, Creation, SnapshotReport};
 use weir_commands::tenants::SetQuota;
 use weir_commands::volumes::{CapVolume, ChangeAttachments, GrowVolume};
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::ClusterVersion;
 use weir_core::{Epoch, ExtentId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::AdminError;
@@ -125,8 +125,8 @@ impl ControllerState {
             self.sessions.note_lookup(&mut self.cx, session, found.info.id, call.will_report.get().is_none());
         }
         let lasting_id = self.volumes[found.info.id].record.first_id.get().copied().unwrap_or(found.info.id);
-        let lasting_id = Added::if_switched_on(self.cell.cluster_version(), lasting_id);
-        Some(LookedUp { lasting_id, is_name_checked: self.cell.are_names_checked(&self.cx), ..found })
+        let anchor = self.store_of_anchors().map(|store| (lasting_id, store));
+        Some(LookedUp { anchor, is_name_checked: self.cell.are_names_checked(&self.cx), ..found })
     }
 
     pub fn has_used_up_fencing_tokens(&self) -> bool {
@@ -329,7 +329,7 @@ impl ControllerState {
     }
 
     pub fn find_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, AdminError> {
-        self.versions.find_snapshots(&self.volumes, names, self.cell.cluster_version())
+        self.versions.find_snapshots(&self.volumes, names, self.store_of_anchors())
     }
 
     pub fn are_all_measured(&self) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_commands::names::ReleaseNames;
 use weir_commands::seen::no_longer_the_same;
 use weir_core::compat::Added;
-use weir_core::{FencingToken, VolumeId};
+use weir_core::{FencingToken, StoreId, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::control::ReportUses;
 use weir_wire::types::VolumeInfo;
@@ -14,6 +14,15 @@ use weir_wire::types::writers::OpenClient;
 use super::ControllerState;
 
 impl ControllerState {
+    /// There is none until every gateway serves anchors.
+    pub fn store_of_anchors(&self) -> Added<11, StoreId> {
+        Added::if_switched_on(self.cell.cluster_version(), self.cx.metadata_version.store)
+    }
+
+    pub fn name_at_anchor(&self, lasting_id: VolumeId, store: StoreId) -> Option<String> {
+        self.volumes.name_of(lasting_id).filter(|_| store == self.cx.metadata_version.store)
+    }
+
     pub fn note_uses(&mut self, call: ReportUses) -> Vec<FencingToken> {
         self.sessions.note_uses(&mut self.cx, &mut self.volumes, call)
     }

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use weir_commands::snapshots::{SnapshotReport, parse_snapshot_name, volume_name_of};
 use weir_commands::status::SnapshotsReport;
-use weir_core::VolumeId;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::slot::BLOCK_BYTES;
+use weir_core::{StoreId, VolumeId};
 use weir_wire::AdminError;
 
 use super::Versions;
@@ -29,19 +29,19 @@ impl Versions {
         &self,
         volumes: &Volumes,
         names: &[String],
-        version: ClusterVersion,
+        anchored_in: Added<11, StoreId>,
     ) -> Result<Vec<SnapshotReport>, AdminError> {
         // A report walks the snapshot's clones, so a name that is repeated must not get a new one.
         let find = |name: &String| parse_snapshot_name(name).and_then(|_| volumes.find_snapshot(name));
         let ids = names.iter().map(find).collect::<Result<_, _>>()?;
-        Ok(once_for_each(ids, |id| self.report_on_snapshot(volumes, id, version)))
+        Ok(once_for_each(ids, |id| self.report_on_snapshot(volumes, id, anchored_in)))
     }
 
     pub fn report_on_snapshot(
         &self,
         volumes: &Volumes,
         id: VolumeId,
-        version: ClusterVersion,
+        anchored_in: Added<11, StoreId>,
     ) -> SnapshotReport {
         let (snapshot, freed) = (&volumes[id], self.freed_by_deleting(volumes, id));
         let volume_of = |id| volume_name_of(&volumes[id].record.info.name);
@@ -54,7 +54,7 @@ impl Versions {
             frees_bytes: freed.bytes,
             frees_raw_bytes: freed.raw_bytes,
             is_being_measured: freed.is_being_measured,
-            has_anchor: Added::if_switched_on(version, ()),
+            anchored_in,
             clones: self.tree.children(id).filter(|&child| volume_of(child) != volume_of(id)).count() as u64,
         }
     }

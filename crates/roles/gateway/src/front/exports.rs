@@ -273,7 +273,7 @@ async fn find(
 fn has_anchor(volume: &LookedUp, anchor: Anchor) -> bool {
     match anchor {
         Anchor::Attachment(id) => volume.attachments.has(id),
-        Anchor::Volume(id) => volume.info.id == id || volume.lasting_id.get() == Some(&id),
+        Anchor::Volume(id, store) => volume.anchor.get() == Some(&(id, store)),
     }
 }
 

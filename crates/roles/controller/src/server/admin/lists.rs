@@ -100,7 +100,7 @@ pub fn list_snapshots(commands: &Commands, call: ListSnapshots, to: Responder<Li
                        VolumeRecord { info, is_listed, .. }: &VolumeRecord| {
         let is_wanted = || named.is_empty() || named.contains(volume_name_of(&info.name));
         (*is_listed && info.is_snapshot && is_wanted())
-            .then(|| state.versions().report_on_snapshot(state.volumes(), info.id, state.cluster_version()))
+            .then(|| state.versions().report_on_snapshot(state.volumes(), info.id, state.store_of_anchors()))
     };
     list_each(commands, to, report, move |state, mut snapshots| {
         snapshots.sort_by_cached_key(|it| volume_name_of(&it.info.name).to_owned());

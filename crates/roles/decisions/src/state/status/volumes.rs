@@ -6,7 +6,6 @@ use weir_commands::scope::Scope;
 use weir_commands::snapshots::{SnapshotReport, volume_name_of};
 use weir_commands::volumes::VolumeReport;
 use weir_core::VolumeId;
-use weir_core::compat::Added;
 
 use crate::state::ControllerState;
 
@@ -17,8 +16,7 @@ impl ControllerState {
 
     pub fn list_snapshot_page(&self, window: &Window, prefix: &str) -> Vec<SnapshotReport> {
         let ids = self.volumes.snapshots_in(window, prefix).into_iter();
-        ids.map(|id| self.versions.report_on_snapshot(&self.volumes, id, self.cell.cluster_version()))
-            .collect()
+        ids.map(|id| self.versions.report_on_snapshot(&self.volumes, id, self.store_of_anchors())).collect()
     }
 
     pub fn provisioned(&self) -> Provisioned {
@@ -68,7 +66,7 @@ impl ControllerState {
             striped_extents: volume.kept.striped_extents,
             inherited_bytes: volume.record.holding.inherited_bytes,
             runs: volume.record.holding.runs,
-            has_anchor: Added::if_switched_on(self.cell.cluster_version(), ()),
+            anchored_in: self.store_of_anchors(),
             origin: self.versions.tree()[id].parent().and(volume.record.origin.clone()),
             snapshots: snapshots().count() as u64,
             snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),

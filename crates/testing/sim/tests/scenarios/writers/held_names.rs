@@ -116,6 +116,15 @@ fn an_anchor_leads_to_its_volume_or_to_none_and_holds_no_name() {
 }
 
 #[test]
+fn an_anchor_leads_nowhere_in_a_cluster_that_is_built_in_the_place_of_its_own() {
+    let [old, new] = [1, 2].map(|seed| Cluster::new(seed, Shape::roomy(4)));
+    let [gone, present] =
+        [&old, &new].map(|it| it.report_on(&it.create_volume("disk", 64, copies(3), false)));
+    assert_eq!(gone.lasting_id(), present.lasting_id());
+    assert_eq!([gone, present].map(|it| first_byte_at(&new, &it.export_name())), [None, Some(0)]);
+}
+
+#[test]
 fn an_anchor_outlasts_a_rollback_and_that_of_a_snapshot_leads_to_no_namesake() {
     let cluster = start(1);
     let volume = cluster.create_volume("disk", 64, copies(3), false);
