@@ -53,6 +53,10 @@ A squeezed extent is copied slot for slot with its bitmap, as in a conversion. W
 
 It includes the narrowing from the moment at which a suspect's loss would call for it. It is worked out from the totals of each scheme, since a sample of the suspect's pieces would miss the stripes that have none there.
 
+No new stripe is made that the loss of the silent nodes would leave too wide, unless room is tight. In seed 9 of `--signed-late`, cleaners wrote 2+2 stripes onto the last four nodes for the 19 s in which a fifth was suspect.
+All of them had to be narrowed afterwards, and the bound from the start of that time was missed. We had first blamed the refits of fragile extents, but none was due.
+A tight cell still makes such stripes, since writes would otherwise stop, so it may still miss a bound that it stated earlier. The test is `no_stripe_is_made_that_the_loss_of_a_silent_node…`.
+
 ## What it costs
 
 - In a large cell, writes wait until the wide extents have been listed, at 80,000 a second.

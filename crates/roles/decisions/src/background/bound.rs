@@ -60,11 +60,7 @@ impl Repairs {
             self.wait_before_repair(env.cx, env.nodes),
             self.rebuild_of(env.cx, env.nodes, env.space, &suspects),
         );
-        let silent = env
-            .nodes
-            .iter()
-            .filter(|(_, node)| node.state == NodeState::Suspect && !node.answers(env.cx.now));
-        let silent = Vec::from_iter(silent.map(|(id, _)| id));
+        let silent = env.nodes.silent(env.cx.now);
         let will_narrow = (silent.is_empty() && env.space.keeps_room_to_narrow())
             || env.space.could_narrow_without(env.volumes, env.extents, &silent);
         add_narrowings(&mut rebuild, env, &silent);

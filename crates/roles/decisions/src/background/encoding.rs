@@ -213,11 +213,16 @@ impl Rewrites {
         let awaits_cleaner =
             env.space.settings().has_long_extents() && env.cx.now < cold_at + LEFT_TO_CLEANERS_FOR;
         let is_calm = env.jobs.running(Kind::Repair) + env.jobs.running(Kind::Move) == 0;
+        let is_in_doubt = || {
+            policy
+                .stripe()
+                .is_some_and(|it| env.space.may_become_too_wide(env.cx.now, env.nodes, Scheme::Stripe(it)))
+        };
         let is_due = match level.is_tight() || level.is_awaited() {
             true => {
                 (is_cold && !awaits_cleaner) || !self.is_cleaning_better(env.volumes, env.extents, env.space)
             }
-            false => is_cold && is_calm && !repairs.wide.may_recur(env.cx),
+            false => is_cold && is_calm && !repairs.wide.may_recur(env.cx) && !is_in_doubt(),
         };
         if !is_due || env.cx.now < queue.not_before || env.space.useless_stripes().contains_key(&policy) {
             return None;

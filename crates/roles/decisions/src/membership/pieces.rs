@@ -12,6 +12,12 @@ impl Membership {
         self.iter().filter(move |(_, node)| node.is_up() || node.answers(now))
     }
 
+    /// Returns the suspects that do not answer, and so will be lost unless they return.
+    pub fn silent(&self, now: Instant) -> Vec<NodeId> {
+        let silent = self.iter().filter(|(_, node)| node.state == NodeState::Suspect && !node.answers(now));
+        silent.map(|(id, _)| id).collect()
+    }
+
     /// Returns extents among which are all of the node's that have a further piece which is bad, or is on a node that
     /// `is_doubtful`. Only those can need the node. This goes by the shorter list, so a healthy cell visits no extent.
     pub fn extents_at_risk(&self, id: NodeId, is_doubtful: impl Fn(&Node) -> bool) -> Vec<ExtentId> {

@@ -4,18 +4,27 @@
 //! If all of them do, their room is kept and they break no headroom, so writes go on. Otherwise the headroom is broken.
 
 use weir_core::{ExtentId, NodeId, Scheme};
+use weir_host::Instant;
 use weir_placement::{Mode, Narrowing, Nodes};
 
 use super::level::Level;
 use super::{Limits, SpaceAccounts};
 use crate::context::Context;
 use crate::extents::{Extents, slots};
+use crate::membership::Membership;
 use crate::ownership::Volumes;
 
 impl SpaceAccounts {
     /// Whether a lost piece of such an extent would have no failure domain to go to.
     pub fn is_too_wide(&self, scheme: Scheme) -> bool {
         scheme.width() >= self.domains
+    }
+
+    /// Whether a new extent of this scheme would have to be narrowed if the silent nodes were lost. The bound that status has
+    /// stated does not allow for that work, so no such stripe is made unless its room is needed.
+    pub fn may_become_too_wide(&self, now: Instant, nodes: &Membership, scheme: Scheme) -> bool {
+        let silent = nodes.silent(now);
+        !silent.is_empty() && scheme.width() >= self.map.domains_without(&silent)
     }
 
     /// Whether room is kept to narrow all the extents that are too wide.

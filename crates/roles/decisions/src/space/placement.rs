@@ -237,7 +237,9 @@ impl SpaceAccounts {
         let policy = volumes[open.volume].record.info.policy;
         let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.is_tight())
             || open.purpose == Purpose::CopyingOut;
-        let stripe = self.stripe_for(cx, policy, slots).filter(|_| is_cold);
+        let stripe = self.stripe_for(cx, policy, slots).filter(|&stripe| {
+            is_cold && (self.is_tight() || !self.may_become_too_wide(cx.now, nodes, stripe))
+        });
         let striped = stripe.and_then(|stripe| {
             // The padding takes its room anyway, and a victim's garbage that became padding would never come back.
             let with_padding = slots.next_multiple_of(stripe.data_pieces() as u32).min(open.slots);

@@ -263,3 +263,22 @@ fn squeezed_stripes_of_a_snapshot_become_copies_and_read_the_same() {
         guest.verify(0..1024);
     }
 }
+
+/// Such stripes would have to be narrowed after the loss, which the bound that status has stated does not allow for.
+#[test]
+fn no_stripe_is_made_that_the_loss_of_a_silent_node_would_leave_too_wide() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..shape(5, 64) });
+    let volume = cluster.create_volume("disk", PLENTY_OF_BLOCKS, policy(3, "2+2"), false);
+    let guest = cluster.attach(&volume, 0);
+    cluster.process(Node(0)).lose_power();
+    cluster.world.run_for(10 * SECOND);
+    guest.write(0..512);
+    cluster.world.run_for(5 * SECOND);
+    // This gives the cleaner cold survivors, beside the whole extents that the encoder has.
+    (0..128).for_each(|nth| guest.write(2 * nth..2 * nth + 1));
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(with_pieces(&cluster, 4), 0);
+
+    cluster.heal();
+    cluster.wait_until("stripes", || with_pieces(&cluster, 4) > 0);
+}
