@@ -73,6 +73,10 @@ It then merged its small extents without waiting for its turn, up to five volume
 We chose the last, because rest also seals logs and gives room back, which must go on while many nodes limp. The burst that we had feared afterwards did not come: over 40 seeds
 of the first scenario, the worst 10 s carried 98% of the first.
 
+Seed 27 of that scenario later fell to a fifth. We suspected the links' large pings, but the log showed eight volumes cleaning at once. One paced merge had held the clients up for a second, too briefly for panic mode, and so the others were at rest.
+To make only their merges take turns failed in seed 1 (64%), because rest also lowers the allowance of garbage, and that cleaning is not optional.
+Now a rest of under 10 s does not count while a third of the nodes are late with appends, unless room is short. So nothing changes with an `encode_after` of 10 s or more.
+
 **Logs that move while volumes catch up.** After a takeover through a narrow network, all volumes catch up at once, and the queue passes 700 ms. A log waited longer only if every
 copy was late, but one queue serves the copies in turn, so usually one had answered. The records were then sent again. These are the longest stalls in 240 seeds of that scenario, whose limit is 10 s:
 

@@ -214,7 +214,14 @@ impl Collector {
     }
 
     fn is_at_rest(&self) -> bool {
-        self.log.unwritten_for() >= self.rest_after()
+        let unwritten_for = self.log.unwritten_for();
+        // While many nodes are late, clients may only be held up. A short `encode_after` must not pass that off as rest.
+        let is_believed = || {
+            unwritten_for >= REST_AFTER
+                || self.is_under_pressure()
+                || self.ownership.cell.nodes.most_keep_up()
+        };
+        unwritten_for >= self.rest_after() && is_believed()
     }
 
     fn rest_after(&self) -> Duration {
