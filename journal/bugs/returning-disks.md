@@ -68,7 +68,7 @@ These are simulated times and device requests, with the stand-in disks.
 |---|---|---|
 | A small append, with a twin | One step of two writes, 0.1 ms | A step more, of one read: 0.2 ms |
 | A larger append, with a receipt | Two steps, 0.2 ms | The same, and one read beside the receipt |
-| Twelve spindles behind a journal of 24 MB, with 8,000 appends a second to 270 pieces | 32.4% busy | 38.1% busy. Each spindle makes 8 looks a second, and they take 6.4% |
+| Twelve spindles behind a journal of 24 MB, with 8,000 appends a second to 270 pieces | 32.4% busy | 38.1% busy before the changes below. Each spindle makes 8 looks a second, and they take 6.4% |
 
 The stand-in charges a look a whole seek. A real drive may have that sector in its cache, which we have not measured.
 On the stand-in flash a read takes as long as a durable write, so a twin no longer saves time there. It still does wherever a sync is slower than a read.
@@ -77,14 +77,25 @@ We tried to win the seeks back by tuning that load's destages, with one run each
 
 | Pieces in a round | Least share of the best score | Fill at which rounds begin | Spindles busy | Flash writes for each slot |
 |---|---|---|---|---|
-| **5** | **0.4** | **0.68** | 38.1% | 1.89 |
+| 5 | 0.4 | 0.68 | 38.1% | 1.89 |
 | 8 | 0.4 | 0.68 | 35.5% | 2.05 |
 | 8 | 0.25 | 0.68 | 35.3% | 2.09 |
 | 12 | 0.4 | 0.68 | 38.0% | 2.03 |
 | 12 | 0.25 | 0.68 | 39.9% | 1.94 |
 | 5 | 0.4 | 0.76 | 35.1% | 2.40 |
 
-Each gain cost flash writes, and the runs are too noisy to choose by, so the constants stay. Two other ways were not built.
+Longer rounds alone gain little, since a round fixed its slots at its start and kept them in the journal until its end. Now the steps of a short round take turns, and each takes along what has arrived meanwhile.
+
+| Steps at once | Rounds of 5, share 0.25 | Rounds of 8, share 0.25 | Rounds of 11, share 0.25 |
+|---|---|---|---|
+| All | 38.2% | 35.2% | 39.3% |
+| 2 | 37.5% | 32.9% | 35.8% |
+| **1** | 36.8% | **32.1%** | 34.2% |
+
+The choice gives 31.9 to 32.4% in four seeds, so the looks are paid for. **It costs flash writes: 2.12 for each slot, where there were 1.89,** since the journal is fuller. Beginning at a fill of 0.66 gave 33.1% and 1.99.
+Spindles that are over 60% busy keep their rounds of 5, all at once, and the rest after a round is again what it was before the looks. A real drive can no longer reorder a short round's writes, which we have not measured.
+
+Two other ways were not built.
 To share a look among rounds would keep their slots for longer in a journal that turns over twice a second, and so make the destages smaller.
 A client's read that begins after the sync, and passes the checksum of an older slot, proves as much as the label does. It would make looks free on just the spindles where they delay readers.
 
@@ -105,7 +116,8 @@ In all four, an extent of 2 copies had both behind the firewall, and status said
 | `a_disk_that_is_exchanged_in_an_instant_is_not_written_to`, which was expected to fail | It asked for the impossible. `…_is_written_to_only_until_the_next_sync` asks for all that is possible, on both tiers |
 | `a_small_append_waits_for_flash_once_and_a_large_one_twice` | It counted durable steps by delaying every request. It now delays all but reads, and expects the same numbers |
 | `injected_latency_slows_an_unthrottled_node…` | It expects exactly two delays for a probe, where it expected exactly one |
-| `hundreds_of_trickling_pieces…` | The limit of 33% now leaves out the looks, which have a limit of their own: a quarter of the rest. **In sum that allows more than before,** by what the looks cost |
+| `hundreds_of_trickling_pieces…` | It was weakened for a while, and is again exactly what it was in 0.3.1 |
+| `a_thread_is_not_stopped_while_a_scrub_waits_for_it` | Its scrub no longer ended within 120 s, since moves and cleaners shared its slowed disks, and two of three threads stopped before any errand. Now the gateway has no volumes by then, so an errand is on the very thread that is to stop. The delay, the seed and the limit are the same. It fails if errands neither hold their thread nor put its stop off |
 | `two_failure_domains_behind_one_firewall…` | It hides the same pair as before, unless that has both copies of some extent, and then the next pair. Its seeds, times and assertion are the same |
 | The scenarios of `hand_over.rs` | Their recovery had to last over 11 s, and now ended just short of that. It replays 12,000 blocks instead of 8,000, and takes 14 s. The assertions are the same |
 | `a_guest_goes_on_if_the_controllers_are_lost_again_while…`, which is expected to fail | Its steps of 200 ms now missed the open bug. It takes steps of 100 ms, which include the old ones |

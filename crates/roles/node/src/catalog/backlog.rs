@@ -36,15 +36,13 @@ const CRITICAL_FILL: f32 = 0.9;
 /// Compaction wears flash in order to save seeks, which an idle spindle can spare. So for this long after a slot has been
 /// moved, each spindle gets a spare round whenever it has rested from its last.
 const COMPACTION_IS_RECENT_FOR: Duration = Duration::from_secs(10);
-/// This holds the seeks of spare rounds to about an eighth of a spindle's time.
+/// This holds the seeks of spare rounds to about a sixth of a spindle's time.
 const REST_PER_SEEK: Duration = Duration::from_millis(60);
 const BETWEEN_LOOKS_FOR_SPARE_ROUNDS: Duration = Duration::from_millis(50);
-/// A piece is destaged along with the best one on its spindle if its score is at least this share of that
-/// one's.
-const MIN_SCORE_SHARE: f32 = 0.4;
-/// The most pieces in a round that is meant to free space. None is freed until the round's sync, and a longer
-/// round would let a fast piece fill a small journal meanwhile.
-const MAX_PIECES_FOR_ROOM: usize = 5;
+/// None of a round's room is freed until its sync, and a longer one would let a fast piece fill a small journal meanwhile.
+const ROUND_WHILE_BUSY: RoundLimits = RoundLimits { pieces: 5, least_score_share: 0.4 };
+/// Rounds end sooner on spindles that have time, so more pieces can share a sync and a look at the label.
+const ROUND: RoundLimits = RoundLimits { pieces: 8, least_score_share: 0.25 };
 /// A piece that cannot grow any more counts as this many times as old.
 const CLOSED_AGE_FACTOR: f32 = 4.0;
 /// A piece with this many slots in the journal gains little by waiting for more.
@@ -58,6 +56,13 @@ const LONG_RUN_SLOTS: usize = 32;
 const ESSENTIAL_SLOTS: u32 = 1 << 18;
 /// How long a slot may stay in a journal for each [`ESSENTIAL_SLOTS`] of its size, even if there is room to spare.
 const MAX_AGE: Duration = Duration::from_secs(10);
+
+/// Which pieces are destaged along with the best one on their spindle, in a round that is meant to free space.
+struct RoundLimits {
+    pieces: usize,
+    /// Each has at least this share of the best one's score.
+    least_score_share: f32,
+}
 
 /// A piece's slots in the journal.
 struct Tail {
@@ -301,8 +306,8 @@ impl Backlog {
             self.schedule_rounds(true, |_| true, fill, space, now);
         }
         for round in self.due.chunk_by(|one, next| one.0 == next.0) {
-            // The sync and the look at the label are two more seeks.
-            self.rested_at.insert(round[0].0, now + REST_PER_SEEK * (round.len() as u32 + 2));
+            // The sync is one more seek. The look at the label earns no rest, which would put spare rounds off.
+            self.rested_at.insert(round[0].0, now + REST_PER_SEEK * (round.len() as u32 + 1));
         }
         std::mem::take(&mut self.due)
     }
@@ -351,17 +356,18 @@ impl Backlog {
         let mut ranked: Vec<_> =
             on_idle_spindles.map(|(&piece, tail)| (tail.score(fill, now), piece, tail.spindle)).collect();
         ranked.sort_unstable_by(|one, other| other.0.total_cmp(&one.0).then(one.1.cmp(&other.1)));
+        let limits = if self.are_spindles_busy { ROUND_WHILE_BUSY } else { ROUND };
         for (place, &(best, _, spindle)) in ranked.iter().enumerate() {
             if !needs_room(self) {
                 break;
             } else if !self.scheduled_pieces.contains_key(&spindle)
                 && space.access(spindle) >= Access::Draining
             {
-                // Each round ends with a sync, which costs a seek too. So the next best pieces are taken along.
+                // A round's sync and look at the label cost seeks too. So the next best pieces are taken along.
                 // A spare round takes slow pieces too, since theirs are the slots that compaction moves.
-                let least = if are_spare { 0.0 } else { best * MIN_SCORE_SHARE };
+                let least = if are_spare { 0.0 } else { best * limits.least_score_share };
                 let close = ranked[place..].iter().take_while(|(score, ..)| *score >= least);
-                let round = close.filter(|(.., other)| *other == spindle).take(MAX_PIECES_FOR_ROOM);
+                let round = close.filter(|(.., other)| *other == spindle).take(limits.pieces);
                 round.for_each(|&(_, piece, _)| self.schedule(piece, space));
             }
         }

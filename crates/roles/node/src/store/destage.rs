@@ -34,6 +34,8 @@ use crate::format::SaltedSlots;
 /// sync ends, so it is kept short, but each sync costs a seek.
 const MAX_ROUND_PIECES: usize = 12;
 const MAX_ROUND_SLOTS: u32 = 2048;
+/// A spindle transfers this many slots in little more than the time of one seek.
+const SHORT_ROUND_SLOTS: usize = 512;
 /// This many slots fill a whole number of pages.
 const ALIGNED_SLOTS: u32 = 256;
 /// The most rounds that may wait for their syncs, so that the spindle can go on writing during a slow one.
@@ -82,14 +84,17 @@ impl Store {
             let round =
                 disk.work.until_some(|| Some(self.next_round(&disk)).filter(|round| !round.is_empty())).await;
             let permit = disk.permit();
-            let write = async |step: Step| {
+            let write = async |mut step: Step| {
+                self.extend_step(&mut step);
                 let written = match &permit {
                     Ok(permit) => self.write_step(&disk, *permit, &step).await,
                     Err(_) => Err(NodeError::DiskFailed),
                 };
                 (step, written)
             };
-            Some(((join_all(round.into_iter().map(write)).await, permit.ok()), ()))
+            let at_once = self.steps_at_once(&round);
+            let written: Vec<_> = stream::iter(round).map(write).buffer_unordered(at_once).collect().await;
+            Some(((written, permit.ok()), ()))
         };
         let finish_round = async |(round, permit): (Vec<(Step, Result<_, _>)>, Option<WritePermit>)| {
             let has_written = round.iter().any(|(_, written)| written.is_ok());
@@ -124,6 +129,21 @@ impl Store {
             }
         }
         round
+    }
+
+    /// A short round is all seeks, so its steps take turns, and each is longer by what has arrived meanwhile. Busy
+    /// spindles get them all at once, since clients would take the gaps between them.
+    fn steps_at_once(&self, round: &[Step]) -> usize {
+        let is_short = round.iter().map(|step| step.slots.len()).sum::<usize>() <= SHORT_ROUND_SLOTS;
+        if is_short && !self.catalog.borrow().backlog.are_spindles_busy { 1 } else { round.len() }
+    }
+
+    /// Takes along the slots that have arrived while the step waited for its turn, since they cost no further seek.
+    fn extend_step(&self, step: &mut Step) {
+        let latest = self.catalog.borrow().piece(step.piece).map(slots_to_destage);
+        if let Some(latest) = latest.filter(|it| it.start == step.slots.start && it.end > step.slots.end) {
+            step.slots = latest;
+        }
     }
 
     async fn write_step(&self, disk: &Disk, permit: WritePermit, step: &Step) -> Result<Gathered, NodeError> {

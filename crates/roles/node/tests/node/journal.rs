@@ -14,17 +14,13 @@ use crate::rig::*;
 
 const PIECE_SLOTS: u32 = 256;
 
-/// Appends single slots to many pieces at uneven rates, and returns how busy the spindles were with writing, and with
-/// looking at their labels.
-fn trickle(disks: LocalDisks, streams: usize, per_second: u32, seconds: u32) -> (f32, f32) {
+/// Appends single slots to many pieces at uneven rates, and returns how busy the spindles were.
+fn trickle(disks: LocalDisks, streams: usize, per_second: u32, seconds: u32) -> f32 {
     let rig = Rig::new(1, config_of(disks, true));
     let rates = WeightedIndex::new((1..=streams).map(|rank| (rank as f64).powf(-1.3).min(0.002))).unwrap();
     let (mut rng, mut written, mut calls, mut most_waiting) =
         (rig.world.host().rng(), vec![0; streams], Vec::new(), 0);
-    let (spindles, mut reads_at_each_second) = (rig.drives("slow"), Vec::new());
-    let reads = || spindles.iter().map(|drive| drive.reads().count).sum::<u64>();
-    for nth in 0..seconds * per_second {
-        reads_at_each_second.extend((nth % per_second == 0).then(reads));
+    for _ in 0..seconds * per_second {
         let stream = rates.sample(&mut rng);
         let (piece, at) =
             (stream * 1000 + (written[stream] / PIECE_SLOTS) as usize, written[stream] % PIECE_SLOTS);
@@ -44,19 +40,13 @@ fn trickle(disks: LocalDisks, streams: usize, per_second: u32, seconds: u32) -> 
         heartbeat.load
     );
     assert!(most_waiting < per_second as usize / 100, "appends have waited 10 ms for the journal");
-    // The spindles are read for nothing else, and a seek takes 8 ms on average.
-    let looks_per_second = (reads() - reads_at_each_second[seconds as usize - 2]) as f32 / 2.0;
-    let looking = looks_per_second * 0.008 / spindles.len() as f32;
-    println!("looks took {looking} of the spindles' time");
-    (heartbeat.load.spindle_busy_share - looking, looking)
+    heartbeat.load.spindle_busy_share
 }
 
 #[test]
 fn hundreds_of_trickling_pieces_leave_the_spindles_mostly_to_readers() {
     let disks = LocalDisks { capacity_bytes: 2918 << 20, spindles: 12, flash_bytes: 154 << 20 };
-    let (writing, looking) = trickle(disks, 270, 8000, 8);
-    assert!(writing < 0.33);
-    assert!(looking < writing / 4.0, "too few writes share a look");
+    assert!(trickle(disks, 270, 8000, 8) < 0.33);
 }
 
 /// The fastest pieces would fill the journal in a quarter of a second, so they must not wait for a long round of slow ones.
