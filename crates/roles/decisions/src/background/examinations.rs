@@ -74,6 +74,7 @@ impl Examinations {
             if let Some(session) = sessions.keys().copied().filter(is_running).choose(&mut cx.rng) {
                 sessions.tell(cx, session, Notification::Examine(Gate::ALWAYS, id.volume, extent.clone()));
                 self.asked = Some((session, now));
+                tracing::debug!(extent = %id, "having a gateway examine an extent");
             }
             return;
         }

@@ -148,22 +148,28 @@ fn the_client_of_an_undeleted_volume_stays_connected_when_the_volume_changes_thr
 /// A scrub has a gateway compare the copies of unsigned data, one extent at a time.
 #[test]
 fn a_thread_is_not_stopped_while_a_scrub_waits_for_it() {
-    let shape = Shape { gateways: 1, gateway_threads: Threads::default(), ..Shape::roomy(5) };
+    let shape = Shape { gateways: 2, gateway_threads: Threads::default(), ..Shape::roomy(5) };
     let cluster = Cluster::with_old_data(1, shape);
-    cluster.attach(&crate::replicated(&cluster, 3, 4096), 0).write(0..4096);
+    cluster.attach(&crate::replicated(&cluster, 3, 4096), 1).write(0..4096);
+    cluster.stop_gateway(1);
     cluster.begin_checking_jobs();
-    let guests: Vec<_> = volumes(&cluster, 6, false).iter().map(|volume| cluster.attach(volume, 0)).collect();
+    let volumes = volumes(&cluster, 6, false);
+    let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
     // The new term grants nothing at first, and guests that wait are no load.
     guests[0].write(0..1);
     cluster.world.adjust(|conditions| conditions.poll_cost = MILLISECOND);
     load(&cluster, &guests, 5 * SECOND);
     cluster.world.adjust(|conditions| conditions.poll_cost = Duration::ZERO);
+    // A thread without volumes gets the scrub's errands, and has nothing else to finish before it stops.
+    drop(guests);
+    volumes.iter().for_each(|volume| cluster.delete_volume(volume));
     for name in (0..5).map(|node| Machine::Node(node).to_string()) {
         cluster.ask(&ThrottleNode { name, added_latency: 300 * MILLISECOND }).unwrap();
     }
     assert!(shards(&cluster) > 1);
-    cluster.wait_until("the threads to be stopped", || {
-        cluster.scrub();
-        shards(&cluster) == 1
-    });
+    let began = cluster.world.elapsed();
+    cluster.scrub();
+    // Threads are stopped once they have been needless for 20 s.
+    assert!(cluster.world.elapsed() - began > 30 * SECOND, "the scrub is too short to show anything");
+    cluster.wait_until("the threads to be stopped", || shards(&cluster) == 1);
 }
