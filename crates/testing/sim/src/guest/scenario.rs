@@ -75,7 +75,11 @@ impl Cluster {
     pub fn read_back(&self, volume: &Rc<Volume>, gateway: usize) {
         let mut unread = requests(0..volume.present_blocks()).peekable();
         self.wait_until("a volume to be read back", || {
-            let guest = self.attach(volume, gateway);
+            // A rollback may end the handshake, as it may end the connection.
+            let host = self.world.host();
+            let opening = Connection::open(&host, volume, gateway);
+            let Some(connection) = self.wait("an NBD handshake", opening) else { return false };
+            let guest = Guest { cluster: self, connection };
             while unread
                 .next_if(|blocks| self.wait("a read", guest.begin_read(blocks.clone())) == Outcome::Done)
                 .is_some()
