@@ -141,6 +141,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [audit](audit.md): an independent attempt to break each promise
 - [auditing-new-promises](auditing-new-promises.md): trials of NVMe paths, repeated calls and lost blocks, and one that proved nothing at first
 - [breaking-recovery](breaking-recovery.md): lost stores together with lost disks on real processes, and the four bugs that this found
+- [build-loop](build-loop.md): two profiles, one runner, and the last release's own program in the tests of upgrades
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [fuzzing](fuzzing.md): getting behind the checksums
