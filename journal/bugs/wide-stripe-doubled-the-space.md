@@ -8,3 +8,8 @@ At 1f80aa91, `weir volume policy --stripe 10+2 --wait` succeeded on eight nodes,
 Otherwise no volume of a small cell could go from two copies to three without naming a stripe. A new volume may still have any stripe, since nothing is converted, and status warns of it.
 
 **Test.** `a_stripe_that_the_cell_cannot_hold_is_refused_before_anything_is_converted`.
+
+## Replaced tests
+
+The operator of the `--commands` seeds repeated a refused stripe for ever, which stopped 3 of 40 seeds. It now asks for the same copies without a stripe, as the refusal advises.
+That policy must still be confirmed, and hold at every later look.
