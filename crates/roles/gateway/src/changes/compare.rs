@@ -9,14 +9,16 @@ use futures::future::try_join;
 use futures::{StreamExt, stream};
 use weir_engine::blocks::cut_at_multiples;
 use weir_engine::error::IoError;
-use weir_engine::map::outline::{MAX_PARTS, blocks_per_part, parts_of};
+use weir_engine::map::outline::{blocks_per_part, parts_of};
 use weir_engine::map::page::FANOUT;
 use weir_wire::forward::outline::{Level, Source};
 
-/// Each level, with the number of its parts that one request asks for. A request for leaves covers one index page.
-const LEVELS: [(Level, u64); 3] =
-    [(Level::Indexes, MAX_PARTS), (Level::Leaves, FANOUT), (Level::Blocks, MAX_PARTS)];
-const REQUESTS_AT_ONCE: usize = 16;
+/// Each level, with the number of its parts that one request asks for. A request must be for less than 4 GiB. One for
+/// leaves covers one index page, and one for blocks four leaves.
+const LEVELS: [(Level, u64); 3] = [(Level::Indexes, 8), (Level::Leaves, FANOUT), (Level::Blocks, 4 * FANOUT)];
+const REQUESTS_AT_ONCE: usize = 64;
+/// A comparison stops short when it has found this many pages of one level to look into. That bounds the wait for one answer.
+const MAX_PAGES: u64 = 1024;
 /// A comparison stops short when it has found this many runs of changed blocks.
 const MAX_RUNS: usize = 4096;
 
@@ -45,9 +47,10 @@ impl Comparison {
                 outlines.await.map(|(old, new)| (blocks, old, new))
             };
             let mut answers = stream::iter(requests).map(&compare).buffered(REQUESTS_AT_ONCE);
+            let mut differing = 0;
             while let Some((blocks, old, new)) = answers.next().await.transpose()? {
-                comparison.add_differences(level, &blocks, &old, &new);
-                if comparison.changed.len() >= MAX_RUNS {
+                differing += comparison.add_differences(level, &blocks, &old, &new);
+                if comparison.changed.len() >= MAX_RUNS || level != Level::Blocks && differing >= MAX_PAGES {
                     comparison.examined.end = blocks.end;
                     break;
                 }
@@ -56,16 +59,20 @@ impl Comparison {
         Ok(comparison)
     }
 
-    fn add_differences(&mut self, level: Level, blocks: &Range<u64>, old: &[Source], new: &[Source]) {
+    /// Returns how many parts differ.
+    fn add_differences(&mut self, level: Level, blocks: &Range<u64>, old: &[Source], new: &[Source]) -> u64 {
         let parts = cut_at_multiples(blocks.clone(), blocks_per_part(level));
         let count = parts_of(level, blocks).count();
         assert!(old.len() == count && new.len() == count, "an outline has a source for each part");
+        let mut differing = 0;
         for (part, _) in parts.zip(old.iter().zip(new)).filter(|(_, (old, new))| old.may_differ_from(**new)) {
             match self.changed.last_mut() {
                 Some(run) if run.end == part.start => run.end = part.end,
                 _ => self.changed.push(part),
             }
+            differing += 1;
         }
+        differing
     }
 
     pub fn covers(&self, block: u64) -> bool {

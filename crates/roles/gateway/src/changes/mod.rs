@@ -21,8 +21,9 @@ use weir_wire::forward::{Operation, Payment};
 
 use crate::route::ClientSession;
 
-/// At most 1 GiB is compared at a time.
-const WINDOW_BLOCKS: u64 = 1 << 18;
+/// A comparison looks this far ahead, which is 64 GiB, so that the pages of scattered changes are read at once. It stops
+/// short where much has changed.
+const WINDOW_BLOCKS: u64 = 1 << 24;
 
 /// One client's view of the changes since one base.
 pub struct Changes {

@@ -8,6 +8,9 @@ use weir_engine::map::outline::blocks_per_part;
 
 use super::*;
 
+/// In blocks.
+const GIBIBYTE: u64 = 1 << 18;
+
 /// A fake snapshot. It has the number of the last write to each block, and the source of a page is the last write
 /// under it.
 #[derive(Clone, Default)]
@@ -83,7 +86,19 @@ fn a_comparison_that_stops_short_claims_nothing_about_the_rest() {
 
 #[test]
 fn only_the_pages_above_a_change_are_looked_into() {
-    let (before, after) = before_and_after(0..WINDOW_BLOCKS, &[70_000].into());
-    assert_eq!(changed_among(&before, &after, 0..WINDOW_BLOCKS), [70_000].into());
+    let (before, after) = before_and_after(0..GIBIBYTE, &[70_000].into());
+    assert_eq!(changed_among(&before, &after, 0..GIBIBYTE), [70_000].into());
     assert_eq!(after.parts_listed.get(), 4 + 256 + 256);
+}
+
+#[test]
+fn one_comparison_takes_a_whole_window_of_scattered_changes_but_only_a_gibibyte_of_dense_ones() {
+    let examine = |changed: BTreeSet<u64>| {
+        let (before, after) = before_and_after([], &changed);
+        let first = Comparison::of(&before, &after, 0..WINDOW_BLOCKS).now_or_never().unwrap().unwrap();
+        assert_eq!(changed_among(&before, &after, 0..WINDOW_BLOCKS), changed);
+        [GIBIBYTE - 1, GIBIBYTE, WINDOW_BLOCKS - 1].map(|block| first.covers(block))
+    };
+    assert_eq!(examine((0..WINDOW_BLOCKS).step_by(50_000).collect()), [true; 3]);
+    assert_eq!(examine((0..3 * GIBIBYTE).step_by(256).collect()), [true, false, false]);
 }

@@ -86,3 +86,27 @@ fn a_base_is_not_deleted_until_its_comparison_is_over() {
     cluster.world.run_for(SECOND);
     assert_eq!(cluster.ask(&delete), Ok(()));
 }
+
+#[test]
+fn scattered_changes_of_a_sparse_tebibyte_are_all_listed_by_a_gateway_with_no_page_in_memory() {
+    let cluster = Cluster::new(1, Shape::roomy(7));
+    let volume = replicated(&cluster, 3, 64);
+    cluster.ask(&GrowVolume { name: "disk".into(), size_bytes: 1 << 40, seen: Default::default() }).unwrap();
+    cluster.snapshot(&volume, "a");
+    let client = connect(&cluster, 0, "disk");
+    let changed = Vec::from_iter((0..1024u64).map(|nth| nth << 30).map(|offset| offset..offset + 4096));
+    for some in changed.chunks(64) {
+        let writes = some.iter().map(|range| client.write(range.start, vec![1; 4096].into()));
+        cluster.wait("writes", futures::future::try_join_all(writes)).unwrap();
+    }
+    drop(client);
+    cluster.snapshot(&volume, "b");
+    cluster.world.run_for(30 * SECOND);
+    cluster.restart(Gateway(0));
+    cluster.world.run_for(20 * SECOND);
+    for pages in ["stored", "in memory"] {
+        let began = cluster.world.elapsed();
+        assert_eq!(cluster.wait("the comparison", compare(&cluster, 0)).as_ref(), Ok(&changed));
+        println!("pages {pages}: {:?}", cluster.world.elapsed() - began);
+    }
+}
