@@ -16,6 +16,7 @@ use crate::guarded::{
     AttachWithSeed, DetachIfUnused, DetachOthers, GrowIfUnchanged, IfUnchanged, RemoveFromCell,
     RemoveVolumes, RollBackIfUnchanged, SnapshotIfUnchanged,
 };
+use crate::holds::ChangeHold;
 use crate::names::{
     CheckNameIsUnused, DeletedVolume, FindLastBearers, GetNamingRequest, ListDeleted, ListHeldNames,
     NoteOutlived, PurgeVolumes, ReleaseNames, RenameVolume, UndeleteVolume,
@@ -76,6 +77,7 @@ weir_rpc::service! {
         441: ListSnapshots by Operator | Platform | TenantAdmin | Backup | Reader => Outcome<Vec<SnapshotReport>>,
         442: FindSnapshots by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Outcome<Vec<SnapshotReport>>,
         443: DeleteSnapshots by Operator | Platform | TenantAdmin | Backup => Outcome<()>,
+        2400: ChangeHold by Operator | Platform | TenantAdmin => Outcome<()>,
         444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,
         445: CloneSnapshot by Operator | Platform | TenantAdmin => Outcome<()>,
         446: FlattenVolume by Operator | Platform => Outcome<()>,

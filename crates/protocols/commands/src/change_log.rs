@@ -145,6 +145,9 @@ impl AdminCall {
                 Change::of(&call.names, flag("together", call.together)).logged_as(CreateSnapshots::NAME)
             }
             Self::DeleteSnapshots(call, _) => Change::of(named(&call.snapshots), flag("force", call.force)),
+            Self::ChangeHold(call, _) => {
+                Change::of(named(&call.snapshots), format!("{:?} {:?}", call.action, call.name))
+            }
             Self::RollBack(call, _) => rollback(call).logged_as(RollBack::NAME),
             Self::RollBackIfUnchanged(call, _) => rollback(&call.rollback).logged_as(RollBack::NAME),
             Self::RemoveVolumes(call, _) | Self::RemoveFromCell(RemoveFromCell { removal: call, .. }, _) => {

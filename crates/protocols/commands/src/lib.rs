@@ -11,6 +11,7 @@ mod cluster_status;
 pub mod directory;
 pub mod guarded;
 pub mod health_report;
+pub mod holds;
 pub mod names;
 pub mod pages;
 pub mod recovery;

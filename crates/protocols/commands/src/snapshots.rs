@@ -13,6 +13,7 @@ use weir_wire::types::writers::export_name_of;
 use weir_wire::{AdminError, refusal};
 
 use crate::checks::{MAX_NAME_BYTES, MAX_NAMES_PER_CALL, check_names, check_tenant};
+use crate::holds::{Holds, SnapshotIdentity};
 use crate::seen::Seen;
 
 /// Splits `VOLUME@NAME`.
@@ -108,9 +109,12 @@ pub struct SnapshotReport {
     pub anchored_in: Added<11, StoreId>,
     /// How many other volumes were cloned from it, and have not been flattened.
     pub clones: u64,
+    /// An older snapshot gets one soon after version 11 has been switched on.
+    pub identity: Added<11, SnapshotIdentity>,
+    pub holds: Added<11, Holds>,
 }
 
-/// Deletes all of the snapshots or none. Those that have been deleted already are skipped.
+/// Deletes all of the snapshots or none. Those that have been deleted already are skipped. It is refused if one is held.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteSnapshots {
     #[serde(deserialize_with = "crate::bounded::list")]

@@ -1,5 +1,7 @@
 //! What callers are told about snapshots.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
 use serde::Serialize;
 use weir_commands::pages::{ListSnapshotPage, Window};
@@ -18,6 +20,8 @@ pub struct Snapshot {
     pub name: String,
     #[serde(serialize_with = "as_text")]
     pub id: VolumeId,
+    /// No other snapshot has this, in any cluster. There is none before the upgrade to 0.4.0 has been finished.
+    pub identity: Option<String>,
     /// A client that asks a gateway for this reaches this snapshot or none, whoever has its name by then.
     pub export: String,
     pub volume: String,
@@ -34,6 +38,8 @@ pub struct Snapshot {
     pub frees_raw_bytes: u64,
     pub is_being_measured: bool,
     pub clones: u64,
+    /// The owner of each hold, by its name.
+    pub holds: BTreeMap<String, String>,
 }
 
 impl Snapshot {
@@ -42,7 +48,10 @@ impl Snapshot {
     }
 
     fn new(report: SnapshotReport, now: u64) -> Self {
+        let holds = report.holds.get().into_iter().flat_map(|it| &it.0);
         Self {
+            identity: report.identity.get().map(ToString::to_string),
+            holds: holds.map(|(name, owner)| (name.clone(), owner.to_string())).collect(),
             export: report.export_name(),
             volume: volume_name_of(&report.info.name).into(),
             name: report.info.name,

@@ -1,11 +1,13 @@
 //! Takes, lists and deletes snapshots, and rolls volumes back to them.
 
+mod holds;
 mod list;
 mod take;
 
 use std::collections::BTreeMap;
 use std::slice;
 
+pub use holds::HoldChanged;
 pub use list::Snapshot;
 use serde::Serialize;
 pub use take::Take;

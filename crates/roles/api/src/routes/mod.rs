@@ -2,6 +2,7 @@
 
 mod attachments;
 mod cluster;
+mod holds;
 mod settings;
 mod snapshots;
 mod tenants;
@@ -36,6 +37,7 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(attachments::list_clients))
         .routes(routes!(snapshots::list_snapshots))
         .routes(routes!(snapshots::get_snapshot, snapshots::take_snapshot, snapshots::delete_snapshot))
+        .routes(routes!(holds::place_hold, holds::release_hold))
         .routes(routes!(snapshots::roll_back))
         .routes(routes!(attachments::get_attachment, attachments::attach, attachments::detach))
         .routes(routes!(attachments::detach_all))

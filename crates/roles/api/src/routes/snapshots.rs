@@ -1,5 +1,7 @@
 //! Lists, takes and deletes snapshots, and rolls volumes back to them.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,9 @@ pub struct Snapshot {
     /// `VOLUME@NAME`.
     name: String,
     id: String,
+    /// 32 hexadecimal digits that no other snapshot has, in any cluster. It is null until the upgrade to 0.4.0 is finished.
+    #[schema(required)]
+    identity: Option<String>,
     /// The NBD export. It leads to this snapshot or to none, whoever has its name by then.
     export: String,
     volume: String,
@@ -31,6 +36,8 @@ pub struct Snapshot {
     frees_bytes: u64,
     /// How many volumes have been cloned from it, and still share its data.
     clones: u64,
+    /// Who has placed each hold, by its name: `operator`, which includes platforms, or `tenant`.
+    holds: BTreeMap<String, String>,
 }
 
 impl From<snapshots::Snapshot> for Snapshot {
@@ -50,6 +57,8 @@ impl From<snapshots::Snapshot> for Snapshot {
             name,
             id: it.id.to_string(),
             export: it.export,
+            identity: it.identity,
+            holds: it.holds,
             volume,
             tenant,
             created,
@@ -145,7 +154,7 @@ pub struct Deleting {
 
 /// Delete a snapshot
 ///
-/// Its clones are not affected.
+/// Its clones are not affected. It is refused while the snapshot has a hold.
 #[utoipa::path(delete, path = "/v1/volumes/{volume}/snapshots/{snapshot}", params(("volume" = Name, Path), ("snapshot" = Name, Path), Deleting),
     responses((status = 204, description = "It is gone, or was not there.")))]
 pub async fn delete_snapshot(

@@ -58,6 +58,10 @@ pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
             snapshots.try_for_each(|snapshot| it.scope.check_snapshot_name(&snapshot.name))
         })
         .map(|to| AdminCall::DeleteSnapshots(call, to)),
+        AdminCall::ChangeHold(call, to) => {
+            check(commands, to, |it| call.snapshots.iter().try_for_each(|&id| it.check_id(id)))
+                .map(|to| AdminCall::ChangeHold(call, to))
+        }
         AdminCall::RollBack(call, to) => {
             check(commands, to, |it| it.check_rollback(&call)).map(|to| AdminCall::RollBack(call, to))
         }

@@ -13,6 +13,7 @@ mod evictions;
 mod fences;
 mod former_hosts;
 mod held_names;
+mod holds;
 mod lease;
 mod limits;
 mod listing;

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index};
 
+use weir_commands::holds::SnapshotIdentity;
 use weir_commands::pages::Window;
 use weir_commands::seen::{Bearer, Seen, check_seen};
 use weir_commands::snapshots::{RollbackTarget, volume_name_of};
+use weir_core::compat::Added;
 use weir_core::{ExtentNumber, Policy, Root, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Notification, PollId};
@@ -544,6 +546,12 @@ impl Volumes {
             }
         }
         Ok(false)
+    }
+
+    pub fn set_identity(&mut self, cx: &mut Context, id: VolumeId, identity: Added<11, SnapshotIdentity>) {
+        let before = std::mem::replace(&mut self.volume_mut(id).record.identity, identity);
+        assert!(before.get().is_none(), "snapshot {id} is given a second identity");
+        self.save_volume(cx, id);
     }
 
     pub fn set_marked(&mut self, cx: &mut Context, id: VolumeId, is_marked: bool) {

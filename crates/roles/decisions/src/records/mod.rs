@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use uses::{HeldNamesRecord, Use, UsesRecord};
 pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
 use weir_commands::directory::Unsettled;
+use weir_commands::holds::{Holds, SnapshotIdentity};
 use weir_commands::snapshots::volume_name_of;
 use weir_commands::tenants::Quotas;
 use weir_core::compat::{
@@ -216,6 +217,9 @@ pub struct VolumeRecord {
     pub former_hosts: Added<10, SessionsOfFormerHosts>,
     /// It has grown, and no leader has yet seen that saved.
     pub unsaved_growth: Added<10, Gate<10>>,
+    /// Only a snapshot has these two.
+    pub identity: Added<11, SnapshotIdentity>,
+    pub holds: Added<11, Holds>,
 }
 
 /// The sessions that may still serve the hypervisor or NVMe host of an attachment that has ended.
@@ -294,6 +298,8 @@ impl VolumeRecord {
             tenure: Added::default(),
             former_hosts: Added::default(),
             unsaved_growth: Added::default(),
+            identity: Added::default(),
+            holds: Added::default(),
         }
     }
 

@@ -92,6 +92,7 @@ impl ControllerState {
             return Ok(true);
         }
         self.cell.check_store(self.cx.now)?;
+        self.volumes.check_unheld(ids)?;
         ids.iter().for_each(|&id| self.versions.cancel_snapshots_of(&mut self.cx, id));
         self.volumes.vacate(&mut self.cx, &mut self.sessions, ids);
         ids.iter().try_for_each(|&id| self.volumes.check_vacating(self.cx.now, &self.sessions, id))?;

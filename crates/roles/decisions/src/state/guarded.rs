@@ -51,7 +51,7 @@ impl ControllerState {
                 ids.extend(self.volumes.snapshots_of(&self.volumes[id].record.info.name));
             }
         }
-        Ok(ids)
+        self.volumes.check_unheld(&ids).map(|()| ids)
     }
 
     /// Returns those of the call's volumes and snapshots that exist, whether or not it may remove them.

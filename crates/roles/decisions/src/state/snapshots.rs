@@ -1,10 +1,11 @@
 //! The steps of snapshots, clones and policies that delete extents, commit checkpoints or queue rewrites.
 
+use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner};
 use weir_commands::snapshots::{CloneSnapshot, RollBack, RollbackTarget};
 use weir_commands::tenants::Allocation;
 use weir_commands::volumes::ChangePolicy;
 use weir_core::VolumeId;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
 use weir_wire::control::versions::{CommitCut, CutCommitted, FinishFlatten, Review};
 use weir_wire::control::{Garbage, Refusal};
@@ -27,6 +28,15 @@ impl ControllerState {
         Ok(self.volumes[snapshot].record.info.clone())
     }
 
+    pub fn change_hold(&mut self, call: &ChangeHold, by: HoldOwner) -> Result<(), AdminError> {
+        let gate = Gate::open(self.cell.cluster_version())?;
+        self.cell.check_store(self.cx.now)?;
+        if call.action == HoldAction::Place {
+            self.check_can_record(call.snapshots.len())?;
+        }
+        self.volumes.change_hold(&mut self.cx, gate, call, by)
+    }
+
     pub(super) fn watch_versions(&mut self) {
         self.versions.watch_snapshot_requests(
             &mut self.cx,
@@ -35,6 +45,9 @@ impl ControllerState {
             &mut self.volumes,
         );
         if self.takes_commands() {
+            if let Ok(gate) = Gate::open(self.cell.cluster_version()) {
+                self.versions.identities.give_to_older_snapshots(&mut self.cx, gate, &mut self.volumes);
+            }
             for id in self.versions.leftovers.take_due(self.cx.now, &self.sessions, &self.volumes) {
                 tracing::info!(
                     snapshot = self.volumes[id].record.info.name,
@@ -78,7 +91,8 @@ impl ControllerState {
                 self.versions.refuse_cut(&mut self.cx, cut, reason);
             }
 
-            let taken = TakenCut { cut, head, epoch, at, head_garbage, snapshot_garbage };
+            let gate = Gate::open(self.cell.cluster_version()).ok();
+            let taken = TakenCut { cut, head, epoch, at, head_garbage, snapshot_garbage, gate };
             let passed = self.versions.record_cut(
                 &mut self.cx,
                 &mut self.sessions,

@@ -176,6 +176,7 @@ impl ControllerState {
     /// Deletes those of the snapshots that have not been deleted already.
     pub fn delete_snapshots(&mut self, snapshots: &[VolumeId]) -> Result<(), AdminError> {
         self.cell.check_store(self.cx.now)?;
+        self.volumes.check_unheld(snapshots)?;
         for &id in snapshots {
             if self.volumes.listed_snapshot(id).is_some() {
                 self.hold_name_if_used(id);

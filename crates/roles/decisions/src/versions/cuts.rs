@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use weir_commands::guarded::Revisions;
 use weir_commands::snapshots::{CreateSnapshots, Creation, volume_name_of};
+use weir_core::compat::Gate;
 use weir_core::{Epoch, ExtentId, ExtentNumber, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::versions::{CutId, CutOrder, Meet, Met};
@@ -41,6 +42,8 @@ pub struct TakenCut {
     /// The garbage in the extents from the cut on, and in those below it.
     pub head_garbage: Garbage,
     pub snapshot_garbage: Garbage,
+    /// With it, the snapshots get identities.
+    pub gate: Option<Gate<11>>,
 }
 
 impl Versions {
@@ -250,7 +253,7 @@ impl Versions {
         extents: &Extents,
         taken: TakenCut,
     ) -> Vec<ExtentId> {
-        let TakenCut { cut, head, epoch, at, head_garbage, mut snapshot_garbage } = taken;
+        let TakenCut { cut, head, epoch, at, head_garbage, mut snapshot_garbage, gate } = taken;
         let Some(request) = self.requests.of_cut(cut) else { return Vec::new() };
         let Some(snapshots) = request.take(head, epoch, cx.now) else { return Vec::new() };
         let is_complete = request.is_complete();
@@ -259,6 +262,7 @@ impl Versions {
             let record = VolumeRecord {
                 unix_seconds,
                 next_extent: at,
+                identity: gate.map(|gate| self.identities.draw(cx, gate)).unwrap_or_default(),
                 ..snapshot_record(volumes, head, id, name, number)
             };
             passed.extend(self.add_snapshot(cx.now, sessions, volumes, extents, head, record));

@@ -50,6 +50,7 @@ impl Versions {
         volumes: &mut Volumes,
         id: VolumeId,
     ) -> Option<VolumeId> {
+        assert_eq!(volumes.check_unheld(&[id]), Ok(()), "a held snapshot is deleted");
         volumes.set_listed(id, false);
         volumes.take_from_owner(cx, sessions, id);
         let (parent, outcome) = (self.tree[id].parent(), self.tree.delete(id));

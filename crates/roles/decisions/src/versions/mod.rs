@@ -6,11 +6,13 @@
 //! - `clones` starts heads from snapshots, for clones and rollbacks, and detaches them when they have been flattened.
 //! - `deletion` frees extents or passes them on, and `reviews` has the heir look at them.
 //! - `policies` says how well a shared extent is protected, and changes a volume's policy.
+//! - `identities` gives each snapshot a number that no other has, in any cluster.
 //! - `reports` says what snapshots hold.
 
 mod clones;
 mod cuts;
 mod deletion;
+mod identities;
 mod leftovers;
 mod policies;
 mod readers;
@@ -20,6 +22,7 @@ mod reviews;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use identities::Identities;
 use leftovers::Leftovers;
 use policies::SharedPolicies;
 use requests::Requests;
@@ -39,6 +42,7 @@ pub struct Versions {
     policies: SharedPolicies,
     requests: Requests,
     pub leftovers: Leftovers,
+    pub identities: Identities,
     /// Snapshots that are about to be deleted. They have lost their names, or were taken for a request which is gone.
     unwanted: VecDeque<VolumeId>,
     /// The versions that may need a review, each with the time at which its owner is to be told next.
@@ -61,6 +65,7 @@ impl Versions {
             policies: SharedPolicies::default(),
             requests: Requests::default(),
             leftovers: Leftovers::default(),
+            identities: Identities::default(),
             readers: BTreeMap::new(),
         }
     }
@@ -76,6 +81,7 @@ impl Versions {
 
     /// Takes its name from a snapshot that is to be deleted in a later tick.
     pub fn give_up_snapshot(&mut self, cx: &mut Context, volumes: &mut Volumes, id: VolumeId) {
+        assert_eq!(volumes.check_unheld(&[id]), Ok(()), "a held snapshot is given up");
         volumes.set_listed(id, false);
         volumes.bar_clients(cx, id);
         self.unwanted.push_back(id);

@@ -54,6 +54,8 @@ impl Versions {
             frees_bytes: freed.bytes,
             frees_raw_bytes: freed.raw_bytes,
             is_being_measured: freed.is_being_measured,
+            identity: snapshot.record.identity,
+            holds: snapshot.record.holds.clone(),
             anchored_in,
             clones: self.tree.children(id).filter(|&child| volume_of(child) != volume_of(id)).count() as u64,
         }

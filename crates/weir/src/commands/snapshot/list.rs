@@ -18,10 +18,20 @@ fn table(snapshots: &[Snapshot]) -> String {
     if snapshots.is_empty() {
         return "There are no snapshots. Take one with `weir snapshot create VOLUME@NAME`.".into();
     }
-    let mut table =
-        Table::new(["snapshot", ">age", ">size", ">stored", ">deleting frees", ">raw", ">clones"]);
+    let mut table = Table::new([
+        "snapshot",
+        ">age",
+        ">size",
+        ">stored",
+        ">deleting frees",
+        ">raw",
+        ">clones",
+        "identity",
+        "holds",
+    ]);
     for snapshot in snapshots {
         let roughly = if snapshot.is_being_measured { "~" } else { "" };
+        let holds = Vec::from_iter(snapshot.holds.keys().map(String::as_str));
         table.row([
             snapshot.name.clone(),
             age(snapshot.age_seconds),
@@ -30,6 +40,8 @@ fn table(snapshots: &[Snapshot]) -> String {
             format!("{roughly}{}", Size(snapshot.frees_bytes)),
             format!("{roughly}{}", Size(snapshot.frees_raw_bytes)),
             if snapshot.clones == 0 { "-".into() } else { snapshot.clones.to_string() },
+            snapshot.identity.as_ref().map_or("-".into(), |whole| whole[..8].into()),
+            if holds.is_empty() { "-".into() } else { holds.join(",") },
         ]);
     }
     let mut notes = String::from("Data that several snapshots share is freed with the last of them.");

@@ -8,6 +8,7 @@ use std::time::SystemTime;
 use anyhow::Result;
 use create::Create;
 use weir_admin::Client;
+use weir_commands::holds::{HoldAction, check_hold_name};
 use weir_commands::snapshots::parse_snapshot_name;
 
 use super::volume::volume_name;
@@ -21,7 +22,7 @@ pub enum Command {
     /// A snapshot holds every write that was acknowledged before it was asked for, and is a state that a power cut
     /// could have left. It copies nothing, and its volume may be in use.
     Create(Create),
-    /// List snapshots, with their age and what deleting each would free
+    /// List snapshots, with their age, their holds and what deleting each would free
     List {
         /// Only those of these volumes
         #[arg(value_name = "VOLUME", value_parser = volume_name)]
@@ -40,6 +41,10 @@ pub enum Command {
         #[command(flatten)]
         consent: Consent,
     },
+    /// Keep snapshots, and so their volumes, from being deleted even by force
+    Hold(Hold),
+    /// End a hold. A snapshot can be deleted once it has none
+    Release(Hold),
     /// Make volumes that are not in use as they were at a snapshot. All their snapshots stay, later ones too
     Rollback {
         #[arg(required = true, value_name = "VOLUME@NAME", value_parser = snapshot_name)]
@@ -47,6 +52,24 @@ pub enum Command {
         #[command(flatten)]
         consent: Consent,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Hold {
+    #[arg(required = true, value_name = "VOLUME@NAME", value_parser = snapshot_name)]
+    snapshots: Vec<String>,
+    /// The hold's name, which a refused deletion shows
+    #[arg(long, value_name = "HOLD", value_parser = |text: &str| check_hold_name(text).map(|()| text.to_owned()))]
+    name: String,
+}
+
+impl Hold {
+    async fn run(self, client: &Client, action: HoldAction, output: Output) -> Result<()> {
+        let Self { snapshots, name } = self;
+        let changed = client.change_hold(&client.find_snapshots(&snapshots).await?, &name, action).await?;
+        let article = if action == HoldAction::Place { "a" } else { "no" };
+        output.show(&changed, || format!("There is now {article} hold '{name}' on {}.", some_of(&snapshots)))
+    }
 }
 
 pub fn snapshot_name(text: &str) -> Result<String> {
@@ -74,6 +97,8 @@ impl Command {
                 let deleted = client.delete_snapshots(&found, force).await?;
                 output.show(&deleted, || format!("Deleted {}.", some_of(&names)))
             }
+            Self::Hold(hold) => hold.run(client, HoldAction::Place, output).await,
+            Self::Release(hold) => hold.run(client, HoldAction::Release, output).await,
             Self::Rollback { names, consent } => {
                 let found = client.find_snapshots(&names).await?;
                 consent.obtain(&format!("discard all that was written after {}", some_of(&names)))?;

@@ -126,7 +126,7 @@ codes! {
         NoSuchOperation = "no_such_operation",
     }
     ErrorClass::Conflict => {
-        /// Another volume or snapshot has that name.
+        /// Another volume, snapshot or hold has that name.
         NameTaken = "name_taken",
         /// The name was freed under a client, and is given out again only once an operator has released it.
         NameHeld = "name_held",
@@ -136,6 +136,8 @@ codes! {
         VolumeInUse = "volume_in_use",
         /// The volume's snapshots must be deleted first.
         VolumeHasSnapshots = "volume_has_snapshots",
+        /// The snapshot has a hold, which must be released first.
+        SnapshotHeld = "snapshot_held",
         /// Only a deleted volume can be purged.
         VolumeNotDeleted = "volume_not_deleted",
         /// The volume is larger already.
@@ -184,7 +186,7 @@ codes! {
         TooFewFailureDomains = "too_few_failure_domains",
         /// The tenant would have more than its quota.
         QuotaExceeded = "quota_exceeded",
-        /// The cell has as many snapshots or identifiers as it can have.
+        /// The cell has as many snapshots or identifiers as it can have, or the snapshot as many holds.
         LimitReached = "limit_reached",
     }
     ErrorClass::Unavailable => {

@@ -14,6 +14,7 @@ use futures::FutureExt;
 use weir_commands::admin::{AdminCall, SavedStatus};
 use weir_commands::directory::CellCall;
 use weir_commands::guarded::Revisions;
+use weir_commands::holds::HoldOwner;
 use weir_commands::scope::Scope;
 use weir_commands::seen::Bearer;
 use weir_commands::upgrade::ProcessReport;
@@ -49,6 +50,9 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             to.reply(Err(NotActive))
         }
         AdminCall::DeleteSnapshots(call, to) if dispatcher.may_have_lost(&call.snapshots) => {
+            to.reply(Err(NotActive))
+        }
+        AdminCall::ChangeHold(call, to) if dispatcher.may_have_lost(&call.snapshots) => {
             to.reply(Err(NotActive))
         }
         AdminCall::PurgeVolumes(call, to) if dispatcher.may_have_lost(&call.volumes) => {
@@ -180,6 +184,10 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::FindSnapshots(call, to) => find(dispatcher, to, |state| state.find_snapshots(&call.names)),
         AdminCall::DeleteSnapshots(call, to) => {
             dispatcher.answer(to, |leader| delete_snapshots(leader, turn, call))
+        }
+        AdminCall::ChangeHold(call, to) => {
+            let by = HoldOwner::of(&Scope::of(to.caller()));
+            answer(dispatcher, to, |state| state.change_hold(&call, by))
         }
         AdminCall::RollBack(call, to) => {
             let scope = Scope::of(to.caller());

@@ -3,6 +3,7 @@
 mod deleted_volumes;
 mod desk;
 mod guards;
+mod holds;
 mod interruptions;
 mod kept_data;
 mod long_lists;

@@ -1,0 +1,53 @@
+//! Keeps held snapshots from being deleted. `journal/shipping.md` has the design.
+
+use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner, Holds, check_hold_name};
+use weir_commands::snapshots::is_passing;
+use weir_core::VolumeId;
+use weir_core::compat::{Added, Gate};
+use weir_wire::{AdminError, refusal};
+
+use super::Volumes;
+use crate::context::Context;
+
+impl Volumes {
+    /// Every deletion asks this before it disconnects a client, and again in the step that deletes.
+    pub fn check_unheld(&self, ids: &[VolumeId]) -> Result<(), AdminError> {
+        let mut records = ids.iter().filter_map(|&id| self.get(id)).map(|it| &it.record);
+        records.try_for_each(|it| it.holds.get().map_or(Ok(()), |holds| holds.check_none(&it.info.name)))
+    }
+
+    pub fn change_hold(
+        &mut self,
+        cx: &mut Context,
+        gate: Gate<11>,
+        call: &ChangeHold,
+        by: HoldOwner,
+    ) -> Result<(), AdminError> {
+        check_hold_name(&call.name)?;
+        let changed = call.snapshots.iter().map(|&id| Ok((id, self.holds_after(id, call, by)?)));
+        for (id, holds) in changed.collect::<Result<Vec<_>, AdminError>>()? {
+            self.volume_mut(id).record.holds = Added::new(gate, holds);
+            self.save_volume(cx, id);
+        }
+        Ok(())
+    }
+
+    fn holds_after(&self, id: VolumeId, call: &ChangeHold, by: HoldOwner) -> Result<Holds, AdminError> {
+        let gone = || refusal!(VolumeChanged, "a snapshot has just been deleted");
+        let record = &self.listed_snapshot(id).ok_or_else(gone)?.record;
+        let (snapshot, mut holds) = (&record.info.name, record.holds.get().cloned().unwrap_or_default());
+        match call.action {
+            HoldAction::Place if is_passing(snapshot) => {
+                let why =
+                    refusal!(InvalidRequest, "'{snapshot}' exists only to make a clone, and cannot be held");
+                return Err(why.volume(snapshot));
+            }
+            HoldAction::Place => {
+                self.check_is_not_vacated(id)?;
+                holds.place(snapshot, &call.name, by)?
+            }
+            HoldAction::Release => holds.release(snapshot, &call.name, by)?,
+        }
+        Ok(holds)
+    }
+}
