@@ -23,6 +23,7 @@ use crate::names::{
 };
 use crate::pages::{ListSnapshotPage, ListVolumePage};
 use crate::recovery::{AcceptLoss, BeginCell, GoOn, RecoverMetadata, Recovery, RejoinNode, SignReturned};
+use crate::schedules::{ListSchedules, ScheduleReport, SetSchedule};
 use crate::seen::{Bearer, FindBearers};
 use crate::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
@@ -78,6 +79,8 @@ weir_rpc::service! {
         442: FindSnapshots by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Outcome<Vec<SnapshotReport>>,
         443: DeleteSnapshots by Operator | Platform | TenantAdmin | Backup => Outcome<()>,
         2400: ChangeHold by Operator | Platform | TenantAdmin => Outcome<()>,
+        2401: SetSchedule by Operator | Platform | TenantAdmin => Outcome<()>,
+        2402: ListSchedules by Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<ScheduleReport>>,
         444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,
         445: CloneSnapshot by Operator | Platform | TenantAdmin => Outcome<()>,
         446: FlattenVolume by Operator | Platform => Outcome<()>,

@@ -148,6 +148,9 @@ impl AdminCall {
             Self::ChangeHold(call, _) => {
                 Change::of(named(&call.snapshots), format!("{:?} {:?}", call.action, call.name))
             }
+            Self::SetSchedule(call, _) => {
+                Change::of([name_of(call.volume)], format!("{:?} {:?}", call.name, call.plan))
+            }
             Self::RollBack(call, _) => rollback(call).logged_as(RollBack::NAME),
             Self::RollBackIfUnchanged(call, _) => rollback(&call.rollback).logged_as(RollBack::NAME),
             Self::RemoveVolumes(call, _) | Self::RemoveFromCell(RemoveFromCell { removal: call, .. }, _) => {

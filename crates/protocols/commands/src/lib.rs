@@ -17,6 +17,7 @@ pub mod pages;
 pub mod recovery;
 #[cfg(test)]
 mod samples;
+pub mod schedules;
 pub mod scope;
 pub mod seen;
 pub mod snapshots;

@@ -1,9 +1,7 @@
 //! Places and releases the holds that keep snapshots from being deleted.
 
 use serde::Serialize;
-use weir_commands::admin::GetClusterVersion;
 use weir_commands::holds::{ChangeHold, HoldAction, check_hold_name};
-use weir_core::compat::Gate;
 
 use super::Found;
 use crate::{Client, Result};
@@ -25,7 +23,7 @@ impl Client {
         self.check_may::<ChangeHold>()?;
         check_hold_name(name)?;
         let change = async |cell: &Client, snapshots: &[&Found]| {
-            let gate = Gate::open(cell.ask(&GetClusterVersion { gate: Gate::ALWAYS }).await?)?;
+            let gate = cell.gate_of_version_11().await?;
             let snapshots = snapshots.iter().map(|it| it.id).collect();
             cell.order(&ChangeHold { gate, snapshots, name: name.into(), action }).await
         };

@@ -2,6 +2,7 @@
 
 mod holds;
 mod list;
+mod schedules;
 mod take;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::slice;
 
 pub use holds::HoldChanged;
 pub use list::Snapshot;
+pub use schedules::Schedule;
 use serde::Serialize;
 pub use take::Take;
 use weir_commands::guarded::{Revisions, RollBackIfUnchanged};

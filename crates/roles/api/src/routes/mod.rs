@@ -3,6 +3,7 @@
 mod attachments;
 mod cluster;
 mod holds;
+mod schedules;
 mod settings;
 mod snapshots;
 mod tenants;
@@ -38,6 +39,8 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(snapshots::list_snapshots))
         .routes(routes!(snapshots::get_snapshot, snapshots::take_snapshot, snapshots::delete_snapshot))
         .routes(routes!(holds::place_hold, holds::release_hold))
+        .routes(routes!(schedules::list_schedules))
+        .routes(routes!(schedules::set_schedule, schedules::remove_schedule))
         .routes(routes!(snapshots::roll_back))
         .routes(routes!(attachments::get_attachment, attachments::attach, attachments::detach))
         .routes(routes!(attachments::detach_all))

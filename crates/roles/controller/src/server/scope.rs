@@ -62,6 +62,9 @@ pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
             check(commands, to, |it| call.snapshots.iter().try_for_each(|&id| it.check_id(id)))
                 .map(|to| AdminCall::ChangeHold(call, to))
         }
+        AdminCall::SetSchedule(call, to) => {
+            check(commands, to, |it| it.check_id(call.volume)).map(|to| AdminCall::SetSchedule(call, to))
+        }
         AdminCall::RollBack(call, to) => {
             check(commands, to, |it| it.check_rollback(&call)).map(|to| AdminCall::RollBack(call, to))
         }

@@ -7,7 +7,7 @@ use weir_commands::holds::SnapshotIdentity;
 use weir_commands::pages::Window;
 use weir_commands::seen::{Bearer, Seen, check_seen};
 use weir_commands::snapshots::{RollbackTarget, volume_name_of};
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentNumber, Policy, Root, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Notification, PollId};
@@ -26,7 +26,7 @@ use super::nvme_hosts::RefusedHost;
 use super::vacating::Vacating;
 use crate::context::Context;
 use crate::extents::{ExtentTotals, share_of};
-use crate::records::{Key, VolumeRecord};
+use crate::records::{Key, ScheduleId, Schedules, VolumeRecord};
 
 pub struct Volume {
     /// Its garbage and next extent run ahead of the store, and are saved along with other changes.
@@ -108,6 +108,8 @@ pub struct Volumes {
     snapshots_by_name: BTreeMap<String, VolumeId>,
     /// The names of the volumes whose largest snapshot may have changed.
     with_unmeasured_snapshots: BTreeSet<String>,
+    /// The volumes that have schedules, deleted ones too.
+    scheduled: BTreeSet<VolumeId>,
     /// How many volumes have each policy.
     policies: BTreeMap<Policy, usize>,
     /// The sum of all volumes' garbage.
@@ -409,6 +411,7 @@ impl Volumes {
         self.set_garbage(id, Garbage(0));
         self.take_from_owner(cx, sessions, id);
         self.forget_eviction(id);
+        self.scheduled.remove(&id);
         sessions.end_sightings_of_volume(cx, id);
         sessions.take_uses(cx, id);
         let Volume { record, kept, .. } = self.all.remove(&id).expect("the volume exists");
@@ -427,6 +430,7 @@ impl Volumes {
         self.garbage_bytes += record.garbage.0;
         self.frozen_garbage_bytes += if record.info.is_snapshot { record.garbage.0 } else { 0 };
         self.with_unexamined_summary.insert(id);
+        self.scheduled.extend(record.schedules.get().map(|_| id));
         self.fencing.extend(record.must_release.map(|_| id));
         let volume = Volume {
             // If it has had an owner, that was under an earlier controller.
@@ -552,6 +556,26 @@ impl Volumes {
         let before = std::mem::replace(&mut self.volume_mut(id).record.identity, identity);
         assert!(before.get().is_none(), "snapshot {id} is given a second identity");
         self.save_volume(cx, id);
+    }
+
+    pub fn scheduled_from(&self, first: VolumeId) -> impl Iterator<Item = VolumeId> {
+        self.scheduled.range(first..).copied()
+    }
+
+    pub fn set_schedules(&mut self, cx: &mut Context, gate: Gate<11>, id: VolumeId, schedules: Schedules) {
+        self.volume_mut(id).record.schedules = if schedules.is_empty() {
+            self.scheduled.remove(&id);
+            Added::default()
+        } else {
+            self.scheduled.insert(id);
+            Added::new(gate, schedules)
+        };
+        self.save_volume(cx, id);
+    }
+
+    pub fn mark_scheduled(&mut self, cx: &mut Context, gate: Gate<11>, snapshot: VolumeId, by: ScheduleId) {
+        self.volume_mut(snapshot).record.scheduled_by = Added::new(gate, by);
+        self.save_volume(cx, snapshot);
     }
 
     pub fn set_marked(&mut self, cx: &mut Context, id: VolumeId, is_marked: bool) {

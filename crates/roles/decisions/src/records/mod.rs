@@ -11,6 +11,7 @@ mod objections;
 mod restore;
 #[cfg(test)]
 mod samples;
+mod schedules;
 pub mod secrets;
 mod uses;
 mod version_tree;
@@ -24,6 +25,7 @@ pub use disks::{DiskErrors, DiskList, ListedDisk, Service};
 use growth::Growth;
 pub use key::{Key, check_readable_at};
 pub use restore::{SKIPPED_PIECES, Summary, restore};
+pub use schedules::{Schedule, ScheduleId, Schedules};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use uses::{HeldNamesRecord, Use, UsesRecord};
@@ -220,6 +222,10 @@ pub struct VolumeRecord {
     /// Only a snapshot has these two.
     pub identity: Added<11, SnapshotIdentity>,
     pub holds: Added<11, Holds>,
+    /// The schedule that has taken this snapshot, and so may delete it.
+    pub scheduled_by: Added<11, ScheduleId>,
+    /// Only a volume has these. They pass to the head that a rollback makes.
+    pub schedules: Added<11, Schedules>,
 }
 
 /// The sessions that may still serve the hypervisor or NVMe host of an attachment that has ended.
@@ -300,6 +306,8 @@ impl VolumeRecord {
             unsaved_growth: Added::default(),
             identity: Added::default(),
             holds: Added::default(),
+            scheduled_by: Added::default(),
+            schedules: Added::default(),
         }
     }
 

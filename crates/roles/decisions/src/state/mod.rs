@@ -30,6 +30,7 @@ mod recorders;
 mod recovery;
 mod rescue;
 mod restore;
+mod schedules;
 mod sessions;
 mod snapshots;
 mod space;
@@ -116,6 +117,7 @@ pub struct ControllerState {
     extents: Extents,
     space: SpaceAccounts,
     metadata_room: metadata_room::MetadataRoom,
+    timetable: schedules::Timetable,
     policy_check: Option<LongCheck>,
 
     jobs: Jobs,
@@ -176,6 +178,7 @@ impl ControllerState {
             clock: CellClock::new(now, records.clock, leaderless_interval),
             roster_ticket: None,
             metadata_room: Default::default(),
+            timetable: Default::default(),
             recovery: RecoveryState::new(sure_history, backup),
             lacked_versions: BTreeMap::new(),
             cx,

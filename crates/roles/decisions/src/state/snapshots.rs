@@ -183,6 +183,7 @@ impl ControllerState {
             let first_id = Added::always(first_id);
             let attachments_revision = self.volumes[volume].record.writers.attachments.revision;
             let is_in_doubt = self.volumes.is_in_doubt(snapshot);
+            let schedules = self.volumes[volume].record.schedules.get().cloned();
             let readers = self.sessions.take_uses(&mut self.cx, volume);
             self.delete_version(volume);
             // The lasting identifier stays, so a revision that came round again would fit late requests.
@@ -198,6 +199,9 @@ impl ControllerState {
                 attachments_revision,
                 is_in_doubt,
             });
+            if let (Some(schedules), Ok(gate)) = (schedules, Gate::open(self.cell.cluster_version())) {
+                self.volumes.set_schedules(&mut self.cx, gate, id, schedules);
+            }
             readers.into_iter().for_each(|it| self.sessions.put_uses(&mut self.cx, id, it));
         }
         self.tidy_after_deletions();

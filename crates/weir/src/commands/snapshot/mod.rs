@@ -2,6 +2,7 @@
 
 mod create;
 mod list;
+mod schedule;
 
 use std::time::SystemTime;
 
@@ -45,6 +46,16 @@ pub enum Command {
     Hold(Hold),
     /// End a hold. A snapshot can be deleted once it has none
     Release(Hold),
+    /// Have the cluster take a volume's snapshots regularly, and delete the older ones. It takes the first at once
+    Schedule(schedule::Set),
+    /// List schedules, and when each takes its next snapshot
+    Schedules {
+        /// Only those of this volume
+        #[arg(value_parser = volume_name)]
+        volume: Option<String>,
+    },
+    /// Remove a schedule. Its snapshots stay
+    Unschedule(schedule::Which),
     /// Make volumes that are not in use as they were at a snapshot. All their snapshots stay, later ones too
     Rollback {
         #[arg(required = true, value_name = "VOLUME@NAME", value_parser = snapshot_name)]
@@ -78,7 +89,7 @@ pub fn snapshot_name(text: &str) -> Result<String> {
 
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let only_looks = matches!(self, Self::List { .. });
+        let only_looks = matches!(self, Self::List { .. } | Self::Schedules { .. });
         let command = self.carry_out(client, output);
         if only_looks { command.await } else { client.changing(command).await }
     }
@@ -99,6 +110,9 @@ impl Command {
             }
             Self::Hold(hold) => hold.run(client, HoldAction::Place, output).await,
             Self::Release(hold) => hold.run(client, HoldAction::Release, output).await,
+            Self::Schedule(set) => set.run(client, output).await,
+            Self::Schedules { volume } => schedule::list(client, volume, output).await,
+            Self::Unschedule(which) => which.remove(client, output).await,
             Self::Rollback { names, consent } => {
                 let found = client.find_snapshots(&names).await?;
                 consent.obtain(&format!("discard all that was written after {}", some_of(&names)))?;

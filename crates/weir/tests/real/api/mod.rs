@@ -2,6 +2,7 @@
 
 mod attachments;
 mod faults;
+mod kept_snapshots;
 mod late_requests;
 mod one_step;
 mod preconditions;

@@ -24,7 +24,7 @@ fn run(cluster: &Cluster, script: &str) {
 #[test]
 fn every_example_works() {
     let scripts = DOCUMENT.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
-    let [take, clone, roll_back, hold] = scripts.collect::<Vec<_>>()[..] else {
+    let [take, clone, roll_back, schedule, hold] = scripts.collect::<Vec<_>>()[..] else {
         panic!("the document has an example that this test does not run");
     };
     let cluster = start("");
@@ -36,6 +36,7 @@ fn every_example_works() {
     cluster.write_pattern("disk", "upgrade", [MIB..2 * MIB, 40 * MIB..41 * MIB]);
     run(&cluster, clone);
     run(&cluster, roll_back);
+    run(&cluster, schedule);
     run(&cluster, hold);
     for volume in ["disk", "vm1", "vm2"] {
         assert!(cluster.checksums("g0", volume) == first, "{volume}");

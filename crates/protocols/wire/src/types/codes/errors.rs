@@ -186,7 +186,7 @@ codes! {
         TooFewFailureDomains = "too_few_failure_domains",
         /// The tenant would have more than its quota.
         QuotaExceeded = "quota_exceeded",
-        /// The cell has as many snapshots or identifiers as it can have, or the snapshot as many holds.
+        /// The cell has as many snapshots or identifiers as it can have, the snapshot as many holds, or the volume as many schedules.
         LimitReached = "limit_reached",
     }
     ErrorClass::Unavailable => {

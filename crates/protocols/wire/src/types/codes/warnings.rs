@@ -142,6 +142,8 @@ codes! {
         DeletedVolumesHoldSpace = "deleted_volumes_hold_space",
         /// A cell is close to its limit of snapshots.
         ManySnapshots = "many_snapshots",
+        /// A scheduled snapshot is over five minutes late. The message says why.
+        ScheduleOverdue = "schedule_overdue",
         /// Data keeps its old policy, because there is no room for the new one.
         ConversionAwaitsSpace = "conversion_awaits_space",
         /// Data stays as copies, because the cell has too few nodes for its stripes.

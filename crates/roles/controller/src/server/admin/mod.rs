@@ -55,6 +55,9 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::ChangeHold(call, to) if dispatcher.may_have_lost(&call.snapshots) => {
             to.reply(Err(NotActive))
         }
+        AdminCall::SetSchedule(call, to) if dispatcher.may_have_lost(&[call.volume]) => {
+            to.reply(Err(NotActive))
+        }
         AdminCall::PurgeVolumes(call, to) if dispatcher.may_have_lost(&call.volumes) => {
             to.reply(Err(NotActive))
         }
@@ -188,6 +191,10 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::ChangeHold(call, to) => {
             let by = HoldOwner::of(&Scope::of(to.caller()));
             answer(dispatcher, to, |state| state.change_hold(&call, by))
+        }
+        AdminCall::SetSchedule(call, to) => answer(dispatcher, to, |state| state.set_schedule(&call)),
+        AdminCall::ListSchedules(call, to) => {
+            list_in_scope(dispatcher, to, |state, scope| state.list_schedules(&scope, call.from))
         }
         AdminCall::RollBack(call, to) => {
             let scope = Scope::of(to.caller());

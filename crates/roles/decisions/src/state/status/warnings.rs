@@ -57,6 +57,7 @@ impl ControllerState {
                 "This cell has {snapshots} snapshots, and takes no more than {MAX_SNAPSHOTS}. Delete some."
             ));
         }
+        warnings.extend(self.overdue_schedules_warning());
         warnings.extend(self.metadata_room_warning());
         warnings.extend(self.rewrites.conversion_warning(self.cx.now));
         warnings.extend(self.doubted_volumes_warning());

@@ -1,12 +1,15 @@
 //! A leader that is silent for over a second is deposed, so no step may grow with the cell, and repair must not
 //! depend on one leader lasting.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::FutureExt;
 use weir_commands::admin::MaintainNode;
+use weir_commands::schedules::{Plan, SetSchedule};
 use weir_commands::snapshots::{Creation, RollBack, RollbackTarget};
 use weir_commands::volumes::ChangePolicy;
+use weir_core::compat::Gate;
 use weir_core::{NodeId, slot};
 use weir_wire::control::{Claimed, Purpose, Refusal, Release};
 use weir_wire::types::NodeState;
@@ -431,6 +434,28 @@ fn a_cell_takes_only_so_many_snapshots_and_deletes_them_in_slices() {
     }
     assert_eq!(count(&rig), MAX_SNAPSHOTS - 12_000 + 2);
     assert_eq!(ask_for_snapshots(&mut rig, "w", 1), Ok(Creation::Pending));
+}
+
+#[test]
+fn three_thousand_schedules_that_are_due_at_once_are_followed_a_few_at_a_time() {
+    let mut rig = Rig::new(&[32 << 10; 4]);
+    let (gateway, plan) = (rig.join("g0"), Some(Plan { every_seconds: 3600, keep: 1 }));
+    let mut owned = BTreeMap::new();
+    for nth in 0..3000 {
+        let volume = rig.create(&format!("v{nth}"), copies(2)).unwrap();
+        owned.insert(volume, rig.take_over(gateway, volume, None));
+        rig.cell
+            .set_schedule(&SetSchedule { gate: Gate::early(), volume, name: "auto".into(), plan })
+            .unwrap();
+    }
+    for _ in 0..200 {
+        let before = rig.cell.volumes.snapshot_count();
+        rig.cell.follow_schedules(7);
+        let orders = rig.orders(gateway);
+        assert!(orders.len() <= 32 && rig.cell.volumes.snapshot_count() - before <= 32);
+        orders.into_iter().for_each(|order| _ = rig.cut(owned[&order.info.id], order.id, &[]));
+    }
+    assert!((0..3000).all(|nth| rig.cell.volumes.snapshots_of(&format!("v{nth}")).count() == 1));
 }
 
 #[test]

@@ -13,4 +13,5 @@ mod policies;
 mod preconditions;
 mod quotas;
 mod repeated_commands;
+mod schedules;
 mod slow_store;

@@ -1,0 +1,79 @@
+//! The schedules by which a cell takes a volume's snapshots, and deletes its older ones.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::compat::Gate;
+use weir_core::{VolumeId, is_plain_name};
+use weir_wire::{AdminError, refusal};
+
+/// This leaves room in a snapshot's name for its number.
+const MAX_NAME_BYTES: usize = 64;
+pub const EVERY_SECONDS: RangeInclusive<u64> = 60..=366 * 86_400;
+pub const KEEP: RangeInclusive<u32> = 1..=1000;
+/// A list has the schedules of at most this many volumes.
+pub const VOLUMES_PER_PAGE: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub every_seconds: u64,
+    /// How many of its newest snapshots stay.
+    pub keep: u32,
+}
+
+impl Plan {
+    pub fn every(self) -> Duration {
+        Duration::from_secs(self.every_seconds)
+    }
+}
+
+/// Makes, changes or removes one of a volume's schedules.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetSchedule {
+    pub gate: Gate<11>,
+    pub volume: VolumeId,
+    pub name: String,
+    /// With none, the schedule is removed if it is there. Its snapshots stay.
+    pub plan: Option<Plan>,
+}
+
+impl SetSchedule {
+    /// Checks the rules that do not depend on the state of the cluster.
+    pub fn check(&self) -> Result<(), AdminError> {
+        match self.plan {
+            _ if !is_plain_name(&self.name, MAX_NAME_BYTES) => Err(refusal!(
+                InvalidName,
+                "{:?} is not a schedule's name: use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', starting \
+                 with a letter or digit",
+                self.name
+            )),
+            Some(plan) if !EVERY_SECONDS.contains(&plan.every_seconds) => {
+                Err(refusal!(InvalidRequest, "a schedule's interval is from a minute to a year"))
+            }
+            Some(plan) if !KEEP.contains(&plan.keep) => {
+                Err(refusal!(InvalidRequest, "a schedule keeps 1 to {} snapshots", KEEP.end()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Lists a page of schedules, in the order of their volumes' identifiers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListSchedules {
+    pub gate: Gate<11>,
+    pub from: VolumeId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScheduleReport {
+    pub volume_id: VolumeId,
+    pub volume: String,
+    pub name: String,
+    pub plan: Plan,
+    /// This is below zero while the next snapshot is late.
+    pub due_in_seconds: i64,
+    /// Why the last try failed, if it did.
+    pub failure: Option<String>,
+}
