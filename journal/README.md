@@ -48,6 +48,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy, and spreading a stream of writes
 - [one-writer](one-writer.md): one connection writes at a time, and attachments
 - [overload](overload.md): why lateness everywhere is not taken for failure
+- [shipping](shipping.md): identities, holds and schedules of snapshots, and the plan for the mover that ships them
 - [silent-cut](silent-cut.md): after a node was cut off, the hottest logs were sent to the smallest nodes
 - [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow
 - [snapshot-runs](snapshot-runs.md): what snapshots and clones cost on real processes

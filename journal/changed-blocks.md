@@ -21,7 +21,7 @@ A slot never changes and is never reused, so equal sources mean equal bytes, how
 
 A writable volume has no outline. While a checkpoint stores a page, the map has it neither as changed nor at its new place.
 
-QEMU asks for one span in each request, so a connection keeps its last comparison, of up to 1 GiB or 4,096 runs.
+QEMU asks for one span in each request, so a connection keeps its last comparison, of up to 64 GiB or 4,096 runs.
 
 ## Blocks that were only moved
 
@@ -44,4 +44,4 @@ Copying out comes in batches, so a volume that is nearly idle can have one backu
 - The first runs gave exactly 1.000. fio had written the same blocks in every round, so nothing was ever copied out. They do show that 1.3 GiB of cleaning alone adds nothing.
 - `qemu-io` ignores a failed `aio_read` in its exit status. So the documented backup reads every range a second time, from its own file.
 
-The comparison was not timed on a large, cold map. Each 1 GiB that has a change takes at least three reads of spindles in turn.
+[Shipping](shipping.md#listing-the-changes) has the times on a large, cold map.
