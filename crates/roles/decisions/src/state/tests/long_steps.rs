@@ -453,7 +453,7 @@ fn three_thousand_schedules_that_are_due_at_once_are_followed_a_few_at_a_time() 
         rig.cell.follow_schedules(7);
         let orders = rig.orders(gateway);
         assert!(orders.len() <= 32 && rig.cell.volumes.snapshot_count() - before <= 32);
-        orders.into_iter().for_each(|order| _ = rig.cut(owned[&order.info.id], order.id, &[]));
+        orders.into_iter().for_each(|order| rig.cut(owned[&order.info.id], order.id, &[]));
     }
     assert!((0..3000).all(|nth| rig.cell.volumes.snapshots_of(&format!("v{nth}")).count() == 1));
 }
