@@ -43,7 +43,10 @@ The scenario `scattered_changes_of_a_sparse_tebibyte_...` changes one block in e
 | On the nodes | 5.26 s | 1.64 s |
 | In the gateway's memory | 0.94 s | 0.18 s |
 
-The 45 s that were measured on real, throttled nodes, for 5,120 blocks, have not been measured again. There the spindles bound it: about 9,000 pages must be read.
+**Real, throttled nodes gain far less.** With 5,120 random blocks in 1 TiB on seven nodes of one spindle each, `nbdinfo --map` took 37.4 s before and 29.3 s after, and 0.6 s both times once the pages were in memory.
+Those are single runs on an overloaded machine, and the second used a debug build. About 8,000 pages must be read, so that is 270 a second, or about what three spindles give.
+Our guess is that the pages lie in few extents, and that each is read by itself. It has not been checked. If it is right, the next step is to read neighbouring pages in one request.
+
 Running several windows as tasks of their own was the other option. It needs a queue of results and a rule for a client that seeks, and reads no more pages at once.
 
 ## Schedules
