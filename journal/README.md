@@ -149,6 +149,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [open-at-0.3.1](open-at-0.3.1.md): leads that nobody has confirmed
 - [outside-checks](outside-checks.md): the outside checks of the fixes since 0.3.0
 - [promise-check](promise-check.md): each promise, and whether a real cluster kept it through faults
+- [replaced-tests-0.4.0](replaced-tests-0.4.0.md): an independent review of each test that 0.4.0 changed or deleted, what had become weaker, and what was restored
 - [replaced-tests](replaced-tests.md): each test that was replaced or loosened while the review's bugs were fixed, and whether it is as strict
 - [review-of-lost-stores](review-of-lost-stores.md): lost stores, detaches and paged grants on real processes, and three bugs in terms and epochs
 - [review](review.md): the code as a newcomer reads it, and tests that were changed after they failed

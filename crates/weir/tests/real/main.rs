@@ -24,6 +24,7 @@ mod migrations;
 mod monitoring;
 mod nvme;
 mod old_clusters;
+mod old_gateways;
 mod package;
 mod plan;
 mod policies;

@@ -21,7 +21,7 @@ pub fn last_release() -> Option<&'static Path> {
     Some(&BINARY)
 }
 
-fn start_with_last_release(spec: &str) -> Cluster {
+pub fn start_with_last_release(spec: &str) -> Cluster {
     let cluster = Cluster::unstarted(spec);
     cluster.install(last_release());
     succeed(cluster.command("up --detach --spec").arg(cluster.path("spec.toml")));

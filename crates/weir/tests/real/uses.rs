@@ -81,21 +81,29 @@ fn an_idle_guest_s_disk_is_not_rolled_back_after_its_gateway_s_restart_or_a_visi
 #[test]
 fn a_guest_of_a_bare_name_never_reaches_the_next_volume_of_that_name() {
     let cluster = start();
-    for (name, freeing) in [("a", "volume rename a archive"), ("b", "volume delete b --yes")] {
+    for (name, freeing, restarts) in [
+        ("a", "volume rename a archive", true),
+        ("b", "volume delete b --yes", true),
+        ("c", "volume delete c --yes", false),
+    ] {
         cluster.run(&format!("volume create {name} --size 8MiB --tenant blue"));
         let mut guest = Qemu::open(&cluster.uri("g0", name));
         assert!(guest.can("write -P 0x11 0 64k"));
         assert!(refuse(&mut cluster.command(freeing)).contains("--force"));
         cluster.run(&format!("{freeing} --force"));
-        cluster.kill(&["g0"]);
-        cluster.ensure_running();
+        if restarts {
+            cluster.kill(&["g0"]);
+            cluster.ensure_running();
+        }
 
         let creation = format!("volume create {name} --size 8MiB --tenant red");
         assert!(
             refuse(&mut cluster.command(&creation)).contains(&format!("`weir volume release-name {name}`"))
         );
         assert_eq!(cluster.json("volume list --held-names")[0]["name"], name);
-        assert!(!guest.can("write -P 0x11 64k 64k"));
+        assert!(!guest.can("read 0 64k") && !guest.can("write -P 0x11 64k 64k"));
+        // The guest is still running, so its failed attempts must not have freed the name.
+        refuse(&mut cluster.command(&creation));
         drop(guest);
         cluster.run(&format!("volume release-name {name}"));
         cluster.run(&creation);

@@ -38,8 +38,10 @@ fn a_node_that_returns_is_as_good_as_a_repair() {
     rig.kill(0);
     rig.run(6.0);
     rig.restart(0);
+    rig.run(0.2);
+    assert_eq!(rig.cell.repairs.pending_count(), 0);
     // Its data counts as degraded until it is a recorder again.
-    rig.run(7.0);
+    rig.run(1.4);
     assert_eq!(rig.cell.status().degraded_bytes, 0);
     rig.hold_builds = false;
     rig.run(1.0);
@@ -159,7 +161,10 @@ fn an_extent_with_too_few_pieces_left_waits_for_them_and_status_says_so() {
     rig.run(60.0);
     assert!(rig.warns("extents of v have too few good pieces"));
     rig.restart(placement[0]);
-    rig.run(7.0);
+    rig.run(1.0);
+    assert_eq!(rig.cell.repairs.pending_count(), 0);
+    // The cell counts as degraded until its recorders are complete again.
+    rig.run(6.0);
     rig.assert_at_rest();
 }
 

@@ -467,7 +467,10 @@ fn hosts_that_overwrite_each_others_blocks_all_get_their_writes_done() {
                     0 => path.insist(|it| it.trim(&[(offset, 4 * KIB)])).await.1,
                     _ => path.write(offset, filled(nth, 4 * KIB)).await,
                 };
-                assert!(options.has_multipath || retries <= 5, "Linux would fail a write in seed {seed}");
+                assert!(
+                    options.has_multipath || retries <= 1,
+                    "only the closed path may cost a retry, in seed {seed}"
+                );
             }
         };
         cluster.wait("the writes", join_all(hosts.iter().cycle().take(32).map(job)));
@@ -502,9 +505,12 @@ fn the_old_writes_of_hosts_that_connect_again_end_beside_a_busy_neighbour_before
         let hosts = try_join_all([(); 2].map(|()| lost_path(&cluster, &volume)).map(&come_back));
         let keep_busy = async {
             loop {
-                host.timeout(SECOND + RECONNECT_DELAY, overwrite())
+                let began = host.now();
+                let retries = host
+                    .timeout(SECOND + RECONNECT_DELAY, overwrite())
                     .await
                     .expect("the volume is held for too long");
+                assert!(retries > 0 || host.now() - began <= SECOND, "the volume is held for too long");
             }
         };
         within(&cluster, 5 * SECOND, select(hosts, keep_busy.boxed_local())).factor_first().0.unwrap();
@@ -534,7 +540,7 @@ fn thirty_hosts_without_multipath_that_have_connected_together_write_one_block_o
         .map(|it| sharer(&cluster, &volume, it, Options { has_multipath: false, ..Options::default() }));
     let retries =
         within(&cluster, 60 * SECOND, join_all(hosts.iter().map(|it| it.write(0, filled(2, 4 * KIB)))));
-    assert!(retries.iter().all(|&it| it <= 5), "Linux would fail a write: {retries:?}");
+    assert!(retries.iter().all(|&it| it <= 1), "only the closed path may cost a retry: {retries:?}");
 }
 
 // The conflict closes its path, and only a controller gives a fencing token.

@@ -452,3 +452,7 @@ fn a_full_cell_takes_every_overwrite_after_a_restore_that_lacks_nothing() {
         assert_eq!(outcome, Some(Outcome::Done), "an overwrite was refused");
     }
 }
+
+again_at_a_word! {
+    trying_an_older_backup_waits_for_a_missing_copy_of_a_log_and_does_not_cut_off_its_end,
+}

@@ -1,11 +1,13 @@
 //! A cell confirms nothing until it has recorders, and a store from before those is believed only if every node agrees.
 
+use weir_commands::admin::DismissObjection;
 use weir_commands::recovery::Recovery;
+use weir_core::compat::Gate;
 use weir_sim::Cluster;
 use weir_sim::Machine::{Controller, Node};
 use weir_wire::WarningCode;
 
-use super::recovery::{label_on, patient, recover};
+use super::recovery::{erase_in_a_blackout, label_on, patient, recover};
 use super::restores::{NEW, OLD, accept_loss, back_up, put_back, read, restart_gateway, write};
 use crate::{MILLISECOND, SECOND, copies, give_up};
 
@@ -57,6 +59,28 @@ fn a_store_that_goes_back_to_any_moment_of_its_beginning_is_recovered() {
         cluster.heal();
         cluster.wait_until("the recovery", || recover(&cluster, &[]) == Recovery::Whole);
         assert_eq!(read(&cluster, 0), Some(NEW), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_first_copies() {
+    for seed in 0..8 {
+        let cluster = just_begun(seed);
+        while label_on(&cluster, 0).is_none() {
+            cluster.world.run_for(MILLISECOND / 10);
+        }
+        erase_in_a_blackout(&cluster, &[]);
+        cluster.world.run_for(15 * SECOND);
+        // A node may already know the erased store, and then status gives the way out.
+        if let Some(warning) = cluster.status().warning(WarningCode::WrongStore) {
+            let (_, advice) = warning.message.split_once("`weir metadata dismiss ").expect(&warning.message);
+            let name = advice.split('`').next().unwrap().into();
+            assert_eq!(cluster.ask(&DismissObjection { gate: Gate::ALWAYS, name }), Ok(true));
+            cluster.world.run_for(15 * SECOND);
+        }
+        cluster.create_volume("disk", 256, copies(3), false);
+        write(&cluster, 0..1, OLD);
+        assert_eq!(read(&cluster, 0), Some(OLD), "seed {seed}");
     }
 }
 

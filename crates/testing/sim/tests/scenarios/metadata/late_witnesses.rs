@@ -658,4 +658,6 @@ again_with_the_word_in_advance! {
 
 again_at_a_word! {
     nodes_that_started_without_their_journals_are_heard_once_those_return_or_are_given_up after 61 * crate::SECOND,
+    two_of_five_nodes_that_go_back_with_the_store_are_exposed_by_the_third_that_had_saved_the_write,
+    forgotten_nodes_that_agree_with_an_old_store_and_an_old_disk_are_exposed_by_the_other_node_that_was_left,
 }

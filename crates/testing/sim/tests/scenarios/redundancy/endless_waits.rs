@@ -398,3 +398,7 @@ fn a_write_waits_for_the_last_nodes_of_a_mass_failure_after_a_failover_too() {
     cluster.world.run_for(60 * SECOND);
     assert!(cluster.status().warns(WarningCode::AllWritesRefused), "writes wait for ever");
 }
+
+again_at_a_word! {
+    the_last_writes_before_a_blackout_are_repaired_though_no_gateway_returns,
+}

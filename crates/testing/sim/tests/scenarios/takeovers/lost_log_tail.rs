@@ -328,3 +328,7 @@ fn a_node_with_a_last_copy_is_forgotten_only_on_insistence_and_can_be_taken_back
     cluster.ensure_running(Node(homes[1]));
     assert_eq!(stage.read(), Some(NEW));
 }
+
+again_at_a_word! {
+    a_node_with_a_last_copy_is_forgotten_only_on_insistence_and_can_be_taken_back,
+}

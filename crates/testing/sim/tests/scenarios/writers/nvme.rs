@@ -158,11 +158,13 @@ fn writes_that_were_held_up_on_a_path_that_was_given_up_do_not_land() {
 /// The volume is held for it, but only for a while.
 #[test]
 fn writes_that_a_host_gave_up_while_it_was_connecting_again_do_not_land() {
-    for seed in 0..4 {
+    for (seed, is_first_connection) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
         let (cluster, volume, uris) = attached(seed, true);
         let options = Options { has_multipath: false, asks_for_events: false, ..patient() };
-        drop(cluster.connect_over_nvme(&volume, &uris[0], options));
-        cluster.world.run_for(SECOND);
+        if !is_first_connection {
+            drop(cluster.connect_over_nvme(&volume, &uris[0], options));
+            cluster.world.run_for(SECOND);
+        }
         let first = cluster.connect_over_nvme(&volume, &uris[0], options).unwrap();
         let others = attach(&cluster, &volume, &[1], AttachMode::Exclusive);
         let mut neighbour = path(&cluster, &volume, &others[0]);

@@ -1,0 +1,31 @@
+# A review of the tests that 0.4.0 replaced
+<!-- Finding out whether it is right: an independent review of each test that 0.4.0 changed or deleted, what had become weaker, and what was restored -->
+
+A fault test is never changed to make it pass, and a wrong one is replaced by one as strict. This review checked that from 1f80aa91 to f24a6580.
+It is model-made, and independent of the changes' authors. It compared each test and helper by name, and did not rely on the authors' lists.
+83 tests had gone or been renamed. Most verdicts come from reading. That a bug's test fails at 1f80aa91 was read too, and not run.
+
+| Tests | Verdict |
+|---|---|
+| Those of version 9, the takeover between hosts, the probe, the rules of 9 s and 18 s, and polls of uses | Sound. Each promise has a successor, or has gone by decision |
+| `a_store_that_is_lost_when_the_nodes_have_only_their_first_copies…` | Deleted, although a new cell still has that moment. **Restored** in `first_recorders.rs`, with eight seeds. One of them needs the dismissal that status advises |
+| `…use_up_no_retries`, which had come to allow five retries | Closing the path costs one by decision. **Now one is allowed,** also among thirty hosts. No write needed more with 2 to 8 hosts on 1 to 64 blocks, but two hosts that take turns at one block get one write a second |
+| `writes_that_a_host_gave_up_while_it_was_connecting_again…` | It had lost the case of a host's first connection, unlisted. **Restored** beside the new case |
+| `the_old_writes_of_hosts_that_connect_again…` | Its neighbour's limit had doubled. **The 1 s is back** for each write that needs no new connection. The last write stays a read, since it would close the path by decision |
+| Two unit tests of a returning node, which had come to allow 7 s | **Restored** in substance: no repair is pending after 0.2 s and 1 s. The first wants no degraded byte after 1.6 s, and the second still after 7 s. The old rig had no recorders |
+| `nodes_that_have_just_restarted_cannot_end_the_grace_period…` | It expects exactly 1.1 s instead of 0.5 s, unlisted. Accepted, since the old rig had no recorders |
+| Fifteen scenarios of blackouts without a copy `at_a_word` | **Six now have one.** The other nine assert a wait or its message, and run only with the word in advance. `cold_starts.rs` and `look_alikes.rs` have the default's side |
+| Other scenarios and three unit tests that give the word in advance | Sound by decision, with unchanged assertions |
+| A dropped NBD client says goodbye | Sound. Only a volume's use can tell that from a reset, and `goodbyes.rs` resets. The seeds now close fewer idle connections abruptly |
+| The seeds' operator accepts the end of an unsigned log, and gives up a stripe that is refused. Reading back tries a closed handshake again | The first two follow decided refusals. The third is more lenient. All bytes are checked as before |
+| `hundreds_of_trickling_pieces…` | It had become weaker, and has its old limit again |
+| `hand_over.rs` with 12,000 blocks, `two_failure_domains_behind_one_firewall…`, and `a_thread_is_not_stopped_while_a_scrub_waits_for_it` | Their workloads changed to keep their scenes, and they demand no less. The last was not tried against its bug |
+| The test of a loaded upgrade evicts before its rollback | Accepted. It is a real step for users whose client left just before an old gateway stopped |
+| The copy of `guest-reconnects-to-another-volume delete` | Weaker, since it always restarted the gateway and never read. **Mended.** It also wants the name held after the guest's attempts |
+| The copy of `second-host-beside-an-old-gateway` | As strict, with two more scenes, and it passes beside 0.3.0. The project had only unit tests. **`real::old_gateways` now runs four scenes beside 0.3.1.** No test of the project runs a real 0.3.0 gateway |
+| L1, L2 | `a_snapshot_that_was_given_up_is_not_taken_after_any_other_change` and Cinder's late creation were expected failures |
+| L3 to L6, L9 | `writers::nvme_hosts` succeeds three expected failures, and the decisions' `nvme_hosts` has L4. `an_nbd_client_whose_connection_was_reset…` and `writes_do_not_land_if_their_host…` were expected failures |
+| L7, L10 | `recorders_that_were_left_out…`, `a_recovery_that_would_leave_out_a_quorum…`, and five former expected failures in `look_alikes.rs` |
+| L8, L11 to L14 | `weak_sectors.rs`, `returning_disks.rs`, `fragile_data_counts_as_degraded…`, `returning_slots.rs`, and `a_node_that_denies_the_end_of_an_unsigned_log…` |
+| L15 to L17 | `real::uses`, `held_names.rs`, `goodbyes.rs`, and `no_backup_builds_on_one_that_was_cut_short` |
+| L18 to L20 | `unlabelled_nodes_that_join_at_one_address…`, `a_pause_of_the_leader_purges_no_deleted_volume`, and `a_node_that_no_block_can_reach_or_leave…` |
