@@ -41,6 +41,8 @@ With disks of 10 ms, `what_an_attachment_s_older_connection_has_forwarded_is_dro
 The refusal of a rename is a courtesy that the command asks for first. Safety rests on the hold, which the cell makes in the step that frees the name. The directory frees a name only on a
 list from its cell, and that list has the held names, so no commit in two phases was needed.
 
+A use keeps the name that its client has asked for. At first it kept only a flag, which a rename cleared. A rename there and back then left a running guest's name unprotected.
+
 ## What it costs
 
 - A handshake takes one more call, with a commit. The lookup no longer commits. A gateway has one report under way, with up to 512 events. With commits of 100 ms, 600 simulated guests connect within 5 s, where a commit each would take 60 s.

@@ -134,3 +134,17 @@ fn a_guest_of_a_printed_uri_follows_a_rename_and_gets_nothing_after_a_deletion()
     assert!(!guest.can("write -P 0x11 0 64k"));
     run_qemu_io(&cluster.uri("g0", "disk"), "read -P 0x22 0 128k");
 }
+
+#[test]
+fn a_guest_of_a_bare_name_is_still_known_once_its_volume_has_that_name_again() {
+    let cluster = start();
+    cluster.run("volume create disk --size 8MiB");
+    let mut guest = Qemu::open(&cluster.uri("g0", "disk"));
+    cluster.run("volume rename disk archive --force");
+    cluster.run("volume release-name disk");
+    cluster.run("volume rename archive disk");
+    assert!(guest.can("write -P 0x11 0 64k"));
+    assert!(refuse(&mut cluster.command("volume rename disk archive")).contains("--force"));
+    cluster.run("volume delete disk --yes --force");
+    assert!(refuse(&mut cluster.command("volume create disk --size 8MiB")).contains("release-name disk"));
+}

@@ -21,8 +21,6 @@ pub struct ReportUses {
 pub struct Arrival {
     pub session: SessionId,
     pub volume: VolumeId,
-    /// The name that its lookup has found.
-    pub found_as: String,
     pub user: User,
     /// It was let in before `weir upgrade finish`, so it is too late to refuse it.
     pub is_served: bool,

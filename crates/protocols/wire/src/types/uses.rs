@@ -13,8 +13,9 @@ use crate::{AdminError, refusal};
 pub struct User {
     pub id: ConnectionId,
     pub access: Access,
-    /// It has asked for the volume by its name alone, and will do so when it connects again.
-    pub has_bare_name: bool,
+    /// The name by which it has asked for the volume, if it gave no anchor. It will ask for that when it connects again, whatever
+    /// the volume is called by then.
+    pub bare_name: Option<String>,
     /// This is shown to operators.
     pub name: String,
     pub tenant: Option<String>,

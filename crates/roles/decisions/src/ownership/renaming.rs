@@ -63,7 +63,6 @@ impl Volumes {
 
     fn give_name(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId, name: String) {
         let is_listed = self[id].record.is_listed;
-        sessions.forget_bare_name(cx, self, id);
         self.set_listed(id, false);
         self.volume_mut(id).record.info.name = name;
         self.set_listed(id, is_listed);

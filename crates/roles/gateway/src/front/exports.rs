@@ -83,17 +83,11 @@ impl Export {
         let user = User {
             id: self.connection,
             access,
-            has_bare_name: self.has_bare_name,
+            bare_name: self.has_bare_name.then(|| self.info.name.clone()),
             name: super::session::name_of_client(self.nvme_host.clone().or(self.identity.clone()), origin),
             tenant: self.connecting.tenant(),
         };
-        let arrival = Arrival {
-            session,
-            volume: self.info.id,
-            found_as: self.info.name.clone(),
-            user,
-            is_served: false,
-        };
+        let arrival = Arrival { session, volume: self.info.id, user, is_served: false };
         self.usage = Some(self.guard.cell.uses.begin(arrival));
     }
 

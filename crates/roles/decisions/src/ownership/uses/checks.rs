@@ -166,7 +166,8 @@ impl Volumes {
     /// Returns a client that knows the volume or the snapshot by its name alone.
     fn bare_user_of<'a>(&self, now: Instant, sessions: &'a Sessions, id: VolumeId) -> Option<Hindrance<'a>> {
         let is_attached = self[id].record.writers.attachments.holder.is_some();
-        let all = sessions.hindrances(now, id, |it| it.user.has_bare_name);
+        let all =
+            sessions.hindrances(now, id, |it| it.user.bare_name.as_ref() == Some(&self[id].record.info.name));
         all.into_iter().find(|it| it.user.is_some() || !is_attached)
     }
 

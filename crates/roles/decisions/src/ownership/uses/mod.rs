@@ -59,13 +59,13 @@ impl Sessions {
         volumes: &mut Volumes,
         gate: Gate<11>,
         gateway: &str,
-        Arrival { session, volume, found_as, mut user, is_served }: Arrival,
+        Arrival { session, volume, mut user, is_served }: Arrival,
     ) -> bool {
         if self.uses_of(volume).iter().any(|it| it.session == Some(session) && it.user.id == user.id) {
             return true;
         }
         let Some(record) = volumes.get(volume).map(|it| &it.record) else { return false };
-        let has_lost_name = user.has_bare_name && record.info.name != found_as;
+        let has_lost_name = user.bare_name.as_ref().is_some_and(|it| *it != record.info.name);
         let has_lost_attachment = user.id.attachment.is_some_and(|id| !record.writers.attachments.has(id));
         let is_going = !record.is_listed || record.is_marked_for_deletion || volumes.is_being_vacated(volume);
         if !is_served && (is_going || has_lost_name || has_lost_attachment) {
@@ -182,13 +182,6 @@ impl Sessions {
         self.change_uses(cx, volumes, volume, |_| {});
     }
 
-    /// Call this when the volume gets a new name, for which its clients will not ask.
-    pub(super) fn forget_bare_name(&mut self, cx: &mut Context, volumes: &Volumes, volume: VolumeId) {
-        self.change_uses(cx, volumes, volume, |uses| {
-            uses.iter_mut().for_each(|it| it.user.has_bare_name = false)
-        });
-    }
-
     /// A rollback gives a volume another identifier. Its absent readers still know it by its name.
     pub fn take_uses(&mut self, cx: &mut Context, volume: VolumeId) -> Option<UsesRecord> {
         self.uses.remove(&volume).inspect(|_| cx.delete(Key::Uses(volume)))
@@ -240,8 +233,8 @@ impl Sessions {
         let stands_for_it = |other: &Use| {
             let is_later = other.user.id.fencing_token > user.id.fencing_token;
             let is_alike =
-                (other.user.access, other.user.id.attachment, other.user.has_bare_name, &other.user.tenant)
-                    == (user.access, user.id.attachment, user.has_bare_name, &user.tenant);
+                (other.user.access, other.user.id.attachment, &other.user.bare_name, &other.user.tenant)
+                    == (user.access, user.id.attachment, &user.bare_name, &user.tenant);
             match user.access {
                 // All paths are one host's, which says goodbye by shutting its last one down.
                 Access::NvmePath => is_alike && (self.serves(other) || is_later),
@@ -249,7 +242,7 @@ impl Sessions {
             }
         };
         user.id.attachment.is_none_or(|id| record.writers.attachments.has(id))
-            && (user.access != Access::ReadOnly || session.is_some() || user.has_bare_name)
+            && (user.access != Access::ReadOnly || session.is_some() || user.bare_name.is_some())
             && !all.iter().any(stands_for_it)
     }
 
