@@ -22,7 +22,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::AfterBlackout;
 use weir_core::compat::{Added, ClusterVersion, Gate};
-use weir_core::{Expiry, ExtentNumber, FencingToken, SessionId, VolumeId};
+use weir_core::{Expiry, ExtentNumber, SessionId, VolumeId};
 use weir_rpc::Call;
 use weir_rpc::frame::{self, FrameError};
 
@@ -74,7 +74,7 @@ weir_rpc::service! {
         1701: ReportGuestGone by Gateway => Answer<()>,
         1920: ReportPlainClient by Gateway => Answer<()>,
         1921: ReportShutdown by Gateway => Answer<bool>,
-        2200: ReportUses by Gateway as gateway => Answer<Vec<FencingToken>>,
+        2200: ReportUses by Gateway as gateway => Answer<UsesNoted>,
         2201: FindName by Gateway => Answer<Option<String>>,
         1840: RecallRefusals by Gateway => Answer<Vec<VolumeId>>,
         318: ReportClients by Gateway => Answer<()>,

@@ -6,7 +6,7 @@ use weir_core::{FencingToken, SessionId, StoreId, VolumeId};
 
 use crate::types::uses::User;
 
-/// Says which connections have come to a gateway and gone. The reply has those of the arrivals that must not be served.
+/// Says which connections have come to a gateway and gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportUses {
     pub gate: Gate<11>,
@@ -18,11 +18,19 @@ pub struct ReportUses {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UsesNoted {
+    /// The arrivals that must not be served.
+    pub refused: Vec<FencingToken>,
+    /// Otherwise the report would be lost with the store, so the gateway must repeat it.
+    pub is_saved: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Arrival {
     pub session: SessionId,
     pub volume: VolumeId,
     pub user: User,
-    /// It was let in before `weir upgrade finish`, so it is too late to refuse it.
+    /// It is too late to refuse it. It was let in before `weir upgrade finish`, or by a report that was not saved.
     pub is_served: bool,
 }
 

@@ -18,7 +18,7 @@ use weir_rpc::{Call, Responder};
 use weir_wire::control::versions::{Meet, Met};
 use weir_wire::control::{
     Claim, ClaimAhead, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Join, LeaseGrant,
-    LookedUp, Lookup, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed,
+    LookedUp, Lookup, Open, Opened, Refusal, Renew, Renewal, Seal, Sealed, UsesNoted,
 };
 use weir_wire::types::{Answer, NotActive};
 
@@ -228,7 +228,11 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::ReportUses(_, to) if to.caller_has_hung_up() => {}
         ControlCall::ReportUses(call, to) => dispatcher.answer(to, |leader| {
             let is_ready = |state: &ControllerState| state.is_validated() && state.knows_all_names();
-            once(leader, is_ready, |leader| leader.confirmed(leader.decide(|state| state.note_uses(call))))
+            once(leader, is_ready, |leader| {
+                let refused = leader.decide(|state| state.note_uses(call));
+                let is_saved = leader.is_saved_when_confirmed();
+                async move { Ok(UsesNoted { refused, is_saved: is_saved.await? }) }
+            })
         }),
         ControlCall::FindName(call, to) => answer_with_denials(dispatcher, to, move |state| {
             state.name_at_anchor(call.lasting_id, call.store)

@@ -2,12 +2,16 @@
 //!
 //! One report is under way at a time, and the next has all that has happened meanwhile. So thousands of guests that connect at
 //! once cost a few commits. Nothing that a connected client does waits for a report.
+//!
+//! While the recorders cannot save, clients are let in all the same, so that they can read. Their uses would be lost with the store,
+//! so they are reported again until a report has been saved.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -16,16 +20,18 @@ use weir_core::FencingToken;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_host::{Host, Signal};
 use weir_wire::Controllers;
-use weir_wire::control::{Arrival, Departure, ReportGuestGone, ReportUses};
+use weir_wire::control::{Arrival, Departure, ReportGuestGone, ReportUses, UsesNoted};
 use weir_wire::types::uses::Access;
 
 /// The controller takes a report in one step.
 const MAX_EVENTS_PER_REPORT: usize = 512;
+const REPEAT_UNSAVED_EVERY: Duration = Duration::from_millis(500);
 
 enum Event {
     /// The sender is dropped if the client must not be served.
     Arrival(Arrival, oneshot::Sender<()>),
     Departure(Departure),
+    RepeatUnsaved,
 }
 
 pub struct UseReports {
@@ -35,6 +41,9 @@ pub struct UseReports {
     gate: Cell<Option<Gate<11>>>,
     /// The connections that were let in before version 11. They are reported once that is switched on.
     unreported: RefCell<BTreeMap<FencingToken, Arrival>>,
+    /// The uses that only the store has, each with its end if the client may come back.
+    unsaved: RefCell<BTreeMap<FencingToken, (Arrival, Option<Departure>)>>,
+    will_repeat: Cell<bool>,
     waiting: RefCell<VecDeque<Event>>,
     serial: Cell<u64>,
     is_sending: Cell<bool>,
@@ -75,9 +84,22 @@ impl Conduct {
 
 impl UseReports {
     pub fn new(host: &Host, gateway: &str, controllers: Rc<Controllers>) -> Rc<Self> {
-        let (gate, unreported, waiting, serial, is_sending, all_sent) = Default::default();
+        let (gate, unreported, unsaved, will_repeat, waiting, serial, is_sending, all_sent) =
+            Default::default();
         let (host, gateway) = (host.clone(), gateway.into());
-        Rc::new(Self { host, gateway, controllers, gate, unreported, waiting, serial, is_sending, all_sent })
+        Rc::new(Self {
+            host,
+            gateway,
+            controllers,
+            gate,
+            unreported,
+            unsaved,
+            will_repeat,
+            waiting,
+            serial,
+            is_sending,
+            all_sent,
+        })
     }
 
     /// Returns `None` until the cell is known to take reports.
@@ -131,15 +153,42 @@ impl UseReports {
                 departures,
             };
             self.take_events(&mut report, &mut answers);
-            let refused = self.controllers.call(&report).await;
+            let noted = self.controllers.call(&report).await;
+            self.keep_unsaved(report, &noted);
             for (token, answer) in answers {
-                if !refused.contains(&token) {
+                if !noted.refused.contains(&token) {
                     let _unless_gone = answer.send(());
                 }
             }
         }
         self.is_sending.set(false);
         self.all_sent.raise();
+    }
+
+    fn keep_unsaved(self: &Rc<Self>, report: ReportUses, noted: &UsesNoted) {
+        let mut unsaved = self.unsaved.borrow_mut();
+        for arrival in report.arrivals {
+            let token = arrival.user.id.fencing_token;
+            if noted.is_saved || noted.refused.contains(&token) {
+                unsaved.remove(&token);
+            } else {
+                unsaved.entry(token).or_insert((Arrival { is_served: true, ..arrival }, None));
+            }
+        }
+        for departure in report.departures {
+            if departure.is_final {
+                unsaved.remove(&departure.fencing_token);
+            } else if let Some((_, end)) = unsaved.get_mut(&departure.fencing_token) {
+                *end = Some(departure);
+            }
+        }
+        if !unsaved.is_empty() && !self.will_repeat.replace(true) {
+            let this = self.clone();
+            self.host.spawn(async move {
+                this.host.sleep(REPEAT_UNSAVED_EVERY).await;
+                this.send(Event::RepeatUnsaved);
+            });
+        }
     }
 
     fn take_events(&self, report: &mut ReportUses, answers: &mut Vec<(FencingToken, oneshot::Sender<()>)>) {
@@ -152,6 +201,14 @@ impl UseReports {
                     report.arrivals.push(arrival);
                 }
                 Event::Departure(departure) => report.departures.push(departure),
+                // No other report is under way now, so this brings back no use whose end has been answered.
+                Event::RepeatUnsaved => {
+                    self.will_repeat.set(false);
+                    for (arrival, end) in self.unsaved.borrow().values().take(MAX_EVENTS_PER_REPORT) {
+                        report.arrivals.push(arrival.clone());
+                        report.departures.extend(end);
+                    }
+                }
             }
         }
     }

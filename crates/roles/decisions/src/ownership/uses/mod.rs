@@ -39,10 +39,14 @@ impl Sessions {
             let token = arrival.user.id.fencing_token;
             // A late repeat would bring back a connection that has gone since.
             let session = self.all.get_mut(&arrival.session);
+            // A client that has been served may come back, even if its session has ended or has been lost with the store.
+            let has_outlived_session = arrival.is_served && session.is_none();
             let is_due = session
                 .filter(|it| it.record.name == gateway && it.last_report <= serial)
                 .map(|it| it.last_report = serial);
-            if is_due.is_none() || !self.note_arrival(cx, volumes, gate, &gateway, arrival) {
+            if is_due.is_none() && !has_outlived_session
+                || !self.note_arrival(cx, volumes, gate, &gateway, arrival)
+            {
                 refused.push(token);
             }
         }
@@ -61,7 +65,9 @@ impl Sessions {
         gateway: &str,
         Arrival { session, volume, mut user, is_served }: Arrival,
     ) -> bool {
-        if self.uses_of(volume).iter().any(|it| it.session == Some(session) && it.user.id == user.id) {
+        if self.uses_of(volume).iter().any(|it| {
+            it.gateway == gateway && it.user.id == user.id && (is_served || it.session == Some(session))
+        }) {
             return true;
         }
         let Some(record) = volumes.get(volume).map(|it| &it.record) else { return false };

@@ -432,3 +432,21 @@ again_at_a_word! {
     a_handshake_that_was_to_tell_the_owner_of_a_lost_epoch_ends,
     an_owner_gives_up_a_repair_that_was_lost_with_the_store,
 }
+
+#[test]
+fn a_client_that_was_let_in_while_the_leader_ran_ahead_keeps_its_volume_after_the_store_is_lost() {
+    for (is_cut_off, says_goodbye) in [(false, false), (true, false), (false, true)] {
+        let cluster = Cluster::new(0, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(4) });
+        replicated(&cluster, 2, 64);
+        cluster.world.run_for(10 * SECOND);
+        (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+        let mut client = Some(crate::plain_client(&cluster, 0, "disk"));
+        client.take_if(|_| is_cut_off).inspect(weir_nbd::Client::close);
+        cluster.world.run_for(SECOND);
+        lose_the_store(&cluster, &[]);
+        cluster.world.run_for(20 * SECOND);
+        client.take_if(|_| says_goodbye);
+        let deletion = DeleteVolumes { names: vec!["disk".into()], force: false, seen: Default::default() };
+        assert_eq!(cluster.ask(&deletion).is_ok(), says_goodbye, "cut off: {is_cut_off}");
+    }
+}
