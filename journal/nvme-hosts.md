@@ -26,14 +26,16 @@ A host with a path through each of two networks has two addresses. So do two clo
 |---|---|---|
 | Any address, as in Linux's target | Both write | Works |
 | One address for each gateway | Both write, if each uses another gateway | Works |
-| One address, unless more are listed | One is refused | Needs the list. OpenStack reports only one address, which is often that of its management network |
-| **One in each portal's network, unless they are listed** | One is refused | Works |
+| **One address, unless more are listed** | One is refused | Needs the list. OpenStack reports only one address, which is often that of its management network |
+| One in each portal's network, unless they are listed | One is refused, unless it reaches a network first | Works |
 
-A further address is taken only at a gateway that the host has not used, and only if that gateway's portal is in the same network. So a list of single addresses in `--nvme-from` does not make each a network.
+The last was built first, and was one more guess. It stays only for connections from before `weir upgrade finish`, whose hosts could list nothing and must keep their paths. It can go with version 10.
+There a further address is taken only at a gateway that the host has not used, and only if that gateway's portal is in the same network. So a list of single addresses in `--nvme-from` does not make each a network.
 At first only `--nvme-from` told the networks. That refused Linux's second path in an independent test, whose one /16 covered two subnets. The subnet of the portal's interface now counts too.
 What remains is in [the fault model](../docs/design/fault-model.md#what-cannot-be-told-apart).
 
-The drivers give the NQN and the identifier, and no addresses. A node's own list would be wrong behind address translation.
+The drivers give the NQN and the identifier. Proxmox's asks its kernel for its address towards each portal, which it knows only from an attachment. If those differ, it attaches again and lists them.
+A single one is not listed, since it would be wrong behind address translation. Cinder's driver runs on another machine, and OpenStack's one address is often the wrong one, so it has a setting.
 
 ## The upgrade
 

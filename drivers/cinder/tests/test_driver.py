@@ -86,6 +86,13 @@ class DriverTest(DriverCase):
         target = weir("volume", "show", volume.name)["attachment"]["nvme"]
         self.assertEqual([target[it] for it in ("nqn", "host_nqn", "host_id")], [other, "nqn.b", host_id])
 
+    def test_a_host_gets_the_addresses_that_the_setting_lists_for_it(self) -> None:
+        driver = start_driver(weir_host_addresses=["h1=10.1.0.7", "h2=10.1.0.8", "h1=10.2.0.7"])
+        for host, addresses in [("h1", ["10.1.0.7", "10.2.0.7"]), ("h3", [])]:
+            volume = self.create()
+            driver.initialize_connection(volume, {"host": host})
+            self.assertEqual(weir("volume", "show", volume.name)["attachment"]["nvme"]["host_addresses"], addresses)
+
     def test_a_live_migration_leaves_the_host_on_which_the_guest_runs_and_no_other(self) -> None:
         volume = self.create()
         source, failed = self.attach(volume, "h1"), self.attach(volume, "h2")

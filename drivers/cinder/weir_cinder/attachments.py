@@ -10,6 +10,7 @@ import logging
 import time
 from collections.abc import Callable, Sequence
 from contextlib import nullcontext
+from ipaddress import ip_address
 
 from .api import Api, Json, WeirError, plain_name, split_address, unless
 from .records import ReadRecords, Record
@@ -26,10 +27,17 @@ MAX_CHOICES = 5
 
 
 class Attachments:
-    def __init__(self, api: Api, gateways: Sequence[str] = ()) -> None:
-        """Without `gateways`, any that is running is used."""
+    def __init__(self, api: Api, gateways: Sequence[str] = (), host_addresses: Sequence[str] = ()) -> None:
+        """Without `gateways`, any that is running is used. Each of the `host_addresses` is `HOST=IP`."""
         self._api = api
         self._gateways = gateways
+        self._addresses: dict[str, list[str]] = {}
+        for entry in host_addresses:
+            host, _, address = entry.partition("=")
+            try:
+                self._addresses.setdefault(host.strip(), []).append(str(ip_address(address.strip())))
+            except ValueError as error:
+                raise WeirError(f"'{entry}' in weir_host_addresses is not HOST=IP") from error
 
     def attach(self, name: str, host: str, identity: Json, records: ReadRecords) -> Json:
         """Returns what os-brick's `nvmeof` connector needs. The `identity` has the host's `nqn` and `id`, or None.
@@ -113,7 +121,7 @@ class Attachments:
             new = {"gateways": self._choose(volume.name, host), "hypervisor": key, "mode": mode}
             # Until an upgrade has been finished, Weir learns the host only when it connects.
             with unless("needs_upgrade"):
-                return volume.attach(key, new | {"host": identity})
+                return volume.attach(key, new | {"host": identity | {"addresses": self._addresses.get(host, [])}})
             return volume.attach(key, new)
 
         # A gateway may stop just after it has been chosen.

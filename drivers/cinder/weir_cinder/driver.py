@@ -33,6 +33,7 @@ OPTIONS = [
     cfg.ListOpt("weir_api", default=[], help="The servers of Weir's HTTP API, each as HOST or HOST:PORT."),
     cfg.StrOpt("weir_credentials", default="/etc/cinder/weir", help="The directory from `weir ca issue platform`."),
     cfg.ListOpt("weir_gateways", default=[], help="The gateways that hosts may be given. By default, all that run."),
+    cfg.ListOpt("weir_host_addresses", default=[], help="HOST=IP for each address of a host that has several."),
     cfg.StrOpt("weir_nbd_address", default="localhost:10809", help="The gateway through which images are copied."),
     cfg.IntOpt("weir_copies", default=3, min=2, max=3, help="How many copies data gets, unless its type says."),
 ]
@@ -118,7 +119,7 @@ class WeirDriver(driver.VolumeDriver):
     def do_setup(self, context: Any) -> None:
         options, credentials = self.configuration, Path(self.configuration.weir_credentials)
         api = Api(options.weir_api, credentials)
-        self._attachments = Attachments(api, options.weir_gateways)
+        self._attachments = Attachments(api, options.weir_gateways, options.weir_host_addresses)
         self._leftovers = Leftovers(self._attachments)
         self._backend = Backend(api, self._attachments)
         self._images = Images(options.weir_nbd_address, credentials)

@@ -60,6 +60,10 @@ subtest 'a node that has no identity gets one that lasts' => sub {
     is_deeply([$first, Host::identity()], [({ id => 'e5', nqn => 'nqn.2014-08.org.nvmexpress:uuid:e5' }) x 2]);
 };
 
+subtest 'a node has one address towards the portals of one network' => sub {
+    is_deeply(Host::addresses_towards({ portals => ['127.0.0.1:4420', '127.0.0.1:4421'] }), ['127.0.0.1']);
+};
+
 subtest "a path never leads to the disk that has taken its disk's name" => sub {
     connect_to('mine', 'a1');
     is(contents(Host::path_of('mine')), 'a1');

@@ -54,6 +54,7 @@ package PVE::Storage::Custom::Weir::Host {
     sub is_claimed($name) { return $is_claimed }
     sub is_in_use($target) { return $in_use{$node}{ $target->{nqn} } }
     sub identity() { return { nqn => "nqn.2027-01.example:$node.$installation", id => '6F1C2F0E-93B1-4C55-8A52-0D3C9E7B1A44' } }
+    sub addresses_towards($target) { return $::addresses // [] }
     sub await_size(@) { }
     sub begin_adding_missing_paths() { }
 }
@@ -180,6 +181,16 @@ subtest 'a node that has been installed anew gets another attachment' => sub {
     my ($before, $same) = map { activate($disk, 'pve1') } 1, 2;
     $installation++;
     ok($same eq $before && works(activate($disk, 'pve1'), 'write 0 4k') && !works($before, 'write 0 4k'));
+};
+
+subtest 'a node that reaches its gateways from several addresses declares them' => sub {
+    my $disk = allocate(402);
+    my $before = activate($disk, 'pve1');
+    local $::addresses = ['10.2.0.5', '127.0.0.1'];
+    my ($declared, $same) = map { activate($disk, 'pve1') } 1, 2;
+    ok($declared ne $before && $same eq $declared && works($declared, 'write 0 4k'));
+    local $::addresses = ['10.1.0.5', '10.2.0.5'];
+    ok(!works(activate(allocate(403), 'pve1'), 'write 0 4k'), 'no other address is served');
 };
 
 subtest "one clone's end leaves a template's disk to another" => sub {

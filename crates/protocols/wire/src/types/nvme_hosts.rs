@@ -35,7 +35,8 @@ pub struct Sighting {
     pub id: Option<String>,
     pub address: IpAddr,
     pub gateway: String,
-    /// The length of the prefix of the smallest known network that has both this address and the gateway's portal.
+    /// The length of the prefix of the smallest known network that has both this address and the gateway's portal. It is given only
+    /// for a connection from before `weir upgrade finish`, when no host could have declared its addresses.
     pub network_bits: Option<u8>,
 }
 
@@ -46,7 +47,9 @@ pub enum OtherHost {
     Nqn,
     #[error("the attachment belongs to a host with another identifier")]
     Id,
-    #[error("the attachment belongs to a host with another address")]
+    #[error(
+        "the attachment belongs to a host with another address, and further ones must be declared with --host-address"
+    )]
     Address,
 }
 
@@ -93,8 +96,8 @@ impl NvmeHost {
 
     /// Returns what is known once this connection has been let in.
     ///
-    /// A host uses one address for all the portals of one network. So a further address is taken only at a gateway that is new
-    /// to the host, and only from a network of that gateway's in which the host has none yet.
+    /// A host has the addresses that were listed, or else its first. Only a host that connected before the upgrade was finished keeps
+    /// a further one, at a gateway that is new to it, and from a network of that gateway's in which it has none yet.
     pub fn admitting(&self, seen: &Sighting) -> Result<Self, OtherHost> {
         let mut after = self.clone();
         after.nqn = agreed(&self.nqn, &seen.nqn).ok_or(OtherHost::Nqn)?;

@@ -65,7 +65,7 @@ pub struct NvmeHost {
     nqn: Option<String>,
     /// Its host identifier, which is a UUID. Linux has it in `/etc/nvme/hostid`.
     id: Option<String>,
-    /// The IP addresses from which it connects. If any are given at the attach, it can use no other.
+    /// The IP addresses from which it connects. If none is given at the attach, it can use only the first from which it connects.
     #[schema(value_type = Vec<String>, max_items = 8)]
     addresses: Vec<IpAddr>,
 }

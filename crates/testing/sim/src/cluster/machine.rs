@@ -159,7 +159,10 @@ impl Cluster {
                 listen: machine.nvme_address(),
                 advertise: machine.nvme_address(),
                 networks: vec![Default::default()],
-                subnet: None,
+                subnet: ["0.0.0.0/1", "128.0.0.0/1"][number % 2]
+                    .parse()
+                    .ok()
+                    .filter(|_| self.shape.has_two_subnets),
             }),
             listen: machine.address(),
             advertise: machine.address(),

@@ -46,6 +46,8 @@ pub struct Shape {
     pub keep_deleted: Duration,
     pub rebuild_after: Duration,
     pub after_blackout: AfterBlackout,
+    /// Whether the even and the odd gateways each have half of all addresses in their subnet.
+    pub has_two_subnets: bool,
     pub encode_after: Duration,
     /// By default the controller chooses it.
     pub heat_half_life: Option<Duration>,
@@ -88,6 +90,7 @@ impl Shape {
             keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(5),
             after_blackout: super::cold_starts::usual_setting(),
+            has_two_subnets: false,
             encode_after: Duration::from_secs(3600),
             heat_half_life: None,
             checks_jobs: false,
@@ -152,6 +155,7 @@ impl Shape {
             rebuild_after: Duration::from_secs(rng.one_of([2, 5, 20])),
             // This takes no number from the seed's sequence, so that recorded seeds keep their faults.
             after_blackout: rng.clone().one_of([AfterBlackout::Wait, AfterBlackout::GoOn]),
+            has_two_subnets: false,
             encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
             heat_half_life: None,
             checks_jobs: false,

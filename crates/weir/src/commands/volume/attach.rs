@@ -55,7 +55,7 @@ pub struct Attach {
     /// That host's identifier, as in /etc/nvme/hostid [default: that of the first host to connect]
     #[arg(long, value_name = "UUID")]
     host_id: Option<String>,
-    /// An address from which that host connects. Repeat it for each [default: the first to connect from each portal's network]
+    /// An address from which that host connects. Repeat it for each [default: only the first from which it connects]
     #[arg(long, value_name = "IP")]
     host_address: Vec<IpAddr>,
 }

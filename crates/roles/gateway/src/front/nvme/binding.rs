@@ -27,8 +27,8 @@ impl Nvme {
             .config
             .networks
             .iter()
-            .chain(&self.config.subnet)
-            .filter(|it| portal.is_some_and(|portal| it.contains(&portal)));
+            .filter(|it| portal.is_some_and(|portal| it.contains(&portal)))
+            .chain(&self.config.subnet);
         Sighting {
             nqn: Some(connect.host.clone()),
             id: Some(connect.host_id.to_string()),
@@ -48,13 +48,14 @@ pub async fn bind(
     seen: &Sighting,
 ) -> Result<impl Future<Output = ()> + use<>, Refusal> {
     let cell = export.guard.cell.clone();
-    let call = BindHost { gate: Gate::early(), volume: export.info.id, attachment, seen: seen.clone() };
     let known = export.attachment.as_ref().and_then(|it| it.host.get());
     let is_switched_on = {
         let cell = cell.clone();
         move || cell.cluster_version().is_some_and(|it| Gate::<11>::open(it).is_ok())
     };
     let is_final = known.is_some() || is_switched_on();
+    let seen = &Sighting { network_bits: seen.network_bits.filter(|_| !is_final), ..seen.clone() };
+    let call = BindHost { gate: Gate::early(), volume: export.info.id, attachment, seen: seen.clone() };
     match known {
         Some(known) if known.admitting(seen).as_ref() == Ok(known) => {}
         _ if is_final => cell.shared.controllers.call(&call).await?,

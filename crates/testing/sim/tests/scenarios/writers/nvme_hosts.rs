@@ -189,3 +189,32 @@ fn a_host_keeps_its_attachment_before_the_upgrade_is_finished_and_after_it() {
         check_first_host_writes(&cluster, &uris);
     }
 }
+
+/// A clone sends just what the host's second path would. Some of the machines have addresses in each subnet.
+#[test]
+fn an_undeclared_address_in_another_subnet_is_served_only_if_it_was_in_use_before_the_upgrade_was_finished() {
+    for is_upgraded in [false, true] {
+        let shape = Shape { gateways: 2, has_two_subnets: true, ..Shape::roomy(8) };
+        let cluster = if is_upgraded { Cluster::new(0, shape) } else { Cluster::before_upgrade(0, shape) };
+        let connect_from = |node, gateway: usize, nqn: &str| {
+            let (host, address) = (cluster.process(Node(node)).host(), Gateway(gateway).nvme_address());
+            cluster.wait("an answer", Path::connect(&host, &address, nqn, patient()))
+        };
+        let mut second_paths = Vec::new();
+        for first in [0, 1] {
+            let volume = cluster.create_volume(&format!("disk{first}"), 16, copies(3), false);
+            let uris = attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive);
+            drop(connect(&cluster, first, &uris));
+            let (second, nqn) = (1 - first, uris[0].nqn());
+            second_paths.extend(
+                (0..8).filter_map(|it| Some((connect_from(it, second, &nqn).ok()?, it, second, nqn.clone()))),
+            );
+        }
+        assert_eq!(second_paths.len(), usize::from(!is_upgraded));
+        for (path, node, gateway, nqn) in second_paths {
+            cluster.finish_upgrade();
+            cluster.world.run_for(5 * SECOND);
+            assert!(can_write(&cluster, &path) && connect_from(node, gateway, &nqn).is_ok());
+        }
+    }
+}

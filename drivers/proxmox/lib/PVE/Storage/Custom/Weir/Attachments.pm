@@ -74,7 +74,15 @@ my sub end_own($self, $volume) {
     return $volume->change(DELETE => "/attachments/$self->{node}");
 }
 
-my sub attach($self, $volume, $tries) {
+# Returns this node's addresses towards the attachment's portals, unless Weir would serve them all. It learns a single one by itself.
+my sub undeclared_addresses($attachment) {
+    my $target = $attachment->{nvme} or return undef;
+    my $own = PVE::Storage::Custom::Weir::Host::addresses_towards($target);
+    my %known = map { $_ => 1 } ($target->{host}{addresses} // [])->@*;
+    return @$own > 1 && grep({ !$known{$_} } @$own) ? $own : undef;
+}
+
+my sub attach($self, $volume, $tries, $addresses) {
     PVE::Storage::Custom::Weir::Host::disconnect($volume->{name}, undef);
     my $mode = $volume->{attachments}->@* ? 'migrate' : 'exclusive';
     my $new = { gateways => choose_gateways($self, $volume->{name}), hypervisor => $self->{node}, mode => $mode };
@@ -82,7 +90,10 @@ my sub attach($self, $volume, $tries) {
     my @worth_another_look = ('already_attached', $tries < MAX_CHOICES ? 'no_such_gateway' : ());
     my $put = sub($body, @unless) { $volume->change(PUT => "/attachments/$self->{node}", $body, @worth_another_look, @unless) };
     # Until an upgrade has been finished, Weir learns the host only when it connects.
-    return $put->({ %$new, host => PVE::Storage::Custom::Weir::Host::identity() }, 'needs_upgrade') // $put->($new);
+    my $host = { PVE::Storage::Custom::Weir::Host::identity()->%*, addresses => $addresses };
+    my $made = $put->({ %$new, host => $host }, 'needs_upgrade') // return $put->($new);
+    # Only an attachment tells the portals, so a node with several addresses makes a second one.
+    return undeclared_addresses($made) ? undef : $made;
 }
 
 # That is so once the node has been installed anew.
@@ -95,10 +106,12 @@ my sub is_for_another_host($attachment) {
 sub activate($self, $name, $is_shared) {
     my $turn = PVE::Storage::Custom::Weir::Host::take_turn($name);
     my $volume = find($self, $name) or die "Weir has no volume '$name'\n";
-    my ($first_revision, $tries) = ($volume->{attachments_revision}, 0);
+    my ($first_revision, $tries, $addresses) = ($volume->{attachments_revision}, 0, []);
     my $own = $volume->settle(sub {
-        my $own = own_of($self, $volume) or return attach($self, $volume, ++$tries);
-        if (($own != $volume->{attachments}[-1] || is_for_another_host($own)) && !is_needed($self, $volume)) {
+        my $own = own_of($self, $volume) or return attach($self, $volume, ++$tries, $addresses);
+        my $undeclared = undeclared_addresses($own);
+        $addresses = $undeclared // $addresses;
+        if (($own != $volume->{attachments}[-1] || is_for_another_host($own) || $undeclared) && !is_needed($self, $volume)) {
             # A write through a later attachment would end this one, as when a guest migrates back to a node that crashed.
             end_own($self, $volume);
         } elsif ($volume->{attachments_revision} == $first_revision) {

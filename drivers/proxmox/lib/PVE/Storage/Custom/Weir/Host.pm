@@ -8,6 +8,7 @@ use Fcntl qw(:flock O_WRONLY);
 use IO::Handle;
 use IO::Socket::IP;
 use POSIX ();
+use Socket qw(SOCK_DGRAM);
 use Time::HiRes qw(sleep);
 
 use constant {
@@ -86,6 +87,22 @@ sub drop_claim($name) {
 
 sub is_claimed($name) {
     return !locked("claims-$name", LOCK_EX | LOCK_NB);
+}
+
+my sub split_portal($portal) {
+    my ($address, $port) = $portal =~ /^\[?(\w[\w.:-]*|::[\w:]*)\]?:(\d+)\z/a or die "'$portal' is not a portal\n";
+    return ($address, $port);
+}
+
+# Returns the addresses from which the kernel would connect to the portals. A datagram socket finds that out, and sends nothing.
+sub addresses_towards($target) {
+    my %addresses;
+    for my $portal ($target->{portals}->@*) {
+        my ($address, $port) = split_portal($portal);
+        my $socket = IO::Socket::IP->new(PeerHost => $address, PeerPort => $port, Type => SOCK_DGRAM) or next;
+        $addresses{ $socket->sockhost() } = 1;
+    }
+    return [sort keys %addresses];
 }
 
 # Returns this node's `nqn` and `id`, by which Weir knows it. What `nvme connect` would otherwise draw anew is made to last.
@@ -190,7 +207,7 @@ my sub add_paths($name, $target, $is_worth_trying) {
     local $ENV{PATH} = PROGRAMS;
     my @missing;
     for my $portal ($target->{portals}->@*) {
-        my ($address, $port) = $portal =~ /^\[?(\w[\w.:-]*|::[\w:]*)\]?:(\d+)\z/a or die "'$portal' is not a portal\n";
+        my ($address, $port) = split_portal($portal);
         next if grep { read_line("$_/address") =~ /^traddr=\Q$address\E,trsvcid=$port\b/ } controllers($target);
         # However long Weir is away, the guest waits and gets no error.
         my @options = ("--traddr=$address", "--trsvcid=$port", "--nqn=$nqn", '--ctrl-loss-tmo=-1', '--reconnect-delay=1');
