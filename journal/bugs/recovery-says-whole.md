@@ -9,5 +9,13 @@ The fix checks all names before it gives up any. The earlier test had called onl
 No rule of overlap can hold once an operator has made the quorum smaller. So a recovery now [waits for every recorder](../cold-starts.md), or for its name, and the command does not say "whole" if it was given one.
 The test is `recorders_that_were_left_out_recover_no_store_by_themselves`.
 
-**What is left.** If the store and the controllers' state go back to before the operator's word instead, the three validate that store without having restarted. That looks like two dead nodes and a controller's crash, which must need no operator.
-It takes a wrong word, a rollback and the silence of both other nodes.
+**It validated an older store.** Suppose that the store and the controllers' state go back to before the operator's word instead. The three have not restarted, and validated that store.
+A leader did wait for silent recorders that could have all copies of a write, but with two gaps:
+
+- It did not wait if a leader had just been calling the others. The calls that had queued for the frozen three looked like that. After a gap of 5 s, calls now count only once they have kept coming for 1 s.
+- It counted by the widest policy, so one volume with 3 copies exposed all those with 2. It now counts by the narrowest. With mixed policies, two dead recorders and an outage of the controllers now need `weir go-on`, as they did with only 2 copies.
+
+The test is `recorders_that_were_left_out_validate_no_older_store_by_themselves`.
+
+**What is left.** Where every volume has 3 copies, two silent recorders cannot have acknowledged a write, but they can have saved a command. To the others that is just two dead nodes and an outage of the controllers, which must need no operator.
+[The fault model](../../docs/design/fault-model.md#what-cannot-be-told-apart) states it.

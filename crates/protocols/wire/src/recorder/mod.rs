@@ -107,7 +107,8 @@ pub struct Standing {
     pub has_restarted: bool,
     /// For how long it has known that no leader runs ahead.
     pub in_step_for: Duration,
-    /// How long ago a leader with a validated store last called, if one has since the recorder started.
+    /// How long ago a leader with a validated store last called, if one has since the recorder started. After a long gap, calls count
+    /// only once they have kept coming for a while.
     pub leaderless_for: Option<Duration>,
 }
 

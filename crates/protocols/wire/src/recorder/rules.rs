@@ -13,6 +13,10 @@ use super::{
 };
 
 const MAX_SIGNATURE_BYTES: usize = 64;
+/// A leader calls far more often than this.
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(5);
+/// The calls that have waited for a frozen or cut-off recorder come all at once, and their leader may be long gone.
+const BACK_IN_TOUCH_AFTER: Duration = Duration::from_secs(1);
 
 /// What a recorder keeps durably beside the bytes of its copy. One whose copy is damaged keeps no label.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +50,8 @@ pub struct Recorder {
     has_restarted: bool,
     in_step_since: Option<Instant>,
     led_at: Option<Instant>,
+    /// The first and the last call since the recorder was out of touch, until those show that a leader is there.
+    calls_since_gap: Option<(Instant, Instant)>,
 }
 
 impl Recorder {
@@ -59,6 +65,7 @@ impl Recorder {
             has_restarted: true,
             in_step_since: None,
             led_at: None,
+            calls_since_gap: None,
         }
     }
 
@@ -136,10 +143,20 @@ impl Recorder {
     fn obey(&mut self, now: Instant, mandate: &Mandate) {
         (self.kept.promise, self.last_serial) = (Some(mandate.promise.clone()), Some(mandate.serial));
         let Some(pace) = mandate.pace else { return };
-        self.led_at = Some(now);
+        self.note_leader(now);
         self.in_step_since = (!pace.runs_ahead).then(|| self.in_step_since.unwrap_or(now));
         let is_up_to_date = |label: &Label| label.rank() >= (mandate.promise.ballot, pace.revision);
         self.has_restarted &= !self.kept.label.as_ref().is_some_and(is_up_to_date);
+    }
+
+    fn note_leader(&mut self, now: Instant) {
+        let is_recent = |at: Instant| now - at < OUT_OF_TOUCH_AFTER;
+        let first = self.calls_since_gap.filter(|&(_, last)| is_recent(last)).map_or(now, |(first, _)| first);
+        if self.led_at.is_none_or(is_recent) || now - first >= BACK_IN_TOUCH_AFTER {
+            (self.led_at, self.calls_since_gap) = (Some(now), None);
+        } else {
+            self.calls_since_gap = Some((first, now));
+        }
     }
 }
 

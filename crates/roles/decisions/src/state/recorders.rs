@@ -142,8 +142,8 @@ impl ControllerState {
     }
 
     /// Forgetting recorders lets fewer than a quorum save changes. If the forgotten ones are started again, they agree with a
-    /// store from before that. So the others get a moment to answer. And they are waited for if no volume would survive their
-    /// loss anyway, unless a leader has only just been calling those that are heard. After a blackout the standbys get a
+    /// store from before that. So the others get a moment to answer. And they are waited for if they could have all copies of
+    /// a write, to any volume or with `go-on` to every one, unless a leader has only just been calling those that are heard. After a blackout the standbys get a
     /// moment too. They may remember what only a silent recorder has, whose copy a ballot would outrank.
     fn may_have_heard_only_forgotten_recorders(&self) -> bool {
         let (Some(roster), reports) = (self.recording().roster(), &self.recording().reports) else {
@@ -151,7 +151,10 @@ impl ControllerState {
         };
         let unheard = self.unheard_recorders();
         let is_heard = |name: &String| !unheard.contains(name);
-        let copies = self.volumes.copies_in_use().max();
+        let copies = match self.cx.config.after_blackout {
+            AfterBlackout::Wait => self.volumes.copies_in_use().min(),
+            AfterBlackout::GoOn => self.volumes.copies_in_use().max(),
+        };
         let may_have_a_copy = |name: &String| {
             !reports.has_answered(name)
                 && !self.nodes.is_named_and(name, |it| it.runs_without_its_disks(self.cx.now))

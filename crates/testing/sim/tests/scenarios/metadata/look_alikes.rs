@@ -339,6 +339,32 @@ fn recorders_that_were_left_out_recover_no_store_by_themselves() {
     assert_eq!(first_byte(&cluster), Some(NEW));
 }
 
+/// The same, but the store and what the controller remembers go back to before the word. The three have never restarted.
+#[test]
+fn recorders_that_were_left_out_validate_no_older_store_by_themselves() {
+    for has_wider_volume in [false, true] {
+        let (cluster, client) = written(1, 2);
+        if has_wider_volume {
+            cluster.create_volume("wider", 16, crate::copies(3), false);
+            cluster.world.run_for(5 * SECOND);
+        }
+        (0..3).for_each(|node| cluster.process(Node(node)).pause());
+        cluster.world.run_for(15 * SECOND);
+        let (store, remembered) = (cluster.stores[0].image(), cluster.controllers_disks().clone());
+        assert_eq!(recover(&cluster, &[0, 1]), Recovery::Whole);
+        write(&cluster, &client, NEW);
+        for machine in cluster.shape.machines().into_iter().filter(|it| !matches!(it, Node(0..3))) {
+            cluster.process(machine).lose_power();
+        }
+        cluster.stores[0].replace(store);
+        *cluster.controllers_disks() = remembered;
+        assert_serves_nothing_older_without(&cluster, &[3, 4]);
+        assert_eq!(cluster.advised_word(), Some(vec!["n3".into(), "n4".into()]), "{has_wider_volume}");
+        cluster.heal();
+        assert_eq!(first_byte(&cluster), Some(NEW));
+    }
+}
+
 #[test]
 fn a_recovery_that_would_leave_out_a_quorum_is_refused_each_time_and_leaves_out_nobody() {
     let cluster = Cluster::new(1, patient(7));
