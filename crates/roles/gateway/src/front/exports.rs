@@ -3,7 +3,7 @@
 //! That follows from its [`Right`]. Without TLS, anybody sees all.
 
 use std::future::pending;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -99,6 +99,14 @@ impl Export {
         }
     }
 
+    /// An NBD client shows nothing of its host but the address, which is `None` on the gateway's own machine.
+    pub fn check_host_is_at(&self, origin: Option<IpAddr>) -> Result<(), OpenError> {
+        let host = self.attachment.as_ref().and_then(|it| it.host.get());
+        let origin = origin.unwrap_or(Ipv4Addr::LOCALHOST.into());
+        let is_other = host.is_some_and(|it| !it.addresses.is_empty() && !it.addresses.contains(&origin));
+        if is_other { Err(OpenError::OtherHost) } else { Ok(()) }
+    }
+
     /// Whether the client has lost its right since it asked.
     pub fn is_evicted(&self) -> bool {
         self.connecting.is_evicted()
@@ -141,6 +149,8 @@ pub enum OpenError {
     TooManyConnections(#[from] QuotaExceeded),
     #[error("this URI cannot be used here: {0}")]
     Attachment(WriteRefusal),
+    #[error("the attachment belongs to a host with another address: give each host an attachment of its own")]
+    OtherHost,
 }
 
 pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String>, OpenError> {

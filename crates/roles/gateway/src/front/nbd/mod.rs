@@ -61,6 +61,7 @@ impl Catalog for Visit {
 
     async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Export, ExportInfo), Unavailable> {
         let export = exports::open(&self.front, client, name).await?;
+        export.check_host_is_at(self.origin)?;
         let info = ExportInfo {
             size_bytes: export.info.size_bytes,
             is_read_only: export.is_read_only,

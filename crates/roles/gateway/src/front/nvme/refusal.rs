@@ -44,9 +44,9 @@ impl Refusal {
             Self::NoSuchAttachment | Self::NotServedHere | Self::NotOpened(OpenError::Attachment(_)) => {
                 Status::INVALID_CONNECTION
             }
-            Self::WrongKey | Self::OtherHost(_) | Self::NotOpened(OpenError::WrongRole(_)) => {
-                Status::INVALID_HOST
-            }
+            Self::WrongKey
+            | Self::OtherHost(_)
+            | Self::NotOpened(OpenError::WrongRole(_) | OpenError::OtherHost) => Status::INVALID_HOST,
             // An unknown volume had the attachment a moment ago. The next try shows whether it was renamed or deleted.
             Self::CellsUnknown
             | Self::Rival(_)

@@ -190,6 +190,19 @@ fn a_host_keeps_its_attachment_before_the_upgrade_is_finished_and_after_it() {
     }
 }
 
+#[test]
+fn an_nvme_host_s_attachment_is_not_served_over_nbd_to_another_address() {
+    let (cluster, _, uris) = attached(0, false);
+    let first = connect(&cluster, 0, &uris);
+    let (address, export) =
+        (Gateway(0).nbd_address(), format!("disk/{}", uris[0].nqn().rsplit(':').next().unwrap()));
+    for (host, is_served) in [(cluster.process(Gateway(2)).host(), false), (cluster.world.host(), true)] {
+        let client = cluster.wait("an answer", weir_nbd::Client::connect(&host, &address, &export));
+        assert_eq!(client.is_ok(), is_served);
+    }
+    assert!(can_write(&cluster, &first));
+}
+
 /// A clone sends just what the host's second path would. Some of the machines have addresses in each subnet.
 #[test]
 fn an_undeclared_address_in_another_subnet_is_served_only_if_it_was_in_use_before_the_upgrade_was_finished() {
