@@ -62,6 +62,7 @@ A store that goes on from a backup has forgotten its sessions, so it cannot wait
 
 A flag such as `--new-cell` would stay in a unit's settings, and so would be there on the day of the erasure. `weir join` runs on replaced machines too. So the act is a command.
 An operator's `weir volume create` counts as one while no cell of the cluster has begun, which keeps procedures that start the roles by hand working. The API cannot, since it first has to learn that the name is free.
+That is no explicit word that the cell is new, so it is listed as an open bug. The fix is to refuse it, once every such procedure runs `weir metadata begin`.
 
 ## What it costs
 

@@ -294,6 +294,20 @@ fn three_blank_nodes_on_an_erased_store_deny_no_volume() {
 }
 
 #[test]
+#[should_panic(expected = "the volume is denied")]
+fn a_creation_among_blank_nodes_on_an_erased_store_denies_no_volume() {
+    let cluster = Cluster::new(1, patient(8));
+    replicated(&cluster, 3, 8);
+    (0..3).for_each(|node| cluster.destroy(node));
+    cluster.erase_controllers_disks();
+    erase_in_a_blackout(&cluster, &Vec::from_iter(3..8));
+    cluster.world.run_for(10 * SECOND);
+    cluster.create_volume("other", 8, crate::copies(2), false);
+    let listed = cluster.try_ask(&ListVolumes);
+    assert!(listed.is_none_or(|it| it.iter().any(|it| it.info.name == "disk")), "the volume is denied");
+}
+
+#[test]
 fn three_blank_nodes_on_an_erased_store_deny_no_volume_while_any_controller_remembers() {
     for witness in 0..3 {
         let cluster = Cluster::new(1, Shape { controllers: 3, ..patient(8) });
