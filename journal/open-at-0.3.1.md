@@ -4,7 +4,6 @@
 [The known issues](../docs/reference/known-issues.md) list every kind that is open. What remains of a bug that was partly fixed is in that bug's file.
 
 - `a_quiet_volume_does_not_wait_for_a_slow_store_when_a_flood_drives_it_off_its_nodes` saw one write of 107 ms, where 100 are allowed, on one intermediate build. It passed on later ones unchanged, so it depends on the schedule.
-- In seed 117 of `weir-sim sweep --outages`, at about 627d75ac, a read waited after the store had died 17 ms into a new term. Later builds pass that seed.
 - In version 9, the first grant after a controller's first restart waits for 5 s. Release 0.3.0 does the same.
 - By reading, a spindle's room for the metadata cannot grow once that spindle is full.
 - Seed 410002556 of `--outages` still fails, because its client [does not repeat a read that was sent back](bugs/late-append-uses-up-credit.md#a-read-that-was-sent-back).
@@ -28,7 +27,7 @@ Independent tests of the last fixes, at e0e66f8a and 8cbe69bd, left these by rea
 
 ## Seeds that fail at 76906900
 
-Of about 6,760 new seeds, these 8 failed, and none has been traced. Five of the six that were replayed at 4f884d3a pass there, which may only show that the schedule has changed.
+Of about 6,760 new seeds, these 8 failed, and only one has been traced. Five of the six that were replayed at 4f884d3a pass there, which may only show that the schedule has changed.
 When 410004877 stopped, status named lost blocks of a snapshot, with several nodes away. Whether those come back was not checked. `weir-sim seed` replays each.
 
 | Seed | Failure |
@@ -41,3 +40,7 @@ When 410004877 stopped, status named lost blocks of a snapshot, with several nod
 | `410008274 --commands` | stalled: g0 answered no read of v1 within 15s of the last fault |
 | `410008559 --commands` | stalled: g0 answered no read of v0 within 15s of the last fault |
 | `410009496 --outages` | a Read of v1 at g1 waits for the controllers |
+
+At d3e1ea94 only 410009496 still fails, since [the store is lost just after a failover](bugs/waits-in-an-outage.md#open-a-store-that-is-lost-just-after-a-failover). The other seven pass, which again may only show a new schedule.
+We swept 337 new seeds there: 101 with `--outages`, 60 with `--commands`, 50 with `--bad-sectors`, 46 with `--snapshots` and 80 plain ones. At the rate above, that is too few to expect even one failure.
+Seed 524000001 of `--snapshots` failed in the simulator itself, which took it for a bug that a gateway ended a handshake just after a rollback. It now connects again.

@@ -20,6 +20,13 @@ Some such window must remain, since restarted nodes serve nothing until a leader
 That has not been built. It would have to leave out every session that relies on an unsaved grant, and the model of the leases has no running ahead to check that with.
 `a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout` is expected to fail.
 
+## Open: a store that is lost just after a failover
+
+In seed 410009496 of `--outages`, the store died 7 ms into a new leader's term, and two gateways stopped serving once their leases had ended, about 6 s later. Seed 117 once did the same at 17 ms.
+`reads_go_on_if_the_store_is_lost_just_after_a_failover` shows it without load, and is expected to fail. Of delays from 10 to 58 ms after the controllers' start, in steps of 3, only 13 ms stops the guest.
+
+Why the recorders then extend no lease has not been found. By reading, they drop a roll only on a leader's orders, or when it says that it runs ahead.
+
 ## Reads under an earlier epoch
 
 While its controllers are away, an owner [answers reads that name an earlier epoch](moves-before-an-outage.md). That has no model of its own. The owner answers from its present epoch, and only under its lease, exactly as for a client of its own. So the model of the leases covers whether the bytes are the newest.

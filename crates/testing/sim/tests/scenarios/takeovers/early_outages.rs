@@ -5,7 +5,7 @@ use weir_commands::volumes::ChangePolicy;
 use weir_core::Policy;
 use weir_gateway::Threads;
 use weir_metastore::store::Image;
-use weir_sim::Machine::{Gateway, Node};
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Guest, Shape, Volume};
 
 use super::credit::{BLOCKS, credit_bytes, kill_controllers, rewrites, shape, writer};
@@ -233,4 +233,22 @@ fn reads_go_on_if_the_controllers_are_lost_in_the_middle_of_a_change_of_recorder
 #[should_panic(expected = "has stopped the guest")]
 fn a_guest_goes_on_if_the_controllers_are_lost_seconds_after_a_blackout() {
     assert_goes_on(blackout_of_all_but_gateways, [5000]);
+}
+
+#[test]
+#[should_panic(expected = "has stopped the guest")]
+fn reads_go_on_if_the_store_is_lost_just_after_a_failover() {
+    for delay in (0..40).map(|count| count * MILLISECOND) {
+        let cluster = Cluster::new(1, shape(8));
+        let guest = writer(&cluster, &replicated(&cluster, 2, BLOCKS));
+        cluster.partition(Controller(0), Gateway(0));
+        cluster.world.run_for(250 * MILLISECOND);
+        kill_controllers(&cluster);
+        cluster.heal();
+        cluster.world.run_for(delay);
+        cluster.stores[0].set_faults(|faults| faults.down = true);
+        cluster.world.run_for(10_000 * MILLISECOND);
+        let read = cluster.world.try_block_on(5000 * MILLISECOND, guest.begin_read(0..8));
+        assert!(read.is_some(), "an outage after {delay:?} has stopped the guest");
+    }
 }
