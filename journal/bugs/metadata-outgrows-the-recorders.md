@@ -38,3 +38,5 @@ On a node without flash the room on the spindle does not shrink. It passes a 64t
 ## Tests
 
 The scenarios in `space/metadata_room`, and the node's `a_copy_that_is_small_again_returns_to_flash_and_gives_its_spindle_back`.
+
+**Changed tests.** The two scenarios of `long_lists` make more volumes than 4 MiB of flash can now record. Their nodes have 64 MiB, and nothing else about them has changed.

@@ -19,6 +19,7 @@ fn all_changes(user: &User, volume: &Value) -> Vec<String> {
         "rename" => format!(r#"{{"name": "other", "lasting_id": {}}}"#, volume["lasting_id"]),
         "rollback" => format!(r#"{{"snapshot": "disk", "volume_id": {}}}"#, volume["id"]),
         "{key}" => r#"{"gateways": ["g0"]}"#.into(),
+        "{schedule}" => r#"{"every_seconds": 60, "keep": 1}"#.into(),
         _ => "{}".to_owned(),
     };
     let (document, mut changes) = (user.get("openapi.json"), Vec::new());

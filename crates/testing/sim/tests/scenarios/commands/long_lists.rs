@@ -16,7 +16,8 @@ use crate::{MILLISECOND, copies};
 const VOLUMES: usize = PART_ITEMS + 100;
 
 fn crowded() -> (Cluster, Client) {
-    let cluster = Cluster::new(0, Shape::roomy(4));
+    // The recorders need room for so many volumes.
+    let cluster = Cluster::new(0, Shape { flash_bytes: 64 << 20, ..Shape::roomy(4) });
     let client = Client::at(&cluster.world.host(), &cluster.shape.front_addresses());
     let names = (0..VOLUMES).map(|nth| format!("v{nth:05}")).collect();
     let create =
