@@ -61,6 +61,7 @@ pub fn start_alone(
             hearing.set(Some(heartbeat.incarnation));
             let minute = Duration::from_secs(60);
             let settings = Settings {
+                after_blackout: Default::default(),
                 cluster_version,
                 encode_after: minute,
                 heat_half_life: minute,

@@ -29,9 +29,9 @@ fuzz_target!(|damages: Vec<(u8, bool, Splice)>| {
     }
     let (records, metadata_version) = (Records::from_iter(records), weir_fuzz::node::METADATA_VERSION);
     let mut backup = weir_metastore::Backup { metadata_version, term: weir_core::Term(1), records };
-    if weir_controller::restore(&mut backup).is_ok() {
+    if weir_controller::restore(&mut backup, 0).is_ok() {
         // Each restore moves the counters on, so one that was forged near its limit rightly stops the second.
-        let again = weir_controller::restore(&mut backup);
+        let again = weir_controller::restore(&mut backup, 0);
         assert!(
             matches!(again, Ok(_) | Err(RecordError::Exhausted(_))),
             "what was restored is refused: {again:?}"

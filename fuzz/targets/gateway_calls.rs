@@ -56,8 +56,15 @@ fuzz_target!(|steps: Vec<Step>| {
         let (link, epoch) = (Link::new(&world.host(), PEERS), Epoch(1));
         let writer =
             Writer { sequence: WriteSequence { epoch, writes: 1 }, ..Writer::reading(FencingToken(0)) };
-        let survey =
-            Forward { volume, epoch, writer, operation: Operation::BlockStatus, offset: 0, bytes: 1 };
+        let survey = Forward {
+            volume,
+            epoch,
+            writer,
+            operation: Operation::BlockStatus,
+            offset: 0,
+            bytes: 1,
+            payment: Default::default(),
+        };
         link.call_with(&survey, checksummed(&[])).await.unwrap().0.expect("the models are accepted");
         (client, survey)
     });

@@ -37,16 +37,7 @@ fn sound_store() -> (Image, Backup) {
     };
     let contents = world.block_on(async {
         let early = write(&first, b"aeiou").await;
-        restore(
-            &host,
-            second.connect(&host, "c"),
-            early,
-            Overwrite::Never,
-            Default::default(),
-            Duration::ZERO,
-        )
-        .await
-        .unwrap();
+        restore(&host, second.connect(&host, "c"), early, Overwrite::Never, Duration::ZERO).await.unwrap();
         write(&second, b"cgk").await
     });
     (second.image(), contents)
