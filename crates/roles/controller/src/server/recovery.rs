@@ -129,8 +129,9 @@ async fn replace(
         (Replacement::CopyAsBackup, Some(it)) => it.copy.state,
         _ => leadership.back_up().await?,
     };
+    let random = leadership.metadata_version().term_nonce.0;
     let prepare = move || {
-        records::restore(&mut backup)?;
+        records::restore(&mut backup, random)?;
         records::supersede_copies(&mut backup.records, &without).map(|()| backup)
     };
     let mut backup = leader.host.offload_if_large(usize::MAX, prepare).await?;

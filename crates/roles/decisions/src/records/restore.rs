@@ -47,7 +47,12 @@ fn read(backup: &BTreeMap<Vec<u8>, Vec<u8>>) -> Result<Records, RecordError> {
 }
 
 /// Edits the records of a backup before any controller runs on them. On an error they are unchanged.
-pub fn restore(Backup { records: backup, metadata_version, .. }: &mut Backup) -> Result<(), RecordError> {
+///
+/// Two restores of one backup keep its store, so only the `random` number keeps their new volumes' anchors apart.
+pub fn restore(
+    Backup { records: backup, metadata_version, .. }: &mut Backup,
+    random: u64,
+) -> Result<(), RecordError> {
     let records = read(backup)?;
     records.check_release()?;
     records.check()?;
@@ -59,8 +64,9 @@ pub fn restore(Backup { records: backup, metadata_version, .. }: &mut Backup) ->
 
     let issued = records.issued.values().fold(cell.piece_floor, |highest, &end| highest.max(end));
     cell.piece_floor = PieceId(skip(Key::Cell, issued.0, SKIPPED_PIECES)?);
+    let skipped_volumes = SKIPPED_VOLUMES + random as u32 % SKIPPED_VOLUMES;
     cell.next_volume =
-        cell.next_volume.checked_add(SKIPPED_VOLUMES).ok_or(RecordError::Exhausted(Key::Cell))?;
+        cell.next_volume.checked_add(skipped_volumes).ok_or(RecordError::Exhausted(Key::Cell))?;
     cell.next_session = skip(Key::Cell, cell.next_session, SKIPPED)?;
     (cell.rolled_back, cell.other_objectors, cell.dismissed, cell.given_up_below) = Default::default();
     // Any of its names may have gone to another cell since.

@@ -218,7 +218,7 @@ impl Cluster {
         self.wait("a restore", async {
             let backup = weir_metastore::backup(&host, store.clone()).await.expect("the store answers");
             let Some(mut backup) = backup else { return };
-            weir_controller::restore(&mut backup).expect("the records are sound");
+            weir_controller::restore(&mut backup, 0).expect("the records are sound");
             let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
             restored.await.expect("the store answers");
         });
@@ -231,7 +231,7 @@ impl Cluster {
         self.wait("a backup and a restore", async {
             let backup = weir_metastore::backup(&host, store.clone()).await;
             let mut backup = backup.expect("the store answers").expect("the store is not empty");
-            weir_controller::restore(&mut backup).expect("the records are sound");
+            weir_controller::restore(&mut backup, 0).expect("the records are sound");
             weir_controller::supersede_copies(&mut backup.records, &[]).expect("the records are sound");
             let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
             restored.await.expect("the store answers");

@@ -303,6 +303,23 @@ fn an_empty_store_is_refused_and_grants_nothing() {
 }
 
 #[test]
+fn two_restores_of_one_backup_give_new_volumes_different_anchors() {
+    let mut rig = Rig::new(&[64; 4]);
+    rig.create("v", copies(2)).unwrap();
+    let (metadata_version, term) = (rig.cell.cx.metadata_version, rig.cell.cx.term);
+    let records = rig.store.records.clone();
+    let [first, second] = [0x1234_5678, 0x9abc_def0].map(|random| {
+        let mut backup = weir_metastore::Backup { metadata_version, term, records: records.clone() };
+        crate::records::restore(&mut backup, random).unwrap();
+        rig.store.records = backup.records;
+        rig.fail_over();
+        rig.run(30.0);
+        rig.create("w", copies(2)).unwrap()
+    });
+    assert!(first.serial.abs_diff(second.serial) > 1000, "{first} and {second}");
+}
+
+#[test]
 fn a_restore_reuses_no_identifier_and_leaves_later_pieces_alone() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(2));

@@ -248,7 +248,7 @@ impl Rig {
     pub fn restore(&mut self, records: weir_metastore::Records) {
         let (metadata_version, term) = (self.cell.cx.metadata_version, self.cell.cx.term);
         let mut backup = weir_metastore::Backup { metadata_version, term, records };
-        crate::records::restore(&mut backup).unwrap();
+        crate::records::restore(&mut backup, 0).unwrap();
         self.store.records = backup.records;
     }
 

@@ -166,7 +166,7 @@ pub fn put_back(cluster: &Cluster, mut backup: Backup, edit: fn(&mut weir_metast
     gateways.chain((0..cluster.shape.controllers).map(Controller)).for_each(|it| cluster.process(it).crash());
     let host = cluster.world.host();
     let store = cluster.stores[0].connect(&host, "test");
-    weir_controller::restore(&mut backup).unwrap();
+    weir_controller::restore(&mut backup, 0).unwrap();
     edit(&mut backup.records);
     let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
     cluster.wait("a restore", restored).unwrap();
