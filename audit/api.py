@@ -111,7 +111,7 @@ async def write_attached(caller: Caller, disk: records.Disk, outdated: list[tupl
     ended = await Connection.open(cluster, disk, gateway, CLIENTS[0], export, timeout=2)
     result = (await ended.request("write", 0, BLOCK, patience=2))["result"]
     cluster.expect(11, result != "ok", f"{export} wrote after it was detached")
-    ended.give_up()
+    ended.leave()
 
 
 async def live(caller: Caller, load: Load, name: str) -> None:

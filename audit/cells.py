@@ -160,7 +160,7 @@ async def check_restore(cluster: Cluster, load: Load, faults: Faults, disk: reco
     await cluster.whole()
     connection = await Connection.open(cluster, disk, "g0", CLIENTS[0], export)
     cluster.expect(49, connection.is_open, f"the attachment {export} has not outlived a restore")
-    connection.give_up()
+    connection.leave()
     await expect_names(cluster, load, 49, "after a restore")
     await load.read_everything()
 

@@ -179,7 +179,7 @@ async def away(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> 
         old = await Connection.open(cluster, disk, gateway, CLIENTS[0])
         await old.request("write", 0, BLOCK)
         if not has_client:
-            old.give_up()
+            old.leave()
         if is_deleted := cluster.random.random() < 0.4:
             await cluster.insist(f"snapshot delete {name}@s --yes --force", done_if="there is no")
         line = f"volume delete {name} --yes --purge" if is_deleted else f"snapshot rollback {name}@s --yes"
@@ -196,7 +196,8 @@ async def away(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> 
                 f"`{line}` went ahead while {gateway} was away with a client of it, and {owner} owned it",
             )
         if is_deleted:
-            await load.create(name, MIB, shared=disk["shared"])
+            # The old client is given up with the name, and must still not reach its next bearer.
+            await load.create(name, MIB, shared=disk["shared"], is_reused=True)
         else:
             load.volumes[name] = load.announce(name, base, base=base["disk"], promise=39)
         await Guest(cluster, load.volumes[name], gateways=[other]).request("write", BLOCK, BLOCK)

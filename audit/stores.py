@@ -36,7 +36,7 @@ async def confirm_commands(cluster: Cluster, load: Load) -> Callable[[], Awaitab
             connection = await Connection.open(cluster, held, "g0", CLIENTS[0], export, timeout=30)
             text = f"{export} {'opens' if connection.is_open else 'is refused'}, and the attachment is {current}"
             cluster.expect(63, connection.is_open == (export == current), text)
-            connection.give_up()
+            connection.leave()
 
     return check
 
@@ -75,12 +75,19 @@ async def lost_store(cluster: Cluster, load: Load, faults: Faults, rounds: Round
                 await asyncio.sleep(cluster.random.uniform(2, 7))
                 await cluster.stop(*cluster.controllers)
                 cluster.start(*cluster.controllers)
-        if not await recovers(cluster):
-            return "the cell is stopped"
-        await check()
+        async with cluster.going_on_without(away):
+            if not await recovers(cluster):
+                return "the cell is stopped"
+            await check()
         faults.bring_back(*away)
         await cluster.whole()
     return None
+
+
+@trial(word_in_advance=True)
+async def unaided_store(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> str | None:
+    """The same with `WEIR_AFTER_BLACKOUT=go-on`, so the cell must recover with no command."""
+    return await lost_store(cluster, load, faults, rounds)
 
 
 @trial(sizes=UNEQUAL[:8])
@@ -90,7 +97,7 @@ async def blank_first(cluster: Cluster, load: Load, faults: Faults, rounds: Roun
     async def expect_service(gateway: str) -> None:
         connection = await Connection.open(cluster, load.volumes["cold"], gateway, CLIENTS[0], timeout=30)
         is_served = connection.is_open
-        connection.give_up()
+        connection.leave()
         cluster.expect(63, is_served, f"{gateway} opens no volume, and status says {cluster.status['warnings']}")
         if not is_served:
             await faults.kill(gateway, 0)
