@@ -143,6 +143,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [auditing-new-promises](auditing-new-promises.md): trials of NVMe paths, repeated calls and lost blocks, and one that proved nothing at first
 - [breaking-recovery](breaking-recovery.md): lost stores together with lost disks on real processes, and the four bugs that this found
 - [build-loop](build-loop.md): two profiles, one runner, and the last release's own program in the tests of upgrades
+- [check-of-0.4.0](check-of-0.4.0.md): what two independent testers found in 0.4.0, what held, and what was not tried
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [fuzzing](fuzzing.md): getting behind the checksums
