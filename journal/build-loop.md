@@ -25,6 +25,11 @@ No one profile is best for both uses. An edit and one scenario are nearly all bu
 
 `cargo nextest` runs each test as a process from one queue, with the seeds and the longest tests first. The linters run beside the build, in a folder of their own. `make quick` now goes by crate, which replaced a list of 74 slow tests that nobody kept current. No test was dropped.
 
+## The result
+
+At 883122c1, `make test` took 591 s from a fresh clone on the same 32 cores, with other work running beside it. The build took 230 s of that, and 3,040 tests took 348. Both this figure and the earlier one are single runs, with the tools already installed.
+The first run on a machine also builds 0.3.1, once. We timed an edit of the controller only through its parts: the profile above, and [the split](rooms-of-the-controller.md).
+
 ## Upgrades
 
 `real::upgrades` used to apply a patch for an imagined next release, and compile that. It broke whenever a patched file changed, and it never ran a real release. It now runs 0.3.1, which `scripts/last-release` builds once from Git's history and keeps beside the other tools.

@@ -15,7 +15,7 @@ They made seven finds, six of which gave wrong bytes or made data unreadable. Th
 | T3 | Both copies of new data lay on one machine, whose loss made volumes unreadable | Labelling the nodes of one address one by one | 4 of 4 | Fixed by 26ea7dee |
 | T4 | An NBD client wrote in turns with the NVMe host whose attachment it used | Giving a second host the URI | 3 of 3 | Fixed by 1b529335 |
 | T5 | Older bytes were served, since a node whose disks were not mounted counted as heard | A blackout in which the store and every other copy go back | 3 of 3 | Not fixed or run again. [The fault model](../docs/design/fault-model.md) states it |
-| T6 | A printed URI read another tenant's volume, since a restore skipped a fixed count of identifiers | Building a cell twice from one backup | 3 of 3 | Found there. ee7f6f6c is meant to fix it, and was not tested |
+| T6 | A printed URI read another tenant's volume, since a restore skipped a fixed count of identifiers | Building a cell twice from one backup | 3 of 3 | Fixed by ee7f6f6c, on which its author ran the script and its control once |
 | T7 | An NVMe migration's target could not write for 35 s, with no fault, and its source stalled for 2 s at each try | A source that keeps writing through the target's gateway | 3 of 3, and `paths-3` | Found there |
 
 Each find but T4 has a control without its trigger, which passes.
