@@ -148,6 +148,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [fuzzing](fuzzing.md): getting behind the checksums
 - [open-at-0.3.1](open-at-0.3.1.md): leads that nobody has confirmed
+- [open-at-0.4.0](open-at-0.4.0.md): seeds that fail, outside checks whose scenes have changed, and what is still to be built
 - [outside-checks](outside-checks.md): the outside checks of the fixes since 0.3.0
 - [promise-check](promise-check.md): each promise, and whether a real cluster kept it through faults
 - [replaced-tests-0.4.0](replaced-tests-0.4.0.md): an independent review of each test that 0.4.0 changed or deleted, what had become weaker, and what was restored

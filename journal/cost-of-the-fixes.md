@@ -61,3 +61,35 @@ The scenario `peak` ran three times on 4c34823a and on 76906900, in turn, on an 
 | 76906900 | 67.7 | 6.7 | 13.7 | 9.2 | Passed |
 
 An operation took 0.6 to 2% more processor time in each pair. Healing is not slower.
+
+## With the twenty fixes of lost data since 1f80aa91
+
+b22fb960 has twenty fixes of lost data since 1f80aa91, and no work on speed. One fix reads the disk's label after each sync, and another adds a commit to each handshake.
+The scenario `peak-from-nodes` ran three times on each build, in turn, and `quarter-peak` ran three times on b22fb960. Both ran as written, with no warm-up runs.
+They ran on otherwise idle VMs with 32 cores of an AMD EPYC and 128 GiB of memory, with the disks on tmpfs. The last two runs had a second VM of the same kind. The host withheld at most 0.11 cores in the measured phase.
+
+The build was `scripts/install-tools build && cargo build --release --locked -p weir`. The outside checks were run as `scenario peak-from-nodes --under /dev/shm` and `scenario quarter-peak --under /dev/shm`.
+
+The table has every run, in the order in which they ran. The figures are from the phase in which a largest node is lost, but wrong answers are counted over all phases. The processor time is the cores that Weir's processes used, divided by the rate.
+
+| Scenario | Build | Op/s | Read p99, ms | Write p99, ms | Reads over 10 ms: before, from the kill, afterwards | µs for an operation | Healing, s | Wrong answers | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| `peak-from-nodes` | 1f80aa91 | 308,014 | 6,357 | 6,357 | 36, 36, 23% | 85.7 | 11.1 | 0 | Failed on slow reads, write p99 and a stall of 1,005 ms |
+| `peak-from-nodes` | b22fb960 | 280,497 | 18,612 | 18,612 | 53, 60, 48% | 94.3 | 10.0 | 0 | Failed on rate, slow reads and write p99 |
+| `quarter-peak` | b22fb960 | 75,039 | 4.7 | 6.7 | 0.44, 0.75, 0.76% | 148.4 | 31.8 | 0 | Passed |
+| `peak-from-nodes` | 1f80aa91 | 279,794 | 22,020 | 22,020 | 61, 64, 54% | 94.6 | 10.7 | 0 | Failed on rate, slow reads and write p99 |
+| `peak-from-nodes` | b22fb960 | 290,598 | 7,406 | 7,406 | 41, 51, 43% | 90.8 | 10.4 | 0 | Failed on rate, slow reads and write p99 |
+| `peak-from-nodes` | 1f80aa91 | 299,852 | 844 | 852 | 14, 35, 20% | 87.6 | 10.3 | 0 | Failed on slow reads and write p99 |
+| `peak-from-nodes` | b22fb960 | 285,344 | 19,661 | 19,661 | 49, 55, 46% | 92.4 | 10.2 | 0 | Failed on rate, slow reads and write p99 |
+| `quarter-peak` | b22fb960 | 75,039 | 5.8 | 7.2 | 0.45, 0.85, 0.72% | 152.4 | 33.6 | 0 | Passed |
+| `quarter-peak` | b22fb960 | 75,039 | 6.1 | 7.0 | 0.51, 0.88, 0.74% | 148.4 | 32.7 | 0 | Passed |
+
+The limits are 98% of the offered rate, fewer than 1% of reads over 10 ms in each of the three periods, a write p99 under 20 ms, and no stall of a second. `peak-from-nodes` offers 300,000 op/s and must heal in 20 s, and `quarter-peak` offers 75,000 and must heal in 40 s. No run had an error.
+
+Neither build passes `peak-from-nodes`. The machine was saturated, and the load itself ran 3.4 to 4.8 ms late at p99, so those latencies show a backlog and do not compare the builds. The rate above 300,000 probably includes a backlog from the phase's first 30 seconds.
+
+The median processor time rose by 5.5%, from 87.6 to 92.4 µs, and the median rate fell by 4.8%. Both medians lie within the old build's range, and earlier runs of 1f80aa91 took 87 to 102 µs. But the new build was worse in two pairs of three, and it missed the limit on rate three times where the old build missed it once. So a cost of a few percent is neither shown nor ruled out.
+Memory was higher in every run, at 4,141 to 4,248 MiB against 3,975 to 4,125.
+
+`quarter-peak` was not run on 1f80aa91, so it shows only that the new build passes. `real-peak` was not run, for lack of time.
+With disks on tmpfs, these runs do not show what the read of the label costs on a real disk. They do not time handshakes either.
