@@ -11,7 +11,9 @@ use serde::de::value::U32Deserializer;
 use serde::de::{self, DeserializeSeed, Visitor};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{ClusterVersion, Gate, LATER_ADDITION, with_format};
-use weir_core::{Layout, NodeId, Piece, PieceId, Policy, Scheme, SlotBitmap, Stripe};
+use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Policy, Scheme, SlotBitmap, Stripe};
+use weir_format::extent::Shape;
+use weir_format::runs::Rectangle;
 
 use crate::variants::Variants;
 
@@ -50,6 +52,8 @@ impl Examples {
         examples.add(Stripe::new(4, 2).unwrap());
         examples.add(Policy::new(3, Stripe::new(4, 2).ok()).unwrap());
         examples.add(Layout::new(Scheme::Copies(2), [1, 2].map(piece)).unwrap());
+        examples.add(Rectangle::of_log(ExtentNumber(5)));
+        examples.add(Shape::try_from([7, 8, 1, 12]).unwrap());
         let bitmap = SlotBitmap::of(20, [1, 2, 17]);
         let bitmap = if let Ok(gate) = Gate::open(cluster_version) { bitmap.with_twin(gate) } else { bitmap };
         with_format(version, || examples.add(bitmap));

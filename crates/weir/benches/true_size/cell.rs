@@ -107,6 +107,8 @@ pub fn stripes(
                 losses: Default::default(),
                 sealed_at: Default::default(),
                 has_twin: Default::default(),
+                rectangle: Default::default(),
+                cold: Default::default(),
                 repeats: Default::default(),
             },
         )

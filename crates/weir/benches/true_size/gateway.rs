@@ -126,6 +126,8 @@ pub async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Si
                 losses: Default::default(),
                 sealed_at: Default::default(),
                 has_twin: Default::default(),
+                rectangle: Default::default(),
+                cold: Default::default(),
                 repeats: Default::default(),
             },
         )

@@ -183,6 +183,8 @@ fn stripes(
             losses: Default::default(),
             sealed_at: Default::default(),
             has_twin: Default::default(),
+            rectangle: Default::default(),
+            cold: Default::default(),
             repeats: Default::default(),
         };
         (volume, extent)

@@ -248,17 +248,3 @@ fn a_table_that_is_told_things_in_any_order_never_has_two_answers_and_finds_what
         }
     }
 }
-
-#[test]
-fn formats_match_their_samples() {
-    weir_samples::check("runs", |samples| {
-        if samples.version() >= 11 {
-            let replacement = Replacement {
-                rectangle: rectangle(3..10, 7..BLOCKS),
-                sources: [ExtentNumber(9), FIRST_COLD_NUMBER].into(),
-            };
-            samples.bytes("replacement", &weir_core::compat::encode(&replacement));
-            samples.of::<Objection>("objection");
-        }
-    });
-}

@@ -11,6 +11,7 @@ mod nodes;
 mod question;
 pub mod refit;
 pub mod rejoin;
+pub mod runs;
 mod sessions;
 pub mod spares;
 mod uses;
@@ -37,6 +38,7 @@ use crate::control::credit_revision::{Editions, ReviseCredit};
 use crate::control::loss::ReportLoss;
 use crate::control::refit::Refitted;
 use crate::control::rejoin::{CannotRejoin, RecordedDisks, ReportBlank, WhichDisks};
+use crate::control::runs::{DescribeRectangle, DropOutput, OpenOutput, Replace, Replaced};
 use crate::control::spares::{GetReadiness, Readiness, ReportSpares};
 use crate::control::versions::{
     CommitCut, CutCommitted, FinishFlatten, Meet, Met, Review, Squeeze, Squeezed,
@@ -90,6 +92,10 @@ weir_rpc::service! {
         1200: SealPromptly by Gateway => Answer<Result<Sealed, Refusal>>,
         332: Commit by Gateway => Answer<Result<(), Refusal>>,
         333: Describe by Gateway => Answer<Option<Extent>>,
+        334: OpenOutput by Gateway => Answer<Result<Opened, Refusal>>,
+        335: DropOutput by Gateway => Answer<Result<(), Refusal>>,
+        336: Replace by Gateway => Answer<Result<Replaced, Refusal>>,
+        337: DescribeRectangle by Gateway => Answer<Result<Vec<Extent>, Refusal>>,
         340: Meet by Gateway => Answer<Result<Met, Refusal>>,
         341: CommitCut by Gateway => Answer<Result<CutCommitted, Refusal>>,
         342: Review by Gateway => Answer<Result<(), Refusal>>,

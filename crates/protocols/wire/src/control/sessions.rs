@@ -5,9 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate, Software};
 use weir_core::{
-    CellId, Epoch, ExtentId, Incarnation, Labels, MetadataVersion, NodeId, PieceId, Roster, SessionId,
-    StripedPolicies, Term, VolumeId,
+    CellId, Epoch, ExtentId, ExtentNumber, Incarnation, Labels, MetadataVersion, NodeId, PieceId, Roster,
+    SessionId, StripedPolicies, Term, VolumeId,
 };
+use weir_format::runs::Rectangle;
 
 use super::Settings;
 use crate::Warning;
@@ -247,6 +248,8 @@ pub struct Space {
     pub crowding: Added<10, f32>,
     /// This is set while the nodes' tables are filling. A volume at rest then keeps at most two extents with fewer live slots.
     pub short_extent_slots: Added<11, u32>,
+    /// The stored bytes that one merge may write before any of its sources is freed.
+    pub merge_room_bytes: Added<11, u64>,
 }
 
 /// So many entries of the nodes' tables are kept for each copy of a volume that holds something: for its next write, for
@@ -313,6 +316,21 @@ pub enum Notification {
     TryNode(Gate<9>, NodeId),
     Survey(Survey),
     Refit(Box<Refit>),
+    /// A [replacement](super::runs::Replace) has been committed among the extents that a snapshot keeps. It comes once for all of the
+    /// session's volumes, and concerns those for which the rectangle [has this creator](Rectangle::creator_in).
+    Replaced {
+        gate: Gate<11>,
+        creator: VolumeId,
+        rectangle: Rectangle,
+        output: Option<Extent>,
+    },
+    /// The extents below this number that the version keeps, and that are not cold, are due to be flushed. Only its owner is
+    /// told, and again for as long as any is left.
+    Flush {
+        gate: Gate<11>,
+        volume: VolumeId,
+        below: ExtentNumber,
+    },
 }
 
 /// After this long a gateway reports what it has found so far.

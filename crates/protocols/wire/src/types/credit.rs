@@ -175,6 +175,8 @@ impl Credit {
             losses: Added::default(),
             sealed_at: Added::default(),
             has_twin: Added::default(),
+            rectangle: Added::default(),
+            cold: Added::default(),
             repeats: Added::default(),
         })
     }

@@ -4,9 +4,11 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Added;
-use weir_core::{ExtentNumber, Incarnation, Layout};
+use weir_core::compat::{Added, Gate};
+use weir_core::{Epoch, ExtentNumber, Incarnation, Layout, VolumeId};
+use weir_format::extent::Shape;
 use weir_format::protection::{ExtentKey, Protection};
+use weir_format::runs::Rectangle;
 
 use crate::types::lost_slots::Losses;
 
@@ -33,12 +35,52 @@ pub struct Extent {
     /// This is set if it has a bitmap, and ends with that again.
     pub has_twin: Added<10, ()>,
     pub repeats: Added<10, Box<Repeats>>,
+    /// A cold extent always has this, and any other once a flush has taken its first keys. See [`Self::rectangle`].
+    pub rectangle: Added<11, Rectangle>,
+    /// This is set if its origin is [`Origin::Cold`].
+    pub cold: Added<11, Cold>,
 }
 
 impl Extent {
     pub fn protection(&self) -> Protection {
         Protection::of(self.key.get().copied())
     }
+
+    /// Returns what it still answers for.
+    pub fn rectangle(&self) -> Rectangle {
+        self.rectangle.get().copied().unwrap_or_else(|| Rectangle::of_log(self.number))
+    }
+
+    /// Returns `None` unless it is a cold extent that has been committed.
+    pub fn contents(&self) -> Option<Contents> {
+        match self.cold.get()? {
+            Cold::Writing { .. } => None,
+            Cold::Committed(contents) => Some(*contents),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cold {
+    /// The extent is open, and has the order's rectangle. It is no source, and is in no grant.
+    Writing {
+        volume: VolumeId,
+        epoch: Epoch,
+        is_flush: bool,
+        serial: u64,
+    },
+    Committed(Contents),
+}
+
+/// What a cold extent holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    pub shape: Shape,
+    /// What the map counts for the entries: 4,096 for a block, and a page's own length.
+    pub plain_bytes: u64,
+    pub lost_entries: u32,
+    /// It has not been through a merge of flushes.
+    pub is_fresh: bool,
 }
 
 /// Which part of a gateway wrote an extent.
@@ -48,6 +90,8 @@ pub enum Origin {
     Log,
     /// The extent is written in one go, and is never replayed.
     Cleaner,
+    /// The extent is the output of a flush or a merge.
+    Cold(Gate<11>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,8 @@ pub struct VolumeInfo {
     pub name: String,
     pub size_bytes: u64,
     pub policy: Policy,
+    /// This is set if its blocks are not to be [compressed](Self::compresses).
+    pub stays_uncompressed: Added<11, ()>,
     pub shared: bool,
     pub caps: Caps,
     /// A copy of its tenant's default caps, which the controller keeps up to date.
@@ -33,6 +35,11 @@ pub struct VolumeInfo {
 }
 
 impl VolumeInfo {
+    /// Whether a flush tries to compress its blocks.
+    pub fn compresses(&self) -> bool {
+        self.stays_uncompressed.get().is_none()
+    }
+
     pub fn caps_in_force(&self) -> Caps {
         self.caps.or(self.default_caps.get().copied().unwrap_or_default())
     }

@@ -43,6 +43,8 @@ fn extent() -> Vec<u8> {
         losses: Added::default(),
         sealed_at: Default::default(),
         has_twin: Default::default(),
+        rectangle: Default::default(),
+        cold: Default::default(),
         repeats: Default::default(),
         bitmap_signature: Added::default(),
     })

@@ -261,6 +261,10 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::Squeeze(call, to) => {
             answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.squeeze(call))
         }
+        ControlCall::OpenOutput(_, to) => to.reply(Err(NotActive)),
+        ControlCall::DropOutput(_, to) => to.reply(Err(NotActive)),
+        ControlCall::Replace(_, to) => to.reply(Err(NotActive)),
+        ControlCall::DescribeRectangle(_, to) => to.reply(Err(NotActive)),
         ControlCall::Describe(call, to) => {
             answer_from_records(dispatcher, to, move |state| state.extents().get(&call.extent).cloned())
         }

@@ -125,6 +125,8 @@ mod tests {
             losses: Added::default(),
             sealed_at: Added::default(),
             has_twin: Added::default(),
+            rectangle: Added::default(),
+            cold: Added::default(),
             repeats: Added::default(),
         };
         (root, extent)

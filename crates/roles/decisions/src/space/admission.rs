@@ -226,6 +226,7 @@ impl SpaceAccounts {
             garbage_allowance,
             small_extent_slots,
             short_extent_slots,
+            merge_room_bytes: Default::default(),
             under_pressure,
             refuses_shared_trims: Added::always(is_scarce),
             is_overfilled: Added::always(is_overfilled),

@@ -91,6 +91,8 @@ impl SpaceAccounts {
             losses: Default::default(),
             sealed_at: Default::default(),
             has_twin: Default::default(),
+            rectangle: Default::default(),
+            cold: Default::default(),
             repeats: Default::default(),
         };
         self.note_opening(&volumes[open.volume]);

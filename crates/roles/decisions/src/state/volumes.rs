@@ -48,6 +48,7 @@ impl ControllerState {
                 shared,
                 caps: Caps::default(),
                 default_caps: Default::default(),
+                stays_uncompressed: Default::default(),
                 reserved_bytes: Default::default(),
                 revision: 0,
                 tenant: tenant.clone(),

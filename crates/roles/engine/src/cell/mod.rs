@@ -82,6 +82,7 @@ impl CellClient {
             refuses_shared_trims: Default::default(),
             is_overfilled: Default::default(),
             short_extent_slots: Default::default(),
+            merge_room_bytes: Default::default(),
             useless_stripes: Default::default(),
             crowding: Default::default(),
         };

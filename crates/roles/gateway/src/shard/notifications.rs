@@ -69,6 +69,7 @@ impl Shard {
                 let route = routes.to(&cell, info);
                 host.spawn(async move { route.adopt().await });
             }
+            Notification::Replaced { .. } | Notification::Flush { .. } => {}
             Notification::Altered(info) => drop(routes.to(&cell, info)),
             Notification::Deleted(id) => routes.remove(id),
             Notification::Examine(..) | Notification::Refit(_) => unreachable!("these are errands"),
