@@ -7,7 +7,7 @@ use weir_core::compat::Added;
 use weir_core::{Epoch, SessionId};
 use weir_engine::volume::{Caller, IoError, Volume};
 use weir_wire::control::{Claim, Claimed, Refusal};
-use weir_wire::types::writers::{ConnectionId, WriteRefusal};
+use weir_wire::types::writers::{AttachmentId, ConnectionId, WriteRefusal};
 
 use super::claims::Claims;
 use super::permit::{Openings, WritePermit};
@@ -40,7 +40,7 @@ impl Route {
     /// Asks the controller once, unless another request has just done so.
     pub(super) async fn find_owner(&self, client: &dyn Caller) -> Result<Owner, IoError> {
         let _claiming = self.claiming.lock().await;
-        if self.may_ask_for(client)? && matches!(self.usable_owner(), Owner::Unknown) {
+        if self.may_ask_for(client, None)? && matches!(self.usable_owner(), Owner::Unknown) {
             self.claim_for_request(None).await?;
         }
         Ok(self.usable_owner())
@@ -56,7 +56,7 @@ impl Route {
         openings: Openings,
     ) -> Result<(), ClaimError> {
         let claimed_after = self.permits.all_openings();
-        if self.may_ask_for(&**client).map_err(|_| ClaimError::Closed)?
+        if self.may_ask_for(&**client, id.attachment).map_err(|_| ClaimError::Closed)?
             && self.permit_of(id, openings).is_none()
             && self.is_there_once_leased(&**client).await
             && let Some(lease) = self.claim_for_request(Some(id)).await?
@@ -74,8 +74,10 @@ impl Route {
         !client.has_hung_up()
     }
 
-    fn may_ask_for(&self, client: &dyn Caller) -> Result<bool, IoError> {
-        Ok(self.routes()?.host.now() >= self.ask_again_at.get() && !client.has_hung_up())
+    /// A migration's source is told to wait so that its target can claim, so that word does not hold another attachment up.
+    fn may_ask_for(&self, client: &dyn Caller, attachment: Option<AttachmentId>) -> Result<bool, IoError> {
+        let is_another = attachment.zip(self.told_to_wait.get()).is_some_and(|(own, told)| own != told);
+        Ok((self.routes()?.host.now() >= self.ask_again_at.get() || is_another) && !client.has_hung_up())
     }
 
     pub(super) async fn claim_for_request(
@@ -85,6 +87,7 @@ impl Route {
         let claimed = self.claim(writer).await?;
         if claimed.is_none() {
             self.ask_again_at.set(self.cell.latency.read_clock() + BETWEEN_CLAIMS);
+            self.told_to_wait.set(writer.and_then(|it| it.attachment));
         }
         Ok(claimed)
     }

@@ -129,6 +129,7 @@ impl Route {
             self.host.spawn(async move {
                 route.give_back().await;
                 route.ask_again_at.set(route.host.now() + LEFT_TO_OTHERS_FOR);
+                route.told_to_wait.set(None);
             });
         }
     }

@@ -91,6 +91,8 @@ pub struct Route {
     /// See [`Self::is_still_named_for`].
     refusing: Cell<Option<(Epoch, Instant)>>,
     ask_again_at: Cell<Instant>,
+    /// Whose claim was last told to wait, if it was an attachment's.
+    told_to_wait: Cell<Option<AttachmentId>>,
     inquire_again_at: Cell<Instant>,
     owner_trusted_until: Cell<Instant>,
     /// The furthest that any owner elsewhere has said its log to be.
@@ -145,6 +147,7 @@ impl Route {
             released: Cell::default(),
             refusing: Cell::default(),
             ask_again_at: Cell::default(),
+            told_to_wait: Cell::default(),
             inquire_again_at: Cell::default(),
             owner_trusted_until: Cell::default(),
             log_position: Cell::default(),

@@ -628,7 +628,8 @@ fn a_former_host_that_comes_back_after_its_refusal_is_shown_once_that_its_disk_i
 /// A host that has been given up for dead may do that.
 #[test]
 fn the_target_of_a_migration_takes_the_disk_from_a_source_that_never_stops_writing() {
-    for (gateway, reconnect_delay) in [(0, SECOND), (2, SECOND), (2, 10 * SECOND)] {
+    let cases = [(0, SECOND), (2, SECOND), (2, 10 * SECOND)];
+    for ((gateway, reconnect_delay), tenths) in cases.into_iter().flat_map(|it| [1, 2, 5].map(|n| (it, n))) {
         let (cluster, volume, uris) = attached(0, false);
         let (host, source) = (cluster.world.host(), connect(&cluster, &uris[0], Options::default()));
         let nqn = attach(&cluster, &volume, &[gateway], AttachMode::Migrate)[0].nqn();
@@ -636,7 +637,7 @@ fn the_target_of_a_migration_takes_the_disk_from_a_source_that_never_stops_writi
         let try_to_write = async || {
             let path = Controller::connect(&host, &Gateway(gateway).nvme_address(), &nqn, Options::default())
                 .await?;
-            host.sleep(SECOND / 2).await;
+            host.sleep(SECOND / 10 * tenths).await;
             path.write(0, filled(2, 4 * KIB)).await
         };
         let take_over = async {
