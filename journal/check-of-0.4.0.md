@@ -21,7 +21,8 @@ They made seven finds, six of which gave wrong bytes or made data unreadable. Th
 Each find but T4 has a control without its trigger, which passes.
 
 **T7 is new since 0.3.1,** where the first try gets in. With two gateways the second does. The controller holds the source's claims for 2 s, so that the target can write first
-(`decisions/ownership/claims.rs`). By our reading, the source holds the gateway's lock for claims meanwhile (`gateway/route/client_session.rs`), so the target's claim comes after it.
+(`decisions/ownership/claims.rs`). Each time that the source was told to wait, its gateway asked nothing for anybody for 20 ms. The target stood behind it at the lock for claims, so its turn always fell into that pause.
+The pause now holds only for the attachment that was told to wait. The scenario of a source that never stops had passed by its timing, and now tries three delays.
 
 These were smaller, and the second tester did not follow the first three:
 

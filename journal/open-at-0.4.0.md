@@ -5,17 +5,18 @@
 
 ## Seeds that fail at ee7f6f6c
 
-Of 1,515 new seeds of eight kinds, these 7 failed, and none has been traced. No checker reported a lost write or a wrong byte. That is one in 216, where 0.3.1 had one in 850 on another mix of kinds.
-Some may only show that the simulated operator does not give `weir go-on` or `weir node rejoin` while it waits for something else. The failed read needs tracing first.
+Of 1,515 new seeds of eight kinds, these 7 failed, and they fail in the same way at 14bbf5b8. No checker reported a lost write or a wrong byte. That is one in 216, where 0.3.1 had one in 850 on another mix of kinds.
+Their logs were read at 14bbf5b8, and neither the simulator nor the product was changed for them.
 
-| Seed | Failure |
-|---|---|
-| `660400085 --outages` | A read of v6 at g2 ended with an error |
-| `660400110 --outages` | A read of v5 waits for the controllers |
-| `660100102` | g0 answered no write of v0 within 15 s of the last fault |
-| `660300015 --commands`, `660500271 --nvme` | No read within 15 s of the last fault, and then blank disks were not added in 120 s |
-| `660700119 --bad-sectors` | Blank disks were not added in 120 s |
-| `660500125 --nvme` | A volume was not read back in 120 s |
+| Seed | Failure | What its log shows |
+|---|---|---|
+| `660400085 --outages` | A read ended without its bytes | An NVMe read had waited for 25 s, rightly, for the controllers. The gateway sent it back for the host to repeat, which the checker does not allow for |
+| `660400110 --outages` | A read of v5 waits for the controllers | It began 10 ms after they were lost. It has not been traced |
+| `660100102` | g0 answered no write of v0 within 15 s of the last fault | The store's validation took 8 s, and then other writers took the volume from the trial three times |
+| `660500271 --nvme` | No read within 15 s of the last fault | A blackout destroyed a node. Status advised `weir go-on`, which the simulated operator gives only at the seed's end |
+| `660500125 --nvme` | A volume was not read back in 120 s | A blackout destroyed two of three recorders. Status advised `weir go-on`, but only `weir node forget` helps then, which another warning says |
+| `660300015 --commands` | No read within 15 s of the last fault | The store was lost while two of four nodes ran without their disks. Status asks for `weir metadata recover`, which the simulated operator does not give |
+| `660700119 --bad-sectors` | Blank disks were not added in 120 s | A node has a copy of another's flash, and is rightly turned away. The simulated operator does not erase it |
 
 ## The outside checks
 
