@@ -74,6 +74,14 @@ impl ExtentNumber {
     /// between two checkpoints.
     pub const SKIPPED_BY_RESTORE: u64 = 1 << 32;
 
+    /// A cell numbers its cold extents from here on, with one counter for all its volumes. No log gets this far, and such a
+    /// number still fits in a location.
+    pub const FIRST_COLD: Self = Self(1 << 43);
+
+    pub fn is_cold(self) -> bool {
+        self >= Self::FIRST_COLD
+    }
+
     /// Whether an extent of the log comes from a backup, given a number that was `next` after it was opened.
     pub fn precedes_restore(self, next: Self) -> bool {
         next.0.saturating_sub(self.0) >= Self::SKIPPED_BY_RESTORE

@@ -19,8 +19,9 @@ pub struct ExtentSpan {
 }
 
 impl ExtentSpan {
+    /// These are never cold, although a head's span has no end. A cold extent belongs to the span of its anchor.
     pub fn ids(self) -> Range<ExtentId> {
-        let id = |number| ExtentId { volume: self.creator, number };
+        let id = |number| ExtentId { volume: self.creator, number: ExtentNumber::FIRST_COLD.min(number) };
         id(self.from)..id(self.until)
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use weir_commands::directory::Permit;
 use weir_commands::recovery::Recovery;
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
-use weir_core::{CellId, MetadataVersion, PieceId, SessionId, StoreId, VolumeId};
+use weir_core::{CellId, ExtentNumber, Location, MetadataVersion, PieceId, SessionId, StoreId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 use weir_wire::{AdminError, Warning, refusal, warning};
@@ -387,6 +387,20 @@ impl CellInfo {
         let ids = (first..self.record.next_volume).map(move |serial| VolumeId { cell, serial });
         self.new_ids.extend(ids.clone());
         Ok(ids)
+    }
+
+    /// Returns `None` if no more would fit in a location.
+    pub fn next_cold_number(&self) -> Option<ExtentNumber> {
+        // The cell may have had cold extents, even if the backup that was restored is from before its upgrade.
+        let first = ExtentNumber::FIRST_COLD.0
+            + u64::from(self.has_been_restored()) * ExtentNumber::SKIPPED_BY_RESTORE;
+        let number = self.record.next_cold_number.get().copied().unwrap_or(ExtentNumber(first));
+        Location::checked(number, 0).map(|_| number)
+    }
+
+    pub fn take_cold_number(&mut self, cx: &mut Context, gate: Gate<11>, number: ExtentNumber) {
+        self.record.next_cold_number = Added::new(gate, ExtentNumber(number.0 + 1));
+        self.save(cx);
     }
 
     /// Returns the identifiers that have been taken since this was last called.

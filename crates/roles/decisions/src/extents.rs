@@ -1,18 +1,30 @@
 //! The table of extents, and their sizes.
+//!
+//! A cold extent's number says nothing of its place in the tree of versions. Its [anchor](anchor_of) stands for it there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
 
+use itertools::Itertools;
 use weir_commands::admin::{ExtentReport, ListExtents};
-use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Incarnation, NodeId, Scheme, VolumeId, slot};
+use weir_core::compat::Added;
+use weir_core::slot::BLOCK_BYTES;
+use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Incarnation, Lineage, NodeId, Scheme, VolumeId, slot};
+use weir_format::runs::Rectangle;
 use weir_wire::node::log_end::SPARE;
 use weir_wire::types::{Extent, ExtentState};
+
+pub use crate::records::anchor_of;
 
 /// The table of extents, to which it dereferences for reading. The sums are kept in step with every change.
 #[derive(Default)]
 pub struct Extents {
     all: BTreeMap<ExtentId, Extent>,
+    /// The rectangles of the cold extents, by their anchors and then their own numbers.
+    cold: BTreeMap<(ExtentId, ExtentNumber), Rectangle>,
     open: BTreeSet<ExtentId>,
+    /// The cold extents that are open. They are in neither of the above.
+    outputs: BTreeSet<ExtentId>,
     raw_bytes: u64,
     open_raw_bytes: u64,
     by_scheme: BTreeMap<Scheme, SchemeTotals>,
@@ -30,23 +42,34 @@ pub struct SchemeTotals {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ExtentTotals {
     pub extents: u64,
+    /// These, and the `open_slots`, leave out the `outputs`.
     pub open_extents: u64,
+    pub outputs: u64,
     pub striped_extents: u64,
     pub slots: u64,
     pub open_slots: u64,
     pub raw_bytes: u64,
+    /// The slots of the cold extents, and how many they would be if nothing were compressed.
+    pub cold_slots: u64,
+    pub cold_plain_slots: u64,
 }
 
 impl ExtentTotals {
     pub fn of(extent: &Extent) -> Self {
-        let scheme = extent.layout.scheme();
+        let (scheme, is_open_log) = (extent.layout.scheme(), is_open(extent) && !is_output(extent));
+        let cold_slots = if extent.number.is_cold() { slots(extent).into() } else { 0 };
+        let plain_slots = extent.contents().map_or(0, |it| it.plain_bytes.div_ceil(BLOCK_BYTES as u64));
         Self {
             extents: 1,
-            open_extents: is_open(extent).into(),
+            open_extents: is_open_log.into(),
+            outputs: is_output(extent).into(),
             striped_extents: matches!(scheme, Scheme::Stripe(_)).into(),
             slots: slots(extent).into(),
-            open_slots: if is_open(extent) { slots(extent).into() } else { 0 },
+            open_slots: if is_open_log { slots(extent).into() } else { 0 },
             raw_bytes: raw_bytes(scheme, slots(extent)),
+            cold_slots,
+            // No extent has more entries than a `u32` counts, whatever its owner has said.
+            cold_plain_slots: plain_slots.min(u32::MAX.into()).max(cold_slots),
         }
     }
 
@@ -57,6 +80,14 @@ impl ExtentTotals {
         change(&mut self.slots, other.slots);
         change(&mut self.open_slots, other.open_slots);
         change(&mut self.raw_bytes, other.raw_bytes);
+        change(&mut self.outputs, other.outputs);
+        change(&mut self.cold_slots, other.cold_slots);
+        change(&mut self.cold_plain_slots, other.cold_plain_slots);
+    }
+
+    /// Returns the slots that all of them would take if nothing were compressed.
+    pub fn plain_slots(&self) -> u64 {
+        self.slots - self.cold_slots + self.cold_plain_slots
     }
 }
 
@@ -72,18 +103,84 @@ impl Extents {
     pub fn new(all: BTreeMap<ExtentId, Extent>) -> Self {
         let mut extents = Self::default();
         all.values().for_each(|extent| extents.count(extent, |total, amount| *total += amount));
-        let open = all.iter().filter(|(_, extent)| is_open(extent)).map(|(&id, _)| id).collect();
-        Self { all, open, ..extents }
+        all.iter().for_each(|(&id, extent)| extents.index(id, extent));
+        Self { all, ..extents }
     }
 
+    /// The extent must exist, if it is cold.
+    pub fn anchor_of(&self, id: ExtentId) -> ExtentId {
+        if id.number.is_cold() { anchor_of(id, &self.all[&id]) } else { id }
+    }
+
+    /// Returns the extent that a version knows by this number. One that is not cold may be gone.
+    pub fn id_in(&self, lineage: &Lineage, number: ExtentNumber) -> Option<ExtentId> {
+        if !number.is_cold() {
+            return lineage.id_of(number);
+        }
+        let mut ids = lineage.spans().map(|span| ExtentId { volume: span.creator, number });
+        ids.find(|id| {
+            self.all.get(id).is_some_and(|it| it.rectangle().creator_in(lineage) == Some(id.volume))
+        })
+    }
+
+    /// Returns the extents whose anchors lie in the span, in the order of those. Open outputs are not among them.
     pub fn within(&self, span: ExtentSpan) -> impl Iterator<Item = (&ExtentId, &Extent)> {
+        let cold =
+            self.cold_within(span).map(|(id, _)| self.all.get_key_value(&id).expect("the index is in step"));
+        self.log_within(span).merge_by(cold, |log, cold| *log.0 <= anchor_of(*cold.0, cold.1))
+    }
+
+    /// Returns about the `most` first of those, and takes their anchors off the span. It returns fewer only if none is left.
+    pub fn take_from(&self, span: &mut ExtentSpan, most: usize) -> Vec<ExtentId> {
+        let (mut ids, mut last) = (Vec::new(), None);
+        for (&id, extent) in self.within(*span) {
+            let anchor = anchor_of(id, extent);
+            if last.replace(anchor) != Some(anchor) && ids.len() >= most {
+                span.from = anchor.number;
+                return ids;
+            }
+            ids.push(id);
+        }
+        span.from = span.until;
+        ids
+    }
+
+    pub fn log_within(&self, span: ExtentSpan) -> impl DoubleEndedIterator<Item = (&ExtentId, &Extent)> {
         self.all.range(span.ids())
     }
 
-    /// Returns those that the volume created, whoever keeps them now.
+    pub fn cold_within(&self, span: ExtentSpan) -> impl Iterator<Item = (ExtentId, Rectangle)> {
+        let (ids, volume) = (span.ids(), span.creator);
+        let anchored = self.cold.range((ids.start, ExtentNumber(0))..(ids.end, ExtentNumber(0)));
+        anchored.map(move |(&(_, number), &rectangle)| (ExtentId { volume, number }, rectangle))
+    }
+
+    /// Returns the extents that a version sees, and that have any of the rectangle's births.
+    pub fn with_births(
+        &self,
+        lineage: &Lineage,
+        rectangle: Rectangle,
+    ) -> impl Iterator<Item = (ExtentId, Rectangle)> {
+        let births = rectangle.births();
+        let log = lineage.spans_within(births.clone()).flat_map(|span| self.log_within(span));
+        let cold =
+            lineage.spans_within(births.start..ExtentNumber::END).flat_map(|span| self.cold_within(span));
+        log.map(|(&id, extent)| (id, extent.rectangle()))
+            .chain(cold.filter(move |(_, it)| it.births().start < births.end))
+    }
+
+    /// Returns the records of the `most` extents with the lowest numbers, in that order.
+    pub fn lowest_numbered(&self, ids: impl Iterator<Item = ExtentId>, most: usize) -> Vec<Extent> {
+        ids.k_smallest_by_key(most, |id| id.number).map(|id| self.all[&id].clone()).collect()
+    }
+
+    /// Returns those of the volume's own log and cleaner, whoever keeps them now.
     pub fn of(&self, volume: VolumeId) -> impl DoubleEndedIterator<Item = (&ExtentId, &Extent)> {
-        let id = |number| ExtentId { volume, number: ExtentNumber(number) };
-        self.all.range(id(0)..=id(u64::MAX))
+        self.log_within(ExtentSpan { creator: volume, from: ExtentNumber(0), until: ExtentNumber::END })
+    }
+
+    pub fn outputs(&self) -> impl Iterator<Item = (ExtentId, &Extent)> {
+        self.outputs.iter().map(|&id| (id, &self.all[&id]))
     }
 
     pub fn after(&self, last: Option<ExtentId>) -> impl Iterator<Item = (&ExtentId, &Extent)> {
@@ -116,7 +213,7 @@ impl Extents {
     }
 
     pub fn insert(&mut self, id: ExtentId, extent: Extent) {
-        self.open.extend(is_open(&extent).then_some(id));
+        self.index(id, &extent);
         self.count(&extent, |total, amount| *total += amount);
         assert!(self.all.insert(id, extent).is_none(), "an extent is taken out before it is changed");
     }
@@ -124,8 +221,26 @@ impl Extents {
     pub fn remove(&mut self, id: ExtentId) -> Extent {
         let extent = self.all.remove(&id).expect("the extent exists");
         self.open.remove(&id);
+        self.outputs.remove(&id);
+        self.cold.remove(&(anchor_of(id, &extent), id.number));
         self.count(&extent, |total, amount| *total -= amount);
         extent
+    }
+
+    /// Gives an extent a rectangle with the same births.
+    pub fn cut_down(&mut self, id: ExtentId, rectangle: Added<11, Rectangle>) -> &Extent {
+        let extent = self.remove(id);
+        self.insert(id, Extent { rectangle, ..extent });
+        &self.all[&id]
+    }
+
+    fn index(&mut self, id: ExtentId, extent: &Extent) {
+        match (id.number.is_cold(), is_open(extent)) {
+            (true, true) => _ = self.outputs.insert(id),
+            (true, false) => _ = self.cold.insert((anchor_of(id, extent), id.number), extent.rectangle()),
+            (false, true) => _ = self.open.insert(id),
+            (false, false) => {}
+        }
     }
 
     fn count(&mut self, extent: &Extent, change: impl Fn(&mut u64, u64)) {
@@ -151,6 +266,10 @@ impl Extents {
         };
         self.after(after).take(ListExtents::PER_PAGE).map(report).collect()
     }
+}
+
+pub fn is_output(extent: &Extent) -> bool {
+    extent.number.is_cold() && is_open(extent)
 }
 
 /// Returns the extent's length, or its capacity while it is open.

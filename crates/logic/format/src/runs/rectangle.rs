@@ -8,9 +8,7 @@ use weir_core::{ExtentId, ExtentNumber, Lineage, VolumeId};
 
 use crate::extent::{Key, Name};
 
-/// A cell numbers its cold extents from here on, with one counter for all its volumes. No log gets this far, and such a
-/// number still fits in a location.
-pub const FIRST_COLD_NUMBER: ExtentNumber = ExtentNumber(1 << 43);
+pub const FIRST_COLD_NUMBER: ExtentNumber = ExtentNumber::FIRST_COLD;
 
 /// A range of births and a range of keys, neither of which is empty.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

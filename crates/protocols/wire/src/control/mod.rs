@@ -23,7 +23,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::AfterBlackout;
 use weir_core::compat::{Added, ClusterVersion, Gate};
-use weir_core::{Expiry, ExtentNumber, SessionId, VolumeId};
+use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::{Expiry, ExtentNumber, Policy, SessionId, VolumeId};
 use weir_rpc::Call;
 use weir_rpc::frame::{self, FrameError};
 
@@ -180,6 +181,14 @@ impl Settings {
         const LONG_ENOUGH_SLOTS: u32 = 4096;
         let slots = self.max_extent_slots;
         if self.has_long_extents() { LONG_ENOUGH_SLOTS.clamp(slots, slots.saturating_mul(2)) } else { slots }
+    }
+
+    /// Returns the most slots that an [output](runs::OpenOutput) gets. A stripe may take the room of a largest extent's copies.
+    pub fn max_output_slots(&self, policy: Policy) -> u32 {
+        let Some(stripe) = policy.stripe() else { return self.max_extent_slots };
+        let raw_slots = u64::from(self.max_extent_slots) * u64::from(policy.copies());
+        let slots = raw_slots * stripe.data() as u64 / (stripe.data() + stripe.parity()) as u64;
+        (slots as u32).max(self.max_cleaned_slots()).min(MAX_EXTENT_SLOTS)
     }
 }
 

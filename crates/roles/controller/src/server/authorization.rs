@@ -116,6 +116,26 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
         {
             refuse(dispatcher, to, Err(Refusal::NotOwner));
         }
+        ControlCall::OpenOutput(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::DropOutput(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::Replace(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::DescribeRectangle(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
         ControlCall::Squeeze(call, to)
             if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
         {

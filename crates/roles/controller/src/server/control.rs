@@ -261,10 +261,18 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::Squeeze(call, to) => {
             answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.squeeze(call))
         }
-        ControlCall::OpenOutput(_, to) => to.reply(Err(NotActive)),
-        ControlCall::DropOutput(_, to) => to.reply(Err(NotActive)),
-        ControlCall::Replace(_, to) => to.reply(Err(NotActive)),
-        ControlCall::DescribeRectangle(_, to) => to.reply(Err(NotActive)),
+        ControlCall::OpenOutput(call, to) => {
+            answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.open_output(call))
+        }
+        ControlCall::DropOutput(call, to) => {
+            answer_owner(dispatcher, to, (call.volume, call.epoch), move |state| state.drop_output(call))
+        }
+        ControlCall::Replace(call, to) => {
+            answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.replace(call))
+        }
+        ControlCall::DescribeRectangle(call, to) => {
+            answer_from_records(dispatcher, to, move |state| state.describe_rectangle(call))
+        }
         ControlCall::Describe(call, to) => {
             answer_from_records(dispatcher, to, move |state| state.extents().get(&call.extent).cloned())
         }

@@ -8,7 +8,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use weir_core::size::Size;
-use weir_core::{ExtentId, Lineage, Policy, Scheme, VolumeId, slot};
+use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Lineage, Policy, Scheme, VolumeId, slot};
 use weir_host::Instant;
 use weir_wire::types::Extent;
 use weir_wire::{Warning, warning};
@@ -17,7 +17,7 @@ use super::fragility::{root_for, sturdy};
 use super::jobs::NewJob;
 use super::{Kind, Repairs, Resources, Rewrites};
 use crate::context::Context;
-use crate::extents::{Extents, is_open, raw_bytes, slots};
+use crate::extents::{Extents, anchor_of, is_open, raw_bytes, slots};
 use crate::ownership::Volumes;
 use crate::space::SpaceAccounts;
 use crate::versions::Versions;
@@ -32,6 +32,7 @@ const ASK_TO_CLOSE_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 struct Due {
+    anchor: ExtentId,
     data_bytes: u64,
     /// The extent will take this many more raw bytes. It is negative if the extent will shrink.
     growth_bytes: i64,
@@ -63,7 +64,12 @@ impl Conversions {
 
     /// Returns the size of the data that has yet to be converted, among the extents that a version can refer to.
     pub fn data_bytes_in(&self, lineage: &Lineage) -> u64 {
-        lineage.spans().flat_map(|span| self.due.range(span.ids())).map(|(_, due)| due.data_bytes).sum()
+        let due_in = |span: ExtentSpan| {
+            let id = |number| ExtentId { volume: span.creator, number };
+            let cold = self.due.range(id(ExtentNumber::FIRST_COLD)..id(ExtentNumber::END));
+            self.due.range(span.ids()).chain(cold.filter(move |(_, due)| span.ids().contains(&due.anchor)))
+        };
+        lineage.spans().flat_map(due_in).map(|(_, due)| due.data_bytes).sum()
     }
 
     pub fn open_extents(&self) -> impl Iterator<Item = &ExtentId> {
@@ -106,9 +112,10 @@ impl Rewrites {
         id: ExtentId,
     ) {
         self.conversions.withdraw(id);
-        let (extent, policy) = (&extents[&id], versions.policy_of(volumes, id));
+        let (extent, policy) = (&extents[&id], versions.policy_of(volumes, extents, id));
         if !policy.allows(extent.layout.scheme()) {
             let due = Due {
+                anchor: anchor_of(id, extent),
                 data_bytes: slot::bytes_of(slots(extent)),
                 growth_bytes: growth_bytes(cx, space, extent, policy),
             };
@@ -163,7 +170,7 @@ impl Rewrites {
 
     /// Returns whether a job has started.
     fn start_conversion(&mut self, env: &mut Resources, repairs: &Repairs, id: ExtentId) -> bool {
-        let (extent, policy) = (&env.extents[&id], env.versions.policy_of(env.volumes, id));
+        let (extent, policy) = (&env.extents[&id], env.versions.policy_of(env.volumes, env.extents, id));
         let grows = growth_bytes(env.cx, env.space, extent, policy) > 0;
         let is_left_to_repair = repairs.wide.contains(id) && (grows || env.space.keeps_room_to_narrow());
         if is_open(extent) || repairs.pending.contains_key(&id) || is_left_to_repair || env.jobs.is_busy(id) {
@@ -223,7 +230,7 @@ pub fn scheme_under(cx: &Context, space: &SpaceAccounts, extent: &Extent, policy
 }
 
 pub(super) fn best_sturdy_scheme(env: &Resources, policy: Policy, id: ExtentId) -> Scheme {
-    let (extent, root) = (&env.extents[&id], root_for(env.volumes, env.versions, id));
+    let (extent, root) = (&env.extents[&id], root_for(env.volumes, env.versions, env.extents, id));
     sturdy(best_scheme(env.cx, env.space, policy, slots(extent)), policy, &root, extent)
 }
 

@@ -11,7 +11,7 @@ use weir_core::{ExtentId, Policy, Scheme};
 use weir_host::Instant;
 use weir_wire::types::NodeState;
 
-use super::fragility::{may_lose_both_bitmaps, root_for, sturdy};
+use super::fragility::{may_lose_twins, root_for, sturdy};
 use super::jobs::NewJob;
 use super::{Jobs, Kind, Repairs, Resources, Rewrites};
 use crate::context::Context;
@@ -103,10 +103,10 @@ impl Rewrites {
         cold_at: Instant,
     ) {
         let Some(extent) = extents.get(&id) else { return };
-        let policy = versions.policy_of(volumes, id);
+        let policy = versions.policy_of(volumes, extents, id);
         let is_replicated = extent.layout.scheme() == Scheme::Copies(policy.copies());
         let gain_bytes = gain_bytes(policy, slots(extent));
-        let is_too_short = |stripe| may_lose_both_bitmaps(Scheme::Stripe(stripe), extent);
+        let is_too_short = |stripe| may_lose_twins(Scheme::Stripe(stripe), extent);
         let is_worthwhile = slots(extent) >= min_striped_slots(&cx.config)
             && gain_bytes > 0
             && !policy.stripe().is_some_and(is_too_short);
@@ -282,6 +282,6 @@ impl Rewrites {
 }
 
 fn would_be_fragile(env: &Resources, policy: Policy, id: ExtentId) -> bool {
-    let root = root_for(env.volumes, env.versions, id);
+    let root = root_for(env.volumes, env.versions, env.extents, id);
     policy.stripe().map(Scheme::Stripe).is_some_and(|it| sturdy(it, policy, &root, &env.extents[&id]) != it)
 }

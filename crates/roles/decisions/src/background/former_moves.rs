@@ -129,7 +129,10 @@ impl Resources<'_> {
             state: ExtentState::Sealed { slots: former.layout.scheme().piece_slots(former.slots) },
             ..extent.clone()
         };
-        let mode = self.space.encoding_limits(self.volumes, self.versions.policy_of(self.volumes, id)).mode;
+        let mode = self
+            .space
+            .encoding_limits(self.volumes, self.versions.policy_of(self.volumes, self.extents, id))
+            .mode;
         let (map, siblings) =
             (self.space.map(), Vec::from_iter(former.layout.nodes().filter(|&it| it != piece.node)));
         let can_take = |node, apart_from: &[_]| map.can_take(node, piece_bytes(&alone), apart_from);

@@ -8,21 +8,26 @@ use weir_core::slot::{MAX_EXTENT_SLOTS, MAX_STORED_SLOTS};
 use weir_core::{ExtentId, Geometry, Location, Policy, Root, Scheme, SlotBitmap};
 use weir_wire::types::{Extent, Repeats};
 
-use crate::extents::{original_slots, slots};
+use crate::extents::{Extents, original_slots, slots};
 use crate::ownership::Volumes;
 use crate::versions::Versions;
 
 /// Returns the root of the extent's keeper. Any other version has the same summary, or one in later extents.
-pub fn root_for(volumes: &Volumes, versions: &Versions, id: ExtentId) -> Root {
-    Root::decode(&volumes[versions.keeper_of(id)].record.checkpoint).unwrap_or_default()
+pub fn root_for(volumes: &Volumes, versions: &Versions, extents: &Extents, id: ExtentId) -> Root {
+    Root::decode(&volumes[versions.keeper_of(extents, id)].record.checkpoint).unwrap_or_default()
 }
 
 /// Returns the `wanted` scheme, or copies if only those keep the extent from being fragile.
 pub fn sturdy(wanted: Scheme, policy: Policy, root: &Root, extent: &Extent) -> Scheme {
     let copies = Scheme::Copies(policy.copies());
-    let needs_copies = may_lose_both_bitmaps(wanted, extent)
+    let needs_copies = may_lose_twins(wanted, extent)
         || (may_lose_summary(wanted, root, extent) && !may_lose_summary(copies, root, extent));
     if needs_copies { copies } else { wanted }
+}
+
+/// Whether a cold extent's index, or a squeezed one's bitmap, could be lost together with its twin.
+pub fn may_lose_twins(scheme: Scheme, extent: &Extent) -> bool {
+    extent.contents().is_some_and(|it| !it.shape.is_safe_in(scheme)) || may_lose_both_bitmaps(scheme, extent)
 }
 
 /// It takes a stripe of a few slots in each piece.

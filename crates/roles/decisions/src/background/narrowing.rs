@@ -161,7 +161,7 @@ impl Repairs {
         if !env.space.is_too_wide(extent.layout.scheme()) {
             return;
         }
-        let policy = env.versions.policy_of(env.volumes, id);
+        let policy = env.versions.policy_of(env.volumes, env.extents, id);
         let Some(mut sizes) = NarrowedSizes::of(env.cx, env.space, extent, policy) else { return };
         if self.is_degraded(id) {
             sizes.whole_bytes = 0;
@@ -229,7 +229,7 @@ impl Repairs {
     fn is_due_for_narrowing(&self, env: &Resources, id: ExtentId, redundancy: i8) -> bool {
         let is_wanted = env.space.keeps_room_to_narrow()
             || (self.is_degraded(id) && self.unplaceable.contains(&id))
-            || !env.versions.policy_of(env.volumes, id).allows(env.extents[&id].layout.scheme());
+            || !env.versions.policy_of(env.volumes, env.extents, id).allows(env.extents[&id].layout.scheme());
         let awaits_plan = self.pending.contains_key(&id)
             && (self.awaits_recheck(env.extents, id)
                 || (self.unplanned.contains(id) && !self.unplaceable.contains(&id)));
@@ -240,7 +240,7 @@ impl Repairs {
     }
 
     fn start_narrowing(&mut self, env: &mut Resources, id: ExtentId, redundancy: i8) -> Visit {
-        let (extent, policy) = (&env.extents[&id], env.versions.policy_of(env.volumes, id));
+        let (extent, policy) = (&env.extents[&id], env.versions.policy_of(env.volumes, env.extents, id));
         let rank = Rank { is_whole: false, redundancy };
         if self.ready.values().filter_map(BTreeSet::first).any(|&(other, ..)| other <= rank)
             || !env.jobs.has_workers_for_rewrite(env.nodes)

@@ -50,7 +50,7 @@ impl Repairs {
     /// Returns a phrase that says what keeps some degraded extent from being repaired. The warnings say what would
     /// help.
     pub(super) fn obstacle_to_repair(&self, env: &Resources) -> Option<String> {
-        let (now, &Resources { cell, volumes, versions, .. }) = (env.cx.now, env);
+        let (now, &Resources { cell, volumes, versions, extents, .. }) = (env.cx.now, env);
         let is_degraded = |id: &&ExtentId| self.is_degraded(**id);
         if cell.stale_store(now).is_some() {
             return Some("the metadata store cannot be trusted, so nothing is repaired".into());
@@ -61,7 +61,7 @@ impl Repairs {
         let narrowing = self.wide.failing.iter().filter(|_| env.space.keeps_room_to_narrow());
         let mut failing = self.failing.iter().filter(|(id, _)| is_degraded(id)).chain(narrowing);
         if let Some((id, failure)) = failing.find(|(_, failure)| now - failure.since >= FAILING_FOR) {
-            let volume = &volumes[versions.keeper_of(*id)].record.info.name;
+            let volume = &volumes[versions.keeper_of(extents, *id)].record.info.name;
             return Some(format!(
                 "the repair of an extent of {volume} keeps failing {}",
                 failure.description
@@ -72,7 +72,7 @@ impl Repairs {
         }
         let mut open = self.open.iter().filter(|(id, _)| is_degraded(id));
         let (id, _) = open.find(|&(&id, &since)| now - since > SEALING && !self.rescues.will_seal(id))?;
-        let volume = &volumes[versions.keeper_of(*id)].record.info.name;
+        let volume = &volumes[versions.keeper_of(extents, *id)].record.info.name;
         Some(match self.rescues.awaited_by(*id) {
             Some(nodes) => format!("the end of an open extent of {volume} cannot be told without {nodes}"),
             None => {

@@ -24,7 +24,7 @@ use super::rechecks::Rechecks;
 use super::rescue::Rescues;
 use super::{Job, Resources};
 use crate::context::Context;
-use crate::extents::{is_open, slots};
+use crate::extents::{is_open, is_output, slots};
 use crate::membership::Membership;
 use crate::records::{Dispute, Key};
 use crate::space::Move;
@@ -280,7 +280,8 @@ impl Repairs {
         let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
         let good = env.nodes.good_pieces(extent);
         let moving = pieces.iter().filter(|&&piece| env.nodes.must_move(extent, piece)).count();
-        let is_sound = good == pieces.len() && moving == 0;
+        // An output that needs a repair is deleted instead.
+        let is_sound = (good == pieces.len() && moving == 0) || is_output(extent);
         if let Some(repair) = self.pending.get_mut(&id).filter(|repair| repair.is_optional) {
             let can_take = |planned: &Move| env.nodes[planned.to].takes_pieces();
             repair.is_optional = is_sound && repair.moves.first().is_some_and(can_take);

@@ -16,7 +16,7 @@ use weir_placement::{Movable, PieceMove, ProtectedScheme, RepairModel, bound_byt
 use weir_wire::types::Extent;
 
 use super::{Jobs, Move, Repairs, Resources};
-use crate::extents::{is_open, piece_bytes};
+use crate::extents::{anchor_of, is_open, piece_bytes};
 use crate::ownership::Volumes;
 use crate::space::SpaceAccounts;
 use crate::versions::Versions;
@@ -181,7 +181,7 @@ fn is_at_rest(
     id: ExtentId,
     extent: &Extent,
 ) -> bool {
-    let policy = versions.policy_of(volumes, id);
+    let policy = versions.policy_of_keeper(volumes, versions.keeper_of_anchor(anchor_of(id, extent)));
     let stays_copied = policy.stripe().is_none() || space.useless_stripes().contains_key(&policy);
     let is_final = stays_copied || matches!(extent.layout.scheme(), Scheme::Stripe(_));
     is_final && !is_open(extent) && !jobs.is_busy(id)

@@ -158,8 +158,9 @@ impl Refits {
     }
 
     pub(super) fn note_layout(&mut self, versions: &Versions, id: ExtentId, extent: &Extent) {
-        if extent.layout.scheme().data_pieces() > 1 || self.fragile_summaries.contains(&id) {
-            self.restriped.insert(versions.keeper_of(id));
+        let is_striped = extent.layout.scheme().data_pieces() > 1;
+        if !id.number.is_cold() && (is_striped || self.fragile_summaries.contains(&id)) {
+            self.restriped.insert(versions.keeper_of_anchor(id));
         }
     }
 
@@ -212,10 +213,13 @@ impl Refits {
 
     /// Returns the repeats that the extent needs. Its summary may have been replaced or deleted since it was found.
     fn repeats_for(&mut self, env: &Resources, id: ExtentId) -> Option<Repeats> {
-        let (extent, root) = (&env.extents[&id], root_for(env.volumes, env.versions, id));
+        let (extent, root) = (&env.extents[&id], root_for(env.volumes, env.versions, env.extents, id));
         self.look_at_summary(env.cx, &root, id, extent);
-        let stripe =
-            env.versions.policy_of(env.volumes, id).stripe().filter(|_| self.held_back.contains(&id));
+        let stripe = env
+            .versions
+            .policy_of(env.volumes, env.extents, id)
+            .stripe()
+            .filter(|_| self.held_back.contains(&id));
         let scheme = stripe.map_or(extent.layout.scheme(), Scheme::Stripe);
         let repeats = lacking_repeats(scheme, &root, extent, env.cell.cluster_version());
         if repeats.is_none() && self.held_back.remove(&id) {
@@ -354,7 +358,7 @@ impl Rewrites {
         id: ExtentId,
         repeats: Option<Repeats>,
     ) -> Option<()> {
-        let (extent, policy) = (&env.extents[&id], env.versions.policy_of(env.volumes, id));
+        let (extent, policy) = (&env.extents[&id], env.versions.policy_of(env.volumes, env.extents, id));
         let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
         // Until a restore is finished, the old pieces would give no room back.
         let is_kept = pieces.iter().any(|piece| env.space.must_keep(piece.id));
@@ -362,7 +366,7 @@ impl Rewrites {
             return None;
         }
         let (new, old_scheme) = (lengthened(gate, extent, repeats.as_ref())?, scheme);
-        let (root, new_slots) = (root_for(env.volumes, env.versions, id), slots(&new));
+        let (root, new_slots) = (root_for(env.volumes, env.versions, env.extents, id), slots(&new));
         let stripe =
             env.space.stripe_for(env.cx, policy, new_slots).filter(|_| self.refits.held_back.contains(&id));
         let scheme = sturdy(stripe.unwrap_or(old_scheme), policy, &root, &new);

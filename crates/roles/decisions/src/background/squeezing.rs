@@ -50,7 +50,7 @@ impl Rewrites {
     ) -> Result<(Squeezed, bool), Refusal> {
         let Some(extent) = extents.get(&id) else { return Ok((Squeezed::Settled(None), false)) };
         // What a head uses of an extent changes, and is not durable until its next checkpoint.
-        if versions.keeper_of(id) != volume || !volumes[volume].record.info.is_snapshot {
+        if versions.keeper_of(extents, id) != volume || !volumes[volume].record.info.is_snapshot {
             return Err(Refusal::Invalid(format!("{volume} is not a snapshot that keeps extent {id}")));
         }
         let sealed_slots = extent.repeats.get().map_or(original_slots(extent), |repeats| repeats.from);
@@ -105,7 +105,7 @@ impl Rewrites {
         id: ExtentId,
         live: SlotBitmap,
     ) -> Result<(), SlotBitmap> {
-        let (policy, new_slots) = (env.versions.policy_of(env.volumes, id), live.stored_slots());
+        let (policy, new_slots) = (env.versions.policy_of(env.volumes, env.extents, id), live.stored_slots());
         let limits = env.space.encoding_limits(env.volumes, policy);
         let anywhere =
             schemes_for_squeezing(env.cx, env.volumes, env.versions, env.extents, env.space, id, &live)
@@ -154,7 +154,7 @@ fn schemes_for_squeezing(
     id: ExtentId,
     live: &SlotBitmap,
 ) -> Vec<Scheme> {
-    let (extent, policy) = (&extents[&id], versions.policy_of(volumes, id));
+    let (extent, policy) = (&extents[&id], versions.policy_of(volumes, extents, id));
     if live.original_slots() != original_slots(extent) {
         // A refit has added slots since the owner looked.
         return Vec::new();
@@ -170,7 +170,7 @@ fn schemes_for_squeezing(
         has_twin: live.twin(),
         ..extent.clone()
     };
-    let root = root_for(volumes, versions, id);
+    let root = root_for(volumes, versions, extents, id);
     let or_copies = |scheme| sturdy(scheme, policy, &root, &squeezed);
     stripe.into_iter().chain([present]).map(or_copies).filter(is_smaller).collect()
 }

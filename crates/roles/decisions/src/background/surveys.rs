@@ -14,6 +14,7 @@ use weir_wire::types::lost_slots::{Harm, Survey, Surveyed};
 
 use super::{Repairs, Resources, formers_of};
 use crate::context::Context;
+use crate::extents::Extents;
 use crate::ownership::{Sessions, Volumes};
 use crate::records::VersionKind;
 use crate::versions::Versions;
@@ -48,9 +49,12 @@ impl Inquiry {
 fn readers_of<'a>(
     versions: &'a Versions,
     volumes: &'a Volumes,
-    id: ExtentId,
+    anchor: ExtentId,
 ) -> impl Iterator<Item = VolumeId> + 'a {
-    versions.tree().subtree(versions.keeper_of(id)).filter(|&version| can_be_read(versions, volumes, version))
+    versions
+        .tree()
+        .subtree(versions.keeper_of_anchor(anchor))
+        .filter(|&version| can_be_read(versions, volumes, version))
 }
 
 fn can_be_read(versions: &Versions, volumes: &Volumes, id: VolumeId) -> bool {
@@ -90,7 +94,7 @@ pub fn harms_by_version(env: &Resources, repairs: &Repairs) -> BTreeMap<VolumeId
     let mut extents = env.jobs.salvages.harmed().clone();
     extents.extend(repairs.critical().iter().take(MAX_CRITICAL_EXTENTS));
     for (id, harm) in extents.into_iter().filter_map(|id| Some((id, harm_to(env, id)?))) {
-        readers_of(env.versions, env.volumes, id)
+        readers_of(env.versions, env.volumes, env.extents.anchor_of(id))
             .for_each(|it| harms.entry(it).or_default().push(harm.clone()));
     }
     harms
@@ -152,8 +156,14 @@ impl Surveys {
 
     /// Whether every version that may refer to the extent has said that it needs none of its lost slots. Call this only
     /// right after [`Self::ask`], since the answers may otherwise be about fewer slots.
-    pub fn finds_garbage(&self, versions: &Versions, volumes: &Volumes, id: ExtentId) -> bool {
-        readers_of(versions, volumes, id).all(|version| {
+    pub fn finds_garbage(
+        &self,
+        versions: &Versions,
+        volumes: &Volumes,
+        extents: &Extents,
+        id: ExtentId,
+    ) -> bool {
+        readers_of(versions, volumes, extents.anchor_of(id)).all(|version| {
             let answer = self.by_version.get(&version).and_then(Inquiry::current_answer);
             answer.is_some_and(|(answer, _)| !answer.needed.contains(&id.number))
         })

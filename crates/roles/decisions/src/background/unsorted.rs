@@ -44,12 +44,10 @@ impl Unsorted {
 
     /// Returns as many as may still be sorted in this tick.
     pub fn take_slice(&mut self, extents: &Extents) -> Vec<ExtentId> {
-        let (most, mut ids) = (MAX_PER_TICK - self.taken_in_this_tick, Vec::new());
+        let (most, mut ids) = (MAX_PER_TICK.saturating_sub(self.taken_in_this_tick), Vec::new());
         while let Some(span) = self.spans.front_mut() {
-            let mut left = extents.within(*span).map(|(&id, _)| id);
-            ids.extend(left.by_ref().take(most - ids.len()));
-            if let Some(next) = left.next() {
-                span.from = next.number;
+            ids.extend(extents.take_from(span, most.saturating_sub(ids.len())));
+            if span.from < span.until {
                 break;
             }
             self.spans.pop_front();

@@ -1,6 +1,7 @@
 //! What a volume's record and totals say of its log: the extents that it keeps, their numbers, and its checkpoint.
 
 use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Scheme, VolumeId};
+use weir_wire::control::runs::OpenOutput;
 use weir_wire::control::versions::Holding;
 use weir_wire::control::{Commit, Open};
 use weir_wire::types::{Extent, Keeping};
@@ -12,7 +13,7 @@ impl Volumes {
     pub fn add_extent(&mut self, keeper: VolumeId, id: ExtentId, extent: &Extent) {
         let volume = self.volume_mut(keeper);
         volume.kept.combine(ExtentTotals::of(extent), |total, amount| *total += amount);
-        if keeper == id.volume {
+        if keeper == id.volume && !id.number.is_cold() {
             self.skip_extents_below(keeper, ExtentNumber(id.number.0 + 1));
         }
     }
@@ -42,6 +43,19 @@ impl Volumes {
         self.volume_mut(open.volume).is_recovering_log |= !open.avoid.is_empty();
         self.set_garbage(open.volume, open.garbage);
         true
+    }
+
+    /// Returns false for a late call, which must not open an output that nobody wants.
+    pub fn take_output_serial(&mut self, call: &OpenOutput) -> bool {
+        let least = &mut self.volume_mut(call.volume).least_output_serials[usize::from(call.is_flush)];
+        *least = (call.epoch, call.serial).max(*least);
+        *least == (call.epoch, call.serial)
+    }
+
+    /// The call has opened its output.
+    pub fn end_output_serial(&mut self, call: &OpenOutput) {
+        self.volume_mut(call.volume).least_output_serials[usize::from(call.is_flush)] =
+            (call.epoch, call.serial.saturating_add(1));
     }
 
     pub fn note_written(&mut self, id: VolumeId, raw_bytes: u64) {

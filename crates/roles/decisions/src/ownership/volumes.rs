@@ -8,7 +8,7 @@ use weir_commands::pages::Window;
 use weir_commands::seen::{Bearer, Seen, check_seen};
 use weir_commands::snapshots::{RollbackTarget, volume_name_of};
 use weir_core::compat::{Added, Gate};
-use weir_core::{ExtentNumber, Policy, Root, SessionId, VolumeId};
+use weir_core::{Epoch, ExtentNumber, Policy, Root, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Notification, PollId};
 use weir_wire::types::usage::Usage;
@@ -34,6 +34,8 @@ pub struct Volume {
     pub kept: ExtentTotals,
     /// The raw bytes of its sealed log extents, halved now and then by [`Volumes::age_write_histories`].
     pub recently_written_bytes: u64,
+    /// What the next call for an output must have at least, for merges and for flushes.
+    pub(super) least_output_serials: [(Epoch, u64); 2],
     /// Since its last checkpoint, an owner or a node has failed its log, whose tail may have to be written again.
     pub is_recovering_log: bool,
     /// When its owner last said that it cannot go on unless a loss is accepted.
@@ -440,6 +442,7 @@ impl Volumes {
             record,
             kept: ExtentTotals::default(),
             recently_written_bytes: 0,
+            least_output_serials: Default::default(),
             loss_reported_at: None,
             wanted: None,
             ask_again: now,

@@ -29,7 +29,7 @@ pub use schedules::{Schedule, ScheduleId, Schedules};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use uses::{HeldNamesRecord, Use, UsesRecord};
-pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
+pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree, anchor_of};
 use weir_commands::directory::Unsettled;
 use weir_commands::holds::{Holds, SnapshotIdentity};
 use weir_commands::snapshots::volume_name_of;
@@ -82,6 +82,8 @@ pub struct CellRecord {
     pub given_up_below: Added<9, PieceId>,
     /// An operator has said that the cell is new, and not one whose store has been erased.
     pub is_begun: Added<11, ()>,
+    /// This is set once the cell has had a cold extent.
+    pub next_cold_number: Added<11, ExtentNumber>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -500,18 +502,21 @@ impl Records {
         let cell = self.cell.iter().map(|cell| (Key::Cell, cell.piece_floor.0.max(cell.next_session)));
         let issued = self.issued.iter().map(|(&first, end)| (Key::Issued(first), end.0));
         let epochs = self.volumes.iter().map(|(&id, volume)| (Key::Volume(id), volume.epoch.0));
-        let extents = self.extents.keys().map(|&id| (Key::Extent(id), id.number.0));
-        if let Some((key, _)) =
-            cell.chain(issued).chain(epochs).chain(extents).find(|&(_, number)| number > MAX_NUMBER)
-        {
+        let is_misnumbered = |(id, extent): &(&ExtentId, &Extent)| match extent.cold.get() {
+            Some(_) => !id.number.is_cold() || extent.rectangle.get().is_none(),
+            None => id.number.is_cold(),
+        };
+        if let Some((&id, _)) = self.extents.iter().find(is_misnumbered) {
+            return Err(RecordError::Malformed(Key::Extent(id)));
+        }
+        if let Some((key, _)) = cell.chain(issued).chain(epochs).find(|&(_, number)| number > MAX_NUMBER) {
             return Err(RecordError::Exhausted(key));
         }
         let tree = self.check_versions()?;
         let mut keeper_of = tree.keepers_in_order();
-        let dangling = self
-            .extents
-            .iter()
-            .find(|(id, extent)| keeper_of(**id).is_none() || !extent.layout.nodes().all(is_node));
+        let dangling = self.extents.iter().find(|(id, extent)| {
+            keeper_of(anchor_of(**id, extent)).is_none() || !extent.layout.nodes().all(is_node)
+        });
         dangling.map_or(Ok(()), |(&id, _)| Err(RecordError::Dangling(Key::Extent(id))))
     }
 

@@ -68,6 +68,9 @@ pub fn restore(
     cell.next_volume =
         cell.next_volume.checked_add(skipped_volumes).ok_or(RecordError::Exhausted(Key::Cell))?;
     cell.next_session = skip(Key::Cell, cell.next_session, SKIPPED)?;
+    if let Some(next) = cell.next_cold_number.get_mut() {
+        next.0 = skip(Key::Cell, next.0, SKIPPED)?;
+    }
     (cell.rolled_back, cell.other_objectors, cell.dismissed, cell.given_up_below) = Default::default();
     // Any of its names may have gone to another cell since.
     if cell.directory.get().is_some() {
@@ -93,7 +96,7 @@ pub fn restore(
     }
     for (id, mut volume) in records.volumes {
         let last =
-            records.extents.range(..=ExtentId { volume: id, number: ExtentNumber(u64::MAX) }).next_back();
+            records.extents.range(..ExtentId { volume: id, number: ExtentNumber::FIRST_COLD }).next_back();
         let last = last.filter(|(extent, _)| extent.volume == id).map(|(extent, _)| extent.number);
         let skip = |number| skip(Key::Volume(id), number, SKIPPED);
         volume.next_extent.0 = skip(volume.next_extent.max(last.unwrap_or_default()).0)?;

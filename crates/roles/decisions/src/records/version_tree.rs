@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Lineage, VolumeId};
-use weir_wire::types::Keeping;
+use weir_wire::types::{Extent, Keeping};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VersionKind {
@@ -63,6 +63,11 @@ impl Version {
     pub fn kept_spans(&self) -> impl Iterator<Item = ExtentSpan> + '_ {
         self.lineage.spans_within(self.kept_from..self.cut)
     }
+}
+
+/// Returns the extent of the log, which may be long gone, whose keeper and whose readers are this one's.
+pub fn anchor_of(id: ExtentId, extent: &Extent) -> ExtentId {
+    extent.rectangle.get().map_or(id, |rectangle| rectangle.anchor(id.volume))
 }
 
 /// What a step has done to the tree, besides adding a version.

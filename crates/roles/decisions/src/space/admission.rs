@@ -221,12 +221,16 @@ impl SpaceAccounts {
         };
 
         let is_overfilled = self.deficit_bytes > 0 && self.is_overfilled();
+        let merge_room_slots = volumes.policies().map(|policy| self.merge_room_slots(volumes, policy)).min();
         let summary = Space {
             write_admission: self.levels.map(|level| level.write_admission),
             garbage_allowance,
             small_extent_slots,
             short_extent_slots,
-            merge_room_bytes: Default::default(),
+            merge_room_bytes: Added::if_switched_on(
+                self.settings.cluster_version,
+                merge_room_slots.unwrap_or(0) * BLOCK_BYTES as u64,
+            ),
             under_pressure,
             refuses_shared_trims: Added::always(is_scarce),
             is_overfilled: Added::always(is_overfilled),

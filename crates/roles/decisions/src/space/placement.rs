@@ -2,8 +2,9 @@
 
 use rand::seq::IndexedRandom;
 use weir_core::slot::SLOT_BYTES;
-use weir_core::{Layout, NodeId, Piece, Policy, Scheme, slot};
+use weir_core::{ExtentNumber, Layout, NodeId, Piece, Policy, Scheme, slot};
 use weir_placement::{Nodes, Request};
+use weir_wire::control::runs::OpenOutput;
 use weir_wire::control::{Grade, Open, Purpose, WriteAdmission};
 use weir_wire::types::{Extent, ExtentState, Origin};
 
@@ -33,6 +34,14 @@ impl Placement {
     fn piece_bytes(&self) -> u64 {
         slot::piece_bytes(self.scheme.piece_slots(self.slots))
     }
+}
+
+/// What is asked of a new extent. An output is placed as a cleaner's extent is.
+pub(super) struct Wish<'a> {
+    pub open: &'a Open,
+    pub policy: Policy,
+    /// No smaller extent is of any use.
+    pub least_slots: u32,
 }
 
 fn least_grade(purpose: Purpose) -> Grade {
@@ -71,17 +80,73 @@ impl SpaceAccounts {
             return None;
         };
         self.take_turn(cx.now, volumes, open).then_some(())?;
-        let (placement, grade) = match self.find_placement(cx, nodes, volumes, policy, allowed, open) {
+        let wish = Wish { open, policy, least_slots: 1 };
+        let (placement, grade) = match self.find_placement(cx, nodes, volumes, allowed, &wish) {
             Some(placement) => (placement, grade),
-            None => (self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, open)?, Grade::Gc),
+            None => (self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, &wish)?, Grade::Gc),
         };
+        let origin = match open.purpose {
+            Purpose::Cleaning { .. } | Purpose::CopyingOut => Origin::Cleaner,
+            _ => Origin::Log,
+        };
+        let extent = self.new_extent(nodes, open.number, origin, placement);
+        self.note_opening(&volumes[open.volume]);
+        // A quiet writer is served even while the others wait.
+        if grade >= Grade::Overwrites && open.purpose == Purpose::Writes && open.slots > SMALL_WISH_SLOTS {
+            self.note_room_for_writer(cx.now);
+        }
+        self.note_placed(cx.now, policy, open.purpose, grade);
+        Some((extent, grade.max(least_grade(open.purpose))))
+    }
+
+    /// Chooses the size and the nodes of an output, out of the cleaners' reserve. Returns None if it must wait.
+    ///
+    /// Sources are freed only once they have been passed. So an output gets all that its owner [may count on](Self::merge_room_slots),
+    /// if it can.
+    pub fn allocate_output(
+        &mut self,
+        cx: &mut Context,
+        nodes: &Membership,
+        volumes: &Volumes,
+        extents: &Extents,
+        policy: Policy,
+        (number, call): (ExtentNumber, &OpenOutput),
+    ) -> Option<Extent> {
+        let (least_slots, room_slots) = (call.least_slots, self.merge_room_slots(volumes, policy));
+        let slots = call.slots.min(self.settings.max_output_slots(policy)).max(least_slots);
+        let open = Open {
+            volume: call.volume,
+            epoch: call.epoch,
+            number,
+            purpose: Purpose::Cleaning { cold: true },
+            slots,
+            waiting_slots: room_slots.clamp(least_slots.into(), slots.into()) as u32,
+            avoid: call.avoid.clone(),
+            lagging: Vec::new(),
+            apart_from: Default::default(),
+            checkpoint_slots: Default::default(),
+            notes: Default::default(),
+            garbage: call.garbage,
+        };
+        let allowed = self.allowed_slots(volumes, policy, Grade::Gc, &open)?;
+        let wish = Wish { open: &open, policy, least_slots };
+        let placement = (self.find_placement(cx, nodes, volumes, allowed, &wish))
+            .or_else(|| self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, &wish))?;
+        self.note_placed(cx.now, policy, open.purpose, Grade::Gc);
+        Some(self.new_extent(nodes, number, Origin::Cold(call.gate), placement))
+    }
+
+    fn new_extent(
+        &mut self,
+        nodes: &Membership,
+        number: ExtentNumber,
+        origin: Origin,
+        placement: Placement,
+    ) -> Extent {
         let incarnations = placement.nodes.iter().map(|&node| nodes[node].record.incarnation).collect();
-        let extent = Extent {
-            number: open.number,
-            origin: match open.purpose {
-                Purpose::Cleaning { .. } | Purpose::CopyingOut => Origin::Cleaner,
-                _ => Origin::Log,
-            },
+        Extent {
+            number,
+            origin,
             state: ExtentState::Open { capacity_slots: placement.slots, incarnations },
             version: 0,
             layout: self.new_layout(placement.scheme, &placement.nodes),
@@ -94,14 +159,7 @@ impl SpaceAccounts {
             rectangle: Default::default(),
             cold: Default::default(),
             repeats: Default::default(),
-        };
-        self.note_opening(&volumes[open.volume]);
-        // A quiet writer is served even while the others wait.
-        if grade >= Grade::Overwrites && open.purpose == Purpose::Writes && open.slots > SMALL_WISH_SLOTS {
-            self.note_room_for_writer(cx.now);
         }
-        self.note_placed(cx.now, policy, open.purpose, grade);
-        Some((extent, grade.max(least_grade(open.purpose))))
     }
 
     /// Returns the grade for a repeated call. If the extent may have come out of the last reserve, it takes no more
@@ -137,6 +195,7 @@ impl SpaceAccounts {
     fn allowed_slots(&self, volumes: &Volumes, policy: Policy, grade: Grade, open: &Open) -> Option<u32> {
         let level = self.level(policy.copies()).for_opening(open);
         let wish = open.slots.min(match open.purpose {
+            _ if open.number.is_cold() => open.slots,
             // A gateway that knows nothing of crowding asks for all of its survivors, and expects a largest extent.
             Purpose::Cleaning { .. } if self.summary.crowding.get().is_some() => {
                 self.settings.max_cleaned_slots()
@@ -176,20 +235,19 @@ impl SpaceAccounts {
         cx: &mut Context,
         nodes: &Membership,
         volumes: &Volumes,
-        policy: Policy,
         most_slots: u32,
-        open: &Open,
+        wish @ &Wish { open, policy, least_slots }: &Wish,
     ) -> Option<Placement> {
         let limits = self.common_limits(volumes, policy, open.purpose);
         // Only the holder of the last reserve can count on another extent for the rest of a victim.
         let is_for_a_victim =
             matches!(open.purpose, Purpose::Cleaning { .. }) && self.is_tight() && !self.is_broken(policy);
-        let least_slots = if is_for_a_victim { open.waiting_slots.max(MIN_SLOTS) } else { MIN_SLOTS };
+        let least_slots = if is_for_a_victim { open.waiting_slots } else { least_slots }.max(MIN_SLOTS);
         let smaller = (most_slots > least_slots).then_some(least_slots);
         [most_slots]
             .into_iter()
             .chain(smaller)
-            .find_map(|slots| self.best_placement(cx, nodes, volumes, slots, open, &limits))
+            .find_map(|slots| self.best_placement(cx, nodes, volumes, slots, wish, &limits))
     }
 
     /// In the last reserve, any size is better than none.
@@ -200,19 +258,18 @@ impl SpaceAccounts {
         volumes: &Volumes,
         extents: &Extents,
         most_slots: u32,
-        open: &Open,
+        wish @ &Wish { open, policy, least_slots }: &Wish,
     ) -> Option<Placement> {
-        let policy = volumes[open.volume].record.info.policy;
         // Room that a checkpoint leaves over would stay with its volume, when the reserve has passed to the next.
         let most_slots = match open.purpose {
             Purpose::Gc => most_slots.min(open.waiting_slots.saturating_add(END_OF_CHECKPOINT_SLOTS)),
             _ => most_slots,
         };
         let smaller = |&slots: &u32| {
-            (slots > 1).then_some(if slots > open.waiting_slots {
+            (slots > least_slots).then_some(if slots > open.waiting_slots {
                 open.waiting_slots.max(slots / 2)
             } else {
-                slots / 2
+                least_slots.max(slots / 2)
             })
         };
         let sizes = std::iter::successors(Some(most_slots), smaller);
@@ -220,7 +277,7 @@ impl SpaceAccounts {
             .last_reserve_limits(cx.now, nodes, volumes, extents, policy, open)
             .iter()
             .find_map(|limits| {
-                sizes.clone().find_map(|slots| self.best_placement(cx, nodes, volumes, slots, open, limits))
+                sizes.clone().find_map(|slots| self.best_placement(cx, nodes, volumes, slots, wish, limits))
             })?;
         self.grant_reserve(cx.now, volumes, open.volume);
         Some(placement)
@@ -233,10 +290,9 @@ impl SpaceAccounts {
         nodes: &Membership,
         volumes: &Volumes,
         slots: u32,
-        open: &Open,
+        wish @ &Wish { open, policy, least_slots }: &Wish,
         limits: &Limits,
     ) -> Option<Placement> {
-        let policy = volumes[open.volume].record.info.policy;
         let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.is_tight())
             || open.purpose == Purpose::CopyingOut;
         let stripe = self.stripe_for(cx, policy, slots).filter(|&stripe| {
@@ -259,8 +315,9 @@ impl SpaceAccounts {
         let striped =
             striped.filter(|it| copied.as_ref().is_none_or(|copied| room_after(copied) <= room_after(it)));
         // Only a stripe may be longer than the largest extent, since no piece may.
-        if striped.is_none() && slots > self.settings.max_extent_slots {
-            return self.best_placement(cx, nodes, volumes, self.settings.max_extent_slots, open, limits);
+        let most_copied_slots = self.settings.max_extent_slots.max(least_slots);
+        if striped.is_none() && slots > most_copied_slots {
+            return self.best_placement(cx, nodes, volumes, most_copied_slots, wish, limits);
         }
         striped.or(copied)
     }

@@ -14,6 +14,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use weir_core::slot::SLOT_BYTES;
 use weir_core::{NodeId, Policy, Scheme, VolumeId};
 use weir_host::Instant;
 use weir_placement::{Mode, OWN_MAP_BYTES, ProtectedScheme};
@@ -79,6 +80,10 @@ impl SpaceAccounts {
         if self.is_broken(policy) {
             return Self::last_of_bare_room(level, nodes, open.purpose).collect();
         }
+        let victim_slots = match open.number.is_cold() {
+            true => (f64::from(open.waiting_slots) / self.stripe_factor(policy)) as u32,
+            false => open.waiting_slots,
+        };
         let floor: fn(&Level) -> u64 = match open.purpose {
             _ if !self.is_tight() => return SmallVec::new(),
             // One that stopped halfway would keep all others out. Its size is a worst case, so it may try once they have stopped.
@@ -93,14 +98,14 @@ impl SpaceAccounts {
             // The room for a checkpoint is a worst case. To insist on it now would refuse overwrites for good.
             Purpose::Cleaning { .. }
                 if self.stands_still(now, extents, policy.copies())
-                    && level.can_barely_clean(open.waiting_slots)
+                    && level.can_barely_clean(victim_slots)
                     && !level.has_lost_its_reserve(now) =>
             {
                 Level::least_checkpoint_bytes
             }
             // A victim that is left half moved has taken room, and gives none back.
             Purpose::Cleaning { .. }
-                if !level.can_clean(open.waiting_slots) && !level.has_lost_its_reserve(now) =>
+                if !level.can_clean(victim_slots) && !level.has_lost_its_reserve(now) =>
             {
                 return SmallVec::new();
             }
@@ -118,6 +123,35 @@ impl SpaceAccounts {
         let beyond =
             Self::last_of_bare_room(level, nodes, open.purpose).filter(|_| level.has_lost_its_reserve(now));
         [within].into_iter().chain(beyond).collect()
+    }
+
+    /// Returns how many slots one flush or merge may write before it frees any. It can have the last reserve in its turn,
+    /// so merges that began together cannot hold each other up for good. Beyond that it gets a share of the rest.
+    pub(super) fn merge_room_slots(&self, volumes: &Volumes, policy: Policy) -> u64 {
+        let level = self.level(policy.copies());
+        let bytes = match level.bare_room_bytes.filter(|_| self.is_broken(policy)) {
+            Some(bare_bytes) => {
+                bare_bytes.saturating_sub(level.extent_bytes).midpoint(bare_bytes.min(level.extent_bytes))
+            }
+            None => {
+                let sure_bytes =
+                    level.free_bytes.min(level.last_bytes()).saturating_sub(level.checkpoint_bytes());
+                sure_bytes
+                    + level.free_bytes.saturating_sub(level.last_bytes()) / (volumes.heads() as u64 + 2)
+            }
+        };
+        // Each piece takes a page besides its slots.
+        ((bytes / SLOT_BYTES as u64).saturating_sub(1) as f64 * self.stripe_factor(policy)) as u64
+    }
+
+    /// Returns how many slots of cold data fit into the room of one that is copied.
+    fn stripe_factor(&self, policy: Policy) -> f64 {
+        let stripe = policy
+            .stripe()
+            .filter(|_| !self.useless_stripes.contains_key(&policy) && !self.is_broken(policy));
+        stripe
+            .map(Scheme::Stripe)
+            .map_or(1.0, |it| (usize::from(policy.copies()) * it.data_pieces()) as f64 / it.width() as f64)
     }
 
     /// While a restore keeps pieces, the cleaner's victims may stay. It then gets neither the last reserve nor the headroom.
@@ -209,7 +243,9 @@ impl SpaceAccounts {
 
     fn is_reserve_granted_to_another(&self, now: Instant, volumes: &Volumes, asker: VolumeId) -> bool {
         let holder = self.reserve_grant.filter(|&to| to != asker).and_then(|to| volumes.get(to));
-        holder.is_some_and(|volume| volume.kept.open_extents > 0 || self.is_reserve_busy(now))
+        holder.is_some_and(|volume| {
+            volume.kept.open_extents + volume.kept.outputs > 0 || self.is_reserve_busy(now)
+        })
     }
 
     fn is_reserve_busy(&self, now: Instant) -> bool {

@@ -254,7 +254,7 @@ impl ControllerState {
         }
         let id = job.extent;
         let is_rebalancing = self.repairs.is_optional(id);
-        let keeper = self.versions.keeper_of(id);
+        let keeper = self.versions.keeper_of(&self.extents, id);
         let raw_bytes_before = self.volumes[keeper].kept.raw_bytes;
         self.repairs.end_dispute(&mut self.cx, id);
         let old = self.take_extent(id);
@@ -322,7 +322,9 @@ impl ControllerState {
     /// Abandons a rewrite that would give the extent a scheme that its policy no longer allows.
     pub(super) fn abandon_outdated_rewrite(&mut self, extent: ExtentId) {
         let scheme = self.jobs.scheme_being_built(extent);
-        if scheme.is_some_and(|scheme| !self.versions.policy_of(&self.volumes, extent).allows(scheme)) {
+        if scheme.is_some_and(|scheme| {
+            !self.versions.policy_of(&self.volumes, &self.extents, extent).allows(scheme)
+        }) {
             self.abandon_job_on(extent);
         }
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use weir_core::{ExtentId, Scheme, VolumeId};
 
 use super::ControllerState;
+use crate::extents::{anchor_of, is_output};
 use crate::records::VolumeRecord;
 
 const EXTENTS_PER_STEP: usize = 8192;
@@ -60,12 +61,16 @@ impl ControllerState {
         let slice = || self.extents.after(after).take(EXTENTS_PER_STEP);
         let (mut encodable, mut convertible, mut unsound) = (Vec::new(), Vec::new(), Vec::new());
         let mut harmed = Vec::new();
-        let keepers = slice().map(|(&id, _)| id).map(self.versions.tree().keepers_in_order());
+        let keepers =
+            slice().map(|(&id, extent)| anchor_of(id, extent)).map(self.versions.tree().keepers_in_order());
         let keepers: Vec<VolumeId> =
             keepers.map(|keeper| keeper.expect("every extent has a keeper")).collect();
         for ((&id, extent), keeper) in slice().zip(keepers) {
             self.volumes.add_extent(keeper, id, extent);
             self.nodes.count_striped_bytes(extent);
+            if is_output(extent) {
+                continue;
+            }
             self.rewrites.refits.consider(&self.cx, id, extent);
             let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
             let policy = self.versions.policy_of_keeper(&self.volumes, keeper);

@@ -15,7 +15,6 @@ use weir_wire::{Warning, warning};
 use super::ControllerState;
 use super::credit_review::SETTLED_AFTER;
 use crate::ownership::{OpenCredit, Provisions};
-use crate::records::MAX_NUMBER;
 
 impl ControllerState {
     /// `held` is the credit that the gateway has.
@@ -151,7 +150,8 @@ impl ControllerState {
                 true => (Some(session), record.next_extent.0),
                 false => (None, record.next_extent.0.saturating_sub(ExtentNumber::SKIPPED_BY_RESTORE)),
             };
-            let is_new = (least..MAX_NUMBER).contains(&number.0) && !self.extents.contains_key(&id);
+            let is_new =
+                (least..ExtentNumber::FIRST_COLD.0).contains(&number.0) && !self.extents.contains_key(&id);
             let is_kept = !record.info.is_snapshot && self.versions.tree().keeper_of(id) == Some(volume);
             if let Some(extent) = extent.filter(|_| record.owner == owner && is_new && is_kept) {
                 tracing::debug!(%id, "an extent has been opened on credit");

@@ -3,11 +3,13 @@
 //! An extent enters only through `put_extent` and leaves only through `take_extent`, and a change is one of each. That keeps
 //! the space map, the nodes' lists of pieces, the volumes' totals and the queues in step with the table.
 
+use weir_core::compat::Added;
 use weir_core::{ExtentId, Piece};
+use weir_format::runs::Rectangle;
 use weir_wire::types::Extent;
 
 use super::ControllerState;
-use crate::extents::{is_open, piece_bytes};
+use crate::extents::{anchor_of, is_open, is_output, piece_bytes};
 use crate::membership::PieceFault;
 use crate::records::Key;
 
@@ -16,8 +18,12 @@ impl ControllerState {
         self.cx.put(Key::Extent(id), &extent);
         self.space.add_extent(&extent);
         self.nodes.add_pieces(id, &extent);
-        self.volumes.add_extent(self.versions.keeper_of(id), id, &extent);
+        self.volumes.add_extent(self.versions.keeper_of_anchor(anchor_of(id, &extent)), id, &extent);
+        let is_output = is_output(&extent);
         self.extents.insert(id, extent);
+        if is_output {
+            return;
+        }
         self.rewrites.consider_for_rewrite(
             &self.cx,
             &self.volumes,
@@ -27,6 +33,11 @@ impl ControllerState {
             id,
         );
         self.update_health(id);
+    }
+
+    /// Takes the first keys from an extent. That bears on no account, so a job on it goes on.
+    pub(super) fn cut_down_extent(&mut self, id: ExtentId, rest: Added<11, Rectangle>) {
+        self.cx.put(Key::Extent(id), self.extents.cut_down(id, rest));
     }
 
     /// Takes an extent out of every account, and abandons the job on it, if there is one.
@@ -39,7 +50,7 @@ impl ControllerState {
         let extent = self.extents.remove(id);
         self.space.remove_extent(&extent);
         self.nodes.remove_pieces(&extent);
-        self.volumes.remove_extent(self.versions.keeper_of(id), &extent);
+        self.volumes.remove_extent(self.versions.keeper_of_anchor(anchor_of(id, &extent)), &extent);
         extent
     }
 
@@ -54,6 +65,11 @@ impl ControllerState {
     /// Deletes an extent, and later its pieces. The caller saves the volume, whose next number must stay above this
     /// extent's.
     pub(super) fn delete_extent(&mut self, id: ExtentId) {
+        self.retire_extent(id).into_iter().for_each(|piece| self.space.allow_delete(piece));
+    }
+
+    /// Does the same, but returns the pieces, which stay until their deletion is allowed.
+    pub(super) fn retire_extent(&mut self, id: ExtentId) -> Vec<Piece> {
         let extent = self.take_extent(id);
         self.cx.delete(Key::Extent(id));
         self.follow_losses(id, Some(&extent), None);
@@ -62,11 +78,11 @@ impl ControllerState {
         self.repairs.end_dispute(&mut self.cx, id);
         for &piece in extent.layout.pieces() {
             self.let_go_of(piece, piece_bytes(&extent));
-            self.space.allow_delete(piece);
         }
         if is_open(&extent) {
             self.recount_kept_pieces(&extent);
         }
+        extent.layout.pieces().into()
     }
 
     /// Call this for a piece that its layout no longer names. It stays until its deletion is allowed.

@@ -3,12 +3,11 @@
 use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentId, ExtentNumber, Layout, Piece, Scheme, VolumeId};
 use weir_wire::control::loss::ReportLoss;
-use weir_wire::control::{Commit, Open, Opened, Purpose, Refusal, Seal};
+use weir_wire::control::{Commit, Grade, Open, Opened, Purpose, Refusal, Seal};
 use weir_wire::types::{Extent, ExtentState, Origin};
 
 use super::ControllerState;
 use crate::extents::{is_open, piece_bytes, raw_bytes, slots, spares};
-use crate::records::MAX_NUMBER;
 use crate::space::Growth;
 
 const MAX_CHECKPOINT_BYTES: usize = 256 << 10;
@@ -21,26 +20,21 @@ impl ControllerState {
             self.hand_in(is_own.then(|| (**notes).clone()).ok_or(Refusal::NotOwner)?)?;
         }
         let id = ExtentId { volume: open.volume, number: open.number };
-        if open.slots == 0 || open.number.0 >= MAX_NUMBER {
+        if open.slots == 0 || open.number.is_cold() {
             return Err(Refusal::Invalid(format!("extent {id} is empty or out of range")));
         }
         let policy = self.volumes[id.volume].record.info.policy;
-        let garbage_weight = self.space.garbage_weight(&self.volumes, id.volume);
-        let opened = |state: &Self, extent, grade| Opened::Extent {
-            extent,
-            grade,
-            space: state.space.summary(),
-            garbage_weight,
-            is_backed_up: Added::always(state.volumes.is_backed_up(state.cx.now, id.volume)),
-            metadata_version: state.cx.metadata_version,
-        };
         let is_denied = self.is_denied_extents(id.volume);
         if let Some(extent) = self.extents.get(&id).filter(|_| !is_denied).cloned() {
             // An earlier term may have opened it.
             if self.ticket_for_writes(id.volume).is_none() {
                 self.hold_writes_until_saved(id.volume);
             }
-            return Ok(opened(self, extent, self.space.grade_of_repeat(&self.volumes, policy, &open)));
+            return Ok(self.opened(
+                id.volume,
+                extent,
+                self.space.grade_of_repeat(&self.volumes, policy, &open),
+            ));
         }
         if self.extents.contains_key(&id) {
             return Ok(Opened::Withheld { gate: Gate::ALWAYS, space: self.space.summary() });
@@ -71,7 +65,7 @@ impl ControllerState {
                 self.space.allocate(&mut self.cx, &self.nodes, &self.volumes, &self.extents, policy, &open)
             }
         };
-        let Some((mut extent, grade)) = allocated else {
+        let Some((extent, grade)) = allocated else {
             tracing::debug!(?open, level = ?self.space.level(policy.copies()), "no room for an extent");
             if self.space.note_waiting(self.cx.now, policy) {
                 self.dispatch();
@@ -83,21 +77,42 @@ impl ControllerState {
                 false => Opened::Wait { space },
             });
         };
+        let extent = self.add_new_extent(id, extent);
+        self.hold_writes_until_saved(id.volume);
+        tracing::debug!(%id, purpose = ?open.purpose, slots = slots(&extent), waiting = open.waiting_slots, ?grade, "opened an extent");
+        Ok(self.opened(id.volume, extent, grade))
+    }
+
+    /// Gives an extent that has just been placed its key, and records it.
+    pub(super) fn add_new_extent(&mut self, id: ExtentId, mut extent: Extent) -> Extent {
         if let Some(key) = self.cx.new_extent_key(self.cell.version_of_slots(&self.cx)) {
             extent.key = Added::always(key);
         }
         self.put_extent(id, extent.clone());
-        self.hold_writes_until_saved(id.volume);
         self.counters.extents_opened += 1;
         self.update_admission();
-        tracing::debug!(%id, purpose = ?open.purpose, slots = slots(&extent), waiting = open.waiting_slots, ?grade, "opened an extent");
-        Ok(opened(self, extent, grade))
+        extent
+    }
+
+    pub(super) fn opened(&self, volume: VolumeId, extent: Extent, grade: Grade) -> Opened {
+        Opened::Extent {
+            extent,
+            grade,
+            space: self.space.summary(),
+            garbage_weight: self.space.garbage_weight(&self.volumes, volume),
+            is_backed_up: Added::always(self.volumes.is_backed_up(self.cx.now, volume)),
+            metadata_version: self.cx.metadata_version,
+        }
     }
 
     pub fn seal(&mut self, Seal { volume, epoch, lengths, garbage }: Seal) -> Result<(), Refusal> {
         self.check_owner(volume, epoch)?;
         let capacity_of = |state: &Self, number| {
-            state.extents.get(&ExtentId { volume, number }).filter(|extent| is_open(extent)).map(slots)
+            state
+                .extents
+                .get(&ExtentId { volume, number })
+                .filter(|it| is_open(it) && !number.is_cold())
+                .map(slots)
         };
         let is_too_long =
             |&&(number, length): &&_| capacity_of(self, number).is_some_and(|most| length > most);
@@ -178,7 +193,9 @@ impl ControllerState {
         self.delete_kept_extents(volume, &commit.delete)?;
         self.versions.note_holding(&mut self.cx, &mut self.volumes, volume, commit.holding);
         self.volumes.set_checkpoint(commit);
-        self.space.end_reserve_grant(volume);
+        if self.volumes[volume].kept.outputs == 0 {
+            self.space.end_reserve_grant(volume);
+        }
         self.volumes.save_volume(&mut self.cx, volume);
         self.dispatch();
         Ok(())
@@ -191,9 +208,9 @@ impl ControllerState {
         numbers: &[ExtentNumber],
     ) -> Result<(), Refusal> {
         let version = &self.versions.tree()[keeper];
-        if let Some(number) =
-            numbers.iter().find(|number| !(version.kept_from()..version.cut()).contains(number))
-        {
+        // No count decides that a cold extent is dead.
+        let kept = version.kept_from()..version.cut().min(ExtentNumber::FIRST_COLD);
+        if let Some(number) = numbers.iter().find(|number| !kept.contains(number)) {
             return Err(Refusal::Invalid(format!("volume {keeper} does not keep extent {number}")));
         }
         let ids: Vec<ExtentId> =

@@ -80,7 +80,11 @@ impl ControllerState {
             self.volumes.get(volume).ok_or(refusal!(VolumeChanged, "the volume has been deleted"))?;
         let info = &volume.record.info;
         let (lineage, salvages) = (self.versions.tree()[info.id].lineage(), &mut self.jobs.salvages);
-        let own = salvages.harmed().clone().into_iter().filter(|&id| lineage.id_of(id.number) == Some(id));
+        let own = salvages
+            .harmed()
+            .clone()
+            .into_iter()
+            .filter(|&id| self.extents.id_in(lineage, id.number) == Some(id));
         if own.filter(|&id| salvages.verifications.vouch_for(id)).count() == 0 {
             let title = info.title();
             return Err(refusal!(
@@ -98,7 +102,7 @@ impl ControllerState {
         self.surveys.ask(&mut self.cx, Gate::ALWAYS, &mut self.sessions, &mut self.volumes, harms);
         for id in self.jobs.salvages.harmed().clone() {
             if !self.jobs.salvages.verifications.is_awaited(id)
-                && self.surveys.finds_garbage(&self.versions, &self.volumes, id)
+                && self.surveys.finds_garbage(&self.versions, &self.volumes, &self.extents, id)
             {
                 self.change_losses(id, |losses| (losses.are_garbage, losses.formers) = (true, Vec::new()));
             }

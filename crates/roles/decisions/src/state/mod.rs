@@ -25,6 +25,7 @@ mod namesakes;
 mod new_policy;
 mod nodes;
 mod nvme_hosts;
+mod outputs;
 mod policy_check;
 mod recorders;
 mod recovery;
@@ -252,6 +253,9 @@ impl ControllerState {
         self.review_leases();
         self.sessions.watch_sessions(&mut self.cx, &mut self.volumes);
         self.close_outdated_extents();
+        if self.is_validated() {
+            self.drop_stale_outputs();
+        }
         self.watch_evictions();
         self.enforce_fences();
         self.volumes.pursue_vacatings(&mut self.cx, &mut self.sessions);

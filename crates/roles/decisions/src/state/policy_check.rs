@@ -155,13 +155,13 @@ impl ControllerState {
     }
 
     fn go_on_tallying(&self, tally: &mut Tally, mut most: usize) {
-        while let Some((keeper, span, policy)) = tally.left.pop_front() {
-            for (&id, extent) in self.extents.within(span) {
-                if most == 0 {
-                    return tally.left.push_front((keeper, ExtentSpan { from: id.number, ..span }, policy));
-                }
-                most -= 1;
-                self.add_to_tally(tally, keeper, id, extent, policy);
+        while let Some((keeper, mut span, policy)) = tally.left.pop_front() {
+            for id in self.extents.take_from(&mut span, most) {
+                most = most.saturating_sub(1);
+                self.add_to_tally(tally, keeper, id, &self.extents[&id], policy);
+            }
+            if span.from < span.until {
+                return tally.left.push_front((keeper, span, policy));
             }
         }
     }

@@ -258,6 +258,7 @@ impl ControllerState {
         for extent in unfinished.map(|(&extent, _)| extent).collect::<Vec<_>>() {
             self.delete_unused_extent(extent);
         }
+        self.drop_outputs_of(id);
         self.abandon_sealing_jobs(id);
 
         self.volumes.update_default_caps(&mut self.cx, &mut self.sessions, &self.tenants, id);
@@ -291,10 +292,19 @@ impl ControllerState {
     }
 
     fn page_of_grant(&self, id: VolumeId, from: ExtentNumber) -> GrantPage {
-        let spans = self.versions.tree()[id].lineage().spans_within(from..ExtentNumber::END);
-        let mut left = spans.flat_map(|span| self.extents.within(span)).map(|(_, extent)| extent);
-        let extents = left.by_ref().take(self.cx.config.extents_per_grant_page).cloned().collect();
-        let next = left.next().map(|next| Added::always((Gate::ALWAYS, next.number)));
+        let (lineage, most) = (self.versions.tree()[id].lineage(), self.cx.config.extents_per_grant_page);
+        let log =
+            lineage.spans_within(from..ExtentNumber::END).flat_map(|span| self.extents.log_within(span));
+        let mut extents = Vec::from_iter(log.take(most + 1).map(|(_, extent)| extent.clone()));
+        if extents.len() <= most {
+            let cold = lineage.spans().flat_map(|span| self.extents.cold_within(span));
+            let left = cold.map(|(id, _)| id).filter(|id| id.number >= from);
+            extents.extend(self.extents.lowest_numbered(left, most + 1 - extents.len()));
+        }
+        let next = extents
+            .drain(most.min(extents.len())..)
+            .next()
+            .map(|next| Added::always((Gate::ALWAYS, next.number)));
         GrantPage { extents, continues_at: next.unwrap_or_default() }
     }
 }

@@ -4,9 +4,9 @@ use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner};
 use weir_commands::snapshots::{CloneSnapshot, RollBack, RollbackTarget};
 use weir_commands::tenants::Allocation;
 use weir_commands::volumes::ChangePolicy;
-use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::Size;
+use weir_core::{ExtentNumber, VolumeId};
 use weir_wire::control::versions::{CommitCut, CutCommitted, FinishFlatten, Review};
 use weir_wire::control::{Garbage, Refusal};
 use weir_wire::types::VolumeInfo;
@@ -14,7 +14,7 @@ use weir_wire::types::usage::Caps;
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
-use crate::records::{MAX_NUMBER, VolumeRecord};
+use crate::records::VolumeRecord;
 use crate::versions::{Branch, TakenCut};
 
 impl ControllerState {
@@ -69,7 +69,7 @@ impl ControllerState {
         let (head, epoch, head_garbage) = (commit.volume, commit.epoch, commit.garbage);
         self.volumes.check_writer(&self.sessions, head, epoch)?;
         if Some(commit.serial) > self.volumes[head].record.committed {
-            if !(self.versions.tree().lowest_cut(head).0..=MAX_NUMBER).contains(&at.0) {
+            if !(self.versions.tree().lowest_cut(head).0..=ExtentNumber::FIRST_COLD.0).contains(&at.0) {
                 return Err(Refusal::Invalid(format!("volume {head} cannot be cut at extent {at}")));
             }
             let still_open = self.versions.open_extents_below(&self.extents, head, at);
@@ -91,6 +91,8 @@ impl ControllerState {
                 self.versions.refuse_cut(&mut self.cx, cut, reason);
             }
 
+            // Their births lie below the cut.
+            self.drop_outputs_of(head);
             let gate = Gate::open(self.cell.cluster_version()).ok();
             let taken = TakenCut { cut, head, epoch, at, head_garbage, snapshot_garbage, gate };
             let passed = self.versions.record_cut(

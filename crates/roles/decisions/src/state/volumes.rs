@@ -216,6 +216,7 @@ impl ControllerState {
     pub(super) fn delete_version(&mut self, id: VolumeId) {
         self.versions.cancel_snapshots_of(&mut self.cx, id);
         self.note_former_tenant(id);
+        self.drop_outputs_of(id);
         let is_leaf = self.versions.tree().children(id).next().is_none();
         let is_too_large = is_leaf && self.volumes[id].kept.extents > self.trash.allowance();
         let remains = is_too_large.then(|| self.cell.take_volume_ids(&mut self.cx, 1).ok()?.next()).flatten();

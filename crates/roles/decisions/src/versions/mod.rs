@@ -30,6 +30,7 @@ use weir_core::{ExtentId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 
 use crate::context::Context;
+use crate::extents::Extents;
 use crate::ownership::{Sessions, Volumes};
 use crate::records::{Key, Version, VersionKind, VersionTree, VolumeRecord};
 
@@ -93,8 +94,12 @@ impl Versions {
     }
 
     /// Returns the version that decides what is live in an extent. Its creator may be gone.
-    pub fn keeper_of(&self, extent: ExtentId) -> VolumeId {
-        self.tree.keeper_of(extent).expect("every extent has a keeper")
+    pub fn keeper_of(&self, extents: &Extents, id: ExtentId) -> VolumeId {
+        self.keeper_of_anchor(extents.anchor_of(id))
+    }
+
+    pub fn keeper_of_anchor(&self, anchor: ExtentId) -> VolumeId {
+        self.tree.keeper_of(anchor).expect("every extent has a keeper")
     }
 
     /// Adds a volume that begins empty.

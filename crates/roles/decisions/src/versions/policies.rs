@@ -11,6 +11,7 @@ use weir_wire::control::Notification;
 
 use super::Versions;
 use crate::context::Context;
+use crate::extents::Extents;
 use crate::ownership::{Sessions, Volumes};
 use crate::records::{VersionKind, VersionTree};
 
@@ -58,8 +59,8 @@ impl SharedPolicies {
 }
 
 impl Versions {
-    pub fn policy_of(&self, volumes: &Volumes, extent: ExtentId) -> Policy {
-        self.policy_of_keeper(volumes, self.keeper_of(extent))
+    pub fn policy_of(&self, volumes: &Volumes, extents: &Extents, id: ExtentId) -> Policy {
+        self.policy_of_keeper(volumes, self.keeper_of(extents, id))
     }
 
     pub fn policy_of_keeper(&self, volumes: &Volumes, keeper: VolumeId) -> Policy {

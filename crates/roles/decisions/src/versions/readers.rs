@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use weir_core::{ExtentId, SessionId, VolumeId};
 use weir_wire::control::Notification;
+use weir_wire::control::runs::Replace;
+use weir_wire::types::Extent;
 
 use super::Versions;
 use crate::context::Context;
@@ -25,7 +27,7 @@ impl Versions {
         extents: &Extents,
         id: ExtentId,
     ) -> Vec<SessionId> {
-        let (keeper, extent) = (self.keeper_of(id), extents[&id].clone());
+        let (keeper, extent) = (self.keeper_of(extents, id), extents[&id].clone());
         let (mut readers, notification) = match volumes[keeper].record.info.is_snapshot {
             true => {
                 (self.readers_of(sessions, volumes, keeper), Notification::SharedMoved(id.volume, extent))
@@ -34,6 +36,31 @@ impl Versions {
                 (Vec::from_iter(volumes.owner_of(sessions, keeper)), Notification::Moved(keeper, extent))
             }
         };
+        readers.retain(|session| sessions.contains_key(session));
+        readers.iter().for_each(|&session| sessions.tell(cx, session, notification.clone()));
+        readers
+    }
+
+    /// Returns the sessions that were told. The owner of a head is the only one that reads what it keeps, and has the reply.
+    pub fn tell_readers_of_replacement(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        volumes: &Volumes,
+        call: &Replace,
+        creator: VolumeId,
+        output: Option<Extent>,
+    ) -> Vec<SessionId> {
+        if !volumes[call.volume].record.info.is_snapshot {
+            return Vec::new();
+        }
+        let notification = Notification::Replaced {
+            gate: call.gate,
+            creator,
+            rectangle: call.replacement.rectangle,
+            output,
+        };
+        let mut readers = self.readers_of(sessions, volumes, call.volume);
         readers.retain(|session| sessions.contains_key(session));
         readers.iter().for_each(|&session| sessions.tell(cx, session, notification.clone()));
         readers

@@ -94,7 +94,7 @@ impl Versions {
         let bytes = held_bytes(volumes, from).saturating_sub(needed_bytes);
         Freed {
             bytes,
-            raw_bytes: share_of(kept.raw_bytes, bytes, kept.slots * BLOCK_BYTES as u64),
+            raw_bytes: share_of(kept.raw_bytes, bytes, kept.plain_slots() * BLOCK_BYTES as u64),
             is_being_measured: !self.is_measured(volumes, from) || !self.is_measured(volumes, heir),
         }
     }
@@ -103,7 +103,7 @@ impl Versions {
 /// An owner may count a block twice, until it has read the leaf that has the block's old location.
 fn held_bytes(volumes: &Volumes, id: VolumeId) -> u64 {
     let volume = &volumes[id];
-    volume.record.holding.kept_bytes.min(volume.kept.slots * BLOCK_BYTES as u64)
+    volume.record.holding.kept_bytes.min(volume.kept.plain_slots() * BLOCK_BYTES as u64)
 }
 
 /// Maps the `keys`, and copies the value of one that is repeated.

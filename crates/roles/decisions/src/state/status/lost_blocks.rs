@@ -40,7 +40,8 @@ impl ControllerState {
             warnings.push(warning.volumes(unknown.iter()));
         }
         let unverified = self.jobs.salvages.verifications.overdue(self.cx.now);
-        let unverified = list(unverified.filter_map(|id| name_of(self.versions.keeper_of(id))));
+        let unverified =
+            list(unverified.filter_map(|id| name_of(self.versions.keeper_of(&self.extents, id))));
         if !unverified.is_empty() {
             let warning = warning!(
                 BlocksMayBeLost,
@@ -62,7 +63,7 @@ impl ControllerState {
         let places = lengths.clone().zip(ranges).map(|(bytes, it)| format!("{bytes} bytes at {}", it.start));
         let more = if lengths.fold(0, u64::saturating_add) < *lost_bytes { ", and more" } else { "" };
         let until = if info.is_snapshot { "" } else { " until they are overwritten or trimmed" };
-        let extents = || needed.iter().filter_map(|&number| lineage.id_of(number));
+        let extents = || needed.iter().filter_map(|&number| self.extents.id_in(lineage, number));
         let in_the_way =
             self.pieces_kept_for_hope(extents()).filter(|&piece| is_being_drained(&self.nodes, piece));
         let hoped_for = self.nodes_with_hope(extents()).filter(|&node| self.nodes[node].record.draining);

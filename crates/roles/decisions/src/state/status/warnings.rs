@@ -368,10 +368,9 @@ impl ControllerState {
 
     pub(super) fn volumes_of<'a>(&self, extents: impl IntoIterator<Item = &'a ExtentId>) -> Names<'_> {
         list(
-            extents
-                .into_iter()
-                .take(MAX_EXAMPLES)
-                .map(|id| self.volumes[self.versions.keeper_of(*id)].record.info.name.as_str()),
+            extents.into_iter().take(MAX_EXAMPLES).map(|id| {
+                self.volumes[self.versions.keeper_of(&self.extents, *id)].record.info.name.as_str()
+            }),
         )
     }
 }

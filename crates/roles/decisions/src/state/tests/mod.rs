@@ -18,6 +18,7 @@ mod membership;
 mod new_policy;
 mod nvme_hosts;
 mod open_extents;
+mod outputs;
 mod ownership;
 mod piecemeal_plans;
 mod precedence;

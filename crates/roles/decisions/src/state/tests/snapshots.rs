@@ -35,7 +35,7 @@ pub fn request(request: u64, names: &[&str]) -> CreateSnapshots {
 }
 
 impl Rig {
-    fn id_of(&self, name: &str) -> VolumeId {
+    pub fn id_of(&self, name: &str) -> VolumeId {
         self.cell.volumes.named(name).unwrap().record.info.id
     }
 
