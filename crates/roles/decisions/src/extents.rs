@@ -85,6 +85,11 @@ impl ExtentTotals {
         change(&mut self.cold_plain_slots, other.cold_plain_slots);
     }
 
+    /// Returns the slots of the sealed extents that are not cold.
+    pub fn sealed_log_slots(&self) -> u64 {
+        self.slots - self.cold_slots - self.open_slots
+    }
+
     /// Returns the slots that all of them would take if nothing were compressed.
     pub fn plain_slots(&self) -> u64 {
         self.slots - self.cold_slots + self.cold_plain_slots

@@ -118,6 +118,10 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
             load: NodeLoad {
                 cached_bytes: node.cache.cached_bytes(),
                 undestaged_bytes: store.undestaged_bytes(),
+                journal_fill: Added::if_switched_on(
+                    store.metadata_versions().cluster_version,
+                    store.journal_fill(),
+                ),
                 ..rates
             },
             damaged: store.damaged(MAX_DAMAGED),

@@ -324,12 +324,14 @@ pub enum Notification {
         rectangle: Rectangle,
         output: Option<Extent>,
     },
-    /// The extents below this number that the version keeps, and that are not cold, are due to be flushed. Only its owner is
-    /// told, and again for as long as any is left.
+    /// The version's extents in `from..below` are due to be flushed, and so are those below `old_below`, which an earlier
+    /// release has stored. Only its owner is told, and again for as long as any is left.
     Flush {
         gate: Gate<11>,
         volume: VolumeId,
+        from: ExtentNumber,
         below: ExtentNumber,
+        old_below: ExtentNumber,
     },
 }
 

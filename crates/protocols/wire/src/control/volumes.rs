@@ -234,6 +234,8 @@ pub struct Grant {
     pub rested: Added<10, Duration>,
     /// The first extent that has been left out, since listing them all would hold up the controller.
     pub continues_at: Added<10, (Gate<10>, ExtentNumber)>,
+    /// The version's factor on the garbage allowance, until an [opening](super::Opened) brings a newer one.
+    pub garbage_weight: Added<11, f32>,
 }
 
 impl Grant {

@@ -45,6 +45,9 @@ pub struct NodeLoad {
     pub undestaged_bytes: u64,
     /// How many times a day all of the node's flash would be written at the present rate.
     pub flash_writes_per_day: Added<10, f32>,
+    /// The share of the journal that is in use. Logs are flushed as it rises.
+    #[serde(default)]
+    pub journal_fill: Added<11, f32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ mod conversion;
 mod emergency_rebalance;
 mod encoding;
 mod examinations;
+mod flushes;
 mod former_moves;
 mod fragility;
 mod given_up;

@@ -1,6 +1,6 @@
-//! When a squeeze or a conversion may start. Nothing waits for either, unless room is tight.
+//! When a conversion, or a flush of old extents, may start. Nothing waits for either, unless room is tight.
 //!
-//! A snapshot of every volume calls for thousands of squeezes at once. Nodes serve clients first, but a client's read
+//! An upgrade or a new policy calls for thousands of them at once. Nodes serve clients first, but a client's read
 //! still waits for the seek that is under way. So while there are clients, these jobs get a small share of the spindles.
 
 use std::time::Duration;
@@ -23,14 +23,18 @@ pub struct OptionalPace {
 
 impl Rewrites {
     pub(super) fn may_start_optional_rewrite(&self, env: &Resources, repairs: &Repairs) -> bool {
-        let is_calm = !repairs.is_repairing() && env.jobs.running(Kind::Move) == 0;
-        let is_its_turn =
-            !repairs.pace.has_clients(env.cx.now) || env.cx.now >= self.optional_pace.next_start;
-        ((is_calm && is_its_turn) || env.space.is_tight() || env.space.has_waiting_writers(env.cx.now))
+        (self.is_turn_of_optional_work(env, repairs)
+            || env.space.is_tight()
+            || env.space.has_waiting_writers(env.cx.now))
             && env
                 .volumes
                 .copies_in_use()
                 .all(|copies| env.jobs.may_start_rewrite(env.nodes, env.space, copies))
+    }
+
+    pub(super) fn is_turn_of_optional_work(&self, env: &Resources, repairs: &Repairs) -> bool {
+        let is_calm = !repairs.is_repairing() && env.jobs.running(Kind::Move) == 0;
+        is_calm && (!repairs.pace.has_clients(env.cx.now) || env.cx.now >= self.optional_pace.next_start)
     }
 
     /// Puts off the next job by what the rewriting of this extent into a `new` layout will cost.

@@ -6,6 +6,7 @@ use weir_placement::Nodes;
 
 use super::conversion::Conversions;
 use super::encoding::Encoding;
+use super::flushes::Flushes;
 use super::optional_pace::OptionalPace;
 use super::refits::Refits;
 use super::squeezing::Squeezing;
@@ -28,6 +29,7 @@ pub struct Rewrites {
     pub(super) squeezing: Squeezing,
     pub(super) conversions: Conversions,
     pub(super) optional_pace: OptionalPace,
+    pub flushes: Flushes,
     pub refits: Refits,
     pub unsorted: Unsorted,
 }
@@ -83,6 +85,7 @@ impl Rewrites {
     /// Call this before the extent leaves the table.
     pub fn withdraw(&mut self, extents: &Extents, id: ExtentId) {
         self.withdraw_from_encoding(extents, id);
+        self.flushes.withdraw(id);
         self.conversions.withdraw(id);
         self.refits.withdraw(id);
     }
@@ -135,8 +138,8 @@ impl Rewrites {
             awaits_nodes: repairs.repairs_await_nodes(nodes),
             is_listing_wide_extents: repairs.has_rechecks_left() && space.map().widest() >= space.domains(),
             is_mass_failure: repairs.held_off_until().is_some(),
-            encoding_gain_bytes: self.encoding.gain_bytes(space),
-            is_encoding_likely: self.is_encoding_likely(nodes, jobs),
+            encoding_gain_bytes: self.encoding.gain_bytes(space) + self.flushes.gain_bytes(space),
+            is_encoding_likely: self.is_encoding_likely(nodes, jobs) || self.flushes.are_under_way(now),
             conversion_bytes: self.reserved_bytes(),
         }
     }

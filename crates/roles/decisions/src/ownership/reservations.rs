@@ -2,6 +2,8 @@
 //!
 //! Only the extents that a volume keeps count as its use. So a snapshot, which takes them over, renews the reservation.
 //!
+//! Compressed data uses it up only as far as it is stored, so room stays for it to be overwritten with any other.
+//!
 //! What is unused is kept as copies. A trim of stripes frees less than that, so their blocks are written again as striped
 //! blocks are overwritten: with the help of the encoder. Whatever would take the stripe away must ask for the difference.
 
@@ -73,10 +75,23 @@ impl Volume {
     pub fn is_within_reservation(&self) -> bool {
         let bytes = self.reserved_bytes();
         bytes >= self.record.info.size_bytes
-            || self.live_slots().saturating_sub(self.kept.open_slots) < slots_for(bytes)
+            || (self.live_slots() + self.saved_slots()).saturating_sub(self.kept.open_slots)
+                < slots_for(bytes)
     }
 
-    fn live_slots(&self) -> u64 {
+    /// Whether its reservation covers its data however badly that comes to compress.
+    pub fn has_reserved_all_it_stores(&self) -> bool {
+        let bytes = self.reserved_bytes();
+        bytes >= self.record.info.size_bytes
+            || (bytes > 0 && self.live_slots().saturating_sub(self.kept.open_slots) < slots_for(bytes))
+    }
+
+    /// Returns about how many more slots its live data would take if nothing were compressed.
+    pub fn saved_slots(&self) -> u64 {
+        share_of(self.kept.plain_slots() - self.kept.slots, self.live_raw_bytes(), self.kept.raw_bytes)
+    }
+
+    pub fn live_slots(&self) -> u64 {
         share_of(self.kept.slots, self.live_raw_bytes(), self.kept.raw_bytes)
     }
 

@@ -493,6 +493,10 @@ impl Volumes {
         // The owner's figure may be from before extents were encoded or deleted. It only steers cleaning.
         let garbage = Garbage(garbage.0.min(volume.kept.raw_bytes));
         let before = std::mem::replace(&mut volume.record.garbage, garbage);
+        // Garbage comes to a snapshot when its parent goes, and costs as much to free as if it had been written over.
+        if volume.record.info.is_snapshot {
+            volume.recently_written_bytes += garbage.0.saturating_sub(before.0);
+        }
         self.garbage_bytes = self.garbage_bytes - before.0 + garbage.0;
         if self.is_garbage_frozen(id) {
             self.frozen_garbage_bytes = self.frozen_garbage_bytes - before.0 + garbage.0;

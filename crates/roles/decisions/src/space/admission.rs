@@ -126,6 +126,7 @@ impl SpaceAccounts {
         }
         self.count_promises(volumes);
         self.read_levels();
+        self.watch_swellings(now, volumes);
     }
 
     /// Reads the free bytes from the space map if it has changed. That takes a search.
@@ -315,6 +316,8 @@ impl SpaceAccounts {
             self.pending_frees_that_may_not_help(nodes)
         };
         level.has_room_to_overwrite = with(sure_bytes - useless_bytes) > level.overwrite_floor_bytes();
+        level.is_down_to_promises =
+            with(hoped_for_bytes - extents.open_raw_bytes()) <= level.promised_floor_bytes();
         level.reserved_room_wanted_since.take_if(|_| level.has_room_to_overwrite);
         let has_domains = self.domains > copies.into();
         let has_headroom = has_domains && deficit_bytes == 0;

@@ -82,6 +82,8 @@ pub struct Level {
     pub(super) is_being_striped: bool,
     /// Whether room that is sure to come back would lift us above the floor for overwrites.
     pub(super) has_room_to_overwrite: bool,
+    /// Whether nothing that is on its way back would lift us above the [promises](Self::promised_floor_bytes).
+    pub(super) is_down_to_promises: bool,
     /// The room that is kept for [trims of shared blocks](super::shared_trims).
     pub(super) shared_trim_bytes: u64,
     /// Whether that is gone, and what is left is needed for overwrites or for other trims.
@@ -134,6 +136,7 @@ impl Default for Level {
             unstriping_bytes: 0,
             is_being_striped: false,
             has_room_to_overwrite: false,
+            is_down_to_promises: false,
             shared_trim_bytes: 0,
             is_scarce: false,
             uncleaned_bytes: 0,

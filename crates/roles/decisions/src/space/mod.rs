@@ -8,6 +8,7 @@
 //! - `pending_frees` counts the space that nodes have yet to give back.
 //! - `refusals` ends the wait of clients for whom no extent can be placed.
 //! - `shared_trims` keeps room for trims of the blocks that snapshots hold.
+//! - `swelling` refuses the volumes whose overwrites compress worse, before they take the room of the others.
 //! - `narrowing` keeps room for the extents that have too many pieces for the failure domains that are left.
 //! - `withdrawals` says whether the cell can do without a node or a disk, and `drain_trial` makes the dry run for that.
 //! - `conversions` says whether a new policy has room.
@@ -34,6 +35,7 @@ mod rewrites;
 mod settings;
 mod shared_trims;
 mod sharing;
+mod swelling;
 mod turns;
 mod withdrawals;
 
@@ -105,6 +107,7 @@ pub struct SpaceAccounts {
     /// When this term began, as long as some node has not been heard in it.
     unheard_since: Option<Instant>,
     waiters: BTreeMap<VolumeId, turns::Waiter>,
+    swellings: swelling::Swellings,
     reserve_grant: Option<VolumeId>,
     /// When any volume last drew on the last reserve.
     reserve_drawn_at: Instant,
@@ -164,6 +167,7 @@ impl SpaceAccounts {
             unheard_since: None,
             waiters: BTreeMap::new(),
             levels: [Level::default(); 2],
+            swellings: Default::default(),
             reserve_grant: None,
             reserve_drawn_at: Instant::default(),
             changed_bytes: 0,

@@ -178,7 +178,7 @@ impl SpaceAccounts {
         let is_flattening =
             open.purpose == Purpose::CopyingOut && volumes[open.volume].record.info.is_flattening;
         match level.write_admission {
-            _ if level.free_bytes <= floor_bytes => Grade::Trims,
+            _ if level.free_bytes <= floor_bytes || self.is_held_up_by_swelling(open.volume) => Grade::Trims,
             WriteAdmission::Everything => Grade::NewBlocks,
             _ if self.may_draw_on_reservation(volumes, open.volume) => Grade::NewBlocks,
             WriteAdmission::Overwrites if is_flattening => Grade::NewBlocks,

@@ -78,6 +78,7 @@ impl ControllerState {
     }
 
     pub fn hurry_encoding(&mut self) {
+        self.rewrites.flushes.is_hurried = true;
         self.rewrites.hurry_encoding(&self.cx, &self.volumes, &self.versions, &self.extents)
     }
 

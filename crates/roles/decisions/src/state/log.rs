@@ -67,6 +67,14 @@ impl ControllerState {
         };
         let Some((extent, grade)) = allocated else {
             tracing::debug!(?open, level = ?self.space.level(policy.copies()), "no room for an extent");
+            // Its wait says nothing about the cell.
+            if open.purpose == Purpose::Writes && self.space.is_held_up_by_swelling(id.volume) {
+                let space = self.space.summary();
+                return Ok(match self.space.has_swollen_for_good(self.cx.now, id.volume) {
+                    true => Opened::Nowhere { gate: Gate::ALWAYS, space },
+                    false => Opened::Wait { space },
+                });
+            }
             if self.space.note_waiting(self.cx.now, policy) {
                 self.dispatch();
             }

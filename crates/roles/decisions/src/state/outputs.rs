@@ -3,7 +3,7 @@
 //! Nothing refers to an output before it is committed. So one that is open is never repaired, sealed or passed on: whatever
 //! befalls it, it is deleted, and its owner writes another.
 
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{Epoch, ExtentId, ExtentNumber, Root, Scheme, VolumeId};
 use weir_format::runs::{Keeper, Objection, Rectangle};
@@ -134,6 +134,18 @@ impl ControllerState {
         let seen = self.extents.with_births(self.versions.tree()[call.volume].lineage(), call.rectangle);
         let wanted = seen.filter(|(id, it)| it.overlaps(call.rectangle) && Some(id.number) > call.after);
         Ok(self.extents.lowest_numbered(wanted.map(|(id, _)| id), DescribeRectangle::PER_PAGE))
+    }
+
+    pub fn watch_flushes(&mut self) {
+        let Ok(gate) = Gate::open(self.cell.cluster_version()) else { return };
+        if self.rewrites.flushes.is_round_due(self.cx.now)
+            && self.nodes.may_change_disks(self.cx.now, &self.cell)
+        {
+            let seconds = self.clock.read_seconds(self.cx.now);
+            let (rewrites, _, repairs, env) = self.background();
+            rewrites.plan_flushes(&env, repairs, seconds);
+            self.rewrites.flushes.ask(&mut self.cx, gate, &mut self.sessions, &mut self.volumes);
+        }
     }
 
     /// Deletes the open outputs that can never be committed.

@@ -280,6 +280,10 @@ impl ControllerState {
             tenure_began: record.tenure.map(|tenure| tenure.began),
             restoration: Default::default(),
             rested: Added::always(rested),
+            garbage_weight: Added::if_switched_on(
+                self.cell.cluster_version(),
+                self.space.garbage_weight(&self.volumes, id),
+            ),
         }
     }
 

@@ -116,7 +116,7 @@ impl Extents {
             drawn: Cell::new(0),
             last_opening_was_refused: Cell::new(false),
             garbage: Cell::default(),
-            garbage_weight: Cell::new(1.0),
+            garbage_weight: Cell::new(grant.garbage_weight.get().copied().unwrap_or(1.0)),
             is_backed_up: Cell::new(false),
             checkpoint_size: OnceCell::new(),
             ownership,

@@ -19,7 +19,7 @@ impl ControllerState {
         if !self.takes_commands() {
             return;
         }
-        if self.rewrites.awaits_cold_extents(self.cx.now) {
+        if self.rewrites.awaits_cold_extents(self.cx.now) || self.rewrites.flushes.awaits_rest {
             let within =
                 (self.cx.config.encode_after / SAVES_PER_WAIT).clamp(BETWEEN_SAVES.0, BETWEEN_SAVES.1);
             self.clock.save(&mut self.cx, within);

@@ -1,0 +1,278 @@
+//! Tells owners when to flush their logs into cold extents, and finds owners for the logs that have none.
+//!
+//! An extent is due once it has rested for `encode_after`. While journals or the cell are filling, the longer logs are due
+//! at once, since a long flush costs the least for each byte. What an earlier release has stored counts as log too, and
+//! is flushed at the [pace](super::optional_pace) of work that nothing waits for.
+//!
+//! All of it follows from the records and the heartbeats, so a new controller simply goes on.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::ops::Range;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use weir_core::compat::Gate;
+use weir_core::{Epoch, ExtentId, ExtentNumber, ExtentSpan, Policy, Scheme, VolumeId};
+use weir_format::runs::Rectangle;
+use weir_host::Instant;
+use weir_wire::control::Notification;
+use weir_wire::types::Extent;
+
+use super::{Repairs, Resources, Rewrites};
+use crate::context::Context;
+use crate::extents::{Extents, is_open, slots};
+use crate::membership::Membership;
+use crate::ownership::{Sessions, Volume, Volumes};
+use crate::space::{SpaceAccounts, gain_bytes};
+
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+const TELL_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// A log that adopters make no headway with, as when it has lost slots, is offered ever more seldom.
+const BETWEEN_OFFERS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(600));
+const OFFERS_PER_GATEWAY_AND_ROUND: usize = 2;
+/// Each gateway in turn is asked to adopt a version for this long.
+const ADOPTER_TURN: Duration = Duration::from_secs(30);
+/// No room is expected of a flush that has got nowhere for this long.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
+/// Nodes destage from about two thirds on, which leaves the flushes time.
+const FILLING_JOURNAL: f32 = 0.4;
+/// A shorter log costs less to destage than its run would cost to merge.
+const LEAST_SLOTS_FOR_JOURNALS: u32 = 1024;
+/// An extent that has been due for this long is from an earlier release, or from an outage. Either way it has much company.
+const OLD_AFTER: Duration = Duration::from_secs(3600);
+/// So many slots of old extents are due at a time, which is one flush.
+const OLD_SLOTS_AT_ONCE: u32 = 65_536;
+
+#[derive(Default)]
+pub struct Flushes {
+    due: BTreeMap<VolumeId, Due>,
+    next_round: Instant,
+    /// The raw bytes that flushing would free if nothing compressed, for each sealed extent of copies and for each policy.
+    gains: FxHashMap<ExtentId, (Policy, u64)>,
+    total_gains: BTreeMap<Policy, u64>,
+    /// Whether some extent waits only because it is too young.
+    pub awaits_rest: bool,
+    /// The simulator has the next round take every extent for rested.
+    pub is_hurried: bool,
+}
+
+struct Due {
+    young: Range<ExtentNumber>,
+    old_below: ExtentNumber,
+    /// The first extent that is due of each kind, as far as it is left, and since when it has been so.
+    first_young: Option<(Rectangle, Instant)>,
+    first_old: Option<(Rectangle, Instant)>,
+    /// When its owner was told of all this, and in which epoch.
+    told: Option<(Epoch, Instant)>,
+    offer_at: Instant,
+}
+
+/// The sealed extents that a version keeps, and that are not cold.
+struct Log<'a> {
+    volume: VolumeId,
+    spans: Vec<ExtentSpan>,
+    /// Those after the last old one, newest first.
+    young: Vec<&'a Extent>,
+}
+
+impl Log<'_> {
+    fn extents<'a>(
+        &self,
+        extents: &'a Extents,
+    ) -> impl DoubleEndedIterator<Item = (&'a ExtentId, &'a Extent)> {
+        self.spans.iter().flat_map(|&span| extents.log_within(span)).filter(|(_, it)| !is_open(it))
+    }
+
+    fn young_slots(&self) -> u64 {
+        self.young.iter().map(|it| u64::from(slots(it))).sum()
+    }
+}
+
+fn is_moving(first: Option<(Rectangle, Instant)>, now: Instant) -> bool {
+    first.is_some_and(|(_, since)| now - since < STALLED_AFTER)
+}
+
+impl Flushes {
+    pub fn consider(&mut self, id: ExtentId, extent: &Extent, policy: Policy) {
+        self.withdraw(id);
+        if !id.number.is_cold()
+            && !is_open(extent)
+            && extent.layout.scheme() == Scheme::Copies(policy.copies())
+        {
+            let bytes = gain_bytes(policy, slots(extent));
+            self.gains.extend((bytes > 0).then_some((id, (policy, bytes))));
+            *self.total_gains.entry(policy).or_default() += bytes;
+        }
+    }
+
+    pub(super) fn withdraw(&mut self, id: ExtentId) {
+        if let Some((policy, bytes)) = self.gains.remove(&id) {
+            *self.total_gains.entry(policy).or_default() -= bytes;
+        }
+    }
+
+    pub(super) fn gain_bytes(&self, space: &SpaceAccounts) -> u64 {
+        let useful =
+            self.total_gains.iter().filter(|(policy, _)| !space.useless_stripes().contains_key(policy));
+        useful.map(|(_, bytes)| bytes).sum()
+    }
+
+    pub(super) fn are_under_way(&self, now: Instant) -> bool {
+        self.due.values().any(|due| is_moving(due.first_young, now))
+    }
+
+    pub fn is_round_due(&self, now: Instant) -> bool {
+        now >= self.next_round
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, gate: Gate<11>, sessions: &mut Sessions, volumes: &mut Volumes) {
+        let now = cx.now;
+        let mut offers_left = OFFERS_PER_GATEWAY_AND_ROUND * steady_gateways(now, sessions);
+        for (&volume, due) in &mut self.due {
+            let epoch = volumes[volume].record.epoch;
+            if let Some(owner) = volumes.live_owner_of(now, sessions, volume) {
+                if due.told.is_none_or(|(in_epoch, at)| in_epoch != epoch || now - at >= TELL_AGAIN_AFTER) {
+                    due.told = Some((epoch, now));
+                    let (Range { start: from, end: below }, old_below) = (due.young.clone(), due.old_below);
+                    sessions.tell(cx, owner, Notification::Flush { gate, volume, from, below, old_below });
+                }
+            } else if now >= due.offer_at && offers_left > 0 {
+                offers_left -= 1;
+                let since = due
+                    .first_young
+                    .iter()
+                    .chain(&due.first_old)
+                    .map(|&(_, since)| since)
+                    .max()
+                    .unwrap_or(now);
+                due.offer_at = now + ((now - since) / 2).clamp(BETWEEN_OFFERS.0, BETWEEN_OFFERS.1);
+                let offer = Notification::Adopt(volumes[volume].record.info.clone());
+                volumes.tell_owner_or_adopter(
+                    cx,
+                    sessions,
+                    volume,
+                    now.0 / ADOPTER_TURN.as_nanos() as u64,
+                    offer,
+                );
+            }
+        }
+    }
+}
+
+impl Rewrites {
+    /// Works out what is due, given the reading of the cell's clock.
+    pub fn plan_flushes(&mut self, env: &Resources, repairs: &Repairs, seconds: u32) {
+        let (now, rest) = (env.cx.now, env.cx.config.encode_after);
+        let age = |extent: &Extent| {
+            // The clock is read in whole seconds, so a part of the last one may be missing.
+            let seconds = seconds.saturating_sub(extent.sealed_at.get().copied().unwrap_or(0));
+            Duration::from_secs(seconds.saturating_sub(1).into())
+        };
+        let is_young = |(id, extent): &(&ExtentId, &Extent)| {
+            self.flushes.gains.contains_key(id)
+                || (extent.layout.scheme().data_pieces() == 1 && age(extent) < rest.saturating_add(OLD_AFTER))
+        };
+        let has_log = |(_, it): &(_, &Volume)| {
+            it.kept.sealed_log_slots() > 0 && !it.record.is_remains() && !it.record.is_in_doubt()
+        };
+        let mut logs = Vec::from_iter(env.volumes.iter().filter(has_log).map(|(volume, _)| {
+            let log =
+                Log { volume, spans: env.versions.tree()[volume].kept_spans().collect(), young: Vec::new() };
+            Log {
+                young: log.extents(env.extents).rev().take_while(is_young).map(|(_, it)| it).collect(),
+                ..log
+            }
+        }));
+        // A version that has an owner goes on with its old extents, which saves claims.
+        logs.sort_by_key(|log| env.volumes[log.volume].record.owner.is_none());
+
+        let pressed_from_slots = self.pressed_from_slots(env, logs.iter().map(Log::young_slots));
+        let (mut earlier, is_hurried) = (take(&mut self.flushes.due), take(&mut self.flushes.is_hurried));
+        let converting = earlier.values().filter(|due| is_moving(due.first_old, now)).count();
+        let mut old_turns = steady_gateways(now, env.sessions).saturating_sub(converting);
+        self.flushes.next_round = now + BETWEEN_ROUNDS;
+        self.flushes.awaits_rest = logs.iter().filter_map(|log| log.young.first()).any(|it| age(it) < rest);
+        for log in logs {
+            let none = ExtentNumber(0)..ExtentNumber(0);
+            let mut due = earlier.remove(&log.volume).unwrap_or(Due {
+                young: none.clone(),
+                old_below: none.end,
+                first_young: None,
+                first_old: None,
+                told: None,
+                offer_at: now,
+            });
+            let before = (due.young.end, due.old_below);
+            let is_pressed = is_hurried
+                || env.space.is_held_up_by_swelling(log.volume)
+                || log.young_slots() >= pressed_from_slots;
+            let last = log.young.iter().find(|it| is_pressed || it.number < due.young.end || age(it) >= rest);
+            let first = log.young.last().filter(|_| last.is_some());
+            due.young =
+                first.zip(last).map_or(none, |(first, last)| first.number..ExtentNumber(last.number.0 + 1));
+            let old = || {
+                log.extents(env.extents)
+                    .take_while(|(_, it)| log.young.last().is_none_or(|young| it.number < young.number))
+            };
+            let first_old = |below| old().next().map(|(_, it)| it).filter(|it| it.number < below);
+            // One that cannot be flushed must not hold up the rest.
+            let goes_on = first_old(due.old_below).is_none() || !is_moving(due.first_old, now);
+            if goes_on && old_turns > 0 && self.is_turn_of_optional_work(env, repairs) {
+                let (from, mut taken_slots) = (due.old_below, 0);
+                for (&id, extent) in old().skip_while(|(id, _)| id.number < from) {
+                    self.charge_optional_rewrite(env, repairs, id, &extent.layout);
+                    (taken_slots, due.old_below) =
+                        (taken_slots + slots(extent), ExtentNumber(id.number.0 + 1));
+                    if taken_slots >= OLD_SLOTS_AT_ONCE {
+                        break;
+                    }
+                }
+                if taken_slots > 0 {
+                    (old_turns, due.first_old) = (old_turns - 1, None);
+                }
+            }
+            for (known, first) in
+                [(&mut due.first_young, first.copied()), (&mut due.first_old, first_old(due.old_below))]
+            {
+                if known.map(|(rectangle, _)| rectangle) != first.map(Extent::rectangle) {
+                    *known = first.map(|it| (it.rectangle(), now));
+                    due.offer_at = due.offer_at.min(now + BETWEEN_OFFERS.0);
+                }
+            }
+            due.told.take_if(|_| due.young.end > before.0 || due.old_below > before.1);
+            if due.first_young.or(due.first_old).is_some() {
+                self.flushes.due.insert(log.volume, due);
+            }
+        }
+    }
+
+    fn pressed_from_slots(&self, env: &Resources, lengths: impl Iterator<Item = u64> + Clone) -> u64 {
+        let levels = || env.volumes.copies_in_use().map(|copies| env.space.level(copies));
+        // This is the length of the log in which the average slot lies.
+        let squares: f64 = lengths.clone().map(|slots| (slots as f64).powi(2)).sum();
+        let usual_slots = (squares / lengths.sum::<u64>().max(1) as f64) as u64;
+        let worthwhile_slots = LEAST_SLOTS_FOR_JOURNALS.min(env.space.settings().max_extent_slots).into();
+        if levels().any(|level| level.is_awaited()) {
+            0
+        } else if env.space.is_tight() && self.flushes.gain_bytes(env.space) > 0 {
+            usual_slots
+        } else if are_journals_filling(env.nodes) {
+            usual_slots.max(worthwhile_slots)
+        } else {
+            u64::MAX
+        }
+    }
+}
+
+fn steady_gateways(now: Instant, sessions: &Sessions) -> usize {
+    sessions.values().filter(|session| session.steady_for(now).is_some()).count()
+}
+
+/// A few nodes with little flash must not make every flush short. They destage instead.
+fn are_journals_filling(nodes: &Membership) -> bool {
+    let up = || nodes.iter().map(|(_, node)| node).filter(|node| node.is_up());
+    let filling =
+        up().filter(|node| node.load.journal_fill.get().is_some_and(|&fill| fill >= FILLING_JOURNAL));
+    4 * filling.count() > up().count()
+}
