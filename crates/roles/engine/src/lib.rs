@@ -39,5 +39,5 @@ pub mod volume;
 pub mod wait_queue;
 mod wakeup;
 
-pub use extents::Location;
+pub use extents::{ColdEntry, Location};
 pub use log::checkpointed_slots;

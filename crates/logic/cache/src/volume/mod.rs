@@ -12,7 +12,7 @@ use std::ops::Range;
 
 pub use hot_blocks::HotBlocks;
 pub use locality::{Counted, Locality, Prefetch};
-pub use neighbours::{Elsewhere, prefetches_for, promotion_for};
+pub use neighbours::{Elsewhere, neighbourhood_of, prefetches_for, promotion_among, promotion_for};
 pub use read_counts::ReadCounts;
 pub use streams::{ReadAheadHits, Streams, Stride, ZONE_BLOCKS};
 use weir_core::Heat;

@@ -16,25 +16,42 @@ const MAX_PREFETCHES: usize = 2;
 /// Adds the neighbours of `blocks`, which lie in consecutive slots of a piece from `at` on, to a `promotion`.
 /// `slot_of` gives a block's slot in that piece, if it is there.
 pub fn promotion_for(
-    mut promotion: Promotion,
+    promotion: Promotion,
     blocks: Range<u64>,
     at: u32,
     locality: &Locality,
     slot_of: impl Fn(u64) -> Option<u32>,
 ) -> Promotion {
-    let end = at + (blocks.end - blocks.start) as u32;
-    let (prefetch, granules) = (locality.prefetch(), whole_groups(&blocks, locality.group_blocks()));
+    let (around, end) = (neighbourhood_of(&blocks, locality), at + (blocks.end - blocks.start) as u32);
+    let others = (around.start..blocks.start).chain(blocks.end..around.end);
+    promotion_among(promotion, &blocks, at..end, locality, others.filter_map(|it| Some((it, slot_of(it)?))))
+}
+
+/// Returns the blocks that may be promoted along with a read.
+pub fn neighbourhood_of(blocks: &Range<u64>, locality: &Locality) -> Range<u64> {
+    let (prefetch, granules) = (locality.prefetch(), whole_groups(blocks, locality.group_blocks()));
     // Prefetching is counted from the read's own granule, which is how its size was chosen.
-    let own = whole_groups(&blocks, GRANULE_BLOCKS);
-    let before = granules.start.min(own.start.saturating_sub(prefetch.before))..blocks.start;
+    let own = whole_groups(blocks, GRANULE_BLOCKS);
+    granules.start.min(own.start.saturating_sub(prefetch.before))..granules.end.max(own.end + prefetch.after)
+}
+
+/// Works like [`promotion_for`], for `blocks` that lie in any row of `slots`. It is given the blocks of their
+/// [neighbourhood](neighbourhood_of) that are in the same piece, each with every slot that has a part of it.
+pub fn promotion_among(
+    mut promotion: Promotion,
+    blocks: &Range<u64>,
+    slots: Range<u32>,
+    locality: &Locality,
+    neighbours: impl Iterator<Item = (u64, u32)>,
+) -> Promotion {
+    let (Range { start: at, end }, granules) = (slots.clone(), whole_groups(blocks, locality.group_blocks()));
     // Without prefetching, only close neighbours are worth reading.
-    let max_distance = (2 * locality.group_blocks() + 2 * prefetch.after) as u32;
-    for block in before.chain(blocks.end..granules.end.max(own.end + prefetch.after)) {
-        let Some(slot) = slot_of(block) else { continue };
+    let max_distance = (2 * locality.group_blocks() + 2 * locality.prefetch().after) as u32;
+    for (block, slot) in neighbours.filter(|(_, slot)| !slots.contains(slot)) {
         let (distance, reach) = if slot < at {
             (at - slot, &mut promotion.granule_reach.0)
         } else {
-            (slot.saturating_sub(end) + 1, &mut promotion.granule_reach.1)
+            (slot - end + 1, &mut promotion.granule_reach.1)
         };
         if distance > max_distance.min(if slot < at { u32::BITS } else { u128::BITS }) {
             continue;

@@ -39,6 +39,11 @@ impl Place {
         first..if self.is_lost() { first } else { end.div_ceil(BLOCK_BYTES as u32) }
     }
 
+    /// Returns the entry's bytes, if the blocks of the extent's slots are put end to end.
+    pub fn bytes(self) -> Range<u32> {
+        self.offset..self.offset + u32::from(self.length)
+    }
+
     pub fn stored_bytes(self) -> u32 {
         self.length.into()
     }
@@ -227,10 +232,15 @@ impl IndexPage {
     }
 
     pub fn find(&self, name: Name) -> Result<Place, Unreadable> {
-        let nearest = self.bookmarks[self.bookmarks.partition_point(|it| it.after < Some(name)) - 1];
-        let stretch = self.stretches_from(nearest).find(|stretch| name <= stretch.last);
-        let entry = stretch.and_then(|stretch| stretch.entries().find(|entry| entry.0 == name));
+        let entry = self.entries_from(name).next().filter(|entry| entry.0 == name);
         entry.map(|(_, place)| place).ok_or(Unreadable::Absent)
+    }
+
+    /// Returns the entries in order, from the first that is not below `name`.
+    pub fn entries_from(&self, name: Name) -> impl Iterator<Item = (Name, Place)> {
+        let nearest = self.bookmarks[self.bookmarks.partition_point(|it| it.after < Some(name)) - 1];
+        let stretches = self.stretches_from(nearest).skip_while(move |stretch| stretch.last < name);
+        stretches.flat_map(Stretch::entries).skip_while(move |entry| entry.0 < name)
     }
 
     /// Returns the entries in order of name, which is also the order of their places.

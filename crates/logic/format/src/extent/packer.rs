@@ -69,8 +69,8 @@ impl Packer {
     }
 
     /// Records that an entry is lost for good, so that its source can go and the loss can still be reported.
-    pub fn push_lost(&mut self, name: Name) {
-        self.enter(name, 0);
+    pub fn push_lost(&mut self, name: Name) -> Place {
+        self.enter(name, 0)
     }
 
     /// Returns the plain slots that have been made since the last call. They have yet to be protected.

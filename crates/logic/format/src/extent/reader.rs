@@ -68,6 +68,11 @@ impl ColdExtent {
         decompressor.decompress(self.stored(place, first, slots)?).ok_or(Unreadable::Malformed)
     }
 
+    /// Fails unless the slots are those from the number `first` on, or their twins.
+    pub fn check_tags(self, first: u32, slots: &Revealed) -> Result<(), Unreadable> {
+        (first..first + slots.count()).try_for_each(|number| self.block_of(number, first, slots).map(drop))
+    }
+
     pub(super) fn block_of(self, number: u32, first: u32, slots: &Revealed) -> Result<Plain, Unreadable> {
         let has_own_tag = |nth| {
             let mut places = std::iter::once(number).chain(self.shape.twin_of(number));

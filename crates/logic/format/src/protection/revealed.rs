@@ -27,7 +27,24 @@ impl Revealed {
     /// Returns one of the slots, which keeps the buffer of all of them.
     #[inline]
     pub fn only(&self, nth: u32) -> Self {
-        Self { slots: slot::slice(&self.slots, nth, 1), ..*self }
+        self.slice(nth, 1)
+    }
+
+    #[inline]
+    pub fn slice(&self, first: u32, count: u32) -> Self {
+        Self { slots: slot::slice(&self.slots, first, count), ..*self }
+    }
+
+    /// Copies slots of one extent into one row.
+    pub fn join(parts: &[Self]) -> Self {
+        let plain = |part: &Self, nth| {
+            let mut copy = part.stored(nth).to_vec();
+            copy[BLOCK_BYTES..BODY_BYTES].copy_from_slice(&part.tag(nth));
+            slot::finish(&mut copy);
+            copy
+        };
+        let slots = parts.iter().flat_map(|part| (0..part.count()).map(move |nth| plain(part, nth)));
+        Self { slots: slots.collect::<Vec<_>>().concat().into(), signed_for: None }
     }
 
     #[inline]

@@ -45,6 +45,12 @@ impl Tiling {
         gone
     }
 
+    /// Drops an extent that no longer exists.
+    pub fn forget(&mut self, number: ExtentNumber, rectangle: Rectangle) {
+        let corner = (rectangle.births().start, rectangle.keys().start);
+        self.0.extract_if(corner..=corner, |_, it| it.0 == number).for_each(drop);
+    }
+
     /// Returns the extents in order of their first birth and key.
     pub fn iter(&self) -> impl Iterator<Item = (ExtentNumber, Rectangle)> + Clone {
         self.0.values().copied()

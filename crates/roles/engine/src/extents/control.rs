@@ -3,11 +3,13 @@
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentNumber, MetadataVersion, NodeId};
+use weir_format::runs::Rectangle;
 use weir_wire::control::{ContinueGrant, Grade, Open, Opened, Purpose, Refusal, WriteAdmission};
 use weir_wire::types::{Extent, ExtentState, Origin};
 
-use super::Extents;
 use super::descriptions::Description;
+use super::rectangles::KeptLog;
+use super::{Extents, is_cold};
 use crate::error::IoError;
 
 /// An extent that the controller has just placed.
@@ -169,22 +171,26 @@ impl Extents {
                 Ok(Err(Refusal::NotOwner)) | Err(_) => return true,
                 Ok(Err(_)) => return false,
             };
-            page.extents.iter().for_each(|extent| self.update(extent));
+            page.extents.iter().for_each(|extent| self.take_in(extent));
             let Some(&(_, next)) = page.continues_at.get() else { return true };
             from = next;
         }
     }
 
-    /// Fetches an extent's layout again, in case a notification of its repair or encoding has been missed.
+    /// Fetches an extent's layout again, in case a notification of its repair or encoding has been missed. If the extent is gone, this
+    /// finds out what has replaced it.
     pub async fn refresh(&self, number: ExtentNumber) -> Result<(), IoError> {
         let (id, known_version) = (self.id_of(number), self.all().entry(number).map(|entry| entry.version));
+        if known_version.is_none() {
+            return self.look_for_successors(number).await;
+        }
         let Description { asked_at, extent, .. } = match known_version {
             Some(version) if !self.keeps(number) => {
                 self.descriptions.describe(&self.ownership, id, version).await?
             }
             _ => Description::ask(&self.ownership, id).await?,
         };
-        let Some(extent) = extent else { return Ok(()) };
+        let Some(extent) = extent else { return self.look_for_successors(number).await };
         // A store that has been recovered lacks the layouts that were never saved, and gives out their versions again.
         let has_gone_back = asked_at > self.moved_at.get()
             && self.get(number).is_some_and(|known| known.layout != extent.layout);
@@ -193,6 +199,15 @@ impl Extents {
         } else {
             self.update(&extent)
         }
-        Ok(())
+        // What has been flushed or merged out of an extent may be readable in its new home, although it is not here.
+        let is_cut_down = self.rectangle_of(number).is_some_and(|known| known != extent.rectangle());
+        if is_cut_down { self.look_for_successors(number).await } else { Ok(()) }
+    }
+
+    async fn look_for_successors(&self, number: ExtentNumber) -> Result<(), IoError> {
+        let rectangle =
+            if is_cold(number) { self.rectangle_of(number) } else { Some(Rectangle::of_log(number)) };
+        let Some(rectangle) = rectangle else { return Ok(()) };
+        self.asking_about.run(rectangle, Box::pin(self.ask_about(rectangle, KeptLog::IsLeftAlone))).await
     }
 }

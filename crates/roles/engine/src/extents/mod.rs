@@ -3,6 +3,7 @@
 mod control;
 mod credit;
 mod descriptions;
+mod rectangles;
 mod seals;
 mod table;
 
@@ -12,16 +13,20 @@ use std::rc::Rc;
 
 pub use control::{OpenError, Placed};
 pub use descriptions::Descriptions;
+use rectangles::Rectangles;
+pub use rectangles::{ColdEntry, is_cold};
 use table::ExtentTable;
 pub use table::{Entry, ExtentLayout, Stage};
 pub use weir_core::Location;
 use weir_core::{ExtentId, ExtentNumber, Layout, Lineage, VolumeId};
+use weir_format::runs::Rectangle;
 use weir_host::{Instant, Signal};
 use weir_wire::control::{Garbage, Grant};
 use weir_wire::types::lost_slots::LostSlots;
 use weir_wire::types::{Extent, ExtentState, Repeats};
 
 use crate::ownership::Ownership;
+use crate::single_flight::SingleFlight;
 
 /// The extents of one volume.
 pub struct Extents {
@@ -30,6 +35,10 @@ pub struct Extents {
     has_other_creators: bool,
     descriptions: Rc<Descriptions>,
     table: RefCell<ExtentTable>,
+    rectangles: RefCell<Rectangles>,
+    /// How often an extent has been sealed, replaced or removed. A description from before that may be out of date.
+    changes: Cell<u64>,
+    asking_about: SingleFlight<Rectangle>,
     /// The slots for which the pieces in the table hold only a mark.
     lost: RefCell<BTreeMap<ExtentNumber, LostSlots>>,
     repeats: RefCell<BTreeMap<ExtentNumber, Box<Repeats>>>,
@@ -98,6 +107,8 @@ impl Extents {
         let mut extents: Vec<&Extent> = grant.extents.iter().filter(is_addressable).collect();
         extents.sort_unstable_by_key(|extent| extent.number);
         extents.dedup_by_key(|extent| extent.number);
+        let rectangles = Rectangles::of(&extents, &grant.lineage);
+        extents.retain(|extent| !is_cold(extent.number) || rectangles.has(extent.number));
         let table = ExtentTable::of(extents.iter().map(|extent| (entry_of(extent, now), &extent.layout)));
         Self {
             lineage: grant.lineage.clone(),
@@ -105,6 +116,9 @@ impl Extents {
             descriptions,
             above_cleaners_outputs: Cell::new(ExtentNumber(0)),
             table: table.expect("the numbers rise").into(),
+            rectangles: rectangles.into(),
+            changes: Cell::new(0),
+            asking_about: SingleFlight::default(),
             lost: RefCell::new(extents.iter().copied().filter_map(lost_slots_of).collect()),
             repeats: RefCell::new(extents.iter().copied().filter_map(repeats_of).collect()),
             being_opened: RefCell::default(),
@@ -127,7 +141,12 @@ impl Extents {
     /// Returns the volume that made an extent, and that its slots' tags name. A number that the lineage lacks belongs to
     /// no extent, so whatever is asked about it fails.
     pub fn creator_of(&self, number: ExtentNumber) -> VolumeId {
-        self.lineage.creator_of(number).unwrap_or(self.ownership.info.id)
+        self.lineage.creator_of(self.anchor_of(number)).unwrap_or(self.ownership.info.id)
+    }
+
+    /// Returns the number that stands for an extent in the tree of versions. A cold extent goes by its last birth.
+    fn anchor_of(&self, number: ExtentNumber) -> ExtentNumber {
+        self.cold(number).map_or(number, |entry| entry.rectangle.anchor(entry.extent.id.volume).number)
     }
 
     /// Returns the identifier under which everybody else knows an extent. Clones of one snapshot use the same
@@ -143,7 +162,7 @@ impl Extents {
     }
 
     pub fn keeps(&self, number: ExtentNumber) -> bool {
-        number >= self.kept_from()
+        self.anchor_of(number) >= self.kept_from()
     }
 
     pub fn has_other_creators(&self) -> bool {
@@ -235,6 +254,7 @@ impl Extents {
     /// Says that the map refers to all of the extent that it ever will. It may be cleaned or deleted from now on.
     pub fn mark_sealed(&self, number: ExtentNumber) {
         self.change(number, |entry, _| entry.stage = Stage::Sealed);
+        self.changes.update(|changes| changes + 1);
     }
 
     pub fn set_written_at(&self, number: ExtentNumber, at: Instant) {
@@ -244,6 +264,12 @@ impl Extents {
     /// Removes extents from the table. The numbers must be in order.
     pub fn remove(&self, numbers: &[ExtentNumber]) {
         self.table.borrow_mut().remove(numbers);
+        for number in numbers {
+            self.rectangles.borrow_mut().forget(*number);
+            self.lost.borrow_mut().remove(number);
+            self.repeats.borrow_mut().remove(number);
+        }
+        self.changes.update(|changes| changes + 1);
     }
 
     pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
@@ -264,6 +290,10 @@ impl Extents {
             numbers.map(move |slot| Location::new(at.extent(), slot))
         };
         slots.clone().chain(slots.flat_map(of)).collect()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.all().memory_bytes() + self.rectangles.borrow().memory_bytes()
     }
 
     pub fn all(&self) -> Ref<'_, ExtentTable> {

@@ -13,6 +13,7 @@ use weir_format::protection::{ExtentKey, SigningMethod};
 use weir_host::Instant;
 use weir_wire::types::Origin;
 
+use super::is_cold;
 use crate::packed::{Row, Table};
 
 const MAX_PIECES: usize = Stripe::MAX_WIDTH;
@@ -105,13 +106,19 @@ impl ExtentTable {
         self.extents.get(number.0).map(Entry::unpack)
     }
 
-    /// Returns the entries in order of number.
+    /// Returns the entries in order of number, but for those of cold extents. No count of the map is about those.
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
-        self.extents.rows().map(Entry::unpack)
+        self.entries_from(ExtentNumber(0))
+    }
+
+    /// Returns the numbers of all extents in order, whether cold or not.
+    pub fn numbers(&self) -> impl Iterator<Item = ExtentNumber> {
+        self.extents.rows().map(|row| ExtentNumber(row.get(0)))
     }
 
     pub fn entries_from(&self, first: ExtentNumber) -> impl Iterator<Item = Entry> {
-        self.extents.rows().skip_while(move |row| row.get(0) < first.0).map(Entry::unpack)
+        let rows = self.extents.rows().skip_while(move |row| row.get(0) < first.0);
+        rows.map(Entry::unpack).take_while(|entry| !is_cold(entry.number))
     }
 
     pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
@@ -233,7 +240,11 @@ impl Entry {
         let stripe = || Stripe::new(data as u8, (width - data) as u8).expect("it was a stripe");
         Self {
             number: ExtentNumber(number),
-            origin: if by_cleaner == 1 { Origin::Cleaner } else { Origin::Log },
+            origin: match by_cleaner {
+                _ if is_cold(ExtentNumber(number)) => Origin::Cold(Gate::early()),
+                1 => Origin::Cleaner,
+                _ => Origin::Log,
+            },
             stage: if sealed == 1 { Stage::Sealed } else { Stage::Filling },
             slots: slots as u32,
             squeezed_from: Some(squeezed_from as u32).filter(|&slots| slots > 0),

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Geometry, Heat, NodeId, PieceId, Scheme};
+use weir_format::extent::{Name, Place};
 use weir_wire::node::ListHeat;
 
 use super::ExtentReader;
@@ -21,6 +23,19 @@ impl ExtentReader {
         let (extent, place) = self.find_place(at)?;
         let preferred = preferred_piece(&extent, place, 0, self.nodes())?;
         Some(((preferred.piece, preferred.node.id), preferred.at))
+    }
+
+    /// Frees the flash that a dead block may have. In a cold extent it may share its slots, and those stay unless the blocks that
+    /// have died just before it make up the rest.
+    pub fn invalidate_block(&self, dead: Name, listening: Listening) {
+        let Some(extent) = self.cold_home_of(dead) else { return self.invalidate(dead.born, listening) };
+        let Some(bytes) = self.known_place(extent, dead).map(Place::bytes) else { return };
+        let (number, slot_bytes) = (extent.id.number, BLOCK_BYTES as u32);
+        let before = self.dead_bytes.get().filter(|&(other, _, end)| (other, end) == (number, bytes.start));
+        let start = before.map_or(bytes.start, |(_, start, _)| start);
+        let slots = start.div_ceil(slot_bytes)..bytes.end / slot_bytes;
+        self.dead_bytes.set(Some((number, start.max(slots.end * slot_bytes), bytes.end)));
+        slots.for_each(|slot| self.invalidate(Location::new(number, slot), listening.clone()));
     }
 
     /// Frees the flash that a dead slot may have. A template's slot is still live for the other clones.

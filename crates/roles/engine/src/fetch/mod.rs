@@ -1,16 +1,19 @@
-//! Reads slots from a volume's extents. It knows nothing of blocks or of the map.
+//! Reads slots from a volume's extents. It knows nothing of the map.
 //!
 //! A healthy read touches only its [`preferred`] piece. At any trouble, [`degraded`] decides when to turn to that
 //! piece's [`peers`], or to the [`reconstruction_cache`] that one of them keeps. If those fail too, the caller
 //! [retries](retry). [`rewarming`] brings the hot slots of a node that is away to other nodes' flash. In a
 //! [`squeezed`] extent, a slot's number is first translated to its place. Slots that are [`signed`] are checked last.
-//! With credentials, those that are not are [`compared`] among the pieces.
+//! With credentials, those that are not are [`compared`] among the pieces. A name that has left the log is looked up in a [`cold`]
+//! extent's index.
 
 mod bitmap_cache;
+mod cold;
 mod compared;
 mod degraded;
 mod examination;
 mod heat;
+mod index_cache;
 mod lost;
 mod peers;
 mod preferred;
@@ -30,17 +33,20 @@ use std::time::Duration;
 
 pub use bitmap_cache::BitmapCache;
 use bytes::Bytes;
+pub use cold::{Failed, unpack};
 use degraded::DegradedCause;
 pub use examination::{Examination, Verdict, examine};
 use futures::FutureExt;
 use futures::future::{Either, try_join_all};
+pub use index_cache::{IndexCache, Interest, Listing};
+pub use lost::{Fate, PassedOver};
 use preferred::{PreferredPiece, preferred_piece};
 pub use retry::Retry;
 use rewarming::HotStretches;
 pub use rewarming::{AbsentPieces, Stretch, Wanted};
 use squeezed::Numbering;
 use weir_core::slot::{Tag, are_intact};
-use weir_core::{BitmapShape, Geometry, Heat, Promotion, VolumeId};
+use weir_core::{BitmapShape, ExtentNumber, Geometry, Heat, Promotion, VolumeId};
 use weir_format::protection::Revealed;
 use weir_host::{Host, Instant};
 use weir_rpc::{Call, LinkError, Pending};
@@ -182,6 +188,9 @@ pub struct ExtentReader {
     ownership: Rc<Ownership>,
     extents: Rc<Extents>,
     bitmaps: Rc<BitmapCache>,
+    indexes: Rc<IndexCache>,
+    /// The bytes of a cold extent that the latest overwrites in a row have left dead, less the slots that are wholly so.
+    dead_bytes: Cell<Option<(ExtentNumber, u32, u32)>>,
     /// The stretches of unreachable pieces that are being decoded, and whether for a client.
     decoding: SingleFlight<(Stretch, bool)>,
     hot_stretches: RefCell<HotStretches>,
@@ -189,11 +198,18 @@ pub struct ExtentReader {
 }
 
 impl ExtentReader {
-    pub fn new(ownership: Rc<Ownership>, extents: Rc<Extents>, bitmaps: Rc<BitmapCache>) -> Self {
+    pub fn new(
+        ownership: Rc<Ownership>,
+        extents: Rc<Extents>,
+        bitmaps: Rc<BitmapCache>,
+        indexes: Rc<IndexCache>,
+    ) -> Self {
         Self {
             ownership,
             extents,
             bitmaps,
+            indexes,
+            dead_bytes: Cell::new(None),
             decoding: SingleFlight::default(),
             hot_stretches: RefCell::default(),
             reported_false_slot_at: Cell::new(None),

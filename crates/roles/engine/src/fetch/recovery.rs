@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use weir_core::slot::Tag;
-use weir_format::protection::Revealed;
+use weir_format::protection::{Plain, Revealed};
 
-use super::{ExtentReader, Failure, ReadOptions, Retry};
+use super::{ExtentReader, Failed, Failure, ReadOptions, Retry};
 use crate::error::IoError;
 use crate::extents::Location;
 
@@ -66,6 +66,21 @@ impl ExtentReader {
         options: ReadOptions,
     ) -> Result<Vec<Tag>, IoError> {
         self.with_retries(first, options, async |options| self.fetch_tags(first, count, options).await).await
+    }
+
+    /// Keeps trying to read the part of a summary that was born `at` a slot, wherever it is moved meanwhile.
+    pub async fn fetch_summary_with_retries(
+        &self,
+        at: Location,
+        options: ReadOptions,
+    ) -> Result<Vec<Plain>, IoError> {
+        let mut retry = Retry::default();
+        loop {
+            match self.fetch_summary(at, 1, options).await {
+                Ok(part) => return Ok(part),
+                Err(Failed { at, failure }) => retry.after(self, at, failure).await?,
+            }
+        }
     }
 
     async fn with_retries<T>(

@@ -71,8 +71,7 @@ fn names_any(layout: &Layout, nodes: &[NodeId]) -> bool {
 impl ExtentReader {
     pub fn pieces_on(&self, nodes: &[NodeId]) -> AbsentPieces {
         let extents = self.extents.all();
-        let layouts =
-            extents.entries().filter_map(|entry| Some((entry.number, extents.get(entry.number)?.layout)));
+        let layouts = extents.numbers().filter_map(|number| Some((number, extents.get(number)?.layout)));
         AbsentPieces(layouts.filter(|(_, layout)| names_any(layout, nodes)).collect())
     }
 
@@ -118,6 +117,8 @@ impl ExtentReader {
         let has_room = runs.len() < STRETCH_SLOTS as usize;
         match runs.last_mut() {
             Some(last) if (last.slots.end, last.heat) == (usual.at, heat) => last.slots.end += 1,
+            // Compressed blocks share their slots.
+            Some(last) if last.slots.contains(&usual.at) => last.heat = last.heat.max(heat),
             _ if has_room => runs.push(HotRun { slots: usual.at..usual.at + 1, heat }),
             _ => {}
         }
@@ -233,7 +234,7 @@ impl ExtentReader {
     /// Lists each piece whose slots a substitute may have on flash for one of the nodes that are `back`, with that substitute.
     pub fn pieces_kept_for(&self, back: &[NodeId]) -> Vec<(Rc<Node>, PieceId)> {
         let (extents, mut kept) = (self.extents.all(), Vec::new());
-        for extent in extents.entries().filter_map(|entry| extents.get(entry.number)) {
+        for extent in extents.numbers().filter_map(|number| extents.get(number)) {
             let (pieces, scheme) = (extent.layout.pieces(), extent.layout.scheme());
             let read_from = match scheme {
                 Scheme::Copies(_) => {

@@ -3,7 +3,6 @@
 //! It is the cleaner's work, but it finds its blocks in the map and not in a victim. It frees nothing itself: the old
 //! slots become garbage. So it runs only while the cell has room, and gives way to everything else.
 
-use std::cell::RefCell;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -169,7 +168,7 @@ impl Cleaner {
         leaves: &[u64],
     ) -> Result<Vec<Vec<(u64, Location)>>, IoError> {
         let ranges = leaves.iter().map(|&leaf| PageKey::Leaf(leaf).blocks());
-        let _pins = self.map.pin_what_is_left(ranges, &RefCell::default(), OutOfReach::PassOver).await?;
+        let _pins = self.map.pin_what_is_left(ranges, &Default::default(), OutOfReach::PassOver).await?;
         Ok(leaves.iter().map(|&leaf| self.movable_blocks(leaf)).collect())
     }
 

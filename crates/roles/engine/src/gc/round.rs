@@ -3,7 +3,6 @@
 //! The moves are in no log. Until a checkpoint commits them, a crash leaves the victims as they were, and the
 //! new extent as garbage.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -22,7 +21,7 @@ use super::victims::Candidate;
 use crate::error::IoError;
 use crate::extents::Location;
 use crate::map::page::{self, StoredPage};
-use crate::map::{Move, OutOfReach};
+use crate::map::{Move, OutOfReach, PassedOver};
 
 struct Survivor {
     block: u64,
@@ -54,7 +53,7 @@ struct Round<'a> {
     /// The victim that is being read, and the heat of its slots.
     heat: Option<(ExtentNumber, Vec<Heat>)>,
     /// The slots with pages of the map that have turned out to be lost or out of reach.
-    lost_pages: RefCell<BTreeSet<Location>>,
+    lost_pages: PassedOver,
     /// These victims have slots that are lost, or that a lost page may refer to. Those stay, and keep their extent if live.
     in_doubt: BTreeSet<ExtentNumber>,
 }
@@ -90,7 +89,7 @@ impl Cleaner {
             output: None,
             moves: Vec::new(),
             heat: None,
-            lost_pages: RefCell::default(),
+            lost_pages: PassedOver::default(),
             in_doubt: BTreeSet::new(),
         };
         let copied = round.copy(victims).await;
@@ -98,7 +97,7 @@ impl Cleaner {
             self.conclude(output, if copied.is_ok() { &round.moves } else { &[] }, age).await?;
         }
         if !round.in_doubt.is_empty() {
-            self.has_met_lost_page.update(|has_met| has_met || !round.lost_pages.borrow().is_empty());
+            self.has_met_lost_page.update(|has_met| has_met || !round.lost_pages.is_empty());
             let mut failed_reads = self.failed_reads.borrow_mut();
             failed_reads.retain(|&number| self.extents.all().entry(number).is_some());
             failed_reads.extend(&round.in_doubt);
@@ -236,7 +235,7 @@ impl Round<'_> {
 
     fn is_under_lost_page(&self, block: u64) -> bool {
         let found = self.cleaner.map.borrow().locate(block);
-        found.is_err_and(|missing| self.lost_pages.borrow().contains(&missing.location))
+        found.is_err_and(|missing| self.lost_pages.contains(missing))
     }
 
     /// Returns the heat with which to write a block. A block keeps its place on flash, and gets one if the rest of
@@ -272,7 +271,7 @@ impl Round<'_> {
             let Err(missing) = map.borrow_mut().evacuate(page.key, at) else { return Ok(()) };
             if missing.key == page.key {
                 map.borrow_mut().install(page, at).map_err(|_| IoError::Unreadable)?;
-            } else if self.lost_pages.borrow().contains(&missing.location) {
+            } else if self.lost_pages.contains(missing) {
                 self.in_doubt.insert(at.extent());
                 return Ok(());
             } else {

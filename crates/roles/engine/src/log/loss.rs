@@ -1,7 +1,6 @@
 //! Asks whether an operator has accepted the loss of a part of the log, and until then tells them how to.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures::lock::Mutex;
@@ -11,7 +10,7 @@ use weir_host::Instant;
 use weir_wire::control::loss::ReportLoss;
 use weir_wire::warning;
 
-use crate::extents::Location;
+use crate::fetch::PassedOver;
 use crate::ownership::Ownership;
 
 /// What one recovery has learnt of the operator's will.
@@ -22,8 +21,8 @@ pub struct Loss {
     /// Many slices may be waiting at once, and one question does for all.
     next_asking: Mutex<Instant>,
     occurred: Cell<bool>,
-    /// The slots with pages of the map that the recovery has gone on without.
-    pub pages: RefCell<BTreeSet<Location>>,
+    /// The pages of the map that the recovery has gone on without.
+    pub pages: PassedOver,
 }
 
 impl Loss {
@@ -37,7 +36,7 @@ impl Loss {
             accepted_below: Cell::default(),
             next_asking: Mutex::default(),
             occurred: Cell::new(false),
-            pages: RefCell::default(),
+            pages: PassedOver::default(),
         }
     }
 

@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use weir_core::compat::Gate;
 
-use super::{Malformed, Missing, PageKey, PagedMap, page};
+use super::{Malformed, Missing, PageKey, PagedMap, PassedOver};
 use crate::error::IoError;
 use crate::extents::Location;
-use crate::fetch::{Failure, Retry};
+use crate::fetch::{Failed, Failure, Retry};
 
 impl PagedMap {
     /// Returns when a page that could not be read is worth trying again, or has been given a placeholder.
@@ -16,13 +16,14 @@ impl PagedMap {
         &self,
         retry: &mut Retry,
         missing: Missing,
-        failure: Failure,
+        Failed { at, failure }: Failed,
     ) -> Result<(), IoError> {
         // One slot may hold hundreds of pages, and is not found lost anew for each.
-        let outcome = match failure < Failure::OutOfReach && self.borrow().has_lost_page_at(missing.location)
-        {
+        let shares_lost_slot =
+            self.extent_reader.is_where_born(missing.name()) && self.borrow().has_lost_page_at(at);
+        let outcome = match failure < Failure::OutOfReach && shares_lost_slot {
             true => Err(IoError::Unreadable),
-            false => retry.after(&self.extent_reader, missing.location, failure).await,
+            false => retry.after(&self.extent_reader, at, failure).await,
         };
         if outcome == Err(IoError::Unreadable) && self.put_placeholder(missing) { Ok(()) } else { outcome }
     }
@@ -61,15 +62,17 @@ impl PagedMap {
 
     /// Tries once to read each of the lost pages that these blocks lie under. Returns whether any has come back.
     pub async fn bring_back_pages(&self, blocks: &Range<u64>) -> Result<bool, IoError> {
-        let (mut still_lost, mut has_found) = (BTreeSet::new(), false);
+        let (still_lost, mut has_found) = (PassedOver::default(), false);
         loop {
             let mut pages = self.borrow().lost_pages_over(blocks).into_iter();
-            let Some((key, at)) = pages.find(|(_, at)| !still_lost.contains(at)) else {
+            let missing =
+                |key, at: Option<Location>| Missing { key, location: at.unwrap_or(Location::lost(0)) };
+            let Some((key, at)) = pages.find(|&(key, at)| !still_lost.contains(missing(key, at))) else {
                 return Ok(has_found);
             };
             match self.bring_back(key, at).await {
                 Ok(()) => has_found = true,
-                Err(IoError::Unreadable) => _ = still_lost.insert(at),
+                Err(IoError::Unreadable) => still_lost.add(&self.extent_reader, missing(key, at)),
                 Err(error) => return Err(error),
             }
         }
@@ -77,10 +80,10 @@ impl PagedMap {
 
     async fn bring_back(&self, key: PageKey, at: Option<Location>) -> Result<(), IoError> {
         let mut found = None;
-        if let Some(at) = at {
-            let slot = self.extent_reader.fetch_afresh(at).await.map_err(|_| IoError::Unreadable)?;
-            let mut pages = page::unpack(&slot.block(0)).into_iter().flatten();
-            found = Some(pages.find(|page| page.key == key).ok_or(IoError::Unreadable)?);
+        if let Some(missing) = at.map(|location| Missing { key, location }) {
+            self.extent_reader.refresh_home_of(missing.name()).await;
+            let read = self.read_page(missing, false).await.ok().and_then(|read| read.wanted.ok());
+            found = Some(read.ok_or(IoError::Unreadable)?);
         }
         let _pin = if let PageKey::Leaf(_) = key { Some(self.pin(&key.blocks()).await?) } else { None };
         self.borrow_mut().bring_back(key, at.zip(found.as_ref())).map_err(|Malformed| IoError::Unreadable)

@@ -24,6 +24,7 @@ mod neighbours;
 pub mod outline;
 pub mod page;
 mod page_counts;
+mod page_reads;
 mod paged;
 mod partial;
 mod pins;
@@ -60,6 +61,8 @@ pub use summary::Summary;
 pub use warm::WarmPages;
 use weir_core::ExtentNumber;
 pub use weir_core::Root;
+
+pub use crate::fetch::PassedOver;
 use weir_core::slot::BLOCK_BYTES;
 
 use crate::extents::Location;

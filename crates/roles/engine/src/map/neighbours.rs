@@ -31,7 +31,7 @@ impl SparePages {
     }
 
     /// Keeps as many of the pages as there is room for.
-    pub(super) fn admit(&self, pages: &mut Vec<Missing>) {
+    pub(super) fn admit<T>(&self, pages: &mut Vec<T>) {
         pages.truncate(self.0.get().min(MAX_NEIGHBOURS));
         self.0.update(|spare| spare - pages.len());
     }
@@ -42,14 +42,12 @@ pub(super) fn stretch_of(location: Location) -> (ExtentNumber, u32) {
 }
 
 impl BlockMap {
-    /// Returns the other missing leaves under the same index page that lie in the same stretch, the nearest first.
+    /// Returns the other missing leaves under the same index page, the nearest first.
     pub(super) fn neighbours_of(&self, wanted: Missing) -> Vec<Missing> {
         let PageKey::Leaf(leaf) = wanted.key else { return Vec::new() };
         let Ok(Some(index)) = self.page(PageKey::Index(leaf / FANOUT)) else { return Vec::new() };
         let is_neighbour = |&(other, location): &(u64, Location)| {
-            other != leaf
-                && stretch_of(location) == stretch_of(wanted.location)
-                && !self.pages.contains_key(&PageKey::Leaf(other))
+            other != leaf && !location.is_lost() && !self.pages.contains_key(&PageKey::Leaf(other))
         };
         let stored = (leaf / FANOUT * FANOUT..).zip(index).filter_map(|(other, at)| Some((other, (*at)?)));
         let mut neighbours: Vec<_> = stored.filter(is_neighbour).collect();

@@ -9,6 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
+use weir_format::extent::{Key, Subject};
 
 use super::Location;
 
@@ -35,6 +36,14 @@ impl PageKey {
             PageKey::Index(index) => (index, FANOUT * FANOUT),
         };
         number.saturating_mul(each)..number.saturating_add(1).saturating_mul(each)
+    }
+
+    /// Returns what a cold extent files the page under.
+    pub fn to_key(self) -> Key {
+        Key::of(match self {
+            PageKey::Leaf(leaf) => Subject::Leaf(leaf),
+            PageKey::Index(index) => Subject::Index(index),
+        })
     }
 
     /// Returns the page's number if it is a leaf.
@@ -158,11 +167,12 @@ fn add_to_last(blocks: &mut Vec<Vec<u8>>, page: &[u8]) -> usize {
 
 pub fn unpack(block: &[u8]) -> Result<Vec<StoredPage>, Malformed> {
     let (&count, mut rest) = block.split_first().ok_or(Malformed)?;
-    let take = |_| {
-        let ((key, runs), after) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
-        let stored_bytes = (rest.len() - after.len()) as u32;
-        rest = after;
-        Ok(StoredPage { key, stored_bytes, runs })
-    };
+    let take = |_| decode(rest).inspect(|page| rest = &rest[page.stored_bytes as usize..]);
     (0..count).map(take).collect()
+}
+
+/// Decodes the page at the start of these bytes.
+pub fn decode(bytes: &[u8]) -> Result<StoredPage, Malformed> {
+    let ((key, runs), after) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+    Ok(StoredPage { key, stored_bytes: (bytes.len() - after.len()) as u32, runs })
 }

@@ -10,12 +10,12 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::{ExtentNumber, Heat};
-use weir_format::protection::Revealed;
 use weir_host::Signal;
 use weir_wire::types::slow::Stage;
 
 use super::neighbours::stretch_of;
-use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, Part, SparePages, leaves_of, page};
+use super::page_reads::ReadPages;
+use super::{BlockMap, LeafPin, Missing, PageKey, Part, PassedOver, SparePages, leaves_of, page};
 use crate::error::IoError;
 use crate::extents::Location;
 use crate::fetch::{ExtentReader, Failure, Retry};
@@ -49,7 +49,7 @@ pub struct PagedMap {
     pub(super) ownership: Rc<Ownership>,
     pub(super) extent_reader: Rc<ExtentReader>,
     map: RefCell<BlockMap>,
-    spare_pages: Rc<SparePages>,
+    pub(super) spare_pages: Rc<SparePages>,
     loading: SingleFlight<Load>,
     for_merger: Signal,
     /// Whether pages have been evicted to make room, and so are likely to be read back.
@@ -124,11 +124,11 @@ impl PagedMap {
         pins.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect().await
     }
 
-    /// Works like [`Self::pin_each`], but leaves the pages missing that no piece has. `lost` remembers their slots.
+    /// Works like [`Self::pin_each`], but leaves the pages missing that no piece has. `lost` remembers them.
     pub async fn pin_what_is_left(
         &self,
         ranges: impl Iterator<Item = Range<u64>>,
-        lost: &RefCell<BTreeSet<Location>>,
+        lost: &PassedOver,
         out_of_reach: OutOfReach,
     ) -> Result<Vec<LeafPin>, IoError> {
         let leaves = Vec::from_iter(ranges.map(|blocks| leaves_of(&blocks)));
@@ -136,7 +136,7 @@ impl PagedMap {
         loop {
             let each = leaves.iter().cloned().flatten();
             let missing = each.filter_map(|leaf| self.borrow().page(PageKey::Leaf(leaf)).err());
-            let untried = missing.filter(|missing| !lost.borrow().contains(&missing.location));
+            let untried = missing.filter(|missing| !lost.contains(*missing));
             let pages = BTreeMap::from_iter(untried.map(|missing| (missing.key, missing)));
             if pages.is_empty() {
                 return Ok(pins);
@@ -147,14 +147,14 @@ impl PagedMap {
         }
     }
 
-    /// Works like [`Self::load`], but if no piece has the page, this adds its slot to `lost`.
+    /// Works like [`Self::load`], but if no piece has the page, this adds it to `lost`.
     pub async fn load_unless_lost(
         &self,
         missing: Missing,
-        lost: &RefCell<BTreeSet<Location>>,
+        lost: &PassedOver,
         out_of_reach: OutOfReach,
     ) -> Result<(), IoError> {
-        if lost.borrow().contains(&missing.location) {
+        if lost.contains(missing) {
             return Ok(());
         }
         let loaded = match out_of_reach {
@@ -163,7 +163,7 @@ impl PagedMap {
         };
         match loaded {
             Err(IoError::Unreadable) => {
-                lost.borrow_mut().insert(missing.location);
+                lost.add(&self.extent_reader, missing);
                 self.ownership.note_progress();
                 Ok(())
             }
@@ -178,12 +178,9 @@ impl PagedMap {
         key: PageKey,
         work: impl Future<Output = Result<T, IoError>>,
     ) -> Result<T, IoError> {
-        let is_out_of_reach = async |Missing { location, .. }| {
-            let options = self.extent_reader.options_for_map(location, self.page_heat());
-            matches!(
-                self.extent_reader.fetch_remaining(location, 1, options).await,
-                Err(Failure::OutOfReach | Failure::Disputed)
-            )
+        let is_out_of_reach = async |missing| {
+            let read = self.read_page(missing, false).await;
+            matches!(read, Err(Some(failed)) if failed.failure >= Failure::OutOfReach)
         };
         let found_out_of_reach = async {
             loop {
@@ -206,68 +203,38 @@ impl PagedMap {
             self.borrow_mut().install_lost_leaf(missing);
             return Ok(());
         }
-        let takes_neighbours = matches!(missing.key, PageKey::Leaf(_)) && self.spare_pages.are_left();
-        let load = if takes_neighbours {
-            Load::Stretch(stretch_of(missing.location))
-        } else {
-            Load::Page(missing.key)
+        let mut takes_neighbours = matches!(missing.key, PageKey::Leaf(_)) && self.spare_pages.are_left();
+        let load = match (missing.key, self.extent_reader.cold_home_of(missing.name())) {
+            _ if !takes_neighbours => Load::Page(missing.key),
+            (PageKey::Leaf(leaf), Some(extent)) => {
+                Load::Stretch((extent.id.number, (leaf / page::FANOUT) as u32))
+            }
+            _ => Load::Stretch(stretch_of(missing.location)),
         };
         let Some(_leader) = self.loading.begin_or_await(load).await else { return Ok(()) };
-        let mut neighbours = if takes_neighbours { self.borrow().neighbours_of(missing) } else { Vec::new() };
-        self.spare_pages.admit(&mut neighbours);
         let mut retry = Retry::default();
         while self.borrow().page(missing.key).err() == Some(missing) {
             // A slot that cannot be read must not keep the wanted page from being read, so the neighbours are tried
             // only once.
-            let neighbours = std::mem::take(&mut neighbours);
-            let (first, last) =
-                neighbours.iter().fold((missing.location, missing.location), |(first, last), page| {
-                    (first.min(page.location), last.max(page.location))
-                });
-            let options = self.extent_reader.options_for_map(first, self.page_heat());
-            match self.extent_reader.fetch_remaining(first, last.slot() - first.slot() + 1, options).await {
-                Ok(slots) if slots.iter().all(|&(at, _)| at != missing.location) => {
-                    self.after_failure(&mut retry, missing, Failure::Gone).await?;
-                }
-                Ok(slots) => {
-                    let is_serving = self.ownership.phase() == Phase::Serving;
-                    if !is_serving && self.counted_as_progress.borrow_mut().insert(missing.key) {
-                        self.ownership.note_progress();
-                    }
-                    return self.install(missing, neighbours, &slots).map_err(|error| {
-                        tracing::error!(volume = self.ownership.info.name, ?missing, "{error}");
-                        IoError::Unreadable
-                    });
-                }
-                Err(_) if first != last => {}
-                Err(failure) => self.after_failure(&mut retry, missing, failure).await?,
+            match self.read_page(missing, std::mem::take(&mut takes_neighbours)).await {
+                Ok(read) => return self.install(missing, read),
+                Err(None) => {}
+                Err(Some(failed)) => self.after_failure(&mut retry, missing, failed).await?,
             }
         }
         Ok(())
     }
 
-    /// Takes in pages from the `slots`, which are in order. A neighbour that is malformed is left for whoever needs it.
-    fn install(
-        &self,
-        wanted: Missing,
-        mut pages: Vec<Missing>,
-        slots: &[(Location, Revealed)],
-    ) -> Result<(), Malformed> {
-        pages.push(wanted);
-        pages.sort_by_key(|page| page.location);
-        for in_slot in pages.chunk_by(|one, next| one.location == next.location) {
-            let location = in_slot[0].location;
-            let found = slots.binary_search_by_key(&location, |&(at, _)| at).map_err(|_| Malformed);
-            let stored = found.and_then(|nth| page::unpack(&slots[nth].1.block(0)));
-            for missing in in_slot {
-                let page = stored.iter().flatten().find(|page| page.key == missing.key).ok_or(Malformed);
-                let installed = page.and_then(|page| self.borrow_mut().install(page, location));
-                if *missing == wanted {
-                    installed?;
-                }
-            }
+    fn install(&self, missing: Missing, ReadPages { wanted, neighbours }: ReadPages) -> Result<(), IoError> {
+        let is_serving = self.ownership.phase() == Phase::Serving;
+        if !is_serving && self.counted_as_progress.borrow_mut().insert(missing.key) {
+            self.ownership.note_progress();
         }
-        Ok(())
+        neighbours.iter().for_each(|(location, page)| _ = self.borrow_mut().install(page, *location));
+        wanted.and_then(|page| self.borrow_mut().install(&page, missing.location)).map_err(|error| {
+            tracing::error!(volume = self.ownership.info.name, ?missing, "{error}");
+            IoError::Unreadable
+        })
     }
 
     /// Asks for the leaves of deferred blocks to be read soon, if there are any.

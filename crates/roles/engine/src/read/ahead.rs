@@ -4,6 +4,7 @@
 //! change, so it cannot be stale. It is handed out once: this is not a cache.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_cache::volume::{ReadAheadHits, Streams, Stride};
 use weir_core::slot::BLOCK_BYTES;
+use weir_format::extent::Name;
 use weir_format::protection::Plain;
 use weir_host::Signal;
 
@@ -97,8 +99,8 @@ impl Reader {
         let leaves = self.map.pin(&blocks).await.ok()?;
         let mut runs = self.runs_of(blocks).await.ok()?;
         drop(leaves);
-        runs.truncate(stride.most_runs());
-        let mut stored: Vec<Run> = runs.iter().copied().filter(|run| run.location.is_some()).collect();
+        runs.truncate(self.runs_within(&runs, stride.most_runs()));
+        let stored: Vec<Run> = runs.iter().copied().filter(|run| run.location.is_some()).collect();
         let count: u64 = stored.iter().map(|run| u64::from(run.count)).sum();
         let caching = match stored.first() {
             Some(run) if self.promotes_stream(run.location, count) => self.count_window(&stored),
@@ -106,11 +108,12 @@ impl Reader {
         };
         let mut harvest = RefCell::<Harvest>::default();
         // Runs that lie close together then go in one call, and each piece is read from front to back.
-        stored.sort_unstable_by_key(|run| run.location);
+        let mut spans = self.spans_of(&stored, caching.options(), &harvest).await;
+        spans.sort_unstable_by_key(|span| span.first);
         // A wide window queues behind the stream's own reads. To hedge it would only read its bytes again.
-        let own_queue = SEEK * stored.len() as u32 + TRANSFER * (stride.blocks_ahead + count) as u32;
+        let own_queue = SEEK * spans.len() as u32 + TRANSFER * (stride.blocks_ahead + count) as u32;
         let patience = if stride.is_wide { own_queue.min(MAX_PATIENCE) } else { Duration::ZERO };
-        self.read_runs(&stored, caching, patience, &harvest).await;
+        self.read_spans(spans, caching, patience, &harvest).await;
         if harvest.get_mut().take_setback().is_some() {
             return None;
         }
@@ -125,6 +128,18 @@ impl Reader {
             }));
         }
         Some(prefetched)
+    }
+
+    /// Returns how many of the first runs can be had for so many seeks. Those in one cold extent lie together, and share one.
+    fn runs_within(&self, runs: &[Run], most_seeks: usize) -> usize {
+        let (mut seeks, mut cold) = (0, BTreeSet::new());
+        let is_within = |run: &&Run| {
+            let home =
+                run.location.and_then(|at| self.extent_reader.cold_home_of(Name::block(run.block, at)));
+            seeks += usize::from(home.is_none_or(|extent| cold.insert(extent.id.number)));
+            seeks <= most_seeks
+        };
+        if runs.len() <= most_seeks { runs.len() } else { runs.iter().take_while(is_within).count() }
     }
 
     /// Takes blocks that have been read ahead. Returns `None` if any of the blocks was not read after all, or has

@@ -1,12 +1,12 @@
-//! Reads many runs with one call to each node.
+//! Reads many spans with one call to each node.
 //!
-//! After random writes a long read is a hundred runs or more, and a call costs more than a short run's bytes. Only
-//! the healthy case is handled here: at any trouble, each run goes on by itself.
+//! After random writes a long read is a hundred spans or more, and a call costs more than a short span's bytes. Only
+//! the healthy case is handled here: at any trouble, each span goes on by itself.
 
 use std::cell::RefCell;
-use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,13 +15,13 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{Geometry, VolumeId};
 use weir_format::protection::{ExtentKey, Protection, Revealed};
-use weir_format::record::Record;
 use weir_wire::node::Gather;
 
 use super::harvest::{BrokenOff, Harvest};
-use super::{Caching, Reader, Run};
+use super::spans::{Span, Spans};
+use super::{Caching, Reader};
+use crate::blocks::Parts;
 use crate::cell::Node;
-use crate::extents::Location;
 use crate::fetch::{Failure, LATE_AFTER, PieceRead, ReadOptions};
 use crate::stopwatch;
 
@@ -29,26 +29,32 @@ use crate::stopwatch;
 const MAX_BATCH_SLOTS: u32 = Geometry::UNIT_SLOTS;
 const CALLS_AT_ONCE: usize = 64;
 
-/// A run that lies in one piece.
-struct RunRead {
-    run: Run,
-    first: Location,
+/// A span that lies in one piece, and what it takes to check its slots.
+struct Wanted {
+    span: Span,
+    creator: VolumeId,
+    key: Option<ExtentKey>,
+}
+
+/// How a span is read.
+struct SpanRead {
     options: ReadOptions,
     piece_read: PieceRead,
-    key: Option<ExtentKey>,
 }
 
 struct Batch {
     node: Rc<Node>,
     slots: u32,
-    run_reads: Vec<RunRead>,
+    /// These go together.
+    wanted: Vec<Wanted>,
+    reads: Vec<SpanRead>,
 }
 
 /// A node's answer, which has been found right throughout.
 struct Gathered {
-    /// This is for the runs that have gone on by themselves meanwhile.
+    /// This is for the spans that have gone on by themselves meanwhile.
     stored: Bytes,
-    runs: Vec<Revealed>,
+    blocks: RefCell<Vec<Parts>>,
 }
 
 type Answer = Shared<LocalBoxFuture<'static, Option<Rc<Gathered>>>>;
@@ -57,77 +63,86 @@ impl Reader {
     /// A node that still responds has `patience` more than usual before its answer is late.
     pub(super) async fn read_together(
         &self,
-        runs: &[Run],
+        spans: Spans,
         caching: Caching,
         patience: Duration,
         harvest: &RefCell<Harvest>,
     ) {
-        let (batches, unbatched) = self.sort_by_node(runs, caching);
+        let (batches, unbatched) = self.sort_by_node(spans, caching);
         let together =
             batches.into_iter().map(|batch| self.read_batch(batch, patience, harvest).boxed_local());
-        let alone = unbatched.into_iter().map(|run| {
-            self.read_run(run, caching).map(move |read| harvest.borrow_mut().note(run, read)).boxed_local()
+        let alone = unbatched.iter().map(|span| {
+            self.read_span(span, caching).map(|read| harvest.borrow_mut().note(span, read)).boxed_local()
         });
         let _: Result<(), BrokenOff> =
             stream::iter(together.chain(alone)).buffer_unordered(CALLS_AT_ONCE).try_collect().await;
     }
 
-    /// Sorts the runs into batches by node. It also returns the runs that no healthy node is to be asked for.
-    fn sort_by_node(&self, runs: &[Run], caching: Caching) -> (Vec<Batch>, Vec<Run>) {
+    /// Sorts the spans into batches by node. It also returns those that no healthy node is to be asked for alone.
+    fn sort_by_node(&self, spans: Spans, caching: Caching) -> (Vec<Batch>, Vec<Span>) {
         let (mut batches, mut unbatched) = (Vec::<Batch>::new(), Vec::new());
-        let (mut runs, mut rest) = (runs.iter().copied(), None);
-        while let Some(run) = rest.take().or_else(|| runs.next()) {
-            let Some(run_read) = self.plan_run_read(run, caching) else {
-                unbatched.push(run);
+        let (mut spans, mut rest) = (spans.into_iter(), None);
+        while let Some(mut span) = rest.take().or_else(|| spans.next()) {
+            let mut read = self.plan_read(&span, caching);
+            if let Some(slots) =
+                read.as_ref().map(|it| it.piece_read.read.count).filter(|&it| it < span.slots)
+            {
+                rest = span.split_off(slots);
+                // A block of a cold extent may lie in two pieces.
+                if span.slots != slots {
+                    read = self.plan_read(&span, caching).filter(|it| it.piece_read.read.count == span.slots);
+                }
+            }
+            let Some(read) = read else {
+                unbatched.push(span);
                 continue;
             };
-            let (node, slots) = (&run_read.piece_read.node, run_read.run.count);
-            rest = run.after(slots);
+            let (node, slots, reader) = (&read.piece_read.node, span.slots, &self.extent_reader);
+            let (creator, key) = (reader.creator_of(span.first), reader.key_of_extent(span.first.extent()));
+            let wanted = Wanted { span, creator, key };
             match batches.iter_mut().rfind(|batch| batch.node.id == node.id) {
                 Some(batch) if batch.slots + slots <= MAX_BATCH_SLOTS => {
                     batch.slots += slots;
-                    batch.run_reads.push(run_read);
+                    batch.wanted.push(wanted);
+                    batch.reads.push(read);
                 }
-                _ => batches.push(Batch { node: node.clone(), slots, run_reads: vec![run_read] }),
+                _ => {
+                    batches.push(Batch { node: node.clone(), slots, wanted: vec![wanted], reads: vec![read] })
+                }
             }
         }
         (batches, unbatched)
     }
 
-    /// Plans a read of as much of the start of a run as is in one piece.
-    fn plan_run_read(&self, run: Run, caching: Caching) -> Option<RunRead> {
-        let first = run.location.filter(|first| !self.extent_reader.must_compare(first.extent()))?;
-        let options = self.options_for(&run, first, caching);
-        let piece_read = self
-            .extent_reader
-            .piece_read(first, run.count, options)
-            .ok()
-            .filter(|piece_read| !piece_read.starts_elsewhere())?;
-        let key = self.extent_reader.key_of_extent(first.extent());
-        Some(RunRead { run: Run { count: piece_read.read.count, ..run }, first, options, piece_read, key })
+    /// Plans a read of as much of the start of a span as is in one piece.
+    fn plan_read(&self, span: &Span, caching: Caching) -> Option<SpanRead> {
+        if self.extent_reader.must_compare(span.first.extent()) {
+            return None;
+        }
+        let options = self.options_for(span, caching);
+        let piece_read = self.extent_reader.piece_read(span.first, span.slots, options).ok()?;
+        (!piece_read.starts_elsewhere()).then_some(SpanRead { options, piece_read })
     }
 
     async fn read_batch(
         &self,
-        Batch { node, slots, run_reads }: Batch,
+        Batch { node, slots, wanted, reads }: Batch,
         patience: Duration,
         harvest: &RefCell<Harvest>,
     ) -> Result<(), BrokenOff> {
-        run_reads.iter().for_each(|_| self.ownership.cell.nodes.note_read());
-        let call = Gather { reads: run_reads.iter().map(|run_read| run_read.piece_read.read).collect() };
+        reads.iter().for_each(|_| self.ownership.cell.nodes.note_read());
+        let call = Gather { reads: reads.iter().map(|read| read.piece_read.read).collect() };
         let (reply, host) =
             (node.call_in(self.ownership.lane_for(slots), &call), self.ownership.host.clone());
-        let describe = |&RunRead { run, first, key, .. }: &RunRead| Wanted {
-            blocks: run.blocks(),
-            first_slot: first.slot(),
-            creator: self.extent_reader.creator_of(first),
-            key,
-        };
-        let wanted: Vec<_> = run_reads.iter().map(describe).collect();
+        let wanted = Arc::new(wanted);
+        let for_check = wanted.clone();
         let checked = async move {
-            let Ok((Ok(served), all)) = reply.await else { return None };
+            let Ok((Ok(served), stored)) = reply.await else { return None };
             stopwatch::lap_for_read(&host, served);
-            host.offload_if_large(all.len(), move || reveal_runs(all, slots, &wanted)).await.map(Rc::new)
+            let bytes = stored.len().max(for_check.iter().map(|it| it.span.decompressed_bytes()).sum());
+            let check = move || blocks_in(&stored, slots, &for_check).map(|blocks| (stored, blocks));
+            let (stored, blocks) = host.offload_if_large(bytes, check).await?;
+            Some(Rc::new(Gathered { stored, blocks: blocks.into() }))
         };
         let answer: Answer = checked.boxed_local().shared();
         let host = &self.ownership.host;
@@ -136,78 +151,59 @@ impl Reader {
             drop(host.timeout(patience, select(answer.clone(), has_stopped)).await);
         }
         if let Some(Some(all)) = answer.peek() {
-            return run_reads.iter().zip(&all.runs).try_for_each(|(&RunRead { run, .. }, slots)| {
-                harvest.borrow_mut().note(run, Ok((0..run.count).map(|nth| slots.block(nth)).collect()))
-            });
+            let mut read = wanted.iter().zip(all.blocks.take());
+            return read.try_for_each(|(wanted, blocks)| harvest.borrow_mut().note(&wanted.span, Ok(blocks)));
         }
-        let starts =
-            run_reads.iter().scan(0, |end, run_read| Some(std::mem::replace(end, *end + run_read.run.count)));
-        let retry_run = async |(run_read, start): (&RunRead, u32)| {
-            let slots = self.retry_run(run_read, start, &answer).await;
-            let blocks = slots.and_then(|slots| self.blocks_in(&slots, run_read.run));
-            harvest.borrow_mut().note(run_read.run, blocks)
+        let starts = wanted.iter().scan(0, |end, it| Some(std::mem::replace(end, *end + it.span.slots)));
+        let retry = async |((wanted, read), start): ((&Wanted, &SpanRead), u32)| {
+            let blocks = match self.retry_span(wanted, read, start, &answer).await {
+                Ok(slots) => self.blocks_in(&wanted.span, slots).await,
+                Err(failure) => Err(failure),
+            };
+            harvest.borrow_mut().note(&wanted.span, blocks)
         };
-        try_join_all(run_reads.iter().zip(starts).map(retry_run)).await.map(drop)
+        try_join_all(wanted.iter().zip(&reads).zip(starts).map(retry)).await.map(drop)
     }
 
-    /// Reads one run of a batch that is late or has failed. While the call is only late it is not made again, which
+    /// Reads one span of a batch that is late or has failed. While the call is only late it is not made again, which
     /// would add to the load of a busy disk.
-    async fn retry_run(&self, run_read: &RunRead, start: u32, answer: &Answer) -> Result<Revealed, Failure> {
+    async fn retry_span(
+        &self,
+        &Wanted { span: Span { first, slots, .. }, key, .. }: &Wanted,
+        read: &SpanRead,
+        start: u32,
+        answer: &Answer,
+    ) -> Result<Revealed, Failure> {
+        let (reader, cut_from) =
+            (&self.extent_reader, |all: &Gathered| slot::slice(&all.stored, start, slots));
+        let numbers = first.slot()..first.slot() + slots;
+        let reveal = |stored| reader.reveal(first.extent(), key, numbers.clone(), stored, read.options.class);
         if answer.peek().is_none() {
-            let direct = pin!(
-                answer
-                    .clone()
-                    .map(|all| Ok(run_read.cut_from(&all.ok_or(Failure::OutOfReach)?.stored, start)))
-            );
-            if let Ok(slots) =
-                self.extent_reader.read_late(run_read.first, &run_read.piece_read, direct).await
-            {
-                return self.reveal(run_read, slots).await;
+            let direct =
+                pin!(answer.clone().map(|all| all.as_deref().map(cut_from).ok_or(Failure::OutOfReach)));
+            if let Ok(stored) = reader.read_late(first, &read.piece_read, direct).await {
+                return reveal(stored).await;
             }
         }
         match answer.peek() {
-            Some(Some(all)) => self.reveal(run_read, run_read.cut_from(&all.stored, start)).await,
-            _ => self.extent_reader.fetch(run_read.first, run_read.run.count, run_read.options).await,
+            Some(Some(all)) => reveal(cut_from(all)).await,
+            _ => reader.fetch(first, slots, read.options).await,
         }
     }
-
-    async fn reveal(&self, run_read: &RunRead, stored: Bytes) -> Result<Revealed, Failure> {
-        let RunRead { run, first, options, key, .. } = *run_read;
-        let numbers = first.slot()..first.slot() + run.count;
-        self.extent_reader.reveal(first.extent(), key, numbers, stored, options.class).await
-    }
 }
 
-/// What the slots of one run must be.
-struct Wanted {
-    blocks: Range<u64>,
-    first_slot: u32,
-    creator: VolumeId,
-    key: Option<ExtentKey>,
-}
-
-/// Returns `None` unless `stored` is `count` intact and true slots, which say that they are the `wanted` blocks. It
-/// goes run by run, so that each slot is brought into the processor's cache once.
-fn reveal_runs(stored: Bytes, count: u32, wanted: &[Wanted]) -> Option<Gathered> {
+/// Returns `None` unless `stored` is `count` intact and true slots, which say that they are the `wanted` ones. It
+/// goes span by span, so that each slot is brought into the processor's cache once.
+fn blocks_in(stored: &Bytes, count: u32, wanted: &[Wanted]) -> Option<Vec<Parts>> {
     if stored.len() != count as usize * SLOT_BYTES {
         return None;
     }
-    let (mut scanned, mut start, mut runs) = (slot::scan(&stored), 0, Vec::with_capacity(wanted.len()));
-    for &Wanted { ref blocks, first_slot, creator, key } in wanted {
-        let count = (blocks.end - blocks.start) as u32;
-        scanned.by_ref().take(count as usize).all(slot::is_intact).then_some(())?;
-        let run =
-            Protection::of(key).reveal(creator, first_slot.., slot::slice(&stored, start, count)).ok()?;
-        let is_wanted = |(block, nth)| run.record(nth, creator) == Some(Record::Block(block));
-        runs.push(blocks.clone().zip(0..).all(is_wanted).then_some(run)?);
-        start += count;
+    let (mut scanned, mut start, mut blocks) = (slot::scan(stored), 0, Vec::with_capacity(wanted.len()));
+    for &Wanted { ref span, creator, key } in wanted {
+        scanned.by_ref().take(span.slots as usize).all(slot::is_intact).then_some(())?;
+        let slots = slot::slice(stored, start, span.slots);
+        blocks.push(span.blocks_in(&Protection::of(key).reveal(creator, span.first.slot().., slots).ok()?)?);
+        start += span.slots;
     }
-    drop(scanned);
-    Some(Gathered { stored, runs })
-}
-
-impl RunRead {
-    fn cut_from(&self, all: &Bytes, start: u32) -> Bytes {
-        slot::slice(all, start, self.run.count)
-    }
+    Some(blocks)
 }

@@ -8,10 +8,10 @@ use std::ops::Range;
 
 use weir_core::ExtentNumber;
 
-use super::Run;
+use super::spans::{Holds, Span};
 use crate::blocks::Parts;
 use crate::extents::Location;
-use crate::fetch::Failure;
+use crate::fetch::{Failed, Failure};
 
 #[derive(Default)]
 pub(super) struct Harvest {
@@ -31,15 +31,25 @@ pub(super) struct Setback {
 pub(super) struct BrokenOff;
 
 impl Harvest {
-    pub fn note(&mut self, run: Run, outcome: Result<Parts, Failure>) -> Result<(), BrokenOff> {
-        let failure = match outcome {
-            Ok(parts) => {
-                self.read.push((run.blocks(), parts));
-                return Ok(());
+    pub fn note(&mut self, span: &Span, outcome: Result<Parts, Failure>) -> Result<(), BrokenOff> {
+        match (outcome, &span.holds) {
+            (Err(failure), _) => return self.fail(Failed { at: span.first, failure }),
+            (Ok(parts), Holds::Cold { blocks, .. }) if span.blocks().count() > blocks.len() => {
+                let mut parts = parts.into_iter();
+                for row in blocks.chunk_by(|one, next| one.0 + 1 == next.0) {
+                    self.add(row[0].0..row[0].0 + row.len() as u64, parts.by_ref().take(row.len()).collect());
+                }
             }
-            Err(failure) => failure,
-        };
-        let at = run.location.expect("a hole is always read");
+            (Ok(parts), _) => self.add(span.blocks(), parts),
+        }
+        Ok(())
+    }
+
+    pub fn add(&mut self, blocks: Range<u64>, parts: Parts) {
+        self.read.push((blocks, parts));
+    }
+
+    pub fn fail(&mut self, Failed { at, failure }: Failed) -> Result<(), BrokenOff> {
         let setback = self.setback.get_or_insert_with(|| Setback { at, failure, extents: BTreeSet::new() });
         setback.extents.insert(at.extent());
         if at < setback.at {

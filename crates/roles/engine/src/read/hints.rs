@@ -3,14 +3,18 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use weir_cache::volume::{Counted, Elsewhere, GRANULE_BLOCKS, prefetches_for, promotion_for};
+use weir_cache::volume::{
+    Counted, Elsewhere, GRANULE_BLOCKS, neighbourhood_of, prefetches_for, promotion_among, promotion_for,
+};
 use weir_core::{Heat, Promotion, VolumeId};
+use weir_format::extent::{Name, Subject};
 use weir_wire::node::{Class, Prefetch};
 
+use super::spans::{Holds, Span};
 use super::{Reader, Run};
 use crate::cell::HeatListener;
 use crate::extents::Location;
-use crate::fetch::ReadOptions;
+use crate::fetch::{Interest, ReadOptions};
 use crate::map::{PageKey, page};
 
 /// Beyond this many for a volume, rewritten blocks are left for their next reader to promote.
@@ -24,6 +28,16 @@ pub enum Caching {
     Count,
     /// The read promotes, but its granule has just been counted.
     Repeat,
+}
+
+impl Caching {
+    /// Returns the options of such a read, but for its heat and its neighbours.
+    pub(super) fn options(self) -> ReadOptions {
+        match self {
+            Self::Ignore => ReadOptions::plain(Class::Client),
+            Self::Count | Self::Repeat => ReadOptions::promoting(Promotion::alone(Heat::of_reads(1))),
+        }
+    }
 }
 
 impl Reader {
@@ -62,7 +76,9 @@ impl Reader {
     /// seek brings in the rest.
     fn prefetch_elsewhere(&self, stretch: Range<u64>, read: u64) {
         let (map, nodes) = (self.map.borrow(), &self.ownership.cell.nodes);
-        let place_of = |block| self.extent_reader.place_of(map.recall(block).ok()??);
+        let first_slot_of =
+            |block| self.extent_reader.slots_of(Name::block(block, map.recall(block).ok()??)).next();
+        let place_of = |block| self.extent_reader.place_of(first_slot_of(block)?);
         let Some((read, _)) = place_of(read).filter(|_| !nodes.are_overloaded()) else { return };
         let stretch = stretch.start..stretch.end.min(self.ownership.blocks());
         for Elsewhere { piece: (piece, node), first, after } in prefetches_for(stretch, read, place_of) {
@@ -73,26 +89,45 @@ impl Reader {
         }
     }
 
-    /// Returns the options for reading a `run` that begins `at` a slot. They name the neighbours that one seek would
-    /// also bring in.
-    pub(super) fn options_for(&self, run: &Run, at: Location, caching: Caching) -> ReadOptions {
+    /// Returns the options for reading a span. They name the neighbours that one seek would also bring in.
+    pub(super) fn options_for(&self, span: &Span, caching: Caching) -> ReadOptions {
         if caching == Caching::Ignore {
-            return ReadOptions::plain(Class::Client);
+            return caching.options();
         }
-        let (map, leaf_number) = (self.map.borrow(), run.block / page::FANOUT);
+        let (blocks, at, locality) = (span.blocks(), span.first, self.locality.borrow());
+        let (map, leaf_number) = (self.map.borrow(), blocks.start / page::FANOUT);
         let leaf = map.page(PageKey::Leaf(leaf_number)).ok().flatten();
-        let slot_of = |block: u64| {
-            let location = match leaf.filter(|_| block / page::FANOUT == leaf_number) {
-                Some(leaf) => leaf[(block % page::FANOUT) as usize],
-                None if block < self.ownership.blocks() => map.recall(block).ok().flatten(),
-                None => None,
-            };
-            location.filter(|other| other.extent() == at.extent()).map(Location::slot)
+        let birth_of = |block: u64| match leaf.filter(|_| block / page::FANOUT == leaf_number) {
+            Some(leaf) => leaf[(block % page::FANOUT) as usize],
+            None if block < self.ownership.blocks() => map.recall(block).ok().flatten(),
+            None => None,
         };
-        let heat = self.heat_at(run.block, at).max(Heat::of_reads(1));
+        // A cold extent may have the births of several creators.
+        let heat = self.heat_at(blocks.start, birth_of(blocks.start).unwrap_or(at)).max(Heat::of_reads(1));
         let alone = Promotion { is_repeat: caching == Caching::Repeat, ..Promotion::alone(heat) };
-        let promotion = promotion_for(alone, run.blocks(), at.slot(), &self.locality.borrow(), slot_of);
-        ReadOptions::promoting(promotion)
+        ReadOptions::promoting(match span.holds {
+            Holds::Log { .. } => {
+                let slot_of =
+                    |block| birth_of(block).filter(|it| it.extent() == at.extent()).map(Location::slot);
+                promotion_for(alone, blocks, at.slot(), &locality, slot_of)
+            }
+            Holds::Cold { extent, .. } => {
+                let around = neighbourhood_of(&blocks, &locality);
+                let own = birth_of(blocks.start).map(|born| Name::block(blocks.start, born));
+                let listing =
+                    own.and_then(|own| self.extent_reader.known_listing(extent, own, Interest::None));
+                let entries = listing
+                    .iter()
+                    .flat_map(|it| it.entries_from(Name::block(around.start, Location::ORIGIN)));
+                let near = entries.map_while(|(name, place)| match name.key.subject() {
+                    Subject::Block(block) if block < around.end => Some((block, name.born, place)),
+                    _ => None,
+                });
+                let live = near.filter(|&(block, born, _)| birth_of(block) == Some(born));
+                let slots = live.flat_map(|(block, _, place)| place.slots().map(move |slot| (block, slot)));
+                promotion_among(alone, &blocks, at.slot()..at.slot() + span.slots, &locality, slots)
+            }
+        })
     }
 
     /// Frees the flash that a block's old version may have. If it is `rewritten`, the new version takes its place.
@@ -100,7 +135,7 @@ impl Reader {
         // If this gateway knows the block to be hot, it has said so with the write.
         let may_be_hot = is_rewritten && self.heat_of(block) == Heat::UNREAD;
         let listener = may_be_hot.then(|| (Rc::downgrade(self) as _, block));
-        self.extent_reader.invalidate(old, listener);
+        self.extent_reader.invalidate_block(Name::block(block, old), listener);
     }
 
     /// Makes the node that serves these blocks keep them on flash. The read waits behind clients, destaging and
@@ -112,8 +147,11 @@ impl Reader {
                 |&(block, nth): &(u64, u32)| self.map.borrow().recall(block) == Ok(Some(at.plus(nth)));
             let count = blocks.clone().zip(0..).take_while(follows).count() as u32;
             let run = Run { block: blocks.start, count, location: Some(at) };
-            let options = self.options_for(&run, at, Caching::Repeat).in_class(Class::Warming);
-            let _ = self.extent_reader.fetch(at, count, options).await;
+            let for_index = Caching::Repeat.options().in_class(Class::Warming);
+            for span in self.spans_of(&[run], for_index, &Default::default()).await {
+                let options = self.options_for(&span, Caching::Repeat).in_class(Class::Warming);
+                let _ = self.extent_reader.fetch(span.first, span.slots, options).await;
+            }
         }
     }
 }

@@ -98,13 +98,15 @@ impl Reader {
         Some(cut_to(range, parts))
     }
 
-    /// Offers the `blocks` of a run, which have been fetched and checked.
-    pub(super) fn offer_hot(&self, run: Run, blocks: &[Plain]) {
-        let Some(first) = run.location.filter(|_| u64::from(run.count) <= MAX_READ_BLOCKS) else { return };
+    /// Offers the `blocks` of runs without holes, which have been fetched and checked.
+    pub(super) fn offer_hot(&self, runs: &[Run], blocks: &[Plain]) {
+        if blocks.len() as u64 > MAX_READ_BLOCKS {
+            return;
+        }
         let (mut hot, now) = (self.hot.cache.blocks.borrow_mut(), self.ownership.cell.latency.last_reading());
-        for ((block, nth), data) in run.blocks().zip(0..).zip(blocks) {
+        for ((block, born), data) in runs.iter().flat_map(|run| run.births()).zip(blocks) {
             // A block would keep the whole buffer that it was cut from.
-            hot.offer((self.hot.reader, block), now, || (first.plus(nth), data.detached()));
+            hot.offer((self.hot.reader, block), now, || (born, data.detached()));
         }
     }
 

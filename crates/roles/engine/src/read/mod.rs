@@ -1,6 +1,6 @@
-//! Reads blocks. A range of bytes is turned into runs of slots, which are [fetched](crate::fetch) and checked.
+//! Reads blocks. A range of bytes is turned into runs of names, and those into [`spans`] of slots, which are [fetched](crate::fetch) and checked.
 //!
-//! A read of many runs is [gathered](gather) into one call for each node. A sequential reader is [read ahead
+//! A read of many spans is [gathered](gather) into one call for each node. A sequential reader is [read ahead
 //! of](ahead). Other reads carry [hints] for the flash caches of the nodes. Clones share their reads of a
 //! [`template`]. The [hot] blocks are kept in memory.
 
@@ -10,6 +10,7 @@ mod harvest;
 mod hints;
 mod hot;
 mod rewarm;
+mod spans;
 mod template;
 
 use std::cell::{Cell, RefCell};
@@ -25,12 +26,12 @@ pub use hot::ReadCache;
 use hot::ReadCacheShare;
 pub use rewarm::{rewarm, undo_rewarming};
 use smallvec::SmallVec;
+use spans::{Span, Spans};
 use template::StreamQuota;
 pub use template::TemplateReads;
 use weir_cache::volume::{Locality, ReadCounts, is_bulk};
 use weir_core::slot::BLOCK_BYTES;
 use weir_format::protection::{Plain, Revealed};
-use weir_format::record::Record;
 use weir_wire::node::Class;
 use weir_wire::types::slow::Stage;
 
@@ -46,7 +47,7 @@ use crate::stopwatch;
 /// Runs are no longer than this, so that a run of holes is one part.
 const MAX_RUN_BLOCKS: u32 = (Plain::MAX_ZEROS / BLOCK_BYTES) as u32;
 
-/// Consecutive blocks that are in consecutive slots, or are all holes.
+/// Consecutive blocks that were born in consecutive slots, or are all holes.
 #[derive(Clone, Copy)]
 struct Run {
     block: u64,
@@ -57,6 +58,11 @@ struct Run {
 impl Run {
     fn blocks(&self) -> Range<u64> {
         self.block..self.block + u64::from(self.count)
+    }
+
+    /// Returns each block with the slot of its birth. A run of holes has none.
+    fn births(self) -> impl Iterator<Item = (u64, Location)> {
+        self.blocks().zip(0..).filter_map(move |(block, nth)| Some((block, self.location?.plus(nth))))
     }
 
     /// Returns what is left without its first `count` blocks, if anything.
@@ -157,8 +163,10 @@ impl Reader {
 
     /// Makes one attempt to read a block from where it was, which promotes nothing.
     pub async fn try_read_block(&self, block: u64, location: Location, class: Class) -> Option<Plain> {
-        let slot = self.extent_reader.fetch(location, 1, ReadOptions::plain(class)).await.ok()?;
-        self.blocks_in(&slot, Run { block, count: 1, location: Some(location) }).ok()?.pop()
+        let (run, options) = (Run { block, count: 1, location: Some(location) }, ReadOptions::plain(class));
+        let span = self.spans_of(&[run], options, &RefCell::default()).await.pop()?;
+        let slots = self.extent_reader.fetch(span.first, span.slots, options).await.ok()?;
+        self.blocks_in(&span, slots).await.ok()?.pop()
     }
 
     pub async fn read_range(
@@ -175,17 +183,20 @@ impl Reader {
         if caching != Caching::Ignore {
             self.map.borrow_mut().mark_read(&blocks);
         }
-        match runs[..] {
-            [only] => match self.read_run(only, caching).await {
-                Ok(parts) => {
-                    if caching != Caching::Ignore {
-                        self.offer_hot(only, &parts);
+        let spans = self.spans_of(&runs, caching.options(), &harvest).await;
+        match &spans[..] {
+            [only] if only.block_count() as u64 == blocks.end - blocks.start => {
+                match self.read_span(only, caching).await {
+                    Ok(parts) => {
+                        if caching != Caching::Ignore {
+                            self.offer_hot(&runs, &parts);
+                        }
+                        return Ok(cut_to(&range, parts));
                     }
-                    return Ok(cut_to(&range, parts));
+                    failed => _ = harvest.borrow_mut().note(only, failed),
                 }
-                failed => _ = harvest.borrow_mut().note(only, failed),
-            },
-            ref runs => Box::pin(self.read_together(runs, caching, Duration::ZERO, &harvest)).await,
+            }
+            _ => Box::pin(self.read_spans(spans, caching, Duration::ZERO, &harvest)).await,
         }
         let setback = harvest.borrow_mut().take_setback();
         if let Some(setback) = setback {
@@ -218,7 +229,8 @@ impl Reader {
                 runs.extend(self.runs_of(gap).await?);
             }
             let read_before = harvest.borrow().runs_read();
-            self.read_runs(&runs, caching, Duration::ZERO, harvest).await;
+            let spans = self.spans_of(&runs, caching.options(), harvest).await;
+            self.read_spans(spans, caching, Duration::ZERO, harvest).await;
             let Some(next) = harvest.borrow_mut().take_setback() else { return Ok(()) };
             setback = next;
             if harvest.borrow().runs_read() > read_before {
@@ -227,19 +239,21 @@ impl Reader {
         }
     }
 
-    /// Makes one attempt to read the runs.
-    async fn read_runs(
+    /// Makes one attempt to read the spans.
+    async fn read_spans(
         &self,
-        runs: &[Run],
+        spans: Spans,
         caching: Caching,
         patience: Duration,
         harvest: &RefCell<Harvest>,
     ) {
-        if let [only] = *runs {
-            let outcome = self.read_run(only, caching).await;
-            let _ = harvest.borrow_mut().note(only, outcome);
-        } else {
-            Box::pin(self.read_together(runs, caching, patience, harvest)).await;
+        match &spans[..] {
+            [] => {}
+            [only] => {
+                let outcome = self.read_span(only, caching).await;
+                let _ = harvest.borrow_mut().note(only, outcome);
+            }
+            _ => Box::pin(self.read_together(spans, caching, patience, harvest)).await,
         }
     }
 
@@ -264,28 +278,27 @@ impl Reader {
         Ok(runs)
     }
 
-    async fn read_run(&self, run: Run, caching: Caching) -> Result<Parts, Failure> {
-        let Some(first) = run.location else {
-            return Ok(Parts::from_iter([Plain::zeros(run.count as usize * BLOCK_BYTES)]));
+    async fn read_span(&self, span: &Span, caching: Caching) -> Result<Parts, Failure> {
+        let options = self.options_for(span, caching);
+        let slots = match self.extents.is_template(span.first.extent()) {
+            true => Box::pin(self.fetch_from_template(span.first, span.slots, options)).await,
+            false => self.extent_reader.fetch(span.first, span.slots, options).await,
         };
-        let options = self.options_for(&run, first, caching);
-        let fetched = match self.extents.is_template(first.extent()) {
-            true => Box::pin(self.fetch_from_template(first, run.count, options)).await,
-            false => self.extent_reader.fetch(first, run.count, options).await,
-        };
-        fetched.and_then(|slots| self.blocks_in(&slots, run))
+        self.blocks_in(span, slots?).await
     }
 
-    /// Makes the last check: each slot must say that it is the block that was wanted.
-    fn blocks_in(&self, slots: &Revealed, run: Run) -> Result<Parts, Failure> {
-        let creator = self.extent_reader.creator_of(run.location.expect("a hole is not fetched"));
-        let block_in = |(block, nth)| {
-            if slots.record(nth, creator) != Some(Record::Block(block)) {
-                tracing::error!(volume = self.ownership.info.name, block, at = ?run.location, "a slot holds another block");
-                return Err(Failure::Damaged);
+    async fn blocks_in(&self, span: &Span, slots: Revealed) -> Result<Parts, Failure> {
+        let blocks = match span.decompressed_bytes() {
+            0 => span.blocks_in(&slots),
+            bytes => {
+                let span = span.clone();
+                Box::pin(self.ownership.host.offload_if_large(bytes, move || span.blocks_in(&slots))).await
             }
-            Ok(slots.block(nth))
         };
-        run.blocks().zip(0..).map(block_in).collect()
+        blocks.ok_or_else(|| {
+            let (volume, blocks) = (&self.ownership.info.name, span.blocks());
+            tracing::error!(volume, ?blocks, at = ?span.first, "a slot holds another block");
+            Failure::Damaged
+        })
     }
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use weir_core::{Heat, NodeId};
+use weir_format::extent::Name;
 use weir_host::{Host, Instant};
 use weir_wire::node::Demote;
 
@@ -192,8 +193,11 @@ impl Reader {
             let Some(&first) = entries.iter().flatten().next() else { return 0 };
             // The counts stay behind when a volume moves to another thread.
             let heat = self.heat_at(first_block, first).max(Heat::of_reads(u8::from(is_marked)));
-            let hot = entries.iter().flatten().filter(|_| heats.contains(&heat));
-            hot.filter(|&&at| self.extent_reader.note_hot_slot(at, heat, wanted)).count()
+            let names =
+                (first_block..).zip(entries).filter_map(|(block, at)| Some(Name::block(block, (*at)?)));
+            let hot =
+                names.filter(|_| heats.contains(&heat)).flat_map(|name| self.extent_reader.slots_of(name));
+            hot.filter(|&at| self.extent_reader.note_hot_slot(at, heat, wanted)).count()
         };
         self.map.borrow().known_granules(leaf).map(note).sum()
     }

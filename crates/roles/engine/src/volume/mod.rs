@@ -38,12 +38,13 @@ use repeats::ReplayedWrites;
 pub use request::{ExecuteError, Reply, Request};
 use stats::IoStats;
 use weir_cache::volume::ReadCounts;
-use weir_core::{CellId, ExtentNumber, SessionId};
+use weir_core::{CellId, ExtentNumber, SessionId, VolumeId};
+pub use weir_format::runs::Rectangle;
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::versions::CutOrder;
 use weir_wire::control::{Activity, Grant, Renew};
 use weir_wire::types::lost_slots::Survey;
-use weir_wire::types::{ExtentState, LEASE, Origin};
+use weir_wire::types::{Extent, ExtentState, LEASE, Origin};
 pub use write_group::WriteGroup;
 use write_serializer::WriteSerializer;
 
@@ -52,7 +53,7 @@ pub use crate::caller::Caller;
 use crate::cell::CellClient;
 pub use crate::error::IoError;
 use crate::extents::{Descriptions, Extents};
-use crate::fetch::{BitmapCache, ExtentReader};
+use crate::fetch::{BitmapCache, ExtentReader, IndexCache};
 use crate::floods::Meter;
 use crate::gc::{Accounting, Checkpointer, Cleaner, Collector, Cutter, Squeezer};
 use crate::log::Log;
@@ -78,6 +79,7 @@ pub struct Resources {
     pub read_cache: Rc<ReadCache>,
     pub spare_pages: Rc<SparePages>,
     pub bitmaps: Rc<BitmapCache>,
+    pub indexes: Rc<IndexCache>,
     pub descriptions: Rc<Descriptions>,
     template_reads: Rc<TemplateReads>,
     blocks_ahead: AheadBudget,
@@ -95,6 +97,7 @@ impl Resources {
             read_cache: Rc::new(ReadCache::new(read_cache_bytes)),
             spare_pages: Rc::default(),
             bitmaps: Rc::default(),
+            indexes: Rc::default(),
             descriptions: Rc::default(),
             template_reads: Rc::default(),
             blocks_ahead,
@@ -184,7 +187,12 @@ impl Volume {
         let scheduler = resources.scheduler_of(ownership.info.id.cell);
         let (id, shared) = (ownership.info.id, ownership.cell.shared.clone());
         let extents = Rc::new(Extents::new(ownership.clone(), grant, resources.descriptions.clone()));
-        let extent_reader = Rc::new(ExtentReader::new(ownership.clone(), extents.clone(), bitmaps.clone()));
+        let extent_reader = Rc::new(ExtentReader::new(
+            ownership.clone(),
+            extents.clone(),
+            bitmaps.clone(),
+            resources.indexes.clone(),
+        ));
         let log = Rc::new(Log::new(host));
         let map = Rc::new(PagedMap::new(ownership.clone(), extent_reader.clone(), spare_pages.clone()));
         let reader = Reader::new(
@@ -271,6 +279,13 @@ impl Volume {
         }
     }
 
+    /// Takes the news of a flush or a merge, if it concerns this volume.
+    pub fn note_replacement(&self, creator: VolumeId, rectangle: Rectangle, output: Option<&Extent>) {
+        if self.extents.sees(creator, rectangle) {
+            self.extent_reader.take_in_news(rectangle, output);
+        }
+    }
+
     pub fn note_request_to_seal(&self, number: ExtentNumber) {
         let policy = self.ownership.limits.policy();
         if self.extents.all().entry(number).is_some_and(|it| !policy.allows(it.scheme)) {
@@ -312,7 +327,7 @@ impl Volume {
 
     /// Returns the size of what stays in memory however many of the map's pages are evicted.
     pub fn resident_bytes(&self) -> u64 {
-        (self.extents.all().memory_bytes() + self.map.borrow().summary().memory_bytes()) as u64
+        (self.extents.memory_bytes() + self.map.borrow().summary().memory_bytes()) as u64
     }
 
     /// Returns how many requests the volume has begun since the last call.

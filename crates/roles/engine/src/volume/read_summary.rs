@@ -5,7 +5,7 @@ use std::ops::Range;
 use futures::future::select_ok;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
-use weir_format::protection::Revealed;
+use weir_format::protection::Plain;
 
 use super::Volume;
 use super::recover::RecoveryError;
@@ -22,28 +22,27 @@ pub async fn read_summary(volume: &Volume, root: &Root) -> Result<Summary, Recov
         let _room = window.acquire_many(run.len() as u32).await;
         read_run(volume, root, run).await
     });
-    let slots: Vec<Revealed> = reads.buffered(READS_AT_ONCE).try_concat().await?;
-    let blocks = slots.iter().flat_map(|slots| (0..slots.count()).map(|nth| slots.block(nth)));
-    Ok(Summary::decode(&blocks.collect::<Vec<_>>().concat())?)
+    let blocks: Vec<Plain> = reads.buffered(READS_AT_ONCE).try_concat().await?;
+    Ok(Summary::decode(&blocks.concat())?)
 }
 
 /// Reads parts that lie in a row in every repeat. A run that fails is halved, and for a single slot all repeats are tried
 /// until one is read or all are known to be lost.
-async fn read_run(volume: &Volume, root: &Root, run: Range<usize>) -> Result<Vec<Revealed>, IoError> {
+async fn read_run(volume: &Volume, root: &Root, run: Range<usize>) -> Result<Vec<Plain>, IoError> {
     let (reader, mut unread, mut slots) = (&volume.extent_reader, vec![run], Vec::new());
     while let Some(run) = unread.pop() {
         let first = root.summary[run.start];
-        match reader.fetch_metadata(first, run.len() as u32, in_turn(volume, first)).await {
-            Ok(read) => slots.push(read),
+        match reader.fetch_summary(first, run.len() as u32, in_turn(volume, first)).await {
+            Ok(read) => slots.extend(read),
             Err(_) if run.len() > 1 => {
                 let middle = run.start.midpoint(run.end);
                 unread.extend([middle..run.end, run.start..middle]);
                 continue;
             }
             Err(_) => {
-                let read = |at| Box::pin(reader.fetch_with_retries(at, 1, in_turn(volume, at)));
+                let read = |at| Box::pin(reader.fetch_summary_with_retries(at, in_turn(volume, at)));
                 let places = volume.extents.with_repeats(root.places_of(run.start));
-                slots.push(select_ok(places.into_iter().map(read)).await?.0);
+                slots.extend(select_ok(places.into_iter().map(read)).await?.0);
             }
         }
         volume.ownership.note_progress();

@@ -3,26 +3,32 @@
 //! The whole map is read once for each change in what is lost. After that, only the parts that had lost blocks are looked at
 //! again, to see which have been overwritten or trimmed. A head also stops needing whatever it can do without.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::ExtentNumber;
+use weir_format::extent::Name;
 use weir_wire::types::lost_slots::{Harm, Survey, Surveyed};
 
 use super::Volume;
 use crate::blocks::BLOCK;
 use crate::error::IoError;
-use crate::extents::Location;
+use crate::extents::is_cold;
+use crate::fetch::{Fate, Retry};
 use crate::map::page::FANOUT;
-use crate::map::{OutOfReach, PageKey, leaves_of};
+use crate::map::{Missing, OutOfReach, PageKey, PassedOver, leaves_of};
 use crate::ownership::Phase;
 
 const ALL_BLOCKS: Range<u64> = 0..u64::MAX;
 /// The controller asks far more often than this, for as long as anything is lost.
 const FINDINGS_HOLD_FOR: Duration = Duration::from_secs(10);
+
+const ATTEMPTS_PER_LOOKUP: u32 = 4;
+
+/// A name that is not among these is safe.
+type Fates = BTreeMap<Name, Fate>;
 
 struct Surveyor<'a> {
     volume: &'a Volume,
@@ -100,6 +106,10 @@ impl Volume {
 impl Surveyor<'_> {
     async fn run(&self, last: &mut Option<Reading>) -> Result<(), IoError> {
         let Volume { ownership, map, checkpointer, extent_reader, .. } = self.volume;
+        // By a stale table, a block could seem lost that has been copied elsewhere, or safe although its new home is harmed.
+        if last.as_ref().is_none_or(|reading| reading.stamp != self.order.stamp) {
+            self.volume.extents.refresh_cold().await?;
+        }
         map.bring_back_pages(&ALL_BLOCKS).await?;
         for harm in self.harms.values().filter(|harm| self.is_in_use(harm.extent)) {
             extent_reader.prepare_for(harm).await;
@@ -116,7 +126,7 @@ impl Surveyor<'_> {
                     self.read_whole_map().await?
                 }
             };
-            self.give_up_needless_pages(&found, loss_events);
+            self.give_up_needless_pages(&found, loss_events).await?;
             if map.borrow().loss_events() == loss_events {
                 break (found, last.insert(reading));
             }
@@ -124,11 +134,18 @@ impl Surveyor<'_> {
 
         if ownership.info.is_snapshot {
             let root = checkpointer.last_root();
-            let parts =
-                (0..root.summary_slots()).map(|nth| self.volume.extents.with_repeats(root.places_of(nth)));
-            for at in parts.filter(|places| places.iter().all(|&at| self.is_harmed(at))).flatten() {
-                (found.blocks, found.lacks_page) = (Vec::from([ALL_BLOCKS]), true);
-                found.needed.insert(at.extent());
+            for nth in 0..root.summary_slots() {
+                let mut fates = Vec::new();
+                for at in self.volume.extents.with_repeats(root.places_of(nth)) {
+                    fates.push(self.fate_of(Name::summary(at)).await?);
+                    if fates.contains(&Fate::Safe) {
+                        break;
+                    }
+                }
+                if !fates.contains(&Fate::Safe) {
+                    (found.blocks, found.lacks_page) = (Vec::from([ALL_BLOCKS]), true);
+                    found.needed.extend(fates.into_iter().filter_map(Fate::extent));
+                }
             }
         } else {
             has_news |= found.blocks.is_empty() && map.borrow_mut().end_losses();
@@ -165,7 +182,12 @@ impl Surveyor<'_> {
         let Volume { ownership, map, .. } = self.volume;
         let (mut found, mut indexes, loss_events) =
             (Found::default(), BTreeSet::new(), map.borrow().loss_events());
-        if map.borrow().may_have_lost_entries() || self.harms.keys().any(|&extent| self.is_in_use(extent)) {
+        let has_left_behind =
+            self.volume.extents.cold_entries().iter().any(|it| it.contents.lost_entries > 0);
+        if map.borrow().may_have_lost_entries()
+            || has_left_behind
+            || self.harms.keys().any(|&extent| self.is_in_use(extent))
+        {
             if !ownership.info.is_snapshot {
                 map.borrow_mut().begin_recount();
             }
@@ -194,29 +216,67 @@ impl Surveyor<'_> {
         let (map, blocks) = (&self.volume.map, PageKey::Index(index).blocks());
         self.volume.wait_for_long_step().await;
         let _pins = map
-            .pin_what_is_left([blocks.clone()].into_iter(), &RefCell::default(), OutOfReach::PassOver)
+            .pin_what_is_left([blocks.clone()].into_iter(), &PassedOver::default(), OutOfReach::PassOver)
             .await?;
         map.borrow_mut().recount_index();
         for leaf in leaves_of(&blocks) {
-            self.look_at_leaf(leaf, found)?;
+            let mut fates = Fates::new();
+            while let Some(name) = self.unknown_under(leaf, &mut fates) {
+                fates.insert(name, self.fate_of(name).await?);
+            }
+            self.look_at_leaf(leaf, &fates, found)?;
             self.volume.ownership.host.yield_now().await;
         }
         Ok(())
     }
 
-    fn look_at_leaf(&self, leaf: u64, found: &mut Found) -> Result<(), IoError> {
+    /// Notes the fate of each name in a leaf and of the pages above, unless it is safe. Returns the first for which an index must be
+    /// read, if there is one.
+    fn unknown_under(&self, leaf: u64, fates: &mut Fates) -> Option<Name> {
+        let (map, reader) = (self.volume.map.borrow(), &self.volume.extent_reader);
+        let pages = [PageKey::Index(leaf / FANOUT), PageKey::Leaf(leaf)].into_iter();
+        let pages = pages.filter_map(|key| Some(Missing { key, location: map.stored_at(key).ok()?? }.name()));
+        let is_empty = matches!(map.page(PageKey::Leaf(leaf)), Ok(None));
+        let blocks = PageKey::Leaf(leaf).blocks().filter(|_| !is_empty).filter_map(|block| {
+            Some(Name::block(block, map.deferred_at(block).or_else(|| map.locate(block).ok()?)?))
+        });
+        for name in pages.chain(blocks) {
+            match reader.known_fate_of(name, &self.harms) {
+                Some(Fate::Safe) => drop(fates.remove(&name)),
+                Some(fate) => drop(fates.insert(name, fate)),
+                None if fates.contains_key(&name) => {}
+                None => return Some(name),
+            }
+        }
+        None
+    }
+
+    /// It fails if an index is out of reach, or lacks the name.
+    async fn fate_of(&self, name: Name) -> Result<Fate, IoError> {
+        let (reader, mut retry) = (&self.volume.extent_reader, Retry::default());
+        for _ in 0..ATTEMPTS_PER_LOOKUP {
+            match Box::pin(reader.fate_of(name, &self.harms)).await {
+                Ok(fate) => return Ok(fate),
+                Err(failed) => retry.after(reader, failed.at, failed.failure).await?,
+            }
+        }
+        Err(IoError::Unreadable)
+    }
+
+    fn look_at_leaf(&self, leaf: u64, fates: &Fates, found: &mut Found) -> Result<(), IoError> {
         let (mut map, is_head) = (self.volume.map.borrow_mut(), !self.volume.ownership.info.is_snapshot);
-        let blocks = PageKey::Leaf(leaf).blocks();
+        let (blocks, harm_to) = (PageKey::Leaf(leaf).blocks(), |name| {
+            fates.get(&name).copied().filter(|&fate| fate != Fate::Safe)
+        });
         for key in [PageKey::Index(leaf / FANOUT), PageKey::Leaf(leaf)] {
-            let Some(at) = map.stored_at(key).ok().flatten().filter(|&at| self.is_harmed(at)) else {
-                continue;
-            };
+            let Some(at) = map.stored_at(key).ok().flatten() else { continue };
+            let Some(fate) = harm_to(Missing { key, location: at }.name()) else { continue };
             // A head stores a page again that it still has in memory.
             if !is_head || map.evacuate(key, at).is_err() {
-                found.needed.insert(at.extent());
+                found.needed.extend(fate.extent());
                 found.lacks_page = true;
                 for block in blocks {
-                    if map.deferred_at(block).is_none_or(|at| self.is_harmed(at)) {
+                    if map.deferred_at(block).is_none_or(|at| harm_to(Name::block(block, at)).is_some()) {
                         found.add(block..block + 1);
                     }
                 }
@@ -227,38 +287,41 @@ impl Surveyor<'_> {
             return Ok(());
         }
         for block in blocks {
-            let entry = map.locate(block).ok().flatten();
-            let Some(at) = entry.filter(|&at| at.is_lost() || self.is_harmed(at)) else { continue };
-            found.add(block..block + 1);
-            let is_given_up = at.is_lost()
-                || (is_head && self.is_hopeless(at) && map.give_up_block(self.order.gate, block));
-            found.needed.extend((!is_given_up).then_some(at.extent()));
+            let Some(at) = map.locate(block).ok().flatten() else { continue };
+            let fate = harm_to(Name::block(block, at));
+            if at.is_lost() || fate.is_some() {
+                found.add(block..block + 1);
+            }
+            let Some(fate) = fate else { continue };
+            let is_given_up = is_head && fate.is_hopeless() && map.give_up_block(self.order.gate, block);
+            found.needed.extend(fate.extent().filter(|_| !is_given_up));
         }
         Ok(())
     }
 
     /// What was `found` counts only if no page has been lost since the map had had so many `loss_events`.
-    fn give_up_needless_pages(&self, found: &Found, loss_events: u64) {
+    async fn give_up_needless_pages(&self, found: &Found, loss_events: u64) -> Result<(), IoError> {
+        let (lost, mut needless) = (self.volume.map.borrow().lost_pages_over(&ALL_BLOCKS), Vec::new());
+        for (key, at) in lost {
+            let is_needless = match at.map(|location| Missing { key, location }) {
+                _ if !found.has_any_of(&key.blocks()) => true,
+                Some(page) => self.fate_of(page.name()).await?.is_hopeless(),
+                None => false,
+            };
+            needless.extend(is_needless.then_some(key));
+        }
         let mut map = self.volume.map.borrow_mut();
-        if map.loss_events() != loss_events {
-            return;
+        if map.loss_events() == loss_events {
+            needless.into_iter().for_each(|key| map.give_up_page(key));
         }
-        for (key, at) in map.lost_pages_over(&ALL_BLOCKS) {
-            if !found.has_any_of(&key.blocks()) || at.is_some_and(|at| self.is_hopeless(at)) {
-                map.give_up_page(key);
-            }
-        }
+        Ok(())
     }
 
+    /// No count says whether a cold extent has live entries.
     fn is_in_use(&self, extent: ExtentNumber) -> bool {
-        self.volume.map.borrow().summary().usage.live_bytes(extent) > 0
-    }
-
-    fn is_harmed(&self, at: Location) -> bool {
-        self.harms.get(&at.extent()).is_some_and(|harm| self.volume.extent_reader.is_harmed(at, harm))
-    }
-
-    fn is_hopeless(&self, at: Location) -> bool {
-        self.harms.get(&at.extent()).is_some_and(|harm| !harm.has_hope && harm.slots.contains(at.slot()))
+        match is_cold(extent) {
+            true => self.volume.extents.cold(extent).is_some(),
+            false => self.volume.map.borrow().summary().usage.live_bytes(extent) > 0,
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Keeps the layouts of a volume's extents true, although the news of a move may be lost or overtake a grant.
 
 use weir_core::VolumeId;
+use weir_engine::volume::Rectangle;
 use weir_wire::types::Extent;
 
 use super::Route;
@@ -14,6 +15,11 @@ impl Route {
         {
             volume.extents.update(extent);
         }
+    }
+
+    pub fn note_replacement(&self, creator: VolumeId, rectangle: Rectangle, output: Option<&Extent>) {
+        self.may_have_overtaken_grant.set(true);
+        self.owned().inspect(|volume| volume.note_replacement(creator, rectangle, output));
     }
 
     pub fn doubt_layouts(&self) {

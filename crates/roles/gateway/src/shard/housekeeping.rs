@@ -76,13 +76,16 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
         let worked = working_time - before;
         routes.resources.scheduler.set_thread_busy(traffic.keeps_thread_busy(worked.div_duration_f32(TICK)));
 
-        let bitmaps = &routes.resources.bitmaps;
-        let resident_bytes =
-            volumes.iter().map(|volume| volume.resident_bytes()).sum::<u64>() + bitmaps.memory_bytes();
+        let (bitmaps, indexes) = (&routes.resources.bitmaps, &routes.resources.indexes);
+        let resident_bytes = volumes.iter().map(|volume| volume.resident_bytes()).sum::<u64>()
+            + bitmaps.memory_bytes()
+            + indexes.memory_bytes();
         let evictable_bytes = memory_of(&volumes).total();
         let most_bytes = shard.map_cache.most_bytes(Usage { resident_bytes, evictable_bytes });
         routes.resources.spare_pages.renew(evictable_bytes, most_bytes);
         bitmaps.shrink_to(most_bytes / PAGE_BYTES_PER_BITMAP_BYTE);
+        // A cold block needs its entry in an index as much as that in the map, and the two are about as large.
+        indexes.shrink_to(most_bytes, &routes.resources.read_counts.borrow());
         if evictable_bytes > most_bytes {
             shrink_maps(&volumes, most_bytes);
             store_changed_pages(&volumes, most_bytes);

@@ -69,7 +69,12 @@ impl Shard {
                 let route = routes.to(&cell, info);
                 host.spawn(async move { route.adopt().await });
             }
-            Notification::Replaced { .. } | Notification::Flush { .. } => {}
+            Notification::Replaced { creator, rectangle, output, .. } => {
+                for route in routes.within(&cell) {
+                    route.note_replacement(creator, rectangle, output.as_ref());
+                }
+            }
+            Notification::Flush { .. } => {}
             Notification::Altered(info) => drop(routes.to(&cell, info)),
             Notification::Deleted(id) => routes.remove(id),
             Notification::Examine(..) | Notification::Refit(_) => unreachable!("these are errands"),
