@@ -245,7 +245,7 @@ mod tests {
 
     /// An odd block compresses well if `is_mixed`, and no other does.
     fn data_of(block: u64, is_mixed: bool) -> [u8; BLOCK_BYTES] {
-        let noise = |nth: usize| ((nth as u64 + 1) * (nth as u64 + block) * 0x9e37_79b9 >> 13) as u8;
+        let noise = |nth: usize| (((nth as u64 + 1) * (nth as u64 + block) * 0x9e37_79b9) >> 13) as u8;
         std::array::from_fn(|nth| if is_mixed && block % 2 == 1 { block as u8 } else { noise(nth) })
     }
 

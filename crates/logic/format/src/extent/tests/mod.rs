@@ -49,7 +49,7 @@ impl Stored {
                 break;
             }
             for (name, bytes) in versions {
-                if bytes.is_empty() { packer.push_lost(*name) } else { _ = packer.push(*name, bytes) }
+                _ = if bytes.is_empty() { packer.push_lost(*name) } else { packer.push(*name, bytes) };
             }
             slots.extend_from_slice(&packer.take_slots());
             *entries = &entries[versions.len()..];
