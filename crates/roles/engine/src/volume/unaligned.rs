@@ -105,7 +105,8 @@ impl Volume {
             return Ok(known);
         }
         let overlay = self.map.borrow().partial().overlay(gap);
-        let underneath = self.reader.read_range(overlay.uncovered(), Caching::Ignore, caller).await?;
+        let underneath =
+            Box::pin(self.reader.read_range(overlay.uncovered(), Caching::Ignore, caller)).await?;
         Ok(overlay.lay_over(underneath).concat())
     }
 
