@@ -16,7 +16,8 @@ use crate::fetch::{Failed, Failure};
 #[derive(Default)]
 pub(super) struct Harvest {
     read: Vec<(Range<u64>, Parts)>,
-    setback: Option<Setback>,
+    /// Every request keeps room for a harvest, and few have a setback.
+    setback: Option<Box<Setback>>,
 }
 
 /// What has gone wrong in one attempt.
@@ -50,7 +51,8 @@ impl Harvest {
     }
 
     pub fn fail(&mut self, Failed { at, failure }: Failed) -> Result<(), BrokenOff> {
-        let setback = self.setback.get_or_insert_with(|| Setback { at, failure, extents: BTreeSet::new() });
+        let setback =
+            self.setback.get_or_insert_with(|| Box::new(Setback { at, failure, extents: BTreeSet::new() }));
         setback.extents.insert(at.extent());
         if at < setback.at {
             (setback.at, setback.failure) = (at, failure);
@@ -63,7 +65,7 @@ impl Harvest {
     }
 
     /// Ends an attempt. If there is no setback, all of its runs have been read.
-    pub fn take_setback(&mut self) -> Option<Setback> {
+    pub fn take_setback(&mut self) -> Option<Box<Setback>> {
         self.setback.take()
     }
 

@@ -212,7 +212,7 @@ impl Reader {
         caching: Caching,
         caller: &dyn Caller,
         harvest: &RefCell<Harvest>,
-        mut setback: Setback,
+        mut setback: Box<Setback>,
     ) -> Result<(), IoError> {
         let mut retry = Retry::default();
         loop {
