@@ -91,7 +91,7 @@ pub trait Platform: net::Network {
     /// How many threads of this process can run at once.
     fn cores(&self) -> usize;
 
-    /// The processor time that this thread has used.
+    /// The processor time that this thread has used, apart from polling for work.
     fn busy_time(&self) -> Duration;
 
     /// How long this thread has had tasks to run. That includes any time for which its core was taken from it.
@@ -100,14 +100,11 @@ pub trait Platform: net::Network {
     }
 
     /// Says how many independent streams of requests the role has been serving. If they are many, the platform may
-    /// delay each request a little to spend less processor time on all. That is 1.5 ms at most, while cores are short.
+    /// delay each request a little to spend less processor time on all. That is 1.5 ms at most, and only while cores are short.
     fn note_streams(&self, _streams: Streams) {}
 
     /// Says that a wait has begun or ended which many requests share. See [`Host::promptly`].
     fn note_shared_wait(&self, _has_begun: bool) {}
-
-    /// Says that a message is expected by `until`, so that polling for it is better than sleeping.
-    fn stay_awake_until(&self, _until: Instant) {}
 
     /// A number that changes whenever the executor takes up a task, and never while one runs.
     fn step(&self) -> u64;

@@ -1,5 +1,5 @@
-//! The event loop. Each turn runs the tasks that are ready, may pause, and then polls sockets, other threads' wake-ups
-//! and alarms.
+//! The event loop. Each turn runs the tasks that are ready, [rests](crate::pacing), and then polls sockets, other threads'
+//! wake-ups and alarms.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -16,23 +16,22 @@ use weir_host::Instant;
 use crate::admission::Admission;
 use crate::affinity::Affinity;
 use crate::clock::{self, Clock};
-use crate::coalescing::Coalescer;
+use crate::load::Load;
 use crate::mailbox::Mailbox;
+use crate::pacing::{BETWEEN_DECISIONS, Pacer, Rest};
 use crate::poller::Poller;
-use crate::polling::{self, Polling};
 use crate::preemption::Preemption;
-use crate::relief::{self, Relief};
 use crate::tasks::Tasks;
-use crate::{spare_blocks, wake};
+use crate::{relief, spare_blocks, wake};
 
-/// Tasks that keep each other ready are interrupted after this long, so that the sockets are polled.
+/// Tasks that keep each other ready are interrupted after this long, or after the period of the turns, so that the sockets are polled.
 const LONGEST_TURN: Duration = Duration::from_micros(500);
 const BETWEEN_REVIEWS: Duration = Duration::from_secs(1);
 const POLLS_PER_CLOCK_READING: u32 = 16;
 /// By default Linux lets a sleep run 50 µs over, which is much of a pause.
 const TIMER_SLACK_NANOS: u64 = 1000;
 
-/// Until this [`Instant`], all loops of the process pause as those with many streams do.
+/// Until this [`Instant`], some loop of the process counts as serving a crowd.
 static CROWDED_UNTIL: AtomicU64 = AtomicU64::new(0);
 
 thread_local!(static CURRENT: RefCell<Weak<EventLoop>> = const { RefCell::new(Weak::new()) });
@@ -42,23 +41,26 @@ pub struct EventLoop {
     mailbox: Mailbox,
     pub poller: Rc<Poller>,
     pub clock: Clock,
-    pub coalescer: RefCell<Coalescer>,
+    pub pacer: RefCell<Pacer>,
     pub admission: RefCell<Admission>,
-    is_a_node: Cell<bool>,
-    preemption: Preemption,
-    polling: RefCell<Polling>,
-    /// An answer is expected by then, so the loop polls for it and does not sleep.
-    pub awake_until: Cell<Instant>,
     /// The total time that all turns have taken, by the wall clock.
     pub working_time: Cell<Duration>,
+    /// How long the loop has polled since [`Self::busy_time`] was last asked, and the thread's whole and busy time then.
+    polling_time: Cell<Duration>,
+    processor_times: Cell<(Duration, Duration)>,
     /// How often a task has been taken up.
     pub step: Cell<u64>,
 }
 
-/// Lets the calling thread's loop give up [preemption](crate::preemption) while it serves many streams, and
-/// [poll](crate::polling) for a lone client. A gateway does neither, since it shares its machine with guests.
-pub fn tune_for_a_node() -> io::Result<()> {
-    EventLoop::current().map(|events| events.is_a_node.set(true))
+/// What a loop remembers between its reviews.
+#[derive(Default)]
+struct Reviews {
+    reviewed_at: Instant,
+    decided_at: Instant,
+    /// The loop's total at the last decision.
+    working_time: Duration,
+    affinity: Affinity,
+    preemption: Preemption,
 }
 
 impl EventLoop {
@@ -66,7 +68,7 @@ impl EventLoop {
     pub fn new() -> io::Result<Rc<Self>> {
         let (mailbox, clock) = (Mailbox::new()?, Clock::new()?);
         let poller = Rc::new(Poller::new([mailbox.doorbell(), clock.doorbell()])?);
-        let (tasks, coalescer, admission, preemption, awake_until, working_time) = Default::default();
+        let (tasks, pacer, admission, working_time, polling_time, processor_times, step) = Default::default();
         rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS))?;
         wake::adopt(mailbox.owner);
         let events = Rc::new(Self {
@@ -74,14 +76,12 @@ impl EventLoop {
             mailbox,
             poller,
             clock,
-            coalescer,
+            pacer,
             admission,
-            is_a_node: Cell::new(false),
-            preemption,
-            polling: RefCell::default(),
-            awake_until,
             working_time,
-            step: Cell::new(0),
+            polling_time,
+            processor_times,
+            step,
         });
         CURRENT.set(Rc::downgrade(&events));
         Ok(events)
@@ -107,9 +107,9 @@ impl EventLoop {
     fn turn_until<T>(&self, main: impl Future<Output = T>) -> T {
         let (mut main, main_id) = (pin!(main), self.tasks.reserve());
         wake::make_ready(main_id);
-        let (mut began, mut affinity) = (clock::now(), Affinity::default());
-        let (mut reviewed_at, mut relief) = (Instant::default(), Relief::default());
+        let (mut began, mut reviews) = (clock::now(), Reviews::default());
         loop {
+            let longest = LONGEST_TURN.max(self.pacer.borrow().period());
             for (task, polls) in std::iter::from_fn(wake::next_ready).zip(1..) {
                 self.step.update(|step| step + 1);
                 let waker = wake::waker(self.mailbox.owner, task);
@@ -119,39 +119,36 @@ impl EventLoop {
                 } else if let Poll::Ready(outcome) = main.as_mut().poll(cx) {
                     return outcome;
                 }
-                if polls % POLLS_PER_CLOCK_READING == 0 && clock::now() - began > LONGEST_TURN {
+                if polls % POLLS_PER_CLOCK_READING == 0 && clock::now() - began > longest {
                     break;
                 }
             }
-            if began - reviewed_at >= BETWEEN_REVIEWS {
-                reviewed_at = began;
-                self.review(&mut affinity, began);
+            if began - reviews.decided_at >= BETWEEN_DECISIONS {
+                self.review(&mut reviews, began);
             }
             began = self.find_work(began);
-            relief.end_turn(began, self.working_time.get(), self.coalescer.borrow().has_many_streams());
         }
     }
 
-    /// Adapts the thread to its load.
-    fn review(&self, affinity: &mut Affinity, now: Instant) {
-        let mut coalescer = self.coalescer.borrow_mut();
-        if coalescer.serves_crowd_on_full_machine() {
-            CROWDED_UNTIL.store((now + 2 * BETWEEN_REVIEWS).0, Ordering::Relaxed);
+    /// Adapts the thread to the load.
+    fn review(&self, reviews: &mut Reviews, now: Instant) {
+        let mut pacer = self.pacer.borrow_mut();
+        let elapsed = now - std::mem::replace(&mut reviews.decided_at, now);
+        let worked =
+            self.working_time.get() - std::mem::replace(&mut reviews.working_time, self.working_time.get());
+        if now - reviews.reviewed_at >= BETWEEN_REVIEWS {
+            reviews.reviewed_at = now;
+            reviews.preemption.review(pacer.has_crowd());
+            if pacer.has_crowd() {
+                CROWDED_UNTIL.store((now + 2 * BETWEEN_REVIEWS).0, Ordering::Relaxed);
+                reviews.affinity.review(now);
+            }
+            spare_blocks::renew();
         }
-        coalescer.follows_crowd = now.0 < CROWDED_UNTIL.load(Ordering::Relaxed);
-        let has_many_streams = coalescer.has_many_streams();
-        if self.is_a_node.get() {
-            self.preemption.review(has_many_streams);
-            self.polling.borrow_mut().review(if has_many_streams {
-                None
-            } else {
-                polling::scheduler_times()
-            });
-        }
-        if has_many_streams {
-            affinity.review(now);
-        }
-        spare_blocks::renew();
+        let load = if pacer.is_quiet(elapsed) { Load::UNKNOWN } else { Load::recent(now) };
+        pacer.decide(elapsed, load, now.0 < CROWDED_UNTIL.load(Ordering::Relaxed));
+        // A loop with a crowd needs no relief, because some of its volumes can move to another.
+        relief::review(if pacer.has_crowd() { 0.0 } else { worked.div_duration_f32(elapsed) }, load);
     }
 
     /// Looks for new work after the turn that started at `began`, and returns when the next turn begins.
@@ -159,27 +156,46 @@ impl EventLoop {
         let now = clock::now();
         self.working_time.update(|time| time + (now - began));
         self.admission.borrow_mut().end_turn(began, now, !wake::any_ready()).for_each(Waker::wake);
-        let alarm = self.clock.earliest();
-        let polls = now < self.awake_until.get()
-            || self.coalescer.borrow().should_poll(now, alarm)
-            || relief::expects_outcome(now)
-            || self.polling.borrow().should_poll(now);
-        let is_idle = !wake::any_ready() && !self.poller.has_yielded_tasks() && !polls;
-        let pause = self.coalescer.borrow_mut().end_turn(began, now, alarm);
-        if let Some(pause) = pause.filter(|_| is_idle) {
+        let is_idle = !wake::any_ready() && !self.poller.has_yielded_tasks();
+        let rest = is_idle.then(|| self.rest(began, now));
+        if let Some(Rest::Pause(pause)) = rest {
             clock::sleep(pause);
-            self.coalescer.borrow_mut().note_overrun(clock::now() - (now + pause));
         }
-        let may_wait = is_idle && self.clock.prepare_to_wait() && self.mailbox.prepare_to_wait();
+        let mut woken_at = self
+            .look(rest == Some(Rest::Wait) && self.clock.prepare_to_wait() && self.mailbox.prepare_to_wait());
+        if rest == Some(Rest::Poll) {
+            while !wake::any_ready() && self.rest(began, woken_at) == Rest::Poll {
+                // Whoever this thread has just sent to may have been woken on its core.
+                std::thread::yield_now();
+                woken_at = self.look(false);
+            }
+            self.polling_time.update(|time| time + (woken_at - now));
+        }
+        woken_at
+    }
+
+    fn rest(&self, began: Instant, now: Instant) -> Rest {
+        self.pacer.borrow().rest(began, now, self.clock.earliest())
+    }
+
+    /// Wakes the tasks that have something to do, and returns the time.
+    fn look(&self, may_wait: bool) -> Instant {
         let messages = self.poller.look(may_wait);
-        self.coalescer.borrow_mut().note_messages(messages);
         self.mailbox.collect(wake::make_ready);
         // Alarms come last, so that after a pause an answer that has arrived is seen before its timeout.
         let now = self.clock.ring_due();
-        if messages > 0 {
-            self.polling.borrow_mut().note_message(now, self.poller.has_heard_the_same_peer_again());
-        }
+        self.pacer.borrow_mut().note_messages(messages, now);
         now
+    }
+
+    /// Returns the thread's processor time, without what it has spent on polling.
+    pub fn busy_time(&self) -> Duration {
+        let all = clock::thread_time();
+        let (all_before, busy_before) = self.processor_times.get();
+        // Polling is timed by the wall clock, so it may exceed the processor time that it took.
+        let busy = busy_before + (all - all_before).saturating_sub(self.polling_time.take());
+        self.processor_times.set((all, busy));
+        busy
     }
 }
 

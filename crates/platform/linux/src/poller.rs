@@ -23,8 +23,6 @@ pub struct Poller {
     epoll: OwnedFd,
     events: RefCell<Vec<Event>>,
     sockets: RefCell<Slab<Readiness>>,
-    /// Whether the last socket to be ready was also the one before it, and which that is.
-    last_ready: Cell<(bool, u64)>,
     /// Tasks that have yielded to the others.
     yielded: RefCell<Vec<Waker>>,
 }
@@ -45,8 +43,8 @@ impl Poller {
         for doorbell in doorbells {
             epoll::add(&epoll, doorbell, EventData::new_u64(DOORBELL), INPUT)?;
         }
-        let (sockets, last_ready, yielded) = Default::default();
-        Ok(Self { epoll, events: Vec::with_capacity(MAX_EVENTS).into(), sockets, last_ready, yielded })
+        let (sockets, yielded) = Default::default();
+        Ok(Self { epoll, events: Vec::with_capacity(MAX_EVENTS).into(), sockets, yielded })
     }
 
     pub fn watch(self: &Rc<Self>, fd: Arc<OwnedFd>) -> io::Result<Watched> {
@@ -59,10 +57,6 @@ impl Poller {
     /// Unlike a plain wake, this puts the task behind the next poll of the sockets.
     pub fn wake_after_next_poll(&self, task: &Waker) {
         self.yielded.borrow_mut().push(task.clone());
-    }
-
-    pub fn has_heard_the_same_peer_again(&self) -> bool {
-        self.last_ready.get().0
     }
 
     pub fn has_yielded_tasks(&self) -> bool {
@@ -81,7 +75,6 @@ impl Poller {
         for Event { flags, data, .. } in events.drain(..) {
             if let Some(socket) = sockets.get_mut(data.u64() as usize) {
                 socket.record_events(flags);
-                self.last_ready.update(|(_, last)| (last == data.u64(), data.u64()));
                 ready += 1;
             }
         }

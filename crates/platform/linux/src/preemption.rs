@@ -4,6 +4,15 @@
 //! others does not sleep, and each of them would interrupt its turn and displace what it has in the processor's cache.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+static IS_A_NODE: AtomicBool = AtomicBool::new(false);
+
+/// Lets the loops of this process give up preemption while they serve a crowd. A gateway does not, since it would then wait
+/// for the guests on its machine.
+pub fn tune_for_a_node() {
+    IS_A_NODE.store(true, Ordering::Relaxed);
+}
 
 /// The preemption setting of one loop.
 #[derive(Default)]
@@ -15,7 +24,8 @@ impl Preemption {
     /// With few streams, preemption stays on: clients that each wait for their answers would lose more by the wait for
     /// a core than their gateways would gain.
     pub fn review(&self, has_many_streams: bool) {
-        if self.is_given_up.replace(has_many_streams) != has_many_streams {
+        if IS_A_NODE.load(Ordering::Relaxed) && self.is_given_up.replace(has_many_streams) != has_many_streams
+        {
             preempt_when_woken(!has_many_streams);
         }
     }
@@ -43,6 +53,7 @@ mod tests {
     #[test]
     fn a_loop_stops_preempting_only_while_it_has_many_streams() {
         let scenario = || {
+            tune_for_a_node();
             let preemption = Preemption::default();
             let policy_with = |has_many_streams| {
                 preemption.review(has_many_streams);

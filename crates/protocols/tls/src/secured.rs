@@ -98,10 +98,6 @@ impl Platform for Secured {
         self.plain.note_streams(streams);
     }
 
-    fn stay_awake_until(&self, until: Instant) {
-        self.plain.stay_awake_until(until);
-    }
-
     fn step(&self) -> u64 {
         self.plain.step()
     }

@@ -5,7 +5,6 @@
 //! owner: this gateway, or one that requests are forwarded to. A connection's first write is cleared with the
 //! controller, which moves the ownership here, or says why that connection may not write.
 
-mod busy_poll;
 mod claiming;
 mod claims;
 mod client;
@@ -31,7 +30,6 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use busy_poll::BusyPoll;
 use claims::Claims;
 pub use client::{Client, Resume};
 pub use client_session::ClientSession;
@@ -70,7 +68,6 @@ enum Owner {
 pub struct Route {
     routes: Weak<Routes>,
     pub host: Host,
-    pub busy_poll: Rc<BusyPoll>,
     pub cell: Rc<CellClient>,
     info: VolumeInfo,
     pub limits: Rc<VolumeLimits>,
@@ -131,7 +128,6 @@ impl Route {
         Self {
             routes: Rc::downgrade(routes),
             host: routes.host.clone(),
-            busy_poll: routes.busy_poll.clone(),
             cell,
             info,
             limits: Rc::default(),

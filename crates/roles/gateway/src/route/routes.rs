@@ -15,7 +15,6 @@ use weir_wire::control::Release;
 use weir_wire::types::VolumeInfo;
 
 use super::Route;
-use super::busy_poll::BusyPoll;
 
 /// An idle snapshot is kept for this long, which outlasts the pauses between the connections of one backup.
 const SNAPSHOT_KEPT_FOR: Duration = Duration::from_secs(10);
@@ -23,7 +22,6 @@ const SNAPSHOT_KEPT_FOR: Duration = Duration::from_secs(10);
 pub struct Routes {
     pub host: Host,
     pub resources: Resources,
-    pub(super) busy_poll: Rc<BusyPoll>,
     routes: RefCell<BTreeMap<VolumeId, Rc<Route>>>,
     /// The links to other gateways, by address.
     peers: RefCell<BTreeMap<(StoreId, String), Rc<Link>>>,
@@ -31,13 +29,7 @@ pub struct Routes {
 
 impl Routes {
     pub fn new(host: &Host, resources: Resources) -> Self {
-        Self {
-            host: host.clone(),
-            resources,
-            busy_poll: Rc::default(),
-            routes: RefCell::default(),
-            peers: RefCell::default(),
-        }
+        Self { host: host.clone(), resources, routes: RefCell::default(), peers: RefCell::default() }
     }
 
     /// Returns a volume's route, which is made if need be. The route also learns from `info`, if that is newer than

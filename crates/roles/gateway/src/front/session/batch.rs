@@ -55,13 +55,11 @@ impl<'a> Batch<'a> {
             && let Some(parts) = volume.read_at_once(request, now)
         {
             route.count_work(request);
-            route.busy_poll.note_request(&route.host, now);
             session.answer(&**queue, ticket, (Operation::Read, Some(now)), Ok(Reply::Data(parts)));
             return Ok(());
         }
         let room = room_for(request.operation, request.bytes);
         let reservation = reserved.or_else(|| Reservation::at_once(session, room)).ok_or(room)?;
-        route.busy_poll.note_request(&route.host, now);
         let unanswered = Unanswered {
             queue: queue.clone(),
             ticket,
@@ -140,7 +138,6 @@ impl Session {
         outcome: Result<Reply, IoError>,
     ) {
         let route = self.volume.route();
-        route.busy_poll.note_answer(&route.host, route.cell.latency.last_reading());
         match (&outcome, timed_from) {
             (Ok(_), Some(arrived)) => route.cell.latency.record(operation, arrived),
             (Ok(_), None) => {}

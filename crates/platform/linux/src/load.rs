@@ -1,0 +1,104 @@
+//! The one measure of load: the share of this process's cores that are not idle, whoever keeps them busy.
+//!
+//! It decides whether loops [pause or poll](crate::pacing), and whether a full one is [relieved](crate::relief). How long
+//! threads wait for a core would not do, since a guest's kernel queues them on busy cores rather than wake a halted one.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use rustix::thread::{CpuSet, sched_getaffinity};
+use weir_host::Instant;
+
+use crate::crew::lock;
+use crate::{clock, pool};
+
+/// The kernel counts idle time in steps of 10 ms.
+const TICKS_PER_SECOND: f32 = 100.0;
+const BETWEEN_READINGS: Duration = Duration::from_millis(200);
+/// Below this, cores may be spent to save time.
+const SPARE_BELOW: f32 = 0.4;
+/// From here on, time is spent to save cores. Where a core has two threads, none is wholly idle by now.
+const SHORT_FROM: f32 = 0.5;
+const FULL_FROM: f32 = 0.75;
+
+static LOAD: AtomicU32 = AtomicU32::new(Load::UNKNOWN.0.to_bits());
+static NEXT_READING: AtomicU64 = AtomicU64::new(0);
+/// When the cores' idle ticks were last read, and how many they were.
+static LAST_READING: Mutex<Option<(Instant, u64)>> = Mutex::new(None);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Load(pub f32);
+
+impl Load {
+    /// Cores are neither spare nor short.
+    pub const UNKNOWN: Self = Self(SHORT_FROM);
+
+    /// Returns the recent load. Only asking keeps it up to date, so an idle process reads nothing.
+    pub fn recent(now: Instant) -> Self {
+        let due = NEXT_READING.load(Relaxed);
+        if now.0 >= due
+            && NEXT_READING.compare_exchange(due, (now + BETWEEN_READINGS).0, Relaxed, Relaxed).is_ok()
+        {
+            // With hundreds of cores, the kernel takes a millisecond to answer.
+            pool::run(read);
+        }
+        Self(f32::from_bits(LOAD.load(Relaxed)))
+    }
+
+    pub fn leaves_cores_spare(self) -> bool {
+        self.0 < SPARE_BELOW
+    }
+
+    /// Returns how short cores are, from 0 to 1.
+    pub fn shortage(self) -> f32 {
+        ((self.0 - SHORT_FROM) / (FULL_FROM - SHORT_FROM)).clamp(0.0, 1.0)
+    }
+}
+
+fn read() {
+    let (Ok(table), Ok(cores)) = (std::fs::read_to_string("/proc/stat"), sched_getaffinity(None)) else {
+        return;
+    };
+    let (now, ticks) = (clock::now(), idle_ticks(&table, &cores));
+    let Some((then, before)) = lock(&LAST_READING).replace((now, ticks)) else { return };
+    let idle_cores = ticks.saturating_sub(before) as f32 / TICKS_PER_SECOND / (now - then).as_secs_f32();
+    // Under a quota, cores that are idle are still not this process's to spend.
+    let has_quota =
+        std::thread::available_parallelism().is_ok_and(|most| most.get() < cores.count() as usize);
+    let reading = (1.0 - idle_cores / cores.count() as f32).max(if has_quota { SPARE_BELOW } else { 0.0 });
+    LOAD.store(f32::midpoint(f32::from_bits(LOAD.load(Relaxed)), reading).to_bits(), Relaxed);
+}
+
+/// Adds up the ticks in which these cores were idle or waited for a disk. A sandbox that does not count them seems full.
+fn idle_ticks(table: &str, cores: &CpuSet) -> u64 {
+    let of_core = |line: &str| {
+        let (core, counts) = line.strip_prefix("cpu")?.split_once(' ')?;
+        core.parse().ok().filter(|&core| core < CpuSet::MAX_CPU && cores.is_set(core))?;
+        counts.split(' ').skip(3).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()
+    };
+    table.lines().filter_map(of_core).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_idle_time_of_this_processs_cores_counts() {
+        let table = "cpu  9 9 9 999 99 9\ncpu0 1 1 1 100 1 1\ncpu1 2 2 2 200 20 2\ncpu2 3 3 3 300 3 3\nintr 5 5 5 5 5\n";
+        let mut cores = CpuSet::new();
+        [1, 2].into_iter().for_each(|core| cores.set(core));
+        assert_eq!([table, ""].map(|table| idle_ticks(table, &cores)), [523, 0]);
+    }
+
+    #[test]
+    fn cores_are_never_both_spare_and_short_and_an_unknown_load_is_neither() {
+        assert!(
+            (0..=100)
+                .map(|percent| Load(percent as f32 / 100.0))
+                .all(|it| !it.leaves_cores_spare() || it.shortage() == 0.0)
+        );
+        assert_eq!((Load::UNKNOWN.leaves_cores_spare(), Load::UNKNOWN.shortage()), (false, 0.0));
+    }
+}

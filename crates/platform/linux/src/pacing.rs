@@ -1,0 +1,185 @@
+//! Decides what a loop does when it has run out of work. `journal/turns.md` has the figures.
+//!
+//! A turn costs more than a request does: the thread must be woken, and finds its caches cold. So the machine's [`Load`]
+//! chooses among three ways to rest.
+//!
+//! - While cores are spare, a loop whose messages come close together **polls** for the next.
+//! - While cores are short, a loop **pauses** until a period has passed since its turn began. Nobody has to wake it
+//!   meanwhile, and its next turn takes many messages at once. The period grows with the shortage.
+//! - Otherwise it **waits** to be woken.
+//!
+//! A few clients that each wait for their answers would only be slowed by pauses, and a crowd gains little from polling. So only a
+//! process with a crowd pauses, and only a loop without one polls.
+
+use std::time::Duration;
+
+use weir_host::{Instant, Streams};
+
+use crate::load::Load;
+
+/// A read waits for up to four pauses, and should take under 10 ms even if it then waits for cores.
+const LONGEST_PERIOD: Duration = Duration::from_micros(1500);
+/// Longer pauses would save little once a turn takes this many messages.
+const ENOUGH_MESSAGES: u32 = 32;
+/// A node's commit takes two waits for its device, each of which would cost all its appends a whole pause. Flash has usually
+/// finished after this long.
+const LONGEST_PAUSE_IN_SHARED_WAIT: Duration = Duration::from_micros(400);
+/// Sleeping for less than this costs more than it saves.
+const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
+/// A loop polls for this long after a message, if messages have on average been coming sooner than that.
+const SOON: Duration = Duration::from_micros(500);
+const EQUALLY_BUSY_STREAMS_OF_A_CROWD: usize = 12;
+/// So many streams are a crowd, even if one of them makes most of the requests.
+const STREAMS_OF_A_CROWD: usize = 32;
+pub const BETWEEN_DECISIONS: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rest {
+    Poll,
+    Pause(Duration),
+    Wait,
+}
+
+#[derive(Default)]
+pub struct Pacer {
+    pub streams: Streams,
+    shared_waits: u32,
+    /// The least time from the start of one turn to the start of the next.
+    period: Duration,
+    /// Whether a pause is likely to gather messages.
+    expects_messages: bool,
+    polls: bool,
+    heard_at: Instant,
+    /// These have come since the last decision.
+    messages: u32,
+}
+
+impl Pacer {
+    pub fn has_crowd(&self) -> bool {
+        self.streams.effective >= EQUALLY_BUSY_STREAMS_OF_A_CROWD || self.streams.active >= STREAMS_OF_A_CROWD
+    }
+
+    pub fn period(&self) -> Duration {
+        self.period
+    }
+
+    pub fn note_shared_wait(&mut self, has_begun: bool) {
+        self.shared_waits = if has_begun { self.shared_waits + 1 } else { self.shared_waits - 1 };
+    }
+
+    pub fn note_messages(&mut self, messages: usize, now: Instant) {
+        if messages > 0 {
+            (self.messages, self.heard_at) = (self.messages + messages as u32, now);
+        }
+    }
+
+    /// Whether so few messages have come in the time that has `elapsed` that the load does not matter.
+    pub fn is_quiet(&self, elapsed: Duration) -> bool {
+        LONGEST_PERIOD * 4 * self.messages < elapsed
+    }
+
+    /// A gateway moves its hottest volumes to threads of their own, which pause with the rest of a `crowded` process.
+    pub fn decide(&mut self, elapsed: Duration, load: Load, is_crowded: bool) {
+        let gap = elapsed / std::mem::take(&mut self.messages).max(1);
+        let period = LONGEST_PERIOD.mul_f32(load.shortage()).min(gap * ENOUGH_MESSAGES);
+        self.period = if is_crowded { period } else { Duration::ZERO };
+        self.expects_messages = gap < self.period / 2;
+        self.polls = load.leaves_cores_spare() && gap < SOON && !self.has_crowd();
+    }
+
+    /// Says how to rest after the turn that `began` then, given the next `alarm`.
+    pub fn rest(&self, began: Instant, now: Instant, alarm: Option<Instant>) -> Rest {
+        let mut until = began + self.period;
+        if self.shared_waits > 0 {
+            if alarm.is_some_and(|alarm| alarm - now < SHORTEST_PAUSE) {
+                return Rest::Poll;
+            }
+            until = until.min(now + LONGEST_PAUSE_IN_SHARED_WAIT).min(alarm.unwrap_or(until));
+        }
+        // A pause that ends with nothing to do would add a wake-up instead of saving one.
+        let ends_in_work = self.expects_messages || alarm.is_some_and(|alarm| alarm <= until);
+        match until - now {
+            pause if pause >= SHORTEST_PAUSE && ends_in_work => Rest::Pause(pause),
+            _ if self.polls && now - self.heard_at < SOON => Rest::Poll,
+            _ => Rest::Wait,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OFTEN: Duration = Duration::from_micros(100);
+    const SELDOM: Duration = Duration::from_millis(2);
+    const WORK: Duration = Duration::from_micros(20);
+    const START: Instant = Instant(1 << 30);
+    const IDLE: Load = Load(0.1);
+    const FULL: Load = Load(1.0);
+
+    /// Returns a pacer that has had a message after each `gap`, and the last at the start.
+    fn serving(streams: usize, gap: Duration, load: Load) -> Pacer {
+        let mut pacer = Pacer { streams: Streams::equally_busy(streams), ..Pacer::default() };
+        pacer.note_messages(100, START);
+        pacer.decide(100 * gap, load, pacer.has_crowd());
+        pacer
+    }
+
+    fn rest_of(pacer: &Pacer, alarm_in: Duration) -> Rest {
+        pacer.rest(START, START + WORK, Some(START + alarm_in))
+    }
+
+    #[test]
+    fn nothing_waits_out_a_pause_while_half_of_the_cores_are_idle() {
+        let rest = |load| rest_of(&serving(500, OFTEN, load), WORK * 3);
+        assert_eq!([IDLE, Load(0.5), Load::UNKNOWN].map(rest), [Rest::Wait; 3]);
+    }
+
+    #[test]
+    fn pauses_grow_with_the_shortage_until_they_gather_enough_or_reach_their_limit() {
+        let rest = |gap, load| rest_of(&serving(500, gap, load), SELDOM);
+        assert_eq!(
+            [rest(OFTEN, Load(0.625)), rest(OFTEN, FULL), rest(OFTEN / 10, FULL)],
+            [LONGEST_PERIOD / 2, LONGEST_PERIOD, OFTEN / 10 * ENOUGH_MESSAGES]
+                .map(|it| Rest::Pause(it - WORK))
+        );
+    }
+
+    #[test]
+    fn a_few_streams_pause_only_beside_a_crowd() {
+        let mut pacer = serving(8, OFTEN, FULL);
+        assert_eq!(rest_of(&pacer, SELDOM), Rest::Wait);
+        pacer.note_messages(100, START);
+        pacer.decide(100 * OFTEN, FULL, true);
+        assert_eq!(rest_of(&pacer, SELDOM), Rest::Pause(LONGEST_PERIOD - WORK));
+    }
+
+    #[test]
+    fn a_trickle_is_left_waiting_only_for_an_alarm_that_is_near() {
+        let rest = |alarm_in| rest_of(&serving(500, SELDOM, FULL), alarm_in);
+        assert_eq!([SELDOM, OFTEN].map(rest), [Rest::Wait, Rest::Pause(LONGEST_PERIOD - WORK)]);
+    }
+
+    #[test]
+    fn a_shared_wait_ends_a_pause_with_its_alarm_or_soon_without_one() {
+        let rest = |alarm_in, waits: &[bool]| {
+            let mut pacer = serving(500, OFTEN, FULL);
+            waits.iter().for_each(|&has_begun| pacer.note_shared_wait(has_begun));
+            rest_of(&pacer, alarm_in)
+        };
+        assert_eq!(rest(2 * WORK, &[true]), Rest::Poll);
+        assert_eq!(rest(6 * WORK, &[true]), Rest::Pause(5 * WORK));
+        assert_eq!(rest(SELDOM, &[true, true, false]), Rest::Pause(LONGEST_PAUSE_IN_SHARED_WAIT));
+        assert_eq!(rest(6 * WORK, &[true, false]), Rest::Pause(LONGEST_PERIOD - WORK));
+    }
+
+    #[test]
+    fn a_loop_polls_only_just_after_one_of_many_close_messages_and_only_while_cores_are_spare() {
+        let polls = |streams, gap, load, idle| {
+            serving(streams, gap, load).rest(START, START + idle, None) == Rest::Poll
+        };
+        assert!(polls(1, OFTEN, IDLE, OFTEN));
+        assert!(!polls(1, OFTEN, Load::UNKNOWN, OFTEN) && !polls(500, OFTEN, IDLE, OFTEN));
+        assert!(!polls(1, SELDOM, IDLE, OFTEN) && !polls(1, OFTEN, IDLE, SOON));
+    }
+}
