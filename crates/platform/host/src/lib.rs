@@ -106,6 +106,10 @@ pub trait Platform: net::Network {
     /// Says that a wait has begun or ended which many requests share. See [`Host::promptly`].
     fn note_shared_wait(&self, _has_begun: bool) {}
 
+    /// Has the calling task run, from now on, only after the others of a turn. It is for those that [pump](Outbox::pump),
+    /// which then send all that the turn has queued in one system call.
+    fn run_last(&self) {}
+
     /// A number that changes whenever the executor takes up a task, and never while one runs.
     fn step(&self) -> u64;
 

@@ -1,4 +1,4 @@
-//! The event loop. Each turn runs the tasks that are ready, [rests](crate::pacing), and then polls sockets, other threads'
+//! The event loop. Each turn runs the tasks that are ready, those that send last. It [rests](crate::pacing), and then polls sockets, other threads'
 //! wake-ups and alarms.
 
 use std::cell::{Cell, RefCell};
@@ -21,7 +21,8 @@ use crate::mailbox::Mailbox;
 use crate::pacing::{BETWEEN_DECISIONS, Pacer, Rest};
 use crate::poller::Poller;
 use crate::preemption::Preemption;
-use crate::tasks::Tasks;
+use crate::tasks::{TaskId, Tasks};
+use crate::wake::Stage;
 use crate::{relief, spare_blocks, wake};
 
 /// Tasks that keep each other ready are interrupted after this long, or after the period of the turns, so that the sockets are polled.
@@ -48,6 +49,7 @@ pub struct EventLoop {
     /// How long the loop has polled since [`Self::busy_time`] was last asked, and the thread's whole and busy time then.
     polling_time: Cell<Duration>,
     processor_times: Cell<(Duration, Duration)>,
+    running: Cell<Option<TaskId>>,
     /// How often a task has been taken up.
     pub step: Cell<u64>,
 }
@@ -68,7 +70,8 @@ impl EventLoop {
     pub fn new() -> io::Result<Rc<Self>> {
         let (mailbox, clock) = (Mailbox::new()?, Clock::new()?);
         let poller = Rc::new(Poller::new([mailbox.doorbell(), clock.doorbell()])?);
-        let (tasks, pacer, admission, working_time, polling_time, processor_times, step) = Default::default();
+        let (tasks, pacer, admission, working_time, polling_time, processor_times, running, step) =
+            Default::default();
         rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS))?;
         wake::adopt(mailbox.owner);
         let events = Rc::new(Self {
@@ -81,6 +84,7 @@ impl EventLoop {
             working_time,
             polling_time,
             processor_times,
+            running,
             step,
         });
         CURRENT.set(Rc::downgrade(&events));
@@ -92,7 +96,13 @@ impl EventLoop {
     }
 
     pub fn spawn(&self, task: LocalBoxFuture<'static, ()>) {
-        wake::make_ready(self.tasks.add(task));
+        let task = self.tasks.add(task);
+        wake::set_stage(task, Stage::Work);
+        wake::make_ready(task);
+    }
+
+    pub fn run_last(&self) {
+        self.running.get().into_iter().for_each(|task| wake::set_stage(task, Stage::Last));
     }
 
     /// Runs the loop until `main` has ended, and then ends all other tasks.
@@ -108,19 +118,22 @@ impl EventLoop {
         let (mut main, main_id) = (pin!(main), self.tasks.reserve());
         wake::make_ready(main_id);
         let (mut began, mut reviews) = (clock::now(), Reviews::default());
+        let mut run = |task| {
+            self.step.update(|step| step + 1);
+            self.running.set(Some(task));
+            let waker = wake::waker(self.mailbox.owner, task);
+            let cx = &mut Context::from_waker(&waker);
+            if task == main_id {
+                return main.as_mut().poll(cx);
+            }
+            self.tasks.poll(task, cx);
+            Poll::Pending
+        };
         loop {
-            let longest = LONGEST_TURN.max(self.pacer.borrow().period());
-            for (task, polls) in std::iter::from_fn(wake::next_ready).zip(1..) {
-                self.step.update(|step| step + 1);
-                let waker = wake::waker(self.mailbox.owner, task);
-                let cx = &mut Context::from_waker(&waker);
-                if task != main_id {
-                    self.tasks.poll(task, cx);
-                } else if let Poll::Ready(outcome) = main.as_mut().poll(cx) {
+            let until = began + LONGEST_TURN.max(self.pacer.borrow().period());
+            for task in turn(until) {
+                if let Poll::Ready(outcome) = run(task) {
                     return outcome;
-                }
-                if polls % POLLS_PER_CLOCK_READING == 0 && clock::now() - began > longest {
-                    break;
                 }
             }
             if began - reviews.decided_at >= BETWEEN_DECISIONS {
@@ -199,6 +212,26 @@ impl EventLoop {
     }
 }
 
+/// Yields the tasks of one turn, which goes on until none is ready or its time is up. Even then, what has been queued is sent.
+fn turn(until: Instant) -> impl Iterator<Item = TaskId> {
+    let (mut polls, mut is_over, mut last_tasks) = (0, false, 0);
+    std::iter::from_fn(move || {
+        if last_tasks == 0 {
+            if is_over {
+                return None;
+            }
+            polls += 1;
+            is_over = polls % POLLS_PER_CLOCK_READING == 0 && clock::now() > until;
+            if !is_over && let Some(task) = wake::next_ready(Stage::Work) {
+                return Some(task);
+            }
+            last_tasks = wake::count_ready(Stage::Last);
+        }
+        last_tasks = last_tasks.checked_sub(1)?;
+        wake::next_ready(Stage::Last)
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::sync::oneshot;
@@ -230,6 +263,29 @@ mod tests {
             let due = host.now() + Duration::from_millis(3);
             host.sleep_until(due).await;
             assert!(host.now() >= due);
+        };
+        crate::run(scenario).unwrap();
+    }
+
+    #[test]
+    fn a_task_that_runs_last_waits_for_a_chain_of_others_but_not_for_one_that_never_ends() {
+        let scenario = async |host: Host| {
+            let (steps, (woken, wake_up)) = (Rc::new(Cell::new(0)), oneshot::channel());
+            let (seen, outcome) = oneshot::channel();
+            let (last, counted) = (host.clone(), steps.clone());
+            host.spawn(async move {
+                last.run_last();
+                wake_up.await.unwrap();
+                seen.send(counted.get()).unwrap();
+            });
+            host.yield_now().await;
+            woken.send(()).unwrap();
+            host.spawn(std::future::poll_fn(move |cx| {
+                steps.update(|steps| steps + 1);
+                cx.waker().wake_by_ref();
+                Poll::Pending
+            }));
+            assert!(outcome.await.unwrap() > 5);
         };
         crate::run(scenario).unwrap();
     }

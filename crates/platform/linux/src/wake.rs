@@ -15,24 +15,45 @@ const _: () = assert!(usize::BITS == 64, "a waker's two numbers are packed into 
 
 thread_local!(static READY: RefCell<Ready> = const { RefCell::new(Ready::new(None)) });
 
-/// The queue of ready tasks, which holds each task at most once.
+/// The queues of ready tasks, which hold each task at most once.
 struct Ready {
     owner: Option<LoopId>,
-    queue: VecDeque<TaskId>,
-    is_queued: Vec<bool>,
+    queues: [VecDeque<TaskId>; 2],
+    tasks: Vec<Standing>,
+}
+
+/// Which part of a turn a task runs in.
+#[derive(Clone, Copy, Default)]
+pub enum Stage {
+    #[default]
+    Work,
+    /// These send what the others have queued, so each connection has one send in a turn.
+    Last,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    is_queued: bool,
+    stage: Stage,
 }
 
 impl Ready {
     const fn new(owner: Option<LoopId>) -> Self {
-        Self { owner, queue: VecDeque::new(), is_queued: Vec::new() }
+        Self { owner, queues: [VecDeque::new(), VecDeque::new()], tasks: Vec::new() }
+    }
+
+    fn standing(&mut self, task: TaskId) -> &mut Standing {
+        if self.tasks.len() <= task.index() {
+            self.tasks.resize(task.index() + 1, Standing::default());
+        }
+        &mut self.tasks[task.index()]
     }
 
     fn push(&mut self, task: TaskId) {
-        if self.is_queued.len() <= task.index() {
-            self.is_queued.resize(task.index() + 1, false);
-        }
-        if !std::mem::replace(&mut self.is_queued[task.index()], true) {
-            self.queue.push_back(task);
+        let Standing { is_queued, stage } = self.standing(task);
+        if !std::mem::replace(is_queued, true) {
+            let stage = *stage as usize;
+            self.queues[stage].push_back(task);
         }
     }
 }
@@ -46,15 +67,24 @@ pub fn make_ready(task: TaskId) {
     READY.with_borrow_mut(|ready| ready.push(task));
 }
 
-/// Takes the next ready task. Tasks come in the order in which they were woken.
-pub fn next_ready() -> Option<TaskId> {
+/// This holds from the task's next wake-up on.
+pub fn set_stage(task: TaskId, stage: Stage) {
+    READY.with_borrow_mut(|ready| ready.standing(task).stage = stage);
+}
+
+/// Takes the next ready task of a stage. They come in the order in which they were woken.
+pub fn next_ready(stage: Stage) -> Option<TaskId> {
     READY.with_borrow_mut(|ready| {
-        ready.queue.pop_front().inspect(|task| ready.is_queued[task.index()] = false)
+        ready.queues[stage as usize].pop_front().inspect(|task| ready.tasks[task.index()].is_queued = false)
     })
 }
 
+pub fn count_ready(stage: Stage) -> usize {
+    READY.with_borrow(|ready| ready.queues[stage as usize].len())
+}
+
 pub fn any_ready() -> bool {
-    READY.with_borrow(|ready| !ready.queue.is_empty())
+    READY.with_borrow(|ready| ready.queues.iter().any(|queue| !queue.is_empty()))
 }
 
 pub fn waker(owner: LoopId, task: TaskId) -> Waker {

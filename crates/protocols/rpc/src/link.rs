@@ -273,8 +273,9 @@ impl Driver {
         });
         // The reader and the writer are separate tasks, so that a reply does not poll the writer, nor a call the
         // reader.
-        let (shared, writing) = (self.0.clone(), stream.clone());
+        let (shared, writing, writers_host) = (self.0.clone(), stream.clone(), host.clone());
         let _writer = host.spawn_scoped(async move {
+            writers_host.run_last();
             select(pin!(shared.unsent.feed(&shared.outbox)), pin!(shared.outbox.pump(&*writing))).await;
             writing.close();
         });

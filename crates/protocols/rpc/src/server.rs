@@ -333,8 +333,9 @@ impl<F> Server<F> {
             is_relayed,
             presence: Presence::default(),
         });
-        let (pumped, writing) = (connection.clone(), stream.clone());
+        let (pumped, writing, host) = (connection.clone(), stream.clone(), self.host.clone());
         let _writer = self.host.spawn_scoped(async move {
+            host.run_last();
             let _ = pumped.outbox.pump(&*writing).await;
             writing.close();
         });

@@ -98,6 +98,10 @@ impl Platform for Secured {
         self.plain.note_streams(streams);
     }
 
+    fn run_last(&self) {
+        self.plain.run_last();
+    }
+
     fn step(&self) -> u64 {
         self.plain.step()
     }

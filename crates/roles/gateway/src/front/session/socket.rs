@@ -48,6 +48,7 @@ impl<Unread> Socket<Unread> {
                     host.sleep(LOOK_FOR_PAUSE_EVERY).await;
                 }
             });
+            self.session.host().run_last();
             let _ = outbox.pump_warily(self.session.host(), &*stream).await;
         }
         self.session.peer.disconnect();
