@@ -1,14 +1,15 @@
-//! Decides when a loop may spend idle cores to go faster. `journal/one-busy-volume.md` has the figures.
+//! Decides what a loop leaves to other threads. `journal/one-busy-volume.md` has the figures.
 //!
 //! One volume is served by one thread, which spends half of its time sending and waking the receivers. So a gateway's loop
 //! that is full has its [crew](crate::crew) do even its small sends. That pays only if a hand-off needs no wake-up, so the
-//! crew must linger between jobs. Both happen only while the [`Load`] leaves cores spare.
+//! crew must linger between jobs. Both happen only while the [`Load`] leaves cores spare. While cores are short, a loop
+//! keeps even large transfers to itself.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use weir_host::MAX_INLINE_BYTES;
+use weir_host::{MAX_INLINE_BYTES, most_inline_bytes};
 
 use crate::crew::{self, Lane};
 use crate::load::Load;
@@ -23,6 +24,7 @@ const SHORT_SEND_BYTES: usize = 16 << 10;
 static IS_A_GATEWAY: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
+    static CORES_ARE_SHORT: Cell<bool> = const { Cell::new(false) };
     static IS_RELIEVED: Cell<bool> = const { Cell::new(false) };
     /// Each socket has at most one job in these.
     static SHORT_SENDS: Lane = Lane::default();
@@ -34,9 +36,18 @@ pub fn tune_for_a_gateway() {
     IS_A_GATEWAY.store(true, Ordering::Relaxed);
 }
 
+pub fn cores_are_short() -> bool {
+    CORES_ARE_SHORT.get()
+}
+
+/// Whether it is worth a hand-off to move this many bytes.
+pub fn is_large(bytes: usize) -> bool {
+    bytes > most_inline_bytes(cores_are_short())
+}
+
 /// Whether the calling loop should leave a send of this size to its crew.
 pub fn hands_off(bytes: usize) -> bool {
-    bytes > MAX_INLINE_BYTES || IS_RELIEVED.get()
+    is_large(bytes) || IS_RELIEVED.get()
 }
 
 /// Has the crew do a `job` that sends or receives about this many `bytes`.
@@ -55,6 +66,7 @@ pub fn relieve(is_relieved: bool) {
 
 /// Decides on the relief of the calling loop. `working` is the share of its time in which it had work.
 pub fn review(working: f32, load: Load) {
+    CORES_ARE_SHORT.set(load.shortage() >= 1.0);
     let was_relieved = IS_RELIEVED.get();
     if IS_A_GATEWAY.load(Ordering::Relaxed) && deserves_relief(was_relieved, working, load) != was_relieved {
         relieve(!was_relieved);

@@ -82,6 +82,10 @@ impl Platform for Secured {
         self.plain.cores()
     }
 
+    fn cores_are_short(&self) -> bool {
+        self.plain.cores_are_short()
+    }
+
     fn busy_time(&self) -> Duration {
         self.plain.busy_time()
     }

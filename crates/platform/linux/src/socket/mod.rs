@@ -15,7 +15,6 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{AddressFamily, RecvFlags, Shutdown, sockopt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
-use weir_host::MAX_INLINE_BYTES;
 use weir_host::net::{Detached, Helper, Listener, Stream, slices_of, sole_owner};
 
 use crate::bulk_receive::BulkReceive;
@@ -139,7 +138,7 @@ impl Socket {
     }
 
     fn has_much_arrived(&self) -> bool {
-        rustix::io::ioctl_fionread(&self.watched.fd).is_ok_and(|bytes| bytes > MAX_INLINE_BYTES as u64)
+        rustix::io::ioctl_fionread(&self.watched.fd).is_ok_and(|bytes| relief::is_large(bytes as usize))
     }
 
     /// Repeats `attempt` whenever there may be room, until it has found some.
@@ -228,7 +227,7 @@ impl Stream for Socket {
         missing_bytes: usize,
     ) -> Poll<io::Result<usize>> {
         let is_free = !self.bulk_receive.is_under_way() && !self.is_held();
-        if missing_bytes > MAX_INLINE_BYTES && is_free && self.has_much_arrived() {
+        if relief::is_large(missing_bytes) && is_free && self.has_much_arrived() {
             crew::run(self.bulk_receive.begin(&self.watched, into, missing_bytes));
         }
         self.poll_read(cx, into, missing_bytes)
