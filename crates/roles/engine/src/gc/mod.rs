@@ -3,8 +3,8 @@
 //! Each volume has one task for it, which sleeps until it is woken. It [measures](accounting) the garbage, chooses
 //! [`victims`], has the [`cleaner`] move what is live in them, and deletes them with a [`checkpoint`]. It does so
 //! only with the extents that the volume keeps. The [`cutter`] passes those to a snapshot, and [goes before
-//! cleaning](cut_priority). A snapshot has a [`squeezer`] instead, and a head gives up its share in what snapshots
-//! keep by [`copying_out`]. A volume that makes garbage faster than it is cleaned is held to a [`pace`].
+//! cleaning](cut_priority). A snapshot has a [`squeezer`] instead, and a cell of version 10 a
+//! [`sweeper`]. A volume that makes garbage faster than it is cleaned is held to a [`pace`].
 //! The same task puts blocks that overwrites have [scattered](scatter) back in order, which is [`arranging`].
 //! For the sake of backups it also does some [`sorting`], and for that of the nodes' tables some [`tidying`].
 
@@ -13,7 +13,6 @@ mod arranging;
 mod barrier;
 mod checkpoint;
 mod cleaner;
-mod copying_out;
 mod cut_priority;
 mod cutter;
 mod merging;
@@ -26,6 +25,7 @@ mod scatter;
 mod sorting;
 mod squeeze_plan;
 mod squeezer;
+mod sweeper;
 mod tidying;
 mod victims;
 mod zones;
@@ -41,6 +41,7 @@ pub use cutter::Cutter;
 pub use pace::WritePace;
 pub use refit::refit;
 pub use squeezer::Squeezer;
+use sweeper::{Sweeper, Swept};
 use tidying::Tidying;
 use victims::{Candidate, GcParams, GcStats};
 use weir_core::Scheme;
@@ -87,6 +88,7 @@ pub struct Collector {
     accounting: Rc<Accounting>,
     checkpointer: Rc<Checkpointer>,
     cleaner: Cleaner,
+    sweeper: Sweeper,
     scheduler: Rc<Scheduler>,
     pub write_pace: WritePace,
     has_nothing_due: Cell<bool>,
@@ -97,11 +99,8 @@ pub struct Collector {
     tidied_at: Cell<Option<Instant>>,
     /// Whether some garbage or some small extents are waiting only for time to pass.
     is_putting_off: Cell<bool>,
-    /// Whether other work has had a round since flattening was last tried. A busy volume always has other work.
-    is_flattening_next: Cell<bool>,
     next_look_at: Cell<Instant>,
     next_arranging_at: Cell<Instant>,
-    next_flattening_at: Cell<Instant>,
     zones: RefCell<Zones>,
 }
 
@@ -124,6 +123,14 @@ impl Collector {
             accounting,
             checkpointer: cleaner.checkpointer.clone(),
             scheduler: cleaner.scheduler.clone(),
+            sweeper: Sweeper {
+                ownership: cleaner.ownership.clone(),
+                extents: cleaner.extents.clone(),
+                extent_reader: cleaner.extent_reader.clone(),
+                map: cleaner.map.clone(),
+                checkpointer: cleaner.checkpointer.clone(),
+                setbacks: Default::default(),
+            },
             cleaner,
             write_pace: WritePace::default(),
             has_nothing_due: Cell::new(false),
@@ -132,10 +139,8 @@ impl Collector {
             were_entries_scarce: Cell::new(false),
             tidied_at: Cell::new(None),
             is_putting_off: Cell::new(false),
-            is_flattening_next: Cell::new(false),
             next_look_at: Cell::default(),
             next_arranging_at: Cell::default(),
-            next_flattening_at: Cell::default(),
             zones: RefCell::default(),
         }
     }
@@ -313,15 +318,26 @@ impl Collector {
         self.checkpointer.keep_up_during(Box::pin(self.do_what_is_due())).await
     }
 
+    async fn sweep(&self, allowance: f64) -> Result<Step, IoError> {
+        if !self.sweeper.is_needed() {
+            return Ok(Step::NothingDue);
+        }
+        let began = self.ownership.host.now();
+        Ok(match Box::pin(self.sweeper.step(allowance, self.is_at_rest())).await? {
+            Swept::Nothing => Step::NothingDue,
+            Swept::Failed => Step::Failed,
+            Swept::Freed(slots) => {
+                self.write_pace.note_round(self.ownership.host.now() - began, slots.into());
+                if self.is_at_rest() {
+                    self.log.quiesce();
+                }
+                Step::Done
+            }
+        })
+    }
+
     /// The caller holds the lock for cleaning.
     async fn do_what_is_due(&self) -> Result<Step, IoError> {
-        if self.is_flattening_next.take()
-            && self.ownership.limits.is_flattening()
-            && matches!(Box::pin(self.copy_out(self.most_slots())).await?, Step::Done | Step::DoneOptional)
-        {
-            return Ok(Step::Done);
-        }
-        self.is_flattening_next.set(true);
         let (host, space) = (&self.ownership.host, self.ownership.cell.space());
         let (now, (mut candidates, stats)) = (host.now(), self.accounting.measure());
         self.next_look_at.set(now + BETWEEN_LOOKS_PER_EXTENT * candidates.len() as u32);
@@ -332,7 +348,8 @@ impl Collector {
         if space.is_overfilled.get() == Some(&true) {
             candidates.retain(|extent| self.accounting.pays_for_its_copies(extent));
         }
-        let mut victims = victims::choose(&candidates, stats, params);
+        let mut victims =
+            if self.sweeper.is_needed() { Vec::new() } else { victims::choose(&candidates, stats, params) };
         let tidying = if victims.is_empty() { self.due_tidying(&candidates) } else { Tidying::Nothing };
         if let Tidying::Merge(short) = &tidying {
             candidates.retain(|extent| short.binary_search(&extent.number).is_ok());
@@ -371,12 +388,13 @@ impl Collector {
             || tidying == Tidying::Checkpoint
             || was_requested
             || self.checkpointer.replay_would_be_long()
-            || (overrun < 1.0 && self.sort().await?)
-            || ((params.at_rest || victims.is_empty()) && self.arrange(stats, params.at_rest).await?);
+            || (!self.sweeper.is_needed()
+                && ((overrun < 1.0 && self.sort().await?)
+                    || ((params.at_rest || victims.is_empty())
+                        && self.arrange(stats, params.at_rest).await?)));
         if !is_checkpoint_due {
             if victims.is_empty() {
-                self.is_flattening_next.set(false);
-                return self.copy_out(params.most_slots).await;
+                return self.sweep(params.allowance).await;
             }
             let _compacting = match can_wait {
                 true => Some(self.scheduler.admit(Class::Compaction, 1, Urgency::CanWait).await),

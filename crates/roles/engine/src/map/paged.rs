@@ -119,6 +119,11 @@ impl PagedMap {
         Ok(pin)
     }
 
+    /// Works like [`Self::pin`] for blocks of one leaf, but gives up if a page is lost or out of reach.
+    pub async fn pin_in_reach(&self, blocks: &Range<u64>) -> Option<LeafPin> {
+        self.while_in_reach(PageKey::Leaf(blocks.start / page::FANOUT), self.pin(blocks)).await.ok()
+    }
+
     pub async fn pin_each(&self, ranges: impl Iterator<Item = Range<u64>>) -> Result<Vec<LeafPin>, IoError> {
         let pins = stream::iter(ranges).map(async |blocks| self.pin(&blocks).await);
         pins.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect().await

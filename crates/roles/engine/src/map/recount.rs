@@ -26,9 +26,8 @@ impl BlockMap {
         self.recount = self.summary.is_overcounted().then(Box::default);
     }
 
-    /// Returns the first index page from `first` on that has anything under it, in a volume of so many `blocks`. A
-    /// recount must have come as far as `first`, and skips the empty ones.
-    pub fn skip_to_next_index(&mut self, first: u64, blocks: u64) -> Option<u64> {
+    /// Returns the first index page from `first` on that has anything under it, in a volume of so many `blocks`.
+    pub fn next_index_from(&self, first: u64, blocks: u64) -> Option<u64> {
         let exists = |&index: &u64| self.page(PageKey::Index(index)) != Ok(None);
         // After a restore, a volume may have blocks beyond its size.
         let beyond_size = || {
@@ -36,7 +35,12 @@ impl BlockMap {
             let all = self.summary.directory.pages().map(|(index, _)| index).chain(in_memory);
             all.filter(|&index| index >= first).min()
         };
-        let next = (first..blocks.div_ceil(FANOUT * FANOUT)).find(exists).or_else(beyond_size);
+        (first..blocks.div_ceil(FANOUT * FANOUT)).find(exists).or_else(beyond_size)
+    }
+
+    /// Works like [`Self::next_index_from`]. A recount must have come as far as `first`, and skips the empty ones.
+    pub fn skip_to_next_index(&mut self, first: u64, blocks: u64) -> Option<u64> {
+        let next = self.next_index_from(first, blocks);
         if let Some(recount) = &mut self.recount {
             assert_eq!(recount.next_index, first, "a recount leaves out no index page");
             recount.next_index = next.unwrap_or(u64::MAX);

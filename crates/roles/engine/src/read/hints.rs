@@ -25,16 +25,23 @@ const MAX_WARMING_READS: u32 = 32;
 pub enum Caching {
     /// The read says nothing about what will be read again, so it neither promotes nor counts.
     Ignore,
+    /// The same, for a read that no client is waiting for.
+    Background,
     Count,
     /// The read promotes, but its granule has just been counted.
     Repeat,
 }
 
 impl Caching {
+    pub(super) fn counts(self) -> bool {
+        matches!(self, Self::Count | Self::Repeat)
+    }
+
     /// Returns the options of such a read, but for its heat and its neighbours.
     pub(super) fn options(self) -> ReadOptions {
         match self {
             Self::Ignore => ReadOptions::plain(Class::Client),
+            Self::Background => ReadOptions::plain(Class::Background),
             Self::Count | Self::Repeat => ReadOptions::promoting(Promotion::alone(Heat::of_reads(1))),
         }
     }
@@ -91,7 +98,7 @@ impl Reader {
 
     /// Returns the options for reading a span. They name the neighbours that one seek would also bring in.
     pub(super) fn options_for(&self, span: &Span, caching: Caching) -> ReadOptions {
-        if caching == Caching::Ignore {
+        if !caching.counts() {
             return caching.options();
         }
         let (blocks, at, locality) = (span.blocks(), span.first, self.locality.borrow());

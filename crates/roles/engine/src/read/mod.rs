@@ -180,7 +180,7 @@ impl Reader {
         }
         let (blocks, harvest) = (blocks_of(&range), RefCell::<Harvest>::default());
         let runs = self.runs_of(blocks.clone()).await?;
-        if caching != Caching::Ignore {
+        if caching.counts() {
             self.map.borrow_mut().mark_read(&blocks);
         }
         let spans = self.spans_of(&runs, caching.options(), &harvest).await;
@@ -188,7 +188,7 @@ impl Reader {
             [only] if only.block_count() as u64 == blocks.end - blocks.start => {
                 match self.read_span(only, caching).await {
                     Ok(parts) => {
-                        if caching != Caching::Ignore {
+                        if caching.counts() {
                             self.offer_hot(&runs, &parts);
                         }
                         return Ok(cut_to(&range, parts));

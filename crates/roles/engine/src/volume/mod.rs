@@ -17,6 +17,7 @@ mod recover;
 mod repeats;
 mod replay;
 mod request;
+mod rewrite;
 mod stats;
 mod survey;
 mod tasks;
@@ -141,6 +142,7 @@ pub struct Volume {
     survey_order: RefCell<Option<Box<Survey>>>,
     for_surveyor: Signal,
     has_surveyor: Cell<bool>,
+    has_flattener: Cell<bool>,
     pub stats: IoStats,
     pub meter: Meter,
     used_at: Cell<Instant>,
@@ -246,6 +248,7 @@ impl Volume {
             survey_order: RefCell::default(),
             for_surveyor: Signal::default(),
             has_surveyor: Cell::new(false),
+            has_flattener: Cell::new(false),
             stats: IoStats::new(move |tally| shared.add_tally(id, &tally)),
             meter: Meter::new(host.now()),
             used_at: host.now().into(),
@@ -345,11 +348,14 @@ impl Volume {
             true => self.squeezer.has_nothing_due(),
             false => self.collector.has_nothing_due(),
         };
-        self.unused_for() >= period && has_nothing_due && self.survey_order.borrow().is_none()
+        self.unused_for() >= period
+            && has_nothing_due
+            && self.survey_order.borrow().is_none()
+            && !self.has_flattener.get()
     }
 
     /// Does what is due through the passing of time alone. It is called a few times a second.
-    pub fn tick(&self) {
+    pub fn tick(self: &Rc<Self>) {
         self.ownership.recent_requests.decay(self.ownership.host.now());
         self.reader.expire_read_ahead();
         let superseded = self.map.borrow_mut().take_superseded();
@@ -362,6 +368,7 @@ impl Volume {
             self.log.wake_writer();
         }
         self.collector.tick();
+        self.flatten_if_wanted();
         // The collector may be waiting for the controller.
         if self.checkpointer.is_needed_without_controller() && !self.checkpointer.is_running() {
             let checkpointer = self.checkpointer.clone();

@@ -1,4 +1,4 @@
-//! Getting space back from snapshots: squeezing, copying out and flattening.
+//! Getting space back from snapshots: squeezing and flattening.
 
 use std::rc::Rc;
 
@@ -168,25 +168,6 @@ fn deleting_a_snapshot_of_scattered_blocks_gives_a_full_cell_its_room_back() {
     guest.write(taken..taken + BLOCKS / 3);
     cluster.check_headroom();
     cluster.verify_snapshot(&new, 0);
-}
-
-#[test]
-fn a_head_copies_out_of_extents_that_it_hardly_uses_so_that_they_go_with_their_snapshot() {
-    let cluster = Cluster::new(4, shape());
-    let volume = replicated(&cluster, 3, 4 * BLOCKS);
-    let guest = cluster.attach(&volume, 0);
-    guest.write(0..volume.blocks);
-    let old = cluster.snapshot(&volume, "old");
-    let frozen = Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id));
-    (0..volume.blocks).step_by(32).for_each(|first| guest.write(first..first + 31));
-    cluster.world.run_for(30 * SECOND);
-    let _new = cluster.snapshot(&volume, "new");
-    cluster.verify_snapshot(&old, 1);
-    cluster.delete_snapshot(&old);
-    cluster.world.run_for(30 * SECOND);
-    let left = cluster.extents().iter().filter(|extent| frozen.contains(&extent.id)).count();
-    assert!(4 * left < frozen.len(), "{left} of {} are left", frozen.len());
-    guest.verify(0..volume.blocks);
 }
 
 #[test]

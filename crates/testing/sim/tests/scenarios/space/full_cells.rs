@@ -103,6 +103,41 @@ fn cleaning_on_a_small_full_cell_does_not_use_up_its_reserve_for_good() {
     });
 }
 
+/// Fills a cell of the last version with stripes, and returns a guest of each volume with how many blocks it has.
+fn fill_with_stripes(cluster: &Cluster) -> Vec<(Guest<'_>, u32)> {
+    let policy = Policy::with_usual_stripe(3).unwrap();
+    let create = |nth| cluster.create_volume(&format!("v{nth}"), PLENTY_OF_BLOCKS, policy, false);
+    let mut guests = Vec::from_iter((0..2).map(|nth| (cluster.attach(&create(nth), nth), 0)));
+    for _ in 0..3 {
+        cluster.world.block_on(join_all(guests.iter_mut().map(async |(guest, blocks)| {
+            while guest.begin_write(*blocks..*blocks + 16).await == Outcome::Done {
+                *blocks += 16;
+            }
+        })));
+        cluster.world.run_for(15 * SECOND);
+    }
+    guests
+}
+
+/// Until the upgrade is finished there can be no runs, and the first flushes then find the cell as full as ever.
+#[test]
+fn a_full_cell_takes_overwrites_before_its_upgrade_is_finished_and_afterwards() {
+    check_that_none_fails(8, |&seed| {
+        let shape = Shape { encode_after: 5 * SECOND, ..shape(&[8; 8], 256) };
+        let cluster = Cluster::before_upgrade(seed, shape);
+        let guests = if seed % 2 == 0 { fill_with_stripes(&cluster) } else { fill(&cluster, 2, 3) };
+        let status = cluster.status();
+        let stored_bytes = guests.iter().map(|(_, blocks)| u64::from(*blocks) * 4096).sum::<u64>();
+        assert!(status.free_bytes["3"] < stored_bytes / 20, "the cell is not full");
+        let fails_before = an_overwrite_fails(&cluster, &guests, 3000);
+        assert!(cluster.status().counters.cleaned_bytes > 0);
+        cluster.finish_upgrade();
+        let fails = fails_before || an_overwrite_fails(&cluster, &guests, 1500);
+        guests.iter().for_each(|(guest, blocks)| guest.verify(0..*blocks));
+        fails
+    });
+}
+
 /// The extents are so large that a round opens its output before it has read all its victims.
 #[test]
 fn cleaning_does_not_open_extents_for_ever_for_a_victim_in_which_only_pages_are_live() {
