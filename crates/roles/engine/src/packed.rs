@@ -70,6 +70,14 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
         self.chunks.iter().flat_map(Chunk::rows)
     }
 
+    /// Returns the rows whose keys are at least `first`.
+    pub fn rows_from(&self, first: u64) -> impl Iterator<Item = Row<'_, COLUMNS>> {
+        self.chunks[self.chunk_for(first)..]
+            .iter()
+            .flat_map(Chunk::rows)
+            .skip_while(move |row| row.get(0) < first)
+    }
+
     /// Adds a row, or replaces the one with the same key.
     pub fn put(&mut self, row: [u64; COLUMNS]) {
         let position = self.chunk_for(row[0]);

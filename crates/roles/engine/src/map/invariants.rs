@@ -44,7 +44,8 @@ impl BlockMap {
         image: &Image,
         mut sealed: Vec<ExtentNumber>,
     ) -> Result<Vec<ExtentNumber>, BrokenInvariant> {
-        sealed.retain(|&number| image.summary.usage.live_bytes(number) == 0);
+        let usage = &image.summary.usage;
+        sealed.retain(|&number| !usage.is_folded(number) && usage.live_bytes(number) == 0);
         sealed.shrink_to_fit();
         self.record(image.summary.check_totals());
         if !sealed.is_empty() {

@@ -21,6 +21,7 @@ mod live_slots;
 mod lost_pages;
 mod lost_reads;
 mod neighbours;
+mod numbers;
 pub mod outline;
 pub mod page;
 mod page_counts;
@@ -36,6 +37,7 @@ mod scan;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod usage;
 mod warm;
 
 use std::cell::Cell;
@@ -63,6 +65,7 @@ use weir_core::ExtentNumber;
 pub use weir_core::Root;
 
 pub use crate::fetch::PassedOver;
+use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
 
 use crate::extents::Location;
@@ -148,6 +151,18 @@ impl BlockMap {
 
     pub fn summary(&self) -> &Summary {
         &self.summary
+    }
+
+    /// Gives the births of a run [one count](usage). No other extent may be left among them, since none there is ever
+    /// deleted by its count again. It may be repeated.
+    pub fn fold(&mut self, gate: Gate<11>, births: Range<ExtentNumber>) {
+        match &mut self.recount {
+            Some(recount) => recount.usage.fold(gate, births.clone()),
+            None => self.summary.usage.drop_empty_folds(),
+        }
+        if self.recount.is_some() || self.summary.usage.live_bytes_among(births.clone()) > 0 {
+            self.summary.usage.fold(gate, births);
+        }
     }
 
     pub fn partial(&self) -> &PartialBlocks {

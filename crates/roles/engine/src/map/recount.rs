@@ -9,21 +9,22 @@ use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
 
 use super::page::FANOUT;
-use super::summary::Usage;
+use super::usage::Usage;
 use super::{BlockMap, BrokenInvariant, Location, PageKey, blocks_in, leaves_of};
 
-#[derive(Default)]
 pub(super) struct Recount {
     /// All that lies under the index pages below this has been counted.
     next_index: u64,
-    usage: Usage,
+    /// It has the same folds as the summary.
+    pub usage: Usage,
     blocks: i64,
 }
 
 impl BlockMap {
     /// Begins a recount, if the map needs one.
     pub fn begin_recount(&mut self) {
-        self.recount = self.summary.is_overcounted().then(Box::default);
+        let recount = || Box::new(Recount { next_index: 0, usage: self.summary.usage.emptied(), blocks: 0 });
+        self.recount = self.summary.is_overcounted().then(recount);
     }
 
     /// Returns the first index page from `first` on that has anything under it, in a volume of so many `blocks`.
@@ -83,8 +84,8 @@ impl BlockMap {
         }
     }
 
-    /// The new counts replace the old, unless a lost page may yet return. Then this returns the extents that such pages
-    /// keep alive.
+    /// The new counts replace the old, unless a lost page may yet return. Then this returns the births that such pages
+    /// keep alive, with the first of each fold for all of it.
     pub fn finish_recount(&mut self) -> BTreeSet<ExtentNumber> {
         let Some(recount) = self.recount.take() else { return BTreeSet::new() };
         let Recount { next_index, mut usage, blocks } = *recount;

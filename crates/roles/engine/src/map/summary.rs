@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use weir_core::ExtentNumber;
 use weir_core::compat::{self, Added};
@@ -11,84 +10,10 @@ use weir_wire::control::versions::Holding;
 use weir_wire::types::Keeping;
 
 use super::lost_pages::MapLosses;
+use super::numbers::Numbers;
 use super::page::FANOUT;
+use super::usage::{Folds, Usage};
 use super::{BrokenInvariant, Location, Malformed, PartialBlocks};
-use crate::packed::{Row, Table};
-
-/// A number for each key, and zero for those that are not listed. It is stored as a list of pairs, in order.
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
-#[serde(try_from = "Vec<[u64; 2]>")]
-struct Numbers(Table<2>);
-
-impl Numbers {
-    fn get(&self, key: u64) -> u64 {
-        self.0.get(key).map_or(0, |row| row.get(1))
-    }
-
-    fn set(&mut self, key: u64, number: u64) {
-        if number == 0 { self.0.remove(&[key]) } else { self.0.put([key, number]) }
-    }
-}
-
-impl TryFrom<Vec<[u64; 2]>> for Numbers {
-    type Error = Malformed;
-
-    fn try_from(pairs: Vec<[u64; 2]>) -> Result<Self, Malformed> {
-        let has_zero = pairs.iter().any(|&[_, number]| number == 0);
-        Table::of(pairs).filter(|_| !has_zero).map(Self).ok_or(Malformed)
-    }
-}
-
-impl Serialize for Numbers {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut pairs = serializer.serialize_seq(Some(self.0.len()))?;
-        self.0.rows().try_for_each(|row| pairs.serialize_element(&row.unpack()))?;
-        pairs.end()
-    }
-}
-
-/// How many bytes of each extent the map refers to, as blocks or as its own pages.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Usage(Numbers);
-
-impl Usage {
-    pub fn live_bytes(&self, extent: ExtentNumber) -> u64 {
-        self.0.get(extent.0)
-    }
-
-    /// This is a quicker [`Self::live_bytes`], for extents that are asked about in order of number.
-    pub fn in_order(&self) -> impl FnMut(ExtentNumber) -> u64 {
-        let Usage(Numbers(table)) = self;
-        let mut rows = table.rows().map(Row::unpack).peekable();
-        move |extent| {
-            while rows.next_if(|&[number, _]| number < extent.0).is_some() {}
-            rows.next_if(|&[number, _]| number == extent.0).map_or(0, |[_, live_bytes]| live_bytes)
-        }
-    }
-
-    pub(super) fn extents(&self) -> impl Iterator<Item = ExtentNumber> {
-        let Usage(Numbers(table)) = self;
-        table.rows().map(|row| ExtentNumber(row.get(0)))
-    }
-
-    /// Counts a block or a page as having left one place for another, where its size may differ.
-    pub(super) fn transfer(
-        &mut self,
-        from: Option<Location>,
-        to: Option<Location>,
-        [old_bytes, new_bytes]: [u32; 2],
-    ) -> Result<(), BrokenInvariant> {
-        if let Some(extent) = from.filter(|at| !at.is_lost()).map(Location::extent) {
-            let left = self.live_bytes(extent).checked_sub(old_bytes.into());
-            self.0.set(extent.0, left.ok_or(BrokenInvariant::ExtentUndercounted(extent))?);
-        }
-        if let Some(extent) = to.filter(|at| !at.is_lost()).map(Location::extent) {
-            let sum = self.live_bytes(extent).checked_add(new_bytes.into());
-            self.0.set(extent.0, sum.ok_or(BrokenInvariant::Overflow)?);
-        }
-        Ok(())
-    }
-}
 
 /// Where each index page is: one entry for each 256 MiB that holds anything.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -114,7 +39,7 @@ impl Directory {
 }
 
 /// The part of the map that is always in memory. It is stored whole, in slots of the log.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Summary {
     pub(super) directory: Directory,
     pub usage: Usage,
@@ -129,17 +54,38 @@ pub struct Summary {
     pub(super) losses: Added<10, MapLosses>,
 }
 
+impl Serialize for Summary {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self {
+            directory,
+            usage: Usage { rows, folds },
+            stored_blocks,
+            deferred,
+            partial,
+            deferred_trims,
+            losses,
+        } = self;
+        (directory, rows, stored_blocks, deferred, partial, deferred_trims, losses, folds)
+            .serialize(serializer)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename = "Usage")]
+struct StoredRows(Numbers);
+
 /// A [`Summary`] as it is decoded, before it has been checked.
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredSummary<'a> {
     directory: Directory,
-    usage: Usage,
+    usage: StoredRows,
     stored_blocks: u64,
     deferred: Vec<(u64, Location)>,
     #[serde(borrow)]
     partial: Vec<(u64, &'a [u8])>,
     deferred_trims: Added<9, Vec<(u64, u64)>>,
     losses: Added<10, MapLosses>,
+    folds: Folds,
 }
 
 impl Summary {
@@ -148,8 +94,16 @@ impl Summary {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let StoredSummary { directory, usage, stored_blocks, deferred, partial, deferred_trims, losses } =
-            compat::decode(bytes).map_err(|_| Malformed)?;
+        let StoredSummary {
+            directory,
+            usage,
+            stored_blocks,
+            deferred,
+            partial,
+            deferred_trims,
+            losses,
+            folds,
+        } = compat::decode(bytes).map_err(|_| Malformed)?;
         // An entry that is not a location would otherwise read as 256 MiB of zeros.
         let Directory(Numbers(indexes)) = &directory;
         if indexes.rows().any(|row| Location::from_bits(row.get(1)).is_none()) {
@@ -162,7 +116,7 @@ impl Summary {
         // A tree that is built in one go takes half the memory of one that grows in order.
         Ok(Self {
             directory,
-            usage,
+            usage: Usage::restore(usage.0, folds)?,
             stored_blocks,
             deferred: BTreeMap::from_iter(deferred),
             partial: PartialBlocks::restore(partial)?,
@@ -173,7 +127,7 @@ impl Summary {
 
     /// Checks that the extents have at least as many live bytes between them as there are in the blocks.
     pub(super) fn check_totals(&self) -> Result<(), BrokenInvariant> {
-        let Usage(Numbers(usage)) = &self.usage;
+        let Numbers(usage) = &self.usage.rows;
         let live_bytes: u128 = usage.rows().map(|row| u128::from(row.get(1))).sum();
         let blocks = u128::from(self.stored_blocks) + self.deferred.len() as u128;
         match live_bytes {
@@ -199,7 +153,7 @@ impl Summary {
     }
 
     pub fn holding(&self, keeping: Keeping) -> Holding {
-        let Usage(Numbers(usage)) = &self.usage;
+        let Numbers(usage) = &self.usage.rows;
         let holding =
             Holding::measure(keeping, usage.rows().map(|row| (ExtentNumber(row.get(0)), row.get(1))));
         Holding { has_lost_blocks: self.losses.clone().map(drop), ..holding }
@@ -208,16 +162,22 @@ impl Summary {
     /// Returns a size that its encoding is very unlikely to exceed, after so many `more` blocks have been written.
     pub(super) fn expected_bytes(&self, more: u64) -> u64 {
         const PAIR_BYTES: u64 = 14;
-        let (Directory(Numbers(directory)), Usage(Numbers(usage))) = (&self.directory, &self.usage);
+        let (Directory(Numbers(directory)), Numbers(usage)) = (&self.directory, &self.usage.rows);
         let trims = self.deferred_trims.get().map_or(0, BTreeSet::len);
         let lost_pages = self.losses.get().map_or(0, |losses| losses.pages.len());
-        let pairs = (directory.len() + usage.len() + self.deferred.len() + trims + lost_pages) as u64 + more;
+        let pairs = (directory.len()
+            + usage.len()
+            + self.usage.folds().len()
+            + self.deferred.len()
+            + trims
+            + lost_pages) as u64
+            + more;
         pairs * PAIR_BYTES + self.partial.memory_bytes()
     }
 
     /// Returns the memory that is taken by the parts that grow with the volume.
     pub fn memory_bytes(&self) -> usize {
-        let (Directory(Numbers(directory)), Usage(Numbers(usage))) = (&self.directory, &self.usage);
+        let (Directory(Numbers(directory)), Numbers(usage)) = (&self.directory, &self.usage.rows);
         directory.memory_bytes() + usage.memory_bytes()
     }
 }

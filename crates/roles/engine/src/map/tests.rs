@@ -387,3 +387,39 @@ fn a_checkpoint_fits_in_what_was_asked_for_before_blocks_were_moved_or_trimmed()
         assert!(taken <= asked, "{taken} slots were taken of {asked}, for {more} blocks {stride} apart");
     }
 }
+
+proptest! {
+    #[test]
+    fn folded_births_are_counted_together_by_each_later_owner_and_are_never_unused(
+        rounds in prop::collection::vec((changes(), changes(), 1..8u64, 1..6u64), 1..6),
+    ) {
+        let gate = Gate::open(weir_core::compat::ClusterVersion::OF_THIS_RELEASE).unwrap();
+        let (mut folded, mut plain, mut blocks) = (Backed::default(), Backed::default(), BTreeSet::new());
+        for (before, during, first, count) in rounds {
+            blocks.extend(before.iter().chain(&during).map(|&(block, _)| block));
+            let births = ExtentNumber(first)..ExtentNumber(first + count);
+            let summaries = [(&mut folded, true), (&mut plain, false)].map(|(backed, folds)| {
+                before.iter().for_each(|&(block, mapped)| _ = backed.set(block, mapped));
+                backed.checkpoint_around(|backed| {
+                    if folds {
+                        backed.map.fold(gate, births.clone());
+                    }
+                    during.iter().for_each(|&(block, mapped)| _ = backed.set(block, mapped));
+                });
+                backed.map = BlockMap::new(backed.checkpoint_around(|_| {}));
+                backed.map.summary().clone()
+            });
+            let [usage, exact] = summaries.each_ref().map(|summary| &summary.usage);
+            prop_assert!(usage.live_bytes_among(births.clone()) >= exact.live_bytes_among(births));
+            let image = folded.map.image();
+            for fold in usage.folds() {
+                prop_assert_eq!(usage.live_bytes_among(fold.clone()), exact.live_bytes_among(fold.clone()));
+                prop_assert!(usage.extents().filter(|birth| fold.contains(birth)).count() <= 1);
+                prop_assert_eq!(folded.map.unused_extents(&image, vec![fold.start]), Ok(Vec::new()));
+            }
+        }
+        blocks.into_iter().for_each(|block| _ = folded.set(block, false));
+        prop_assert_eq!(folded.checkpoint_around(|_| {}).usage.extents().count(), 0, "usage has leaked");
+        prop_assert_eq!(folded.map.check(), Ok(()));
+    }
+}
