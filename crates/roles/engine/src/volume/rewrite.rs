@@ -80,6 +80,7 @@ impl Volume {
         while self.is_to_be_flattened() {
             self.rewrite_all_inherited().await;
             let keeping = ownership.limits.keeping();
+            tracing::debug!(passes, holding = ?self.map.borrow().summary().holding(keeping), "ended a pass of flattening");
             // Only this counts the pages as having moved. And the last checkpoint's summary may be the snapshot's own.
             let is_flat = || self.map.borrow().summary().holding(keeping).inherited_bytes == 0;
             if self.is_to_be_flattened() && self.map.borrow().changed_pages() > 0 {
