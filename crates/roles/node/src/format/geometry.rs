@@ -1,4 +1,4 @@
-//! The layout of a device. Every offset follows from the size in its label.
+//! The layout of a device. Every offset follows from its label.
 //!
 //! ```text
 //! spindle   | label | spare page | table area 0 | table area 1 | pages of pieces ...     |
@@ -17,8 +17,10 @@ pub const PAGE: u64 = PAGE_BYTES as u64;
 const _: () = assert!(LABEL_BYTES as u64 == weir_core::spindle::LABEL_PAGES * PAGE);
 
 /// The journal takes this share of a small flash device, where it decides how many seeks destaging costs.
-/// On a large one it takes 1 GiB and a quarter of a percent. Any more would be worth more to the cache.
+/// On a larger one it takes 1 GiB and a quarter of a percent.
 const SMALL_JOURNAL_PERCENT: u64 = 16;
+/// On a large device it takes this share, so that logs can stay on flash until they are long enough to be flushed.
+const LONG_JOURNAL_ONE_IN: u64 = 40;
 /// An [`Address`](super::Address) cannot reach beyond this size.
 const MAX_JOURNAL_BYTES: u64 = 63 * GIB;
 const MIN_SEGMENTS: u64 = 12;
@@ -47,10 +49,17 @@ impl FlashGeometry {
     pub const MIN_BYTES: u64 = 512 * KIB;
     pub const JOURNAL_OFFSET: u64 = LABEL_BYTES as u64;
 
+    /// Whether a device of this size is formatted with a long journal. A smaller one has that share anyway.
+    pub fn needs_long_journal(size_bytes: u64) -> bool {
+        size_bytes / LONG_JOURNAL_ONE_IN > GIB + size_bytes / 400
+    }
+
     /// Returns None if the device is too small.
-    pub fn of(size_bytes: u64) -> Option<Self> {
+    pub fn of(size_bytes: u64, has_long_journal: bool) -> Option<Self> {
         let percent = size_bytes / 100;
-        let journal_bytes = (SMALL_JOURNAL_PERCENT * percent).min(GIB + percent / 4).min(MAX_JOURNAL_BYTES);
+        let usual_bytes = (SMALL_JOURNAL_PERCENT * percent).min(GIB + percent / 4);
+        let long_bytes = (size_bytes / LONG_JOURNAL_ONE_IN).next_multiple_of(MAX_SEGMENT_PAGES * PAGE);
+        let journal_bytes = if has_long_journal { long_bytes } else { usual_bytes }.min(MAX_JOURNAL_BYTES);
         let segment_pages =
             (journal_bytes / PAGE / USUAL_SEGMENTS).clamp(MIN_SEGMENT_PAGES, MAX_SEGMENT_PAGES);
         (size_bytes >= Self::MIN_BYTES).then(|| Self {

@@ -9,6 +9,8 @@ const MAGIC: &[u8; 8] = b"WEIRNODE";
 /// The number of the on-disk format. It covers the label, the geometry and the frames' prefixes. Each frame's
 /// header has a version of its own.
 const FORMAT: u32 = 6;
+/// This differs only in its journal's length, so a release that would read but a part of that refuses the device.
+const FORMAT_WITH_LONG_JOURNAL: u32 = 7;
 /// Every format has kept the magic, the format's number and the checksum at the same places in this many bytes.
 const COPY_BYTES: usize = 512;
 /// The label is two pages of copies, so that it survives the loss of a sector of any size.
@@ -26,6 +28,7 @@ pub struct Label {
     pub tier: Tier,
     /// The size from which the device's geometry follows.
     pub size_bytes: u64,
+    pub has_long_journal: bool,
     /// What marks the journal's frames from version 9 on, since guests may know the identity. It never leaves the node.
     pub secret: Option<DeviceId>,
 }
@@ -40,7 +43,7 @@ impl Label {
     pub fn encode(&self) -> Bytes {
         let mut copy = BytesMut::with_capacity(COPY_BYTES);
         copy.put_slice(MAGIC);
-        copy.put_u32_le(FORMAT);
+        copy.put_u32_le(if self.has_long_journal { FORMAT_WITH_LONG_JOURNAL } else { FORMAT });
         copy.put_u64_le(self.node.0);
         copy.put_u64_le(self.device.0);
         copy.put_u64_le(self.size_bytes);
@@ -61,7 +64,8 @@ impl Label {
 
     fn decode_copy(mut fields: &[u8]) -> Result<Label, LabelError> {
         match fields.get_u32_le() {
-            FORMAT => Ok(Label {
+            format @ (FORMAT | FORMAT_WITH_LONG_JOURNAL) => Ok(Label {
+                has_long_journal: format == FORMAT_WITH_LONG_JOURNAL,
                 node: DiskId(fields.get_u64_le()),
                 device: DeviceId(fields.get_u64_le()),
                 size_bytes: fields.get_u64_le(),

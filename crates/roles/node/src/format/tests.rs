@@ -50,8 +50,14 @@ fn pieces_in(table: &Table) -> Vec<u64> {
 
 #[test]
 fn a_label_has_these_bytes_and_survives_the_loss_of_a_page() {
-    let label =
-        Label { node: DiskId(1), device: DeviceId(2), tier: Tier::Flash, size_bytes: 3, secret: None };
+    let label = Label {
+        node: DiskId(1),
+        device: DeviceId(2),
+        tier: Tier::Flash,
+        size_bytes: 3,
+        has_long_journal: false,
+        secret: None,
+    };
     let mut bytes = label.encode().to_vec();
     let fields =
         [b"WEIRNODE".as_slice(), &6u32.to_le_bytes(), &[1u64, 2, 3, 1].map(u64::to_le_bytes).concat()];
@@ -59,6 +65,8 @@ fn a_label_has_these_bytes_and_survives_the_loss_of_a_page() {
     assert_eq!(bytes[508..512], checksum(&bytes[..508]).to_le_bytes());
     bytes[..PAGE_BYTES + 1].fill(0xee);
     assert_eq!(Label::decode(&bytes), Ok(label));
+    let long = Label { has_long_journal: true, ..label };
+    assert_eq!(Label::decode(&long.encode()), Ok(long));
     assert_eq!(Label::decode(&[0; LABEL_BYTES]), Err(LabelError::Missing));
 }
 
@@ -174,18 +182,28 @@ fn a_spare_page_has_these_bytes_and_no_other_device_accepts_it() {
 
 #[test]
 fn every_part_fits_its_device_and_the_overhead_is_small_at_any_size() {
-    for size_bytes in
-        [512 * KIB, MIB + 1, 13 * MIB, 243 * MIB, 3 * GIB, 4_000_000_000_000, 30_000_000_000_000]
-    {
+    for size_bytes in [
+        512 * KIB,
+        MIB + 1,
+        13 * MIB,
+        243 * MIB,
+        3 * GIB,
+        45 * GIB,
+        800 * GIB,
+        4_000_000_000_000,
+        30_000_000_000_000,
+    ] {
         let spindle = SpindleGeometry::of(size_bytes).unwrap();
         assert!(spindle.page_offset(spindle.data_pages) <= size_bytes);
         assert!(spindle.page_offset(0) <= 400 * KIB + size_bytes / 300, "{size_bytes}: {spindle:?}");
 
-        let flash = FlashGeometry::of(size_bytes).unwrap();
+        let flash = FlashGeometry::of(size_bytes, FlashGeometry::needs_long_journal(size_bytes)).unwrap();
+        let earlier_bytes = FlashGeometry::of(size_bytes, false).unwrap().journal_bytes();
+        assert!(flash.journal_bytes() >= earlier_bytes.max((size_bytes / 40).min(63 * GIB)), "{size_bytes}");
         assert!(!flash.cache().is_empty() && flash.cache().end <= size_bytes);
         assert!(flash.journal_bytes() <= (size_bytes / 6).max(384 * KIB), "{size_bytes}: {flash:?}");
         let last_slot = flash.cache().start - slot::bytes_of(1);
         assert_eq!(Address::at(last_slot).offset(), last_slot);
     }
-    assert_eq!(FlashGeometry::of(2_400_000_000_000).unwrap().journal_bytes() / GIB, 6);
+    assert_eq!(FlashGeometry::of(2_400_000_000_000, false).unwrap().journal_bytes() / GIB, 6);
 }

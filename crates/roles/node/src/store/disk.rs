@@ -29,6 +29,8 @@ pub struct Disk {
     pub path: String,
     pub tier: Tier,
     pub size_bytes: u64,
+    /// This is known only of a disk that is loaded.
+    pub has_long_journal: bool,
     /// This is None if the disk is missing.
     pub device: Option<Device>,
     pub condition: RefCell<Condition>,
@@ -81,6 +83,15 @@ impl Disk {
         }
     }
 
+    /// A disk that has been read or formatted.
+    pub fn working(device: Device, label: Label) -> Self {
+        Self {
+            has_long_journal: label.has_long_journal,
+            secret: Cell::new(label.secret),
+            ..Self::new(label.device, device, label.size_bytes, Condition::Working)
+        }
+    }
+
     /// A disk that has turned up, and that the next store will read.
     pub fn unread(id: DeviceId, device: Device, size_bytes: u64) -> Self {
         Self::new(id, device, size_bytes, Condition::Unusable("it is being read".into()))
@@ -92,6 +103,7 @@ impl Disk {
             path,
             tier,
             size_bytes,
+            has_long_journal: false,
             device: None,
             condition: RefCell::new(Condition::Missing),
             secret: Cell::new(None),
@@ -121,6 +133,7 @@ impl Disk {
             device: self.id,
             tier: self.tier,
             size_bytes: self.size_bytes,
+            has_long_journal: self.has_long_journal,
             secret: self.secret.get(),
         }
     }
@@ -130,7 +143,7 @@ impl Disk {
     }
 
     pub fn flash_geometry(&self) -> Option<FlashGeometry> {
-        FlashGeometry::of(self.size_bytes).filter(|_| self.tier == Tier::Flash)
+        FlashGeometry::of(self.size_bytes, self.has_long_journal).filter(|_| self.tier == Tier::Flash)
     }
 
     pub fn is_working(&self) -> bool {

@@ -192,9 +192,7 @@ fn check_flags(devices: &[Device], identities: &[Identity], opening: &Opening) -
 
 async fn load(device: &Device, label: Label) -> Result<(Disk, Metadata), DiskError> {
     let metadata = read_metadata(device, label).await.map_err(|error| DiskError::io(device, &error))?;
-    let disk = Disk::new(label.device, device.clone(), label.size_bytes, Condition::Working);
-    disk.secret.set(label.secret);
-    Ok((disk, metadata))
+    Ok((Disk::working(device.clone(), label), metadata))
 }
 
 async fn repair_interrupted_write(disk: &Disk) {
@@ -208,7 +206,11 @@ async fn repair_interrupted_write(disk: &Disk) {
 
 pub async fn read_metadata(device: &Device, label: Label) -> io::Result<Metadata> {
     let (frames, salt) = (Frames(label.device), Salt(label.node));
-    match (label.tier, SpindleGeometry::of(label.size_bytes), FlashGeometry::of(label.size_bytes)) {
+    match (
+        label.tier,
+        SpindleGeometry::of(label.size_bytes),
+        FlashGeometry::of(label.size_bytes, label.has_long_journal),
+    ) {
         (Tier::Slow, Some(geometry), _) => Ok(Metadata::Table(read_table(device, frames, geometry).await?)),
         (Tier::Flash, _, Some(geometry)) => Ok(Metadata::Journal(
             JournalReader { device, frames, secret: label.secret.map(Frames), salt, geometry }

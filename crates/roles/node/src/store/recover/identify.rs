@@ -13,7 +13,7 @@ use weir_wire::types::disk::OF_ANOTHER_NODE;
 
 use super::load::check_has_whole_page;
 use crate::format::{DeviceId, FlashGeometry, LABEL_BYTES, Label, LabelError, SpindleGeometry};
-use crate::store::disk::{Condition, Disk};
+use crate::store::disk::Disk;
 
 /// File systems, partition tables and RAID sets all leave a signature within this many bytes of one of a
 /// device's ends.
@@ -205,11 +205,13 @@ pub async fn write_label(device: &Device, label: Label) -> Result<(), DiskError>
 /// holds.
 pub async fn format(host: &Host, node: DiskId, device: Device) -> Result<Disk, DiskError> {
     let (tier, size_bytes) = (device.config().tier, device.size_bytes());
-    let label = Label { node, device: DeviceId(host.random()), tier, size_bytes, secret: None };
+    let has_long_journal = tier == Tier::Flash && FlashGeometry::needs_long_journal(size_bytes);
+    let label =
+        Label { node, device: DeviceId(host.random()), tier, size_bytes, has_long_journal, secret: None };
     device.expect_no_label();
     // A start opens an added file with the size that it has.
     device.take_full_size().await.map_err(|error| DiskError::io(&device, &error))?;
     write_label(&device, label).await?;
     tracing::info!(disk = device.config().path, "formatted");
-    Ok(Disk::new(label.device, device, size_bytes, Condition::Working))
+    Ok(Disk::working(device, label))
 }
