@@ -45,8 +45,11 @@ impl AuthorityDirectory {
     }
 
     pub fn create(directory: &Path, lifetime: Duration) -> Result<()> {
+        Self::save_new(directory, &Authority::create(lifetime)?)
+    }
+
+    fn save_new(directory: &Path, authority: &Authority) -> Result<()> {
         Self::check_is_free(directory)?;
-        let authority = Authority::create(lifetime)?;
         files::create_directory(&std::path::absolute(directory)?)?;
         files::replace(&directory.join(AUTHORITY_CERTIFICATE), authority.certificate.as_bytes())?;
         files::replace_secret(&directory.join(KEY), authority.key.as_bytes())
@@ -64,7 +67,9 @@ impl AuthorityDirectory {
             files::create_directory(&folder)?;
             certificates.iter().try_for_each(|certificate| store(&folder, certificate))?;
         }
-        Self::create(directory, lifetime)?;
+        let mut authority = Authority::create(lifetime)?;
+        authority.inherit_root_secrets(&self.authority)?;
+        Self::save_new(directory, &authority)?;
         let successor = Self::open(directory)?;
         files::replace(&self.directory.join(SUCCESSOR), successor.directory.as_os_str().as_encoded_bytes())?;
         successor.revoke(&[])

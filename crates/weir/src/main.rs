@@ -259,7 +259,11 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Disk(command) => command.run(&client()?, output).await,
         Command::Gateway(role) => role.run(host, output).await,
         Command::Controller(role) => {
-            role.run(host, cli.credentials.map(|it| cli.keep_revocations_in.unwrap_or(it)), output).await
+            let paths = cli.credentials.map(|directory| roles::CredentialPaths {
+                kept_in: cli.keep_revocations_in.unwrap_or_else(|| directory.clone()),
+                directory,
+            });
+            role.run(host, paths, output).await
         }
         Command::Directory(role) => role.run(host, output).await,
         Command::Etcd(etcd) => etcd.run(cli.credentials, cli.keep_revocations_in, output),

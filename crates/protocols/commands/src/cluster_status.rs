@@ -2,7 +2,7 @@
 
 use weir_wire::Warning;
 
-use crate::status::{LeftOut, RebalanceReport, ScrubReport, SpaceReport, Status};
+use crate::status::{EncryptionReport, LeftOut, RebalanceReport, ScrubReport, SpaceReport, Status};
 
 impl Status {
     /// Sums the statuses of the given numbered cells. The controller that it names is the first cell's.
@@ -41,6 +41,11 @@ impl Status {
             free_bytes: self.free_bytes,
             free_once_striped_bytes: self.free_once_striped_bytes,
             converting_bytes: self.converting_bytes + other.converting_bytes,
+            encryption: match (self.encryption.get(), other.encryption.get()) {
+                (Some(_), Some(other)) => self.encryption.map(|it| it.plus(other)),
+                // A sum would leave out a cell that encrypts nothing.
+                _ => Default::default(),
+            },
             space: self.space,
             degraded_bytes: self.degraded_bytes + other.degraded_bytes,
             credit_bytes: self.credit_bytes.map(|it| it + other.credit_bytes.get().unwrap_or(&0)),
@@ -68,6 +73,22 @@ impl Status {
             gateways: self.gateways,
             nodes: self.nodes,
             warnings: self.warnings,
+        }
+    }
+}
+
+impl EncryptionReport {
+    fn plus(mut self, other: &Self) -> Self {
+        for key in &other.root_keys {
+            match self.root_keys.iter_mut().find(|it| it.id == key.id) {
+                Some(same) => same.volumes += key.volumes,
+                None => self.root_keys.push(key.clone()),
+            }
+        }
+        Self {
+            clear_bytes: self.clear_bytes + other.clear_bytes,
+            root_keys: self.root_keys,
+            is_root_key_settled: self.is_root_key_settled && other.is_root_key_settled,
         }
     }
 }

@@ -31,6 +31,9 @@ pub struct Status {
     pub credit_bytes: Added<10, u64>,
     /// Data that is waiting to be rewritten because its volume's copies or stripe have been changed.
     pub converting_bytes: u64,
+    /// A cell has this once it has credentials and version 11.
+    #[serde(default)]
+    pub encryption: Added<11, EncryptionReport>,
     /// Where the raw space goes, for each number of copies.
     pub space: BTreeMap<String, SpaceReport>,
     /// Data in extents that lack their full count of good pieces on nodes that are up.
@@ -62,6 +65,23 @@ pub struct Status {
     /// What is wrong or being waited for, and what would help. JSON has only their messages here.
     #[serde(serialize_with = "messages_in_json")]
     pub warnings: Vec<Warning>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncryptionReport {
+    /// The size of the extents that are not encrypted, with their garbage and without their redundancy.
+    pub clear_bytes: u64,
+    /// The root keys without which the present metadata is of no use.
+    pub root_keys: Vec<RootKeyReport>,
+    /// Every volume's key is under the root key that the controllers want, in the store and on the recorders.
+    pub is_root_key_settled: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootKeyReport {
+    pub id: String,
+    /// How many volumes' keys are under it. Those of purged volumes count while clones need them.
+    pub volumes: u64,
 }
 
 fn messages_in_json<S: Serializer>(warnings: &[Warning], serializer: S) -> Result<S::Ok, S::Error> {

@@ -66,6 +66,8 @@ pub struct VolumeReport {
     pub runs: Added<10, u64>,
     /// Every gateway serves it under its lasting identifier, and its name is held if it is freed under a client.
     pub anchored_in: Added<11, StoreId>,
+    /// In a cell that encrypts, the size of the extents that it or its snapshots can refer to, and that are not encrypted.
+    pub clear_bytes: Added<11, u64>,
 }
 
 impl VolumeReport {

@@ -12,6 +12,8 @@ use weir_host::tls::Credentials;
 use crate::{Authority, AuthorityError, CredentialsError, Issued, Validity, certificate};
 
 const SECTION: &str = "WEIR METADATA SECRET";
+/// The low bits of a rank count revocations, and the others say when the authority was made.
+pub(crate) const REVOCATION_BITS: u32 = 24;
 
 impl Authority {
     /// Adds every secret so far to a controller's credentials. There is a new one for each `revoked` certificate that could
@@ -21,18 +23,26 @@ impl Authority {
         to: &mut Credentials,
         revoked: &[Issued],
     ) -> Result<(), AuthorityError> {
+        let leaks = revoked.iter().filter(|issued| issued.could_read_store()).count();
+        for nth in 0..=leaks as u64 {
+            let (rank, secret) = self.metadata_secret(nth)?;
+            to.key += &encode(&Pem::new(SECTION, [&rank[..], &secret].concat()));
+        }
+        to.key += &self.former_root_secrets();
+        Ok(())
+    }
+
+    pub(crate) fn metadata_secret(&self, nth: u64) -> Result<([u8; 8], Vec<u8>), AuthorityError> {
         let key = hmac::Key::new(hmac::HMAC_SHA256, KeyPair::from_pem(&self.key)?.serialized_der());
         let made =
             Validity::of(&certificate::decode(&self.certificate)?).ok_or(CredentialsError::Malformed)?.from;
-        let first = (made.max(1) as u64) << 24;
-        let leaks = revoked.iter().filter(|issued| issued.could_read_store()).count();
-        for rank in (first..=first + leaks as u64).map(u64::to_be_bytes) {
-            let secret = hmac::sign(&key, &[SECTION.as_bytes(), &rank].concat());
-            let section = Pem::new(SECTION, [&rank, secret.as_ref()].concat());
-            to.key += &pem::encode_config(&section, EncodeConfig::new().set_line_ending(LineEnding::LF));
-        }
-        Ok(())
+        let rank = (((made.max(1) as u64) << REVOCATION_BITS) + nth).to_be_bytes();
+        Ok((rank, hmac::sign(&key, &[SECTION.as_bytes(), &rank].concat()).as_ref().into()))
     }
+}
+
+pub(crate) fn encode(section: &Pem) -> String {
+    pem::encode_config(section, EncodeConfig::new().set_line_ending(LineEnding::LF))
 }
 
 impl Issued {
@@ -43,9 +53,13 @@ impl Issued {
 
 /// Returns each secret with its rank. Credentials from before version 10 have none, so their own key stands in, below all others.
 pub fn metadata_secrets(credentials: &Credentials) -> Vec<(u64, Vec<u8>)> {
+    let issued = issued_secrets(credentials);
+    if issued.is_empty() { vec![(0, credentials.key.clone().into())] } else { issued }
+}
+
+pub(crate) fn issued_secrets(credentials: &Credentials) -> Vec<(u64, Vec<u8>)> {
     let sections = pem::parse_many(&credentials.key).unwrap_or_default();
     let ranked =
         sections.iter().filter(|it| it.tag() == SECTION).filter_map(|it| it.contents().split_first_chunk());
-    let issued = Vec::from_iter(ranked.map(|(rank, secret)| (u64::from_be_bytes(*rank), secret.to_vec())));
-    if issued.is_empty() { vec![(0, credentials.key.clone().into())] } else { issued }
+    ranked.map(|(rank, secret)| (u64::from_be_bytes(*rank), secret.to_vec())).collect()
 }

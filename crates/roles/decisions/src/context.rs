@@ -1,18 +1,19 @@
 //! What every owner of state is given: the settings, the time, random numbers, and a queue for its effects.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::{SmallRng, StdRng};
 use serde::Serialize;
 use weir_core::compat::{Added, ClusterVersion};
-use weir_core::{ExtentId, MetadataVersion, NodeId, PieceId, SessionId, Term};
+use weir_core::{ExtentId, MetadataVersion, NodeId, PieceId, SessionId, Term, VolumeId};
 use weir_format::protection::{ExtentKey, SigningMethod};
 use weir_host::Instant;
 use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Ping, Scrub};
 use weir_wire::types::credit::ReadNotes;
 use weir_wire::types::disk::DiskCommand;
-use weir_wire::types::{LEASE, LEASE_MARGIN};
+use weir_wire::types::{Extent, LEASE, LEASE_MARGIN};
 
 use crate::records::{Change, Key};
 use crate::{Config, FailureDomain, records};
@@ -71,6 +72,8 @@ pub struct Context {
     /// The source of extents' keys, if they get any. What `rng` will give can be told from what it has given.
     pub secrets: Option<StdRng>,
     effects: Effects,
+    /// The volumes whose records, or those of an extent that they have created, this step has deleted.
+    creators_with_deletions: BTreeSet<VolumeId>,
 }
 
 /// What the server has to do after a step of the state machine.
@@ -105,6 +108,7 @@ impl Context {
             rng,
             secrets: None,
             effects: Effects::default(),
+            creators_with_deletions: BTreeSet::new(),
         }
     }
 
@@ -114,11 +118,24 @@ impl Context {
     }
 
     pub fn put(&mut self, key: Key, record: &impl Serialize) {
+        assert!(!matches!(key, Key::Extent(_)), "an extent is stored without its volume's key");
         self.effects.changes.push(records::put(key, record));
     }
 
+    pub fn put_extent(&mut self, id: ExtentId, extent: &Extent) {
+        let record = Extent { key: extent.key.map(ExtentKey::locked), ..extent.clone() };
+        self.effects.changes.push(records::put(Key::Extent(id), &record));
+    }
+
     pub fn delete(&mut self, key: Key) {
+        if let Key::Volume(creator) | Key::Extent(ExtentId { volume: creator, .. }) = key {
+            self.creators_with_deletions.insert(creator);
+        }
         self.effects.changes.push(records::delete(key));
+    }
+
+    pub fn take_creators_with_deletions(&mut self) -> BTreeSet<VolumeId> {
+        std::mem::take(&mut self.creators_with_deletions)
     }
 
     pub fn send(&mut self, node: NodeId, command: NodeCommand) {

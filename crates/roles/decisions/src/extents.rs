@@ -27,6 +27,7 @@ pub struct Extents {
     outputs: BTreeSet<ExtentId>,
     raw_bytes: u64,
     open_raw_bytes: u64,
+    clear_slots: u64,
     by_scheme: BTreeMap<Scheme, SchemeTotals>,
 }
 
@@ -48,6 +49,7 @@ pub struct ExtentTotals {
     pub striped_extents: u64,
     pub slots: u64,
     pub open_slots: u64,
+    pub clear_slots: u64,
     pub raw_bytes: u64,
     /// The slots of the cold extents, and how many they would be if nothing were compressed.
     pub cold_slots: u64,
@@ -66,6 +68,7 @@ impl ExtentTotals {
             striped_extents: matches!(scheme, Scheme::Stripe(_)).into(),
             slots: slots(extent).into(),
             open_slots: if is_open_log { slots(extent).into() } else { 0 },
+            clear_slots: clear_slots(extent),
             raw_bytes: raw_bytes(scheme, slots(extent)),
             cold_slots,
             // No extent has more entries than a `u32` counts, whatever its owner has said.
@@ -79,6 +82,7 @@ impl ExtentTotals {
         change(&mut self.striped_extents, other.striped_extents);
         change(&mut self.slots, other.slots);
         change(&mut self.open_slots, other.open_slots);
+        change(&mut self.clear_slots, other.clear_slots);
         change(&mut self.raw_bytes, other.raw_bytes);
         change(&mut self.outputs, other.outputs);
         change(&mut self.cold_slots, other.cold_slots);
@@ -184,6 +188,12 @@ impl Extents {
         self.log_within(ExtentSpan { creator: volume, from: ExtentNumber(0), until: ExtentNumber::END })
     }
 
+    /// Whether any extent at all has this creator, be it log, cold or an open output.
+    pub fn has_any_by(&self, creator: VolumeId) -> bool {
+        let first = ExtentId { volume: creator, number: ExtentNumber(0) };
+        self.all.range(first..).next().is_some_and(|(id, _)| id.volume == creator)
+    }
+
     pub fn outputs(&self) -> impl Iterator<Item = (ExtentId, &Extent)> {
         self.outputs.iter().map(|&id| (id, &self.all[&id]))
     }
@@ -194,6 +204,10 @@ impl Extents {
 
     pub fn raw_bytes(&self) -> u64 {
         self.raw_bytes
+    }
+
+    pub fn clear_slots(&self) -> u64 {
+        self.clear_slots
     }
 
     /// Open extents count at their full capacity.
@@ -251,6 +265,7 @@ impl Extents {
     fn count(&mut self, extent: &Extent, change: impl Fn(&mut u64, u64)) {
         let raw_bytes = raw_bytes(extent.layout.scheme(), slots(extent));
         change(&mut self.raw_bytes, raw_bytes);
+        change(&mut self.clear_slots, clear_slots(extent));
         let totals = self.by_scheme.entry(extent.layout.scheme()).or_default();
         change(&mut totals.extents, 1);
         change(&mut totals.piece_bytes, piece_bytes(extent));
@@ -282,6 +297,11 @@ pub fn slots(extent: &Extent) -> u32 {
     match extent.state {
         ExtentState::Open { capacity_slots: slots, .. } | ExtentState::Sealed { slots } => slots,
     }
+}
+
+/// Returns how many of its slots are not encrypted, which is all or none.
+pub fn clear_slots(extent: &Extent) -> u64 {
+    if extent.volume_key().is_some() { 0 } else { slots(extent).into() }
 }
 
 /// Returns the incarnation of the node in which the extent was opened, if it is still open.

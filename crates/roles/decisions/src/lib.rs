@@ -14,6 +14,7 @@
 //! | `ownership` | Volumes, sessions, leases and claims |
 //! | `membership` | Nodes, their health and their inventories |
 //! | `recording` | The nodes that keep a copy of the metadata, and what they have saved |
+//! | `keys` | The volumes' keys, and the root key under which they are stored |
 //! | `extents` | The table of extents |
 //! | `cell_info` | The cell's own record, and whether the store can be trusted |
 //! | `clock` | The cell's own clock |
@@ -35,6 +36,7 @@ pub mod context;
 mod counters;
 mod extents;
 pub mod failure_domain;
+pub mod keys;
 pub mod membership;
 pub mod ownership;
 pub mod recording;

@@ -144,8 +144,15 @@ impl Revising {
 
 fn possible_notes(held: &Editions) -> impl Iterator<Item = Note> {
     let (gate, volume, number) = (Gate::early(), VolumeId::default(), ExtentNumber(0));
-    let notes =
-        held.groups().map(move |(group, ..)| Note { gate, volume, number, group, copies: 2, slots: 1 });
+    let notes = held.groups().map(move |(group, ..)| Note {
+        gate,
+        volume,
+        number,
+        group,
+        copies: 2,
+        key: Default::default(),
+        slots: 1,
+    });
     notes.filter(|&note| held.clone().take(note).is_some())
 }
 

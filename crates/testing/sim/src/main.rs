@@ -103,6 +103,9 @@ struct Kind {
     /// Sectors that give read errors are among the faults.
     #[arg(long, group = "twist")]
     bad_sectors: bool,
+    /// The root key is replaced while the store is lost again and again, and perhaps an upgrade is finished.
+    #[arg(long, group = "twist")]
+    keys: bool,
 }
 
 impl Kind {
@@ -121,6 +124,7 @@ impl Kind {
             _ if self.upgraded => println!("{:?}", weir_sim::run_with_upgrade(seed)),
             _ if self.crowded => println!("{:?}", weir_sim::run_crowded(seed)),
             _ if self.bad_sectors => println!("{:?}", weir_sim::run_with_bad_sectors(seed)),
+            _ if self.keys => println!("{:?}", weir_sim::run_with_keys(seed)),
             _ if self.checked => println!("{:?}", weir_sim::run_with_checked_jobs(seed)),
             (false, false) => println!("{:?}", weir_sim::run(seed)),
             (false, true) => println!("{:?}", weir_sim::run_with_snapshots(seed)),
@@ -146,6 +150,7 @@ impl Kind {
             (self.upgraded, "--upgraded"),
             (self.crowded, "--crowded"),
             (self.bad_sectors, "--bad-sectors"),
+            (self.keys, "--keys"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }

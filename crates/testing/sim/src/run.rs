@@ -82,6 +82,17 @@ pub fn run_with_upgrade(seed: u64) -> Report {
     run_seed(seed, true, credentials, Some(Twist::Upgrade))
 }
 
+/// Runs a cluster that encrypts, and replaces its root key while about half of the faults lose its store. Odd seeds have
+/// snapshots, and every third finishes an upgrade under load.
+pub fn run_with_keys(seed: u64) -> Report {
+    run_seed(
+        seed,
+        seed % 2 == 1,
+        Credentials::Always,
+        Some(Twist::Keys { is_upgraded: seed.is_multiple_of(3) }),
+    )
+}
+
 /// Runs a crowded cell with large extents, so that the faults meet cleaners that write long stripes. Odd seeds use
 /// snapshots.
 pub fn run_crowded(seed: u64) -> Report {
@@ -116,6 +127,7 @@ enum Twist {
     NvmeHosts,
     Upgrade,
     Crowded,
+    Keys { is_upgraded: bool },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -126,7 +138,8 @@ enum Credentials {
 }
 
 fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Option<Twist>) -> Report {
-    let (is_lifelike, is_upgraded) = (twist == Some(Twist::Lifelike), twist == Some(Twist::Upgrade));
+    let is_lifelike = twist == Some(Twist::Lifelike);
+    let is_upgraded = matches!(twist, Some(Twist::Upgrade | Twist::Keys { is_upgraded: true }));
     let has_nvme_hosts = twist == Some(Twist::NvmeHosts) || (is_lifelike && seed % 3 == 2);
     let has_commands = twist == Some(Twist::Commands) || is_lifelike;
     let rng = &mut SmallRng::seed_from_u64(seed);
@@ -159,6 +172,9 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     if twist == Some(Twist::Commands) {
         faults.extend(vec![Fault::LostStore; faults.len() + 1]);
         faults.extend(vec![Fault::LostStoreAndNodes; faults.len() / 12]);
+    }
+    if matches!(twist, Some(Twist::Keys { .. })) {
+        faults.extend(vec![Fault::LostStore; faults.len() + 1]);
     }
     let mut conditions = random_conditions(rng);
     if has_commands {
@@ -245,6 +261,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     if is_upgraded {
         cluster.finish_upgrade();
     }
+    let _keeper_of_keys = (credentials != Credentials::Never).then(|| cluster.keep_replacing_root_keys(seed));
     let mut nemesis = Nemesis::new(&cluster, &volumes, &workloads, snapshots.as_ref(), faults);
     for _ in 0..rng.one_of([0, 0, 1, 2]) {
         nemesis.kill_a_link();
@@ -274,6 +291,10 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     }
 
     tracing::info!("the load has stopped");
+    if credentials == Credentials::Always && !is_upgraded {
+        let clear_bytes = cluster.status().encryption.get().map(|report| report.clear_bytes);
+        assert_eq!(clear_bytes, Some(0), "an extent has been written in the clear");
+    }
     cluster.world.adjust(|conditions| conditions.buggify_rate = 0.0);
     if let Some(filler) = filler {
         cluster.read_back(&filler, 0);

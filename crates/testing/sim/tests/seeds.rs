@@ -54,6 +54,14 @@ fn clusters_with_sectors_that_give_read_errors_keep_every_promise() {
 }
 
 #[test]
+fn clusters_that_replace_their_root_key_and_lose_their_store_keep_every_promise() {
+    for seed in drawn(0..6) {
+        let report = std::panic::catch_unwind(|| weir_sim::run_with_keys(seed));
+        assert!(report.is_ok(), "replay with: {} --keys", replay_command(seed));
+    }
+}
+
+#[test]
 fn damage_beyond_the_policy_costs_only_the_blocks_that_are_gone() {
     let run = |seed| {
         let lost = std::panic::catch_unwind(|| weir_sim::run_beyond_tolerance(seed));

@@ -4,16 +4,16 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use weir_controller::{Config, FailureDomain, Memory};
+use weir_controller::{Config, FailureDomain, Memory, Secrets};
 use weir_core::{AfterBlackout, CellId, Role};
 use weir_host::Host;
 use weir_observe::Dashboard;
 use weir_wire::types::ProcessRole;
 
-use super::CommonFlags;
 use super::expiries::{self, WarningTarget};
 use super::spares::{Cells, Watch};
 use super::state_directory::memory_in;
+use super::{CommonFlags, CredentialPaths};
 use crate::signals;
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
@@ -62,7 +62,7 @@ pub struct Controller {
 }
 
 impl Controller {
-    pub async fn run(mut self, host: Host, kept_in: Option<PathBuf>, output: Output) -> Result<()> {
+    pub async fn run(mut self, host: Host, paths: Option<CredentialPaths>, output: Output) -> Result<()> {
         let cell = CellId(self.cell.unwrap_or(0));
         let location = self.store.location(Location::prefix_of(cell));
         let location = location.context("a controller needs a store: give --dir or --etcd")?;
@@ -92,12 +92,22 @@ impl Controller {
             ..usual
         };
         let store = location.open(&host).await?;
+        let root_keys = super::root_keys::start(&host, paths.as_ref(), cell)?;
+        let kept_in = paths.map(|paths| paths.kept_in);
         let seal = super::kept_secrets::start(&host, store.clone(), kept_in.clone(), cell)?;
         let state_dir = self.state_dir.or(kept_in);
         let memory = state_dir
             .as_ref()
             .map_or(Ok(Memory::passing()), |directory| memory_in(&host, directory, cell))?;
         state_dir.iter().for_each(|directory| crate::log::keep_changes_in(directory, &self.common.name));
-        match weir_controller::run_monitored(host, config, store, seal, memory, monitor).await? {}
+        match weir_controller::run_monitored(
+            host,
+            config,
+            store,
+            Secrets { seal, root_keys },
+            memory,
+            monitor,
+        )
+        .await? {}
     }
 }

@@ -10,11 +10,13 @@ mod gateway;
 mod gateway_lock;
 mod kept_secrets;
 mod node;
+mod root_keys;
 mod spares;
 mod state_directory;
 mod watchdog;
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 pub use api::Api;
@@ -31,6 +33,12 @@ use weir_observe::{Dashboard, Subject};
 
 use crate::address;
 use crate::terminal::Output;
+
+/// Where a role's credentials are, and where it keeps what must outlast a change of them.
+pub struct CredentialPaths {
+    pub directory: PathBuf,
+    pub kept_in: PathBuf,
+}
 
 /// The flags of every role.
 #[derive(clap::Args)]

@@ -3,13 +3,18 @@
 //! Since version 10 a signature is the tag of AES-128-GCM-SIV (RFC 8452), with the signed bytes as associated data and
 //! nothing to encrypt. That tag is a pseudorandom function of the nonce and the bytes. So it may be cut short, and it
 //! does no harm if a place is signed again with other bytes. `journal/fast-tls.md` has the argument.
+//!
+//! If the extent is encrypted, its secret is only a salt. Its keys then follow from that and from its volume's key.
 
 use std::num::NonZeroU64;
 
 use aws_lc_rs::aead::{AES_128_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
+
+use super::volume_key::{KeyId, VolumeKey, derive};
+use super::xts::XtsKey;
 
 /// No node may learn it. The secret is never all zeros. A key that names no method is for HMAC-SHA256.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,17 +23,56 @@ pub struct ExtentKey(pub [u8; 16], pub Added<10, SigningMethod>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SigningMethod {
     AesGcmSiv,
+    /// The same, over slots that are encrypted. This form is only in memory and in messages to gateways.
+    Encrypted(Gate<11>, VolumeKey),
+    /// Stands for `Encrypted` in a record, and only names the volume's key. Nothing can be done with it.
+    Locked(Gate<11>, KeyId),
 }
 
 impl ExtentKey {
+    /// A volume gets a key only once the gate is open.
+    pub fn encrypting(self, key: VolumeKey) -> Self {
+        Self(self.0, Added::always(SigningMethod::Encrypted(Gate::early(), key)))
+    }
+
+    pub fn volume_key(&self) -> Option<VolumeKey> {
+        let &SigningMethod::Encrypted(_, key) = self.1.get()? else { return None };
+        Some(key)
+    }
+
+    /// Returns the form that may be stored.
+    pub fn locked(self) -> Self {
+        let lock = |method| match method {
+            SigningMethod::Encrypted(gate, key) => SigningMethod::Locked(gate, key.id()),
+            other => other,
+        };
+        Self(self.0, self.1.map(lock))
+    }
+
+    /// Names the volume's key that it lacks, if it is [locked](Self::locked).
+    pub fn lock(&self) -> Option<KeyId> {
+        let &SigningMethod::Locked(_, id) = self.1.get()? else { return None };
+        Some(id)
+    }
+
     pub fn expanded(&self) -> ExpandedKey {
-        ExpandedKey(match self.1.get() {
-            None => Expanded::Hmac(Box::new(hmac::Key::new(hmac::HMAC_SHA256, &self.0))),
-            Some(SigningMethod::AesGcmSiv) => {
-                let key = UnboundKey::new(&AES_128_GCM_SIV, &self.0).expect("it has 16 bytes");
-                Expanded::AesGcmSiv(LessSafeKey::new(key))
+        self.for_signing_and_encrypting().0
+    }
+
+    pub(super) fn for_signing_and_encrypting(&self) -> (ExpandedKey, Option<XtsKey>) {
+        let siv = |key: &[u8]| {
+            let key = UnboundKey::new(&AES_128_GCM_SIV, key).expect("it has 16 bytes");
+            ExpandedKey(Expanded::AesGcmSiv(LessSafeKey::new(key)))
+        };
+        match self.1.get() {
+            None => (ExpandedKey(Expanded::Hmac(Box::new(hmac::Key::new(hmac::HMAC_SHA256, &self.0)))), None),
+            Some(SigningMethod::AesGcmSiv) => (siv(&self.0), None),
+            Some(SigningMethod::Encrypted(_, volume_key)) => {
+                let keys: [u8; 80] = derive(&volume_key.0, &self.0, "weir extent keys");
+                (siv(&keys[64..]), keys.first_chunk().copied())
             }
-        })
+            Some(SigningMethod::Locked(..)) => panic!("a leader unlocks every key before it uses any"),
+        }
     }
 
     /// Signs the slots that a squeeze puts first. They are whole slots, unlike what the signature of a slot is made of.
@@ -81,8 +125,6 @@ impl ExpandedKey {
 
 #[cfg(test)]
 mod tests {
-    use weir_core::compat::Gate;
-
     use super::*;
 
     /// The values are from Python's `hmac`, and from the `cryptography` package.

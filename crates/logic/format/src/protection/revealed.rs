@@ -72,7 +72,7 @@ impl Revealed {
             (BytesMut::from(self.stored(nth)), self.tag(nth), volume.serial.to_le_bytes());
         *tag.last_chunk_mut().expect("a tag ends with its volume") = serial;
         // The old checksum is kept where it can be, since it also guards the slot in this process's memory.
-        if copy[BLOCK_BYTES..BODY_BYTES] != tag {
+        if self.signed_for.is_some() || copy[BLOCK_BYTES..BODY_BYTES] != tag {
             copy[BLOCK_BYTES..BODY_BYTES].copy_from_slice(&tag);
             slot::finish(&mut copy);
         }

@@ -9,9 +9,11 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use weir_core::VolumeId;
 use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, SLOT_BYTES, TAG_BYTES, Tag};
 
+use super::cipher::{Cipher, toggle_mask};
 use super::key::{ExpandedKey, ExtentKey};
 use crate::record::kind;
 
@@ -21,19 +23,24 @@ const ARGUMENT: Range<usize> = 5..8;
 const CREATOR: Range<usize> = 8..TAG_BYTES;
 const KINDS_WITHOUT_ARGUMENT: [u8; 3] = [kind::BLOCK, kind::PAGES, kind::SUMMARY];
 
-pub struct Signer(ExpandedKey);
+/// It has a cipher if the extent is encrypted.
+pub struct Signer(ExpandedKey, Option<Cipher>);
 
 impl Signer {
     pub fn new(key: ExtentKey) -> Self {
-        Self(key.expanded())
+        let (signing, encrypting) = key.for_signing_and_encrypting();
+        Self(signing, encrypting.as_ref().map(Cipher::new))
     }
 
-    /// Signs plain slots for their places in the extent, which begin at `first`.
-    pub fn sign(&self, first: u32, slots: &mut [u8]) {
+    /// Encrypts and signs plain slots for their places in the extent, which begin at `first`.
+    pub fn sign(&mut self, first: u32, slots: &mut [u8]) {
         for (number, slot) in (first..).zip(slots.chunks_exact_mut(SLOT_BYTES)) {
             let tag = &mut slot[BLOCK_BYTES..BODY_BYTES];
             if let Some(signature) = self.signature_of_tag(number, tag) {
                 tag[ARGUMENT].copy_from_slice(&signature);
+            }
+            if let Some(cipher) = &mut self.1 {
+                cipher.encrypt(&self.0, number, slot);
             }
             let signature: [u8; 4] = self.0.sign_slot(number, &slot[..SIGNED_BYTES]);
             slot[SIGNED_BYTES..BODY_BYTES].copy_from_slice(&signature);
@@ -50,15 +57,28 @@ impl Signer {
         (first..).zip(slots.chunks(SLOT_BYTES)).all(is_signed)
     }
 
+    /// Takes slots whose signatures have been checked, and leaves those in their tags.
+    pub fn decrypt(&mut self, numbers: &[u32], stored: Bytes) -> Bytes {
+        match &mut self.1 {
+            Some(cipher) => cipher.decrypt(&self.0, numbers, stored),
+            None => stored,
+        }
+    }
+
     /// Makes a tag plain without its slot. That of a partial block cannot be checked without its bytes, and always fails.
-    pub fn make_tag_plain(&self, number: u32, creator: VolumeId, tag: &mut Tag) -> bool {
+    pub fn make_tag_plain(&mut self, number: u32, creator: VolumeId, tag: &mut Tag) -> bool {
+        if self.1.is_some() {
+            toggle_mask(&self.0, number, tag);
+        }
         let is_signed = match self.signature_of_tag(number, tag) {
             Some(signature) => tag[ARGUMENT] == signature,
-            None => {
-                // A trim's block is all zeros.
-                kind::of(tag) == kind::TRIM
-                    && self.has_signed(number, &[&[0; BLOCK_BYTES][..], tag, &[0; 4]].concat())
+            // A trim's block is all zeros, so its slot can be made again.
+            None if kind::of(tag) == kind::TRIM => {
+                let mut slot = [&[0; BLOCK_BYTES][..], tag, &[0; 4]].concat();
+                self.sign(number, &mut slot);
+                slot[SIGNED_BYTES..BODY_BYTES] == tag[CREATOR]
             }
+            None => false,
         };
         if is_signed {
             remove_signatures(tag, creator);
@@ -82,14 +102,15 @@ pub fn remove_signatures(tag: &mut [u8], creator: VolumeId) {
 
 #[cfg(test)]
 mod tests {
-    use bytes::{Bytes, BytesMut};
+    use bytes::BytesMut;
     use weir_core::compat::{Added, Gate};
 
     use super::*;
-    use crate::protection::{Protection, SigningMethod};
+    use crate::protection::{Protection, SigningMethod, VolumeKey};
 
-    fn keys() -> [ExtentKey; 2] {
-        [Added::default(), Added::new(Gate::early(), SigningMethod::AesGcmSiv)]
+    fn keys() -> [ExtentKey; 3] {
+        let encrypted = SigningMethod::Encrypted(Gate::early(), VolumeKey([3; 32]));
+        [Added::default(), Added::always(SigningMethod::AesGcmSiv), Added::always(encrypted)]
             .map(|method| ExtentKey([1; 16], method))
     }
 
@@ -104,7 +125,7 @@ mod tests {
     }
 
     fn check_slots(key: ExtentKey) {
-        let (signer, volume) = (Signer::new(key), VolumeId { serial: 7, ..Default::default() });
+        let (mut signer, volume) = (Signer::new(key), VolumeId { serial: 7, ..Default::default() });
         let mut plain = BytesMut::new();
         slot::push(&mut plain, b"data", [1, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0]);
         let mut signed = plain.clone();
@@ -129,14 +150,15 @@ mod tests {
     }
 
     fn check_tags(key: ExtentKey) {
-        let (signer, volume) = (Signer::new(key), VolumeId { serial: 7, ..Default::default() });
+        let (mut signer, volume) = (Signer::new(key), VolumeId { serial: 7, ..Default::default() });
         for (kind, argument, block) in
             [(1, 0, "data"), (2, 9, ""), (3, 0, "pages"), (4, 0, "sum"), (5, 9, "part")]
         {
             let (plain, mut slot) = ([kind, 3, 0, 0, 0, argument, 0, 0, 7, 0, 0, 0], BytesMut::new());
             slot::push(&mut slot, block.as_bytes(), plain);
             signer.sign(9, &mut slot);
-            let check = |number, mut tag: Tag| signer.make_tag_plain(number, volume, &mut tag).then_some(tag);
+            let mut check =
+                |number, mut tag: Tag| signer.make_tag_plain(number, volume, &mut tag).then_some(tag);
             let signed = *slot::tag_of(&slot).unwrap();
             assert_eq!((check(9, signed), check(8, signed)), ((kind != 5).then_some(plain), None));
             for bit in 0..8 * ARGUMENT.end {

@@ -92,6 +92,13 @@ fn space(metrics: &mut MetricSet, status: &Status) {
     metrics.gauge("cell_credit_bytes", help, *status.credit_bytes.get().unwrap_or(&0) as f64);
     let help = "Data that has yet to get its volume's new copies or stripe.";
     metrics.gauge("cell_converting_bytes", help, status.converting_bytes as f64);
+    if let Some(encryption) = status.encryption.get() {
+        metrics.gauge(
+            "cell_clear_bytes",
+            "Older data that is not encrypted yet.",
+            encryption.clear_bytes as f64,
+        );
+    }
 
     let parts = status.space.iter().flat_map(|(copies, space)| {
         let parts = [

@@ -6,6 +6,7 @@
 mod controllers;
 pub mod credit_revision;
 mod extents;
+pub mod keys;
 pub mod loss;
 mod nodes;
 mod question;
@@ -36,6 +37,7 @@ pub use self::sessions::*;
 pub use self::uses::*;
 pub use self::volumes::*;
 use crate::control::credit_revision::{Editions, ReviseCredit};
+use crate::control::keys::ShowRootKeys;
 use crate::control::loss::ReportLoss;
 use crate::control::refit::Refitted;
 use crate::control::rejoin::{CannotRejoin, RecordedDisks, ReportBlank, WhichDisks};
@@ -61,6 +63,7 @@ weir_rpc::service! {
         1040: GetReadiness by Node | Gateway | Controller | Operator | Platform | TenantAdmin | Backup | Reader | Api => Readiness,
         1041: ReportSpares by Node | Gateway | Controller as name => Answer<()>,
         1760: Remind by Controller => Answer<Option<Reminded>>,
+        2680: ShowRootKeys by Controller => Answer<()>,
         740: WhichDisks by Node as name => Answer<Option<RecordedDisks>>,
         1340: CannotRejoin by Node as name => Answer<()>,
         1362: ReportBlank by Node as name => Answer<()>,

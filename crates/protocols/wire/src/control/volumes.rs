@@ -9,6 +9,8 @@ use weir_core::{
 };
 
 use super::Refusal;
+use weir_format::protection::VolumeKey;
+
 use crate::types::nvme_hosts::Sighting;
 use crate::types::writers::{AttachmentId, Attachments, ConnectionId, WriteRefusal};
 use crate::types::{Extent, VolumeInfo};
@@ -236,6 +238,8 @@ pub struct Grant {
     pub continues_at: Added<10, (Gate<10>, ExtentNumber)>,
     /// The version's factor on the garbage allowance, until an [opening](super::Opened) brings a newer one.
     pub garbage_weight: Added<11, f32>,
+    /// The extents that the owner opens on credit are encrypted with this.
+    pub key: Added<11, VolumeKey>,
 }
 
 impl Grant {

@@ -17,7 +17,7 @@ use weir_core::{
     ExtentNumber, Hearing, Incarnation, Layout, MetadataVersion, NodeId, Piece, PieceId, Policy, Roster,
     Scheme, SessionId, VolumeId,
 };
-use weir_format::protection::ExtentKey;
+use weir_format::protection::{ExtentKey, KeyId};
 
 use crate::types::{Extent, ExtentState, Origin};
 
@@ -62,6 +62,8 @@ pub struct Note {
     pub group: u16,
     pub copies: u8,
     pub slots: u32,
+    /// The extent is [encrypted](Extent::encrypt_with) with this key of its volume.
+    pub key: Added<11, KeyId>,
 }
 
 /// Gives the controller the notes from the `first` on. The reply means that it has saved them, or the end of the credit.
@@ -266,8 +268,9 @@ mod tests {
     }
 
     fn note(slots: u32) -> Note {
+        let key = Added::new(Gate::early(), KeyId([u8::MAX; 8]));
         let volume = VolumeId { cell: CellId(9), serial: u32::MAX };
-        Note { gate: Gate::early(), volume, number: ExtentNumber(u64::MAX), group: 0, copies: 3, slots }
+        Note { gate: Gate::early(), volume, number: ExtentNumber(u64::MAX), group: 0, copies: 3, slots, key }
     }
 
     #[test]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
 use weir_core::{Epoch, ExtentNumber, Incarnation, Layout, VolumeId};
 use weir_format::extent::Shape;
-use weir_format::protection::{ExtentKey, Protection};
+use weir_format::protection::{ExtentKey, KeyId, Protection, VolumeKey};
 use weir_format::runs::Rectangle;
 
 use crate::types::lost_slots::Losses;
@@ -44,6 +44,21 @@ pub struct Extent {
 impl Extent {
     pub fn protection(&self) -> Protection {
         Protection::of(self.key.get().copied())
+    }
+
+    /// Returns its creator's key, if it is encrypted.
+    pub fn volume_key(&self) -> Option<VolumeKey> {
+        self.key.get()?.volume_key()
+    }
+
+    /// Names that key, if this is a record as it is stored.
+    pub fn lock(&self) -> Option<KeyId> {
+        self.key.get()?.lock()
+    }
+
+    /// One that is not signed stays as it is, since its secret would be the salt.
+    pub fn encrypt_with(&mut self, volume_key: VolumeKey) {
+        self.key = self.key.map(|key| key.encrypting(volume_key));
     }
 
     /// Returns what it still answers for.

@@ -72,6 +72,8 @@ pub struct Volume {
     pub inherited_bytes: u64,
     pub flattening: bool,
     pub converting_bytes: u64,
+    /// How much of what it and its snapshots can refer to is not encrypted yet. It is null if its cell does not encrypt.
+    pub clear_bytes: Option<u64>,
     pub snapshots: u64,
     pub snapshot_raw_bytes: u64,
 }
@@ -150,6 +152,7 @@ impl Volume {
             inherited_bytes: report.inherited_bytes,
             flattening: report.info.is_flattening,
             converting_bytes: report.converting_bytes,
+            clear_bytes: report.clear_bytes.get().copied(),
             snapshots: report.snapshots,
             snapshot_raw_bytes: report.snapshot_raw_bytes,
         }

@@ -51,6 +51,10 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::Remind(call, to) => {
             dispatcher.answer(to, |leader| ready(Ok(leader.decide(|state| state.remind(call)))))
         }
+        ControlCall::ShowRootKeys(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.note_root_keys(call));
+            ready(Ok(()))
+        }),
         ControlCall::RecallRefusals(call, to) => dispatcher
             .answer(to, |leader| leader.confirmed(leader.decide(|state| state.recall_refusals(&call.ages)))),
         ControlCall::GetReadiness(_, to) => to.reply(dispatcher.readiness()),

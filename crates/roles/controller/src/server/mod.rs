@@ -18,6 +18,7 @@ mod reach;
 mod recorders;
 mod recovery;
 mod reminders;
+mod root_keys;
 mod scope;
 
 use std::cell::RefCell;
@@ -25,11 +26,12 @@ use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
 
-use futures::future::{Either, join};
+use futures::future::{Either, join3};
 use weir_commands::admin::AdminCall;
 use weir_commands::directory::CellCall;
 use weir_commands::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_core::{CellId, StoreId, Term};
+use weir_decisions::keys::{Keys, RootKeys, check_roots};
 use weir_decisions::records::RecordError;
 use weir_decisions::standby_state::StandbyState;
 use weir_decisions::state::ControllerState;
@@ -61,16 +63,24 @@ pub enum StartError {
     Unreadable(#[from] RecordError),
 }
 
+/// What a controller has, and no node may. Whoever supplies it may change it while the controller runs.
+#[derive(Clone)]
+pub struct Secrets {
+    pub seal: Rc<dyn Seal>,
+    pub root_keys: Rc<RefCell<RootKeys>>,
+}
+
 /// Stands by, leads when it should, and stands by again.
 pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Infallible, StartError> {
-    run_monitored(host, config, store, Rc::new(Unsealed), Memory::passing(), Monitor::default()).await
+    let secrets = Secrets { seal: Rc::new(Unsealed), root_keys: Rc::default() };
+    run_monitored(host, config, store, secrets, Memory::passing(), Monitor::default()).await
 }
 
 pub async fn run_monitored(
     host: Host,
     config: Config,
     store: Rc<dyn Store>,
-    seal: Rc<dyn Seal>,
+    secrets: Secrets,
     memory: Memory,
     monitor: Monitor,
 ) -> Result<Infallible, StartError> {
@@ -104,13 +114,15 @@ pub async fn run_monitored(
     monitor.attach_expiries(move || {
         told.leader.borrow().as_ref().map(|it| it.look(ControllerState::due_certificates)).unwrap_or_default()
     });
-    seal.until_ready().await;
+    secrets.seal.until_ready().await;
     let memory = Rc::new(memory);
     let _remembering = host.spawn_scoped({
         let (dispatcher, config, memory) = (dispatcher.clone(), config.clone(), memory.clone());
+        let roots = secrets.root_keys.clone();
         async move {
             let reminding = reminders::keep_reminding(&dispatcher, &config, &memory);
-            join(memory.keep_writing(&dispatcher.host), reminding).await;
+            let showing = root_keys::keep_showing(&dispatcher, &config, &roots);
+            join3(memory.keep_writing(&dispatcher.host), reminding, showing).await;
         }
     });
     loop {
@@ -118,14 +130,17 @@ pub async fn run_monitored(
             dispatcher: &dispatcher,
             config: &config,
             memory: &memory,
+            root_keys: &secrets.root_keys,
             standby_state: StandbyState::new(config.failure_domain.unwrap_or_default()),
             trouble: None,
         };
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
         let standby_state = standby.into_state(config.cell)?;
+        let keys = Keys::unwrap(&standby_state.records, secrets.root_keys.borrow().clone())?;
         tracing::info!(term = %leadership.term(), extents = standby_state.records.extents.len(), "now the active controller");
         let leader =
-            Leader::new(&host, config.clone(), standby_state, leadership, seal.clone(), &memory).await;
+            Leader::new(&host, config.clone(), (standby_state, keys), leadership, secrets.clone(), &memory)
+                .await;
         dispatcher.leader.replace(Some(leader.clone()));
         leader.run(dispatcher.callers.clone()).await;
         dispatcher.leader.replace(None);
@@ -151,6 +166,7 @@ struct Standby<'a> {
     dispatcher: &'a Dispatcher,
     config: &'a Config,
     memory: &'a Memory,
+    root_keys: &'a RefCell<RootKeys>,
     standby_state: StandbyState,
     trouble: Option<RecordError>,
 }
@@ -188,7 +204,8 @@ impl Follower for Standby<'_> {
 impl Standby<'_> {
     /// A controller that cannot read every record would take the pieces of the others for garbage.
     fn check_readable(&self) -> Result<(), RecordError> {
-        self.trouble.clone().map_or_else(|| self.standby_state.records.check_release(), Err)
+        self.trouble.clone().map_or_else(|| self.standby_state.records.check_release(), Err)?;
+        check_roots(&self.standby_state.records, &self.root_keys.borrow())
     }
 
     fn into_state(self, expected: CellId) -> Result<StandbyState, StartError> {
@@ -213,6 +230,11 @@ impl Dispatcher {
     fn readiness(&self) -> Readiness {
         let duty = if self.leader.borrow().is_some() { Duty::Active } else { self.replica.duty() };
         Readiness { name: self.name.clone(), duty }
+    }
+
+    /// Returns the leader's address, unless this controller is that.
+    fn leader_elsewhere(&self) -> Option<String> {
+        self.replica.leader().filter(|_| self.leader.borrow().is_none())
     }
 
     fn is_for_another_store(&self, meant: Option<StoreId>) -> bool {

@@ -19,7 +19,7 @@ pub async fn keep_reminding(dispatcher: &Dispatcher, config: &Config, memory: &M
     let (host, mut contact) = (&dispatcher.host, None::<(Link, _)>);
     loop {
         host.sleep(REMIND_EVERY).await;
-        let leader = dispatcher.replica.leader().filter(|_| dispatcher.leader.borrow().is_none());
+        let leader = dispatcher.leader_elsewhere();
         contact.take_if(|(link, _)| Some(link.address()) != leader.as_deref());
         let Some(leader) = leader else { continue };
         let (link, not_before) = contact.get_or_insert_with(|| (Link::new(host, &leader), host.now()));

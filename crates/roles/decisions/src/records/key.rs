@@ -48,6 +48,8 @@ pub enum Key {
     WrongParity(PieceId),
     /// An extent whose pieces a repair or a move has found to disagree.
     Dispute(ExtentId),
+    /// The key of the extents that a volume has created.
+    VolumeKey(VolumeId),
 }
 
 impl Key {
@@ -58,7 +60,7 @@ impl Key {
 
     /// Returns a version whose release knows this kind of record, as all later ones do.
     pub fn known_since(self) -> u8 {
-        if matches!(self, Key::Uses(_) | Key::HeldNames(_)) { 11 } else { 10 }
+        if matches!(self, Key::Uses(_) | Key::HeldNames(_) | Key::VolumeKey(_)) { 11 } else { 10 }
     }
 
     pub fn parse(text: &str) -> Option<Key> {
@@ -90,6 +92,7 @@ impl Key {
             }
             ("uses", id) => Key::Uses(volume(id)?),
             ("held", id) => Key::HeldNames(volume(id)?),
+            ("key", id) => Key::VolumeKey(volume(id)?),
             ("v", id) => Key::Volume(volume(id)?),
             ("t", id) => Key::Version(volume(id)?),
             ("x", id) => Key::Extent(extent(id)?),
@@ -134,6 +137,7 @@ impl fmt::Display for Key {
             Key::Sighting(session, id) => write!(f, "u/{session}/{id}"),
             Key::Uses(id) => write!(f, "uses/{id}"),
             Key::HeldNames(id) => write!(f, "held/{id}"),
+            Key::VolumeKey(id) => write!(f, "key/{id}"),
             Key::Volume(id) => write!(f, "v/{id}"),
             Key::Version(id) => write!(f, "t/{id}"),
             Key::Extent(id) => write!(f, "x/{id}"),

@@ -7,6 +7,7 @@ mod copies;
 mod disks;
 pub mod growth;
 mod key;
+mod keys;
 mod objections;
 mod restore;
 #[cfg(test)]
@@ -24,6 +25,7 @@ pub use copies::{CopySummary, UNSAVED_PIECES, record_objections, skip_unsaved_id
 pub use disks::{DiskErrors, DiskList, ListedDisk, Service};
 use growth::Growth;
 pub use key::{Key, check_readable_at};
+pub use keys::KeyRecord;
 pub use restore::{SKIPPED_PIECES, Summary, restore};
 pub use schedules::{Schedule, ScheduleId, Schedules};
 use serde::de::DeserializeOwned;
@@ -41,6 +43,7 @@ use weir_core::{
     CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, MetadataVersion, NodeId, PieceId, Roster,
     SessionId, Term, VolumeId,
 };
+use weir_format::protection::KeyId;
 use weir_wire::control::versions::Holding;
 use weir_wire::control::{Garbage, NodeProfile, RunId};
 use weir_wire::types::credit::Credit;
@@ -394,12 +397,17 @@ pub enum RecordError {
     Release(Mismatch),
     #[error("record '{0}' is malformed")]
     Malformed(Key),
-    #[error("record '{0}' refers to a node, volume or extent that the store does not have")]
+    #[error("record '{0}' refers to a node, volume, extent or key that the store does not have")]
     Dangling(Key),
     #[error("record '{0}' has a counter that is too high to go on from")]
     Exhausted(Key),
     #[error("record '{0}' may not be stored before the upgrade is finished")]
     TooEarly(Key),
+    #[error(
+        "it needs root key {0}, which this controller lacks. Add that key to the file root-keys among its credentials, \
+         or renew those from the authority that the cell has had, or from its successor"
+    )]
+    NoRootKey(KeyId),
 }
 
 /// The store's contents, decoded. A standby keeps this up to date.
@@ -427,6 +435,7 @@ pub struct Records {
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
     pub versions: BTreeMap<VolumeId, Version>,
     pub extents: BTreeMap<ExtentId, Extent>,
+    pub keys: BTreeMap<VolumeId, KeyRecord>,
     pub inconsistent: BTreeSet<ExtentId>,
     pub wrong_parity: BTreeMap<PieceId, WrongParity>,
     pub disputes: BTreeMap<ExtentId, Dispute>,
@@ -464,6 +473,7 @@ impl Records {
             Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),
             Key::Version(id) => set(&mut self.versions, id, decode(key, value)?),
             Key::Extent(id) => set(&mut self.extents, id, decode(key, value)?),
+            Key::VolumeKey(id) => set(&mut self.keys, id, decode(key, value)?),
             Key::Dispute(id) => set(&mut self.disputes, id, decode(key, value)?),
             Key::WrongParity(id) => set(&mut self.wrong_parity, id, decode(key, value)?),
             Key::Inconsistent(id) => match decode(key, value)? {
@@ -514,8 +524,13 @@ impl Records {
         }
         let tree = self.check_versions()?;
         let mut keeper_of = tree.keepers_in_order();
+        let has_key = |id: &ExtentId, extent: &Extent| {
+            extent.lock().is_none_or(|lock| self.keys.get(&id.volume).is_some_and(|key| key.id == lock))
+        };
         let dangling = self.extents.iter().find(|(id, extent)| {
-            keeper_of(anchor_of(**id, extent)).is_none() || !extent.layout.nodes().all(is_node)
+            keeper_of(anchor_of(**id, extent)).is_none()
+                || !extent.layout.nodes().all(is_node)
+                || !has_key(id, extent)
         });
         dangling.map_or(Ok(()), |(&id, _)| Err(RecordError::Dangling(Key::Extent(id))))
     }

@@ -42,6 +42,7 @@ fn formats_match_their_samples() {
             volumes,
             versions,
             extents,
+            keys,
             inconsistent: _,
             wrong_parity,
             disputes,
@@ -68,5 +69,6 @@ fn formats_match_their_samples() {
         table(samples, "v/1.2", volumes);
         table(samples, "t/1.2", versions);
         table(samples, "x/1.2.3", extents);
+        table(samples, "key/1.2", keys);
     });
 }

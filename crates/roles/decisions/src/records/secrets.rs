@@ -1,10 +1,10 @@
-//! Takes the secrets out of a record, and puts them back. They are the keys of extents and of credits, and attachments' tokens and keys.
+//! Takes the secrets out of a record, and puts them back. They are the keys of extents, credits and volumes, and attachments' tokens and keys.
 
 use weir_core::compat;
 use weir_wire::types::Extent;
 use weir_wire::types::writers::AttachmentId;
 
-use super::{CreditRecord, Key, UsesRecord, VolumeRecord};
+use super::{CreditRecord, Key, KeyRecord, UsesRecord, VolumeRecord};
 
 /// Returns the record after `change` has been shown each of its secrets, in a fixed order. It is None if there are none.
 fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u8])) -> Option<Vec<u8>> {
@@ -15,6 +15,12 @@ fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u
             change(&mut secret.0);
             extent.key = extent.key.map(|_| secret);
             Some(compat::encode(&extent))
+        }
+        // It is wrapped already, but a copy that a node has kept must not outlast a purge for whoever has the root key.
+        Key::VolumeKey(_) => {
+            let mut record: KeyRecord = compat::decode(value).ok()?;
+            change(&mut record.wrapped.bytes);
+            Some(compat::encode(&record))
         }
         Key::Credit(_) => {
             let mut record: CreditRecord = compat::decode(value).ok()?;

@@ -141,7 +141,7 @@ impl ControllerState {
 
     /// The epoch does not matter. A claim that was held up may have begun a new one, which the gateway has not heard of.
     fn take_notes(&mut self, session: SessionId, first: u32, notes: &[Note]) {
-        for (Note { volume, number, .. }, extent) in
+        for (Note { volume, number, key, .. }, extent) in
             self.credits.take_notes(&mut self.cx, session, first, notes)
         {
             let Some(record) = self.volumes.get(volume).map(|it| &it.record) else { continue };
@@ -153,7 +153,13 @@ impl ControllerState {
             let is_new =
                 (least..ExtentNumber::FIRST_COLD.0).contains(&number.0) && !self.extents.contains_key(&id);
             let is_kept = !record.info.is_snapshot && self.versions.tree().keeper_of(id) == Some(volume);
-            if let Some(extent) = extent.filter(|_| record.owner == owner && is_new && is_kept) {
+            // A backup may be from before the volume had a key.
+            let volume_key = self.keys.of(volume).filter(|it| key.get() == Some(&it.id()));
+            let is_readable = key.get().is_none() || volume_key.is_some();
+            if let Some(mut extent) =
+                extent.filter(|_| record.owner == owner && is_new && is_kept && is_readable)
+            {
+                volume_key.inspect(|&key| extent.encrypt_with(key));
                 tracing::debug!(%id, "an extent has been opened on credit");
                 self.put_extent(id, extent);
                 self.counters.extents_opened += 1;

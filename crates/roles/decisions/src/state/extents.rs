@@ -15,7 +15,9 @@ use crate::records::Key;
 
 impl ControllerState {
     pub(super) fn put_extent(&mut self, id: ExtentId, extent: Extent) {
-        self.cx.put(Key::Extent(id), &extent);
+        let has_own_key = extent.volume_key().is_none_or(|key| self.keys.of(id.volume) == Some(key));
+        assert!(has_own_key && extent.lock().is_none(), "an encrypted extent has its creator's key");
+        self.cx.put_extent(id, &extent);
         self.space.add_extent(&extent);
         self.nodes.add_pieces(id, &extent);
         self.volumes.add_extent(self.versions.keeper_of_anchor(anchor_of(id, &extent)), id, &extent);
@@ -37,7 +39,7 @@ impl ControllerState {
 
     /// Takes the first keys from an extent. That bears on no account, so a job on it goes on.
     pub(super) fn cut_down_extent(&mut self, id: ExtentId, rest: Added<11, Rectangle>) {
-        self.cx.put(Key::Extent(id), self.extents.cut_down(id, rest));
+        self.cx.put_extent(id, self.extents.cut_down(id, rest));
     }
 
     /// Takes an extent out of every account, and abandons the job on it, if there is one.

@@ -93,9 +93,7 @@ impl ControllerState {
 
     /// Gives an extent that has just been placed its key, and records it.
     pub(super) fn add_new_extent(&mut self, id: ExtentId, mut extent: Extent) -> Extent {
-        if let Some(key) = self.cx.new_extent_key(self.cell.version_of_slots(&self.cx)) {
-            extent.key = Added::always(key);
-        }
+        extent.key = self.key_for_new_extent(id.volume);
         self.put_extent(id, extent.clone());
         self.counters.extents_opened += 1;
         self.update_admission();

@@ -16,6 +16,7 @@ mod evictions;
 mod extents;
 mod fences;
 mod guarded;
+mod keys;
 mod leases;
 mod log;
 mod lost_slots;
@@ -65,6 +66,7 @@ use crate::cell_info::{CellInfo, History};
 use crate::clock::CellClock;
 use crate::context::{Context, Effects, OWN_PAUSE, SaveTicket};
 use crate::extents::Extents;
+use crate::keys::Keys;
 use crate::membership::Membership;
 use crate::ownership::{Credits, Sessions, Tenants, Trash, Volumes};
 use crate::recording::Recording;
@@ -89,6 +91,8 @@ pub struct TermStart {
     pub leaderless_interval: Duration,
     /// The source of extents' keys, if they are to get any.
     pub secrets: Option<StdRng>,
+    /// They have been unwrapped from the same records with which the term begins.
+    pub keys: Keys,
 }
 
 /// Each field guards its own invariants, and is given what it needs of the others as arguments.
@@ -116,6 +120,9 @@ pub struct ControllerState {
     trash: Trash,
 
     extents: Extents,
+    keys: Keys,
+    /// It stands for the last keys that have been wrapped under another root key.
+    keys_ticket: Option<SaveTicket>,
     space: SpaceAccounts,
     metadata_room: metadata_room::MetadataRoom,
     timetable: schedules::Timetable,
@@ -150,7 +157,7 @@ impl ControllerState {
         now: Instant,
         rng: SmallRng,
     ) -> Beginning {
-        let StandbyState { records, space_map, pieces, .. } = standby_state;
+        let StandbyState { mut records, space_map, pieces, .. } = standby_state;
         let TermStart {
             term,
             metadata_version,
@@ -160,7 +167,9 @@ impl ControllerState {
             remembered,
             leaderless_interval,
             secrets,
+            keys,
         } = start;
+        keys.unlock(&mut records.extents);
         let (failure_domain, failure_domain_warning) =
             failure_domain::choose(&config, &records, space_map.widest());
         let mut cx = Context::new(config, failure_domain, term, now, metadata_version, rng);
@@ -198,6 +207,8 @@ impl ControllerState {
             tenants,
             trash: Trash::new(records.trash_clock, &records.volumes, now),
             extents: Extents::new(records.extents),
+            keys,
+            keys_ticket: None,
             space,
             policy_check: None,
             jobs: Jobs::default(),
@@ -269,6 +280,7 @@ impl ControllerState {
         if self.takes_commands() {
             self.volumes.watch_default_caps(&mut self.cx, &mut self.sessions, &mut self.tenants);
         }
+        self.replace_root_key();
         self.watch_marks();
         self.watch_losses();
         self.give_up_unsaved_pieces();
@@ -283,6 +295,7 @@ impl ControllerState {
 
     /// Returns the effects of the steps since the last call.
     pub fn take_effects(&mut self) -> Effects {
+        self.erase_unneeded_keys();
         self.hide_new_ids();
         self.space.save_piece_ids(&mut self.cx);
         let effects = self.cx.take_effects();

@@ -265,6 +265,7 @@ impl ControllerState {
         let rested = self.volumes.rest_of(self.cx.now, self.began, id);
         self.volumes.set_owner(&mut self.cx, &mut self.sessions, id, session, claimant, new_writers);
         self.versions.forget_readers();
+        let key = self.key_for_owner(id);
         let record = &self.volumes[id].record;
         let GrantPage { extents, continues_at } = self.page_of_grant(id, ExtentNumber(0));
         Grant {
@@ -284,6 +285,7 @@ impl ControllerState {
                 self.cell.cluster_version(),
                 self.space.garbage_weight(&self.volumes, id),
             ),
+            key,
         }
     }
 

@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use weir_core::compat::{Added, Gate};
 use weir_core::{
     ExtentNumber, Incarnation, MetadataVersion, NodeId, Piece, PieceId, Policy, SessionId, VolumeId, slot,
 };
+use weir_format::protection::VolumeKey;
 use weir_host::{Instant, SharedSignal};
 use weir_wire::control::credit_revision::{Editions, OfferId};
 use weir_wire::types::Extent;
@@ -61,6 +63,7 @@ pub struct Wish<'a> {
     pub copies: u8,
     /// The copies of the policy that the volume was granted with. A later one is not in force while the credit lacks room for it.
     pub granted_copies: u8,
+    pub key: Option<VolumeKey>,
     pub slots: u32,
     /// Returns how unwelcome a node is, or None if it cannot be used.
     pub dislike_of: &'a dyn Fn(NodeId) -> Option<u32>,
@@ -243,7 +246,9 @@ impl Book {
         let (_, bytes, group) = usable.max()?;
         let fitting_slots = (bytes - bytes % slot::BLOCK_BYTES as u64) / slot::SLOT_BYTES as u64;
         let slots = fitting_slots.min(wish.slots.into()) as u32;
-        Some(Note { gate, volume: wish.volume, number, group, copies, slots })
+        // A volume gets a key only once the gate is open.
+        let key = wish.key.map(|key| Added::new(Gate::early(), key.id())).unwrap_or_default();
+        Some(Note { gate, volume: wish.volume, number, group, copies, slots, key })
     }
 
     /// Makes a note. Returns its extent, which may be used once the returned number of notes [has been saved](Self::has_saved).
@@ -255,7 +260,9 @@ impl Book {
         let extent = self.editions.take(note);
         self.notes.push(note);
         self.last_of.insert(note.volume, self.count());
-        Some((extent?, self.count()))
+        let mut extent = extent?;
+        wish.key.inspect(|&key| extent.encrypt_with(key));
+        Some((extent, self.count()))
     }
 
     pub fn has_saved(&self, notes: u32) -> bool {

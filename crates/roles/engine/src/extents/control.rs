@@ -109,6 +109,9 @@ impl Extents {
                 if !is_sound || extent.number != number {
                     return Err(OpenError::NoRoomYet);
                 }
+                // A cold extent may have an ancestor's key.
+                self.volume_key
+                    .update(|known| known.or(extent.volume_key().filter(|_| !extent.number.is_cold())));
                 self.insert(&extent, ownership.host.now());
                 Ok(Placed { extent, grade, metadata_version, avoided: open.avoid, lagging: open.lagging })
             }

@@ -40,6 +40,7 @@ impl Extents {
             copies: ownership.limits.policy().copies(),
             granted_copies: ownership.info.policy.copies(),
             slots,
+            key: self.volume_key.get(),
             dislike_of: &dislike_of,
         };
         if let Some(account) = self.account_for(&wish) {

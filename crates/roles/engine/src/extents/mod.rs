@@ -19,6 +19,7 @@ use table::ExtentTable;
 pub use table::{Entry, ExtentLayout, Stage};
 pub use weir_core::Location;
 use weir_core::{ExtentId, ExtentNumber, Layout, Lineage, VolumeId};
+use weir_format::protection::VolumeKey;
 use weir_format::runs::Rectangle;
 use weir_host::{Instant, Signal};
 use weir_wire::control::{Garbage, Grant};
@@ -56,6 +57,8 @@ pub struct Extents {
     next: Cell<ExtentNumber>,
     /// How many notes have been made under this epoch.
     drawn: Cell<u64>,
+    /// A grant from before the upgrade was finished has none. It then comes with the next extent that the controller opens.
+    volume_key: Cell<Option<VolumeKey>>,
     /// No extent that the cleaner has opened under this epoch has this number or a higher one.
     above_cleaners_outputs: Cell<ExtentNumber>,
     /// How much space cleaning could free. Every call that changes an extent reports this to the controller.
@@ -128,6 +131,7 @@ impl Extents {
             moved: Signal::default(),
             moved_at: Cell::new(now),
             drawn: Cell::new(0),
+            volume_key: Cell::new(grant.key.get().copied()),
             last_opening_was_refused: Cell::new(false),
             garbage: Cell::default(),
             garbage_weight: Cell::new(grant.garbage_weight.get().copied().unwrap_or(1.0)),

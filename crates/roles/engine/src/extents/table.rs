@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use weir_core::compat::{Added, Gate};
 use weir_core::{BitmapShape, ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, SlotBitmap, Stripe};
-use weir_format::protection::{ExtentKey, SigningMethod};
+use weir_format::protection::{ExtentKey, SigningMethod, VolumeKey};
 use weir_host::Instant;
 use weir_wire::types::Origin;
 
@@ -79,15 +79,18 @@ pub struct ExtentTable {
     extents: Table<COLUMNS>,
     /// This holds the identifier of each piece that is an exception, by [`exception_key`].
     exceptions: Table<2>,
+    /// An encrypted extent's row has the place of its creator's key among these.
+    volume_keys: Vec<VolumeKey>,
 }
 
 impl ExtentTable {
     /// Builds a table. Returns `None` unless the extents' numbers rise.
     pub fn of<'a>(extents: impl Iterator<Item = (Entry, &'a Layout)>) -> Option<Self> {
-        let mut exceptions = Vec::new();
-        let extents =
-            Table::of(extents.map(|(entry, layout)| pack(entry, layout, |row| exceptions.push(row))))?;
-        Some(Self { extents, exceptions: Table::of(exceptions)? })
+        let (mut exceptions, mut volume_keys) = (Vec::new(), Vec::new());
+        let extents = Table::of(
+            extents.map(|(entry, layout)| pack(entry, layout, &mut volume_keys, |row| exceptions.push(row))),
+        )?;
+        Some(Self { extents, exceptions: Table::of(exceptions)?, volume_keys })
     }
 
     pub fn len(&self) -> usize {
@@ -103,7 +106,7 @@ impl ExtentTable {
     }
 
     pub fn entry(&self, number: ExtentNumber) -> Option<Entry> {
-        self.extents.get(number.0).map(Entry::unpack)
+        self.extents.get(number.0).map(|row| Entry::unpack(row, &self.volume_keys))
     }
 
     /// Returns the entries in order of number, but for those of cold extents. No count of the map is about those.
@@ -118,13 +121,13 @@ impl ExtentTable {
 
     pub fn entries_from(&self, first: ExtentNumber) -> impl Iterator<Item = Entry> {
         let rows = self.extents.rows().skip_while(move |row| row.get(0) < first.0);
-        rows.map(Entry::unpack).take_while(|entry| !is_cold(entry.number))
+        rows.map(|row| Entry::unpack(row, &self.volume_keys)).take_while(|entry| !is_cold(entry.number))
     }
 
     pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
         let row = self.extents.get(number.0)?;
         let (Entry { slots, squeezed_from, has_twin, scheme, .. }, first, exceptions) =
-            (Entry::unpack(row), row.get(FIRST_PIECE), row.get(EXCEPTIONS));
+            (Entry::unpack(row, &self.volume_keys), row.get(FIRST_PIECE), row.get(EXCEPTIONS));
         let piece = |index: usize| {
             let id = match exceptions >> index & 1 {
                 0 => first.wrapping_add(index as u64),
@@ -144,7 +147,7 @@ impl ExtentTable {
     /// Adds an extent, or replaces the one with the same number.
     pub fn put(&mut self, entry: Entry, layout: &Layout) {
         self.remove_exceptions(&[entry.number]);
-        self.extents.put(pack(entry, layout, |row| self.exceptions.put(row)));
+        self.extents.put(pack(entry, layout, &mut self.volume_keys, |row| self.exceptions.put(row)));
     }
 
     /// Removes extents. The numbers must be in order.
@@ -163,13 +166,25 @@ impl ExtentTable {
     }
 }
 
+fn place_among(volume_keys: &mut Vec<VolumeKey>, key: VolumeKey) -> usize {
+    volume_keys.iter().position(|it| *it == key).unwrap_or_else(|| {
+        volume_keys.push(key);
+        volume_keys.len() - 1
+    })
+}
+
 fn exception_key(number: ExtentNumber, index: usize) -> u64 {
     number.0 * MAX_PIECES as u64 + index as u64
 }
 
-fn pack(entry: Entry, layout: &Layout, mut list_exception: impl FnMut([u64; 2])) -> [u64; COLUMNS] {
+fn pack(
+    entry: Entry,
+    layout: &Layout,
+    volume_keys: &mut Vec<VolumeKey>,
+    mut list_exception: impl FnMut([u64; 2]),
+) -> [u64; COLUMNS] {
     let mut row = [0; COLUMNS];
-    row[..FIRST_PIECE].copy_from_slice(&Entry { scheme: layout.scheme(), ..entry }.pack());
+    row[..FIRST_PIECE].copy_from_slice(&Entry { scheme: layout.scheme(), ..entry }.pack(volume_keys));
     let oldest = (0..).zip(layout.pieces()).min_by_key(|(_, piece)| piece.id);
     row[FIRST_PIECE] = oldest.map_or(0, |(index, piece)| piece.id.0.wrapping_sub(index));
     for (index, piece) in layout.pieces().iter().enumerate() {
@@ -193,7 +208,7 @@ impl Entry {
         self.slots.saturating_sub(self.squeezed_from.map_or(0, SlotBitmap::slots_needed))
     }
 
-    fn pack(self) -> [u64; FIRST_PIECE] {
+    fn pack(self, volume_keys: &mut Vec<VolumeKey>) -> [u64; FIRST_PIECE] {
         let key = self.key.map_or(0, |key| u128::from_le_bytes(key.0));
         [
             self.number.0,
@@ -211,12 +226,14 @@ impl Entry {
             match self.key.and_then(|key| key.1.get().copied()) {
                 None => 0,
                 Some(SigningMethod::AesGcmSiv) => 1,
+                Some(SigningMethod::Encrypted(_, key)) => 2 + place_among(volume_keys, key) as u64,
+                Some(SigningMethod::Locked(..)) => panic!("a leader unlocks every key before it sends any"),
             },
             self.has_twin.into(),
         ]
     }
 
-    fn unpack(row: Row<'_, COLUMNS>) -> Self {
+    fn unpack(row: Row<'_, COLUMNS>, volume_keys: &[VolumeKey]) -> Self {
         let [
             number,
             by_cleaner,
@@ -235,8 +252,11 @@ impl Entry {
         ] = std::array::from_fn(|column| row.get(column));
         let key = u128::from(high) << 64 | u128::from(low);
         // The gate was open when the controller chose the method.
-        let method =
-            if method == 1 { Added::new(Gate::early(), SigningMethod::AesGcmSiv) } else { Added::default() };
+        let method = match method as usize {
+            0 => Added::default(),
+            1 => Added::always(SigningMethod::AesGcmSiv),
+            place => Added::always(SigningMethod::Encrypted(Gate::early(), volume_keys[place - 2])),
+        };
         let stripe = || Stripe::new(data as u8, (width - data) as u8).expect("it was a stripe");
         Self {
             number: ExtentNumber(number),
@@ -306,8 +326,10 @@ mod tests {
                 has_twin: number % 3 == 0,
                 ..entry
             };
-            let method =
-                [Added::default(), Added::new(Gate::early(), SigningMethod::AesGcmSiv)][number as usize % 2];
+            let encrypted = SigningMethod::Encrypted(Gate::early(), VolumeKey([number as u8 % 7; 32]));
+            let methods =
+                [Added::default(), Added::always(SigningMethod::AesGcmSiv), Added::always(encrypted)];
+            let method = methods[number as usize % 3];
             let entry = Entry { key: rng.random::<bool>().then(|| ExtentKey(rng.random(), method)), ..entry };
             table.put(entry, &layout);
             model.insert(entry.number, (entry, layout));

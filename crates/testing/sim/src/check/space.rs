@@ -63,6 +63,9 @@ impl Cluster {
         self.wait_until("the accounts to be empty", || {
             self.extents().is_empty() && self.status().nodes.iter().all(|node| node.used_bytes == 0)
         });
+        self.wait_until("the volumes' keys to be erased", || {
+            self.status().encryption.get().is_none_or(|report| report.root_keys.is_empty())
+        });
         for node in 0..self.shape.nodes() {
             self.wait_until(&format!("n{node} to hold no piece"), || self.holds_nothing(node));
         }

@@ -92,8 +92,12 @@ impl Cluster {
         };
         let store = self.stores[cell].connect(&process.host(), process.name());
         let memory = self.memory_of(number, process.host());
-        let (seal, monitor) = (Rc::new(Unsealed), Default::default());
-        let running = weir_controller::run_monitored(process.host(), config, store, seal, memory, monitor);
+        let secrets = weir_controller::Secrets {
+            seal: Rc::new(Unsealed),
+            root_keys: self.key_files.read_at_start(number, shape.has_root_key),
+        };
+        let monitor = Default::default();
+        let running = weir_controller::run_monitored(process.host(), config, store, secrets, memory, monitor);
         process.spawn(async move {
             let Err(error) = running.await;
             panic!("{machine} gave up: {error}");

@@ -7,6 +7,7 @@ mod fleet;
 mod guises;
 mod machine;
 mod operator;
+mod root_keys;
 mod shape;
 mod stutter;
 mod upgrade;
@@ -53,6 +54,7 @@ pub struct Cluster {
     is_operator_wary: Cell<bool>,
     /// What each controller keeps on its own disk.
     memories: Rc<controller_disks::ControllerDisks>,
+    key_files: Rc<root_keys::KeyFiles>,
     /// The client of the directory, or of the only cell.
     pub(crate) front: Rc<Controllers>,
     pub(crate) cells: Vec<Rc<Controllers>>,
@@ -95,6 +97,7 @@ impl Cluster {
             replaced: Rc::default(),
             is_operator_wary: Cell::new(false),
             memories: Rc::default(),
+            key_files: Rc::default(),
             front: Rc::new(Controllers::new(&world.host(), &shape.front_addresses())),
             cells: (0..shape.cells)
                 .map(|cell| Controllers::new(&world.host(), &shape.controller_addresses(cell)))

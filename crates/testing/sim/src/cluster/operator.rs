@@ -97,6 +97,10 @@ impl Cluster {
 
     pub fn status(&self) -> Status {
         let mut cells: Vec<_> = (0..self.shape.cells).map(|cell| self.ask_cell(cell, &GetStatus)).collect();
+        let is_as_meant = |it: &weir_wire::Warning| {
+            it.code == weir_wire::WarningCode::RootKeyMissing && !self.shape.has_root_key
+        };
+        cells.iter_mut().for_each(|status| status.warnings.retain(|it| !is_as_meant(it)));
         if cells.len() == 1 { cells.remove(0) } else { Status::of_cells(cells.iter().enumerate()) }
     }
 

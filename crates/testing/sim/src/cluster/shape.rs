@@ -53,6 +53,8 @@ pub struct Shape {
     pub heat_half_life: Option<Duration>,
     /// Whether the controllers check the work of jobs, as they do in a cluster with credentials.
     pub checks_jobs: bool,
+    /// With credentials the cell then encrypts, so a test that aims damage by searching the disks for a guest's bytes cannot have one.
+    pub has_root_key: bool,
     /// The version with which each cell begins.
     pub first_version: ClusterVersion,
     pub begins_with_old_data: bool,
@@ -94,6 +96,7 @@ impl Shape {
             encode_after: Duration::from_secs(3600),
             heat_half_life: None,
             checks_jobs: false,
+            has_root_key: false,
             first_version: ClusterVersion::OF_THIS_RELEASE,
             begins_with_old_data: false,
             fencing_tokens_per_term: u32::MAX / 2,
@@ -159,6 +162,7 @@ impl Shape {
             encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
             heat_half_life: None,
             checks_jobs: false,
+            has_root_key: true,
             first_version: ClusterVersion::OF_THIS_RELEASE,
             begins_with_old_data: false,
             fencing_tokens_per_term: u32::MAX / 2,

@@ -103,6 +103,9 @@ fn summary(status: &Status, cells: usize) -> String {
         text +=
             &format!("\n{}  {left} has yet to get its new copies or stripe.\n", paint(BOLD, "Converting"));
     }
+    if let Some(line) = status.encryption.get().and_then(encryption) {
+        text += &format!("\n{}  {line}\n", paint(BOLD, "Encryption"));
+    }
     if status.rebalance.gain_bytes > 0 {
         text += &format!(
             "\n{}  {} has been moved to free stranded space; room for up to {} more is to be gained.\n",
@@ -131,6 +134,17 @@ fn summary(status: &Status, cells: usize) -> String {
         );
     }
     text
+}
+
+fn encryption(report: &weir_commands::status::EncryptionReport) -> Option<String> {
+    let ids = Vec::from_iter(report.root_keys.iter().map(|key| key.id.as_str())).join(" and ");
+    let keys = (!ids.is_empty()).then(|| match report.is_root_key_settled {
+        true => format!("The volumes' keys are under root key {ids}."),
+        false => format!("The root key is not settled. Keep {ids}, and any before it."),
+    });
+    let clear = (report.clear_bytes > 0)
+        .then(|| format!("{} of older data is still in the clear.", Size(report.clear_bytes)));
+    Some(Vec::from_iter(keys.into_iter().chain(clear)).join(" ")).filter(|line| !line.is_empty())
 }
 
 #[cfg(test)]

@@ -127,6 +127,10 @@ fn sharing(volume: &Volume) -> impl Iterator<Item = (&'static str, String)> {
     let facts = [
         (volume.snapshots > 0).then_some(("snapshots", snapshots)),
         volume.origin.clone().map(|origin| ("clone of", origin)),
+        volume.clear_bytes.map(|bytes| match bytes {
+            0 => ("encrypted", "all of it".into()),
+            _ => ("encrypted", format!("all but {} of older data, which is still in the clear", Size(bytes))),
+        }),
         match volume.flattening {
             true => Some(("flattening", format!("{inherited} is left to copy"))),
             false => (inherited.0 > 0).then(|| ("shares", format!("{inherited} with snapshots"))),

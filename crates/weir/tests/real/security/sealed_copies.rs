@@ -15,7 +15,7 @@ fn start(settings: &str) -> Cluster {
     cluster
 }
 
-fn files_in(directory: &Path) -> Vec<PathBuf> {
+pub(super) fn files_in(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }
@@ -54,7 +54,7 @@ fn no_key_or_token_is_on_any_node_s_disks() {
     assert!(copies >= 2, "the search does not reach the copies");
 }
 
-fn home(cluster: &Cluster, name: &str) -> PathBuf {
+pub(super) fn home(cluster: &Cluster, name: &str) -> PathBuf {
     cluster.path("cluster/tls").join(name)
 }
 

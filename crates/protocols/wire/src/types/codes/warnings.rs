@@ -219,6 +219,10 @@ codes! {
 
         /// A certificate is due for renewal, or has expired.
         CertificateDue = "certificate_due",
+        /// A controller has lost a root key that is in use, or the controllers have none in common.
+        RootKeyMissing = "root_key_missing",
+        /// The controllers want different root keys, so the cell keeps the one that it has.
+        RootKeysDiffer = "root_keys_differ",
         /// This release does not know the warning's code.
         Unknown = "unknown",
     }

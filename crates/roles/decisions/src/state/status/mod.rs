@@ -2,6 +2,7 @@
 
 mod dead_links;
 mod disks;
+mod encryption;
 mod expiries;
 mod failure_domains;
 mod filling;
@@ -60,6 +61,7 @@ impl ControllerState {
                 })
                 .into(),
             credit_bytes: weir_core::compat::Added::always(self.credit_bytes()),
+            encryption: self.encryption_report(),
             converting_bytes: self.rewrites.converting_bytes(None),
             space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
             degraded_bytes: forecast.degraded_bytes,

@@ -71,6 +71,7 @@ impl ControllerState {
             snapshots: snapshots().count() as u64,
             snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),
             converting_bytes: self.rewrites.converting_bytes(Some(self.versions.tree()[id].lineage())),
+            clear_bytes: self.clear_bytes_of(id),
             usage: self.volumes.usage_of(self.cx.now, id),
         }
     }

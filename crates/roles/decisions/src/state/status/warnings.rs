@@ -76,6 +76,7 @@ impl ControllerState {
         warnings.extend(self.disk_warnings());
         warnings.extend(self.slow_disk_warnings());
         warnings.extend(self.spares.warnings(self.cx.now, &self.cx.config.name));
+        warnings.extend(self.root_key_warning());
         warnings.extend(self.dead_link_warning());
         warnings.extend(self.late_node_warnings());
         warnings.extend(self.expiries.warnings(self.cx.now));

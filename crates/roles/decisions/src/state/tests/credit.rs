@@ -30,7 +30,15 @@ fn give_credit(rig: &mut Rig, session: SessionId) {
 
 fn hand_in(rig: &mut Rig, session: SessionId, volume: VolumeId, slots: u32) {
     let (gate, seen) = (Gate::ALWAYS, Some(rig.cell.cx.metadata_version));
-    let notes = vec![Note { gate, volume, number: ExtentNumber(100), group: 0, copies: 2, slots }];
+    let notes = vec![Note {
+        gate,
+        volume,
+        number: ExtentNumber(100),
+        group: 0,
+        copies: 2,
+        key: Default::default(),
+        slots,
+    }];
     rig.cell.hand_in(HandIn { gate, session, seen, credit: CREDIT, first: 0, notes }).unwrap();
 }
 

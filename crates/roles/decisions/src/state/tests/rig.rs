@@ -100,6 +100,8 @@ pub fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> cr
     let history = Box::new(move |seen: MetadataVersion| {
         seen.term_nonce == metadata_version.term_nonce || before.follows(seen)
     });
+    let roots = crate::keys::RootKeys::of(&[weir_format::protection::RootKey::derived_from(b"rig")]);
+    let keys = crate::keys::Keys::unwrap(&records, roots).unwrap();
     let standby_state =
         crate::standby_state::StandbyState::of(records, config.failure_domain.unwrap_or_default());
     let secrets = config.checks_jobs.then(|| rand::rngs::StdRng::seed_from_u64(term.0));
@@ -112,6 +114,7 @@ pub fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> cr
             history,
             sure_history: Box::new(|_| true),
             backup: store.restoration,
+            keys,
             remembered: Default::default(),
             leaderless_interval: Duration::ZERO,
             secrets,

@@ -11,6 +11,7 @@ mod first_recorders;
 mod giving_way;
 mod histories;
 mod interrupted_commands;
+mod keys;
 mod late_witnesses;
 mod look_alikes;
 pub mod recovery;

@@ -1,0 +1,92 @@
+//! A volume's key, and the root key under which it is stored.
+
+use std::fmt;
+
+use aws_lc_rs::hkdf::{HKDF_SHA256, KeyType, Salt};
+use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
+use serde::{Deserialize, Serialize};
+
+/// The keys of all extents that one volume has created follow from this. It is in no record, and no node learns it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeKey(pub [u8; 32]);
+
+/// Only controllers have this.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootKey([u8; 32]);
+
+/// The name of a key, which follows from it and may be shown to anybody.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyId(pub [u8; 8]);
+
+/// A volume's key as it is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrappedKey {
+    pub root: KeyId,
+    pub bytes: Vec<u8>,
+}
+
+/// This is HKDF-SHA256 (RFC 5869).
+pub(super) fn derive<const BYTES: usize>(secret: &[u8], salt: &[u8], purpose: &str) -> [u8; BYTES] {
+    struct Length(usize);
+    impl KeyType for Length {
+        fn len(&self) -> usize {
+            self.0
+        }
+    }
+    let (mut derived, info) = ([0; BYTES], [purpose.as_bytes()]);
+    let extracted = Salt::new(HKDF_SHA256, salt).extract(secret);
+    extracted.expand(&info, Length(BYTES)).and_then(|it| it.fill(&mut derived)).expect("it is short enough");
+    derived
+}
+
+impl VolumeKey {
+    pub fn id(&self) -> KeyId {
+        KeyId(derive(&self.0, &[], "weir volume key: name"))
+    }
+}
+
+impl RootKey {
+    /// Nothing leads back to the `material`, so that may be a secret with other uses. It must be too long to guess.
+    pub fn derived_from(material: &[u8]) -> Self {
+        Self(derive(material, &[], "weir root key"))
+    }
+
+    pub fn id(&self) -> KeyId {
+        KeyId(derive(&self.0, &[], "weir root key: name"))
+    }
+
+    /// This is AES key wrap (RFC 3394). It needs no nonce, so a store that goes back can repeat none.
+    pub fn wrap(&self, key: &VolumeKey) -> WrappedKey {
+        let bytes = self.wrapper().wrap(&key.0, &mut [0; 40]).expect("there is room").to_vec();
+        WrappedKey { root: self.id(), bytes }
+    }
+
+    /// Returns `None` if it has been wrapped under another root key, or changed since.
+    pub fn unwrap(&self, wrapped: &WrappedKey) -> Option<VolumeKey> {
+        let (bytes, mut key) = (<&[u8; 40]>::try_from(&wrapped.bytes[..]).ok()?, VolumeKey([0; 32]));
+        self.wrapper().unwrap(bytes, &mut key.0).ok()?;
+        Some(key)
+    }
+
+    fn wrapper(&self) -> AesKek {
+        AesKek::new(&AES_256, &derive::<32>(&self.0, &[], "weir root key: wrap")).expect("it has 256 bits")
+    }
+}
+
+impl fmt::Debug for VolumeKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("VolumeKey")
+    }
+}
+
+impl fmt::Debug for RootKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "RootKey({})", self.id())
+    }
+}
+
+impl fmt::Display for KeyId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", u64::from_be_bytes(self.0))
+    }
+}

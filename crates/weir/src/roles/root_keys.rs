@@ -1,0 +1,160 @@
+//! Keeps a controller supplied with root keys: the operator's, its authority's, and those of its earlier credentials.
+//!
+//! The last kind is saved beside the metadata's secrets. So no change of credentials can lock a controller out, even to those
+//! of an unrelated authority. An operator's key is never saved, so that destroying it is in the operator's hands.
+
+use std::cell::RefCell;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use weir_controller::RootKeys;
+use weir_core::CellId;
+use weir_format::protection::RootKey;
+use weir_host::Host;
+
+use super::CredentialPaths;
+use crate::files;
+
+const OPERATORS_FILE: &str = "root-keys";
+/// As the first line, this asks for the authority's key again.
+const AUTHORITY: &str = "authority";
+const REFRESH_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+struct Sources {
+    operators_file: PathBuf,
+    kept_file: PathBuf,
+    /// These are the secrets of all credentials so far, and `saved` of them are in the kept file.
+    kept: Vec<Vec<u8>>,
+    saved: usize,
+    /// A file that vanishes, as with a failed mount, must not put the cell back under the authority's key.
+    has_had_operators_file: bool,
+}
+
+/// What the operator's file says.
+#[derive(Debug, Default, PartialEq)]
+struct Given {
+    keys: Vec<RootKey>,
+    wants_own_key: bool,
+}
+
+pub fn start(host: &Host, paths: Option<&CredentialPaths>, cell: CellId) -> Result<Rc<RefCell<RootKeys>>> {
+    let keys = Rc::<RefCell<RootKeys>>::default();
+    let Some(paths) = paths else { return Ok(keys) };
+    let kept_file = paths.kept_in.join(format!("kept-root-keys-{cell}"));
+    let unusable = || format!("cannot use {}: put another controller's in its place", kept_file.display());
+    let lines = read(&kept_file)?.unwrap_or_default();
+    let kept = lines.lines().map(hex::decode).collect::<Result<Vec<_>, _>>().with_context(unusable)?;
+    let operators_file = paths.directory.join(OPERATORS_FILE);
+    let mut sources =
+        Sources { operators_file, kept_file, saved: kept.len(), kept, has_had_operators_file: false };
+    let (issued, given) = (issued_to(host), sources.read_given()?);
+    sources.supply(&mut keys.borrow_mut(), issued, Some(given));
+
+    let (host, refreshed, mut failure) = (host.clone(), keys.clone(), None);
+    host.clone().spawn(async move {
+        loop {
+            // A stuck system disk must not hold up the cell.
+            let visit = move || (sources.save(), sources.read_given(), sources);
+            let (saving, given, visited) = host.offload_if_large(usize::MAX, visit).await;
+            let error = given.as_ref().err().or(saving.as_ref().err()).map(|error| format!("{error:#}"));
+            if let Some(error) = error.as_ref().filter(|_| error != failure) {
+                tracing::warn!(error, "cannot read or keep the root keys");
+            }
+            (failure, sources) = (error, visited);
+            sources.supply(&mut refreshed.borrow_mut(), issued_to(&host), given.ok());
+            host.sleep(REFRESH_EVERY).await;
+        }
+    });
+    Ok(keys)
+}
+
+fn issued_to(host: &Host) -> Vec<Vec<u8>> {
+    host.tls().map(|tls| weir_tls::root_secrets(&tls.credentials())).unwrap_or_default()
+}
+
+impl Sources {
+    fn read_given(&mut self) -> Result<Given> {
+        let (text, file) = (read(&self.operators_file)?, self.operators_file.display());
+        self.has_had_operators_file |= text.is_some() || self.operators_file.is_symlink();
+        match text {
+            Some(text) => parse(&text).with_context(|| format!("cannot use {file}")),
+            None if self.has_had_operators_file => Err(anyhow!("{file} is missing")),
+            None => Ok(Given::default()),
+        }
+    }
+
+    fn save(&mut self) -> Result<()> {
+        if self.saved < self.kept.len() {
+            let lines = String::from_iter(self.kept.iter().map(|secret| hex::encode(secret) + "\n"));
+            files::replace_secret(&self.kept_file, lines.as_bytes())?;
+            self.saved = self.kept.len();
+        }
+        Ok(())
+    }
+
+    /// Nothing is `given` if the operator's file is unusable. The controller then wants no key, which prevents any change.
+    fn supply(&mut self, keys: &mut RootKeys, issued: Vec<Vec<u8>>, given: Option<Given>) {
+        let earlier = Vec::from_iter(self.kept.iter().filter(|it| !issued.contains(it)).cloned());
+        self.kept = [issued, earlier].concat();
+        let of_authorities = Vec::from_iter(self.kept.iter().map(|secret| RootKey::derived_from(secret)));
+        let all = match &given {
+            Some(Given { keys, wants_own_key: true }) => [&keys[..], &of_authorities].concat(),
+            Some(Given { keys, wants_own_key: false }) => [&of_authorities, &keys[..]].concat(),
+            None => of_authorities,
+        };
+        let before = keys.list().wanted;
+        keys.set_list(given.and(all.first()), &all);
+        if let Some(id) = keys.list().wanted.filter(|&id| Some(id) != before) {
+            tracing::info!(%id, "this is the root key that this controller wants");
+        }
+    }
+}
+
+fn read(file: &Path) -> Result<Option<String>> {
+    match std::fs::read_to_string(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).with_context(|| format!("cannot read {}", file.display())),
+    }
+}
+
+/// An error never quotes a line, which may be nearly a key.
+fn parse(text: &str) -> Result<Given> {
+    let lines =
+        (1..).zip(text.lines().map(str::trim)).filter(|(_, it)| !it.is_empty() && !it.starts_with('#'));
+    let mut lines = lines.peekable();
+    ensure!(
+        lines.peek().is_some(),
+        "it has no key. To go back to the authority's, make '{AUTHORITY}' its first line"
+    );
+    let wants_own_key = lines.next_if(|(_, line)| *line == AUTHORITY).is_none();
+    let key = |(number, line): (u32, &str)| {
+        let bytes = hex::decode(line).ok().filter(|bytes| bytes.len() == 32);
+        let why =
+            || format!("line {number} is not 64 hexadecimal digits, as `openssl rand -hex 32` prints them");
+        bytes.map(|bytes| RootKey::derived_from(&bytes)).with_context(why)
+    };
+    Ok(Given { keys: lines.map(key).collect::<Result<_>>()?, wants_own_key })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_operators_file_is_taken_whole_or_not_at_all() {
+        let (line, key) = ("ab".repeat(32), RootKey::derived_from(&[0xab; 32]));
+        let own = Given { keys: vec![key.clone(), key.clone()], wants_own_key: true };
+        assert_eq!(parse(&format!("# 2027\n {line}\r\n\n{}", line.to_uppercase())).unwrap(), own);
+        assert_eq!(
+            parse(&format!("authority\n{line}")).unwrap(),
+            Given { keys: vec![key], wants_own_key: false }
+        );
+        for bad in ["", "# none", &line[2..], &format!("{line}\n{line}ab"), &format!("{line}\nauthority")] {
+            assert!(!format!("{:#}", parse(bad).unwrap_err()).contains("abab"));
+        }
+    }
+}
