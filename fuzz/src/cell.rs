@@ -58,7 +58,7 @@ pub fn create(name: &str) -> CreateVolumes {
         policy,
         shared: false,
         tenant: None,
-        cell: None,
+        cell: None, stays_uncompressed: Default::default(),
     }
 }
 

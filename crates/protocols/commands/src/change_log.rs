@@ -297,6 +297,10 @@ fn guarded(change: &VolumeChange) -> Change {
         VolumeChange::Caps(call) => (CapVolume::NAME, new_caps(call)),
         VolumeChange::Policy(call) => (ChangePolicy::NAME, new_policy(call)),
         VolumeChange::Reservation(call) => (ReserveSpace::NAME, new_reservation(call)),
+        VolumeChange::Compression(call) => (
+            ChangePolicy::NAME,
+            Change::of([&call.name], if call.is_on { "compressed" } else { "not compressed" }),
+        ),
         VolumeChange::Tenant(call) => (SetTenant::NAME, new_tenant(call)),
         VolumeChange::Name(call) => (RenameVolume::NAME, renaming(call)),
     };

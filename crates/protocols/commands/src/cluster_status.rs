@@ -46,6 +46,10 @@ impl Status {
                 // A sum would leave out a cell that encrypts nothing.
                 _ => Default::default(),
             },
+            unsorted_bytes: self.unsorted_bytes.map(|it| it + other.unsorted_bytes.get().unwrap_or(&0)),
+            compression: self
+                .compression
+                .map(|it| it.plus(other.compression.get().copied().unwrap_or_default())),
             space: self.space,
             degraded_bytes: self.degraded_bytes + other.degraded_bytes,
             credit_bytes: self.credit_bytes.map(|it| it + other.credit_bytes.get().unwrap_or(&0)),

@@ -10,7 +10,9 @@ use weir_wire::{AdminError, refusal};
 use crate::names::RenameVolume;
 use crate::snapshots::{CreateSnapshots, RollBack};
 use crate::tenants::SetTenant;
-use crate::volumes::{CapVolume, ChangeAttachments, ChangePolicy, DeleteVolumes, GrowVolume, ReserveSpace};
+use crate::volumes::{
+    CapVolume, ChangeAttachments, ChangePolicy, DeleteVolumes, GrowVolume, ReserveSpace, SetCompression,
+};
 
 /// The revisions of a volume that a caller has seen. One that is left out is not compared.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +54,8 @@ pub enum VolumeChange {
     /// This and the next are for the directory, if there is one.
     Tenant(SetTenant),
     Name(RenameVolume),
+    /// This has no call of its own.
+    Compression(SetCompression),
 }
 
 /// Works like [`IfUnchanged`], for a change that a tenant's admin may make too.

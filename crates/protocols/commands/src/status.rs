@@ -12,6 +12,7 @@ use weir_wire::types::{Counters, NodeLoad, NodeState};
 use weir_wire::{Subject, Warning, WarningCode};
 
 use crate::upgrade::UpgradeReport;
+use crate::volumes::Compression;
 
 /// Stands for no bound at all. It is a number, so that whoever compares it with a deadline gets the right answer.
 pub const NO_BOUND_SECONDS: u64 = u32::MAX as u64;
@@ -34,6 +35,11 @@ pub struct Status {
     /// A cell has this once it has credentials and version 11.
     #[serde(default)]
     pub encryption: Added<11, EncryptionReport>,
+    /// Data of an earlier release that is waiting to be rewritten as sorted runs.
+    #[serde(default)]
+    pub unsorted_bytes: Added<11, u64>,
+    #[serde(default)]
+    pub compression: Added<11, Compression>,
     /// Where the raw space goes, for each number of copies.
     pub space: BTreeMap<String, SpaceReport>,
     /// Data in extents that lack their full count of good pieces on nodes that are up.

@@ -24,6 +24,7 @@ pub struct CreateVolumes {
     pub tenant: Option<String>,
     /// By default, each volume goes to the cell with the most room.
     pub cell: Option<CellId>,
+    pub stays_uncompressed: Added<11, ()>,
 }
 
 impl CreateVolumes {
@@ -68,6 +69,8 @@ pub struct VolumeReport {
     pub anchored_in: Added<11, StoreId>,
     /// In a cell that encrypts, the size of the extents that it or its snapshots can refer to, and that are not encrypted.
     pub clear_bytes: Added<11, u64>,
+    /// What compression makes of the live data that it and its snapshots keep.
+    pub compression: Added<11, Compression>,
 }
 
 impl VolumeReport {
@@ -166,6 +169,31 @@ pub struct ChangePolicy {
     pub name: String,
     pub policy: Policy,
     pub seen: Seen,
+}
+
+/// Turns compression on or off for a volume and its snapshots. What has been flushed already stays as it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetCompression {
+    pub gate: Gate<11>,
+    pub name: String,
+    pub is_on: bool,
+}
+
+/// The size of some live data, before redundancy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compression {
+    /// What it would take if nothing were compressed.
+    pub plain_bytes: u64,
+    pub saved_bytes: u64,
+}
+
+impl Compression {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            plain_bytes: self.plain_bytes + other.plain_bytes,
+            saved_bytes: self.saved_bytes + other.saved_bytes,
+        }
+    }
 }
 
 /// Deletes all of the named volumes, or none of them.

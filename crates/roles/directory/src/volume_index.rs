@@ -37,6 +37,7 @@ use weir_commands::seen::{Bearer, Seen, check_seen, no_longer_the_same};
 use weir_commands::snapshots::CloneSnapshot;
 use weir_commands::tenants::{Allocation, Quotas};
 use weir_commands::volumes::CreateVolumes;
+use weir_core::compat::Added;
 use weir_core::compat::{self, ClusterVersion, DecodeError, Mismatch, UnknownFormat, VERSION};
 use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
@@ -63,6 +64,7 @@ enum Stage {
         policy: Policy,
         shared: bool,
         tenant: Option<String>,
+        stays_uncompressed: Added<11, ()>,
     },
     There,
     Going,
@@ -289,10 +291,11 @@ impl VolumeIndex {
 
     /// Records new volumes. The names must be free, and `cells` must have one cell for each name.
     pub fn create(&mut self, call: &CreateVolumes, cells: &[CellId]) {
-        let CreateVolumes { size_bytes, policy, shared, .. } = *call;
+        let CreateVolumes { size_bytes, policy, shared, stays_uncompressed, .. } = *call;
         for (name, &cell) in call.names.iter().zip(cells) {
             assert!(!self.entries.contains_key(name), "a name is in one cell at a time");
-            let stage = Stage::Coming { size_bytes, policy, shared, tenant: call.tenant.clone() };
+            let stage =
+                Stage::Coming { size_bytes, policy, shared, tenant: call.tenant.clone(), stays_uncompressed };
             self.set(name, Some(Entry { cell, request: Some(call.request), stage }));
         }
     }

@@ -140,6 +140,7 @@ async fn operate(host: Host, directory: Vec<String>, orders: Creations) {
                 shared: false,
                 tenant: None,
                 cell: None,
+                stays_uncompressed: Default::default(),
             };
             let is_confirmed = directory.call(&create).await.is_ok();
             orders.borrow_mut().extend((!is_contested).then(|| (format!("g{group}"), is_confirmed)));
@@ -161,6 +162,7 @@ async fn reuse_names(host: Host, directory: Vec<String>, orders: Creations) {
             shared: false,
             tenant: None,
             cell: None,
+            stays_uncompressed: Default::default(),
         };
         let _ = directory.call(&create()).await;
         // With this, no late repeat of the call can take the second volumes.

@@ -35,6 +35,20 @@ fn volumes_get_a_third_copy_under_load_and_then_survive_two_failures() {
 }
 
 #[test]
+fn compression_is_on_by_default_and_a_clone_takes_the_setting_of_its_source() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let compresses = |name: &str| cluster.json(&format!("volume show {name}"))["compress"] == true;
+    cluster.run("volume create usual --size 1MiB");
+    cluster.run("volume create plain --size 1MiB --compress off");
+    assert!(compresses("usual") && !compresses("plain"));
+    cluster.run("snapshot create usual@old");
+    assert!(cluster.run("volume policy usual --compress off --wait").contains("not compressed"));
+    cluster.run("volume clone usual@old clone");
+    cluster.run("volume policy plain --compress on --copies 2");
+    assert!(!compresses("usual") && !compresses("clone") && compresses("plain"));
+}
+
+#[test]
 fn a_policy_that_is_weak_or_has_no_room_is_refused_and_changes_nothing() {
     let cluster = Cluster::start(&spec("", &[64; 4]));
     let free_mib = cluster.json("status")["free_bytes"]["2"].as_u64().unwrap() / MIB;

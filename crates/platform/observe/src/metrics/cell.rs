@@ -99,6 +99,10 @@ fn space(metrics: &mut MetricSet, status: &Status) {
             encryption.clear_bytes as f64,
         );
     }
+    let help = "Data of an earlier release that has yet to be rewritten as sorted runs.";
+    metrics.gauge("cell_unsorted_bytes", help, *status.unsorted_bytes.get().unwrap_or(&0) as f64);
+    let help = "What compression saves of the live data, before redundancy.";
+    metrics.gauge("cell_saved_bytes", help, status.compression.get().map_or(0, |it| it.saved_bytes) as f64);
 
     let parts = status.space.iter().flat_map(|(copies, space)| {
         let parts = [

@@ -27,7 +27,7 @@ impl From<ScheduleReport> for Schedule {
 
 impl Client {
     /// Fails until this cell has switched version 11 on. Each role may make one of the two calls that tell.
-    pub(super) async fn gate_of_version_11(&self) -> Result<Gate<11>> {
+    pub(crate) async fn gate_of_version_11(&self) -> Result<Gate<11>> {
         Ok(Gate::open(match self.check_may::<GetClusterVersion>() {
             Ok(()) => self.ask(&GetClusterVersion { gate: Gate::ALWAYS }).await?,
             Err(_) => self.status().await?.upgrade.cluster_version,

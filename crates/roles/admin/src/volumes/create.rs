@@ -3,6 +3,7 @@
 use serde::Serialize;
 use weir_commands::snapshots::CloneSnapshot;
 use weir_commands::volumes::CreateVolumes;
+use weir_core::compat::Added;
 use weir_core::{CellId, Policy, VolumeId};
 
 use crate::sighting::seen;
@@ -13,6 +14,7 @@ pub struct Create {
     pub names: Vec<String>,
     pub size_bytes: u64,
     pub policy: Policy,
+    pub compresses: bool,
     pub shared: bool,
     pub tenant: Option<String>,
     /// By default, each volume goes to the cell with the most room.
@@ -42,9 +44,17 @@ pub struct Cloned {
 impl Client {
     /// Creates all of the volumes, or none.
     pub async fn create_volumes(&self, request: &RequestId, create: Create) -> Result<Created> {
-        let Create { names, size_bytes, policy, shared, tenant, cell } = create;
-        let request = request.number("create", (&names, size_bytes, policy, shared, &tenant, cell));
-        let call = CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell };
+        let Create { names, size_bytes, policy, compresses, shared, tenant, cell } = create;
+        let settings = (&names, size_bytes, policy, shared, &tenant, cell);
+        let (request, stays_uncompressed) = match compresses {
+            true => (request.number("create", settings), Added::default()),
+            false => {
+                let gate = self.gate_of_version_11().await?;
+                (request.number("create uncompressed", settings), Added::new(gate, ()))
+            }
+        };
+        let call =
+            CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell, stays_uncompressed };
         self.order(&call).await?;
         Ok(Created { created: call.names })
     }

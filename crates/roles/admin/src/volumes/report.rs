@@ -3,7 +3,7 @@
 use serde::Serialize;
 use weir_commands::admin::ListClients;
 use weir_commands::pages::{ListVolumePage, Window};
-use weir_commands::volumes::VolumeReport;
+use weir_commands::volumes::{Compression, VolumeReport};
 use weir_core::compat::Gate;
 use weir_core::{CellId, Policy, VolumeId};
 use weir_wire::types::usage::Caps;
@@ -44,6 +44,9 @@ pub struct Volume {
     pub policy: Policy,
     pub copies: u8,
     pub stripe: Option<String>,
+    pub compress: bool,
+    /// What compression saves of the data that it and its snapshots keep, before redundancy.
+    pub compression: Compression,
     pub shared: bool,
     pub caps: Caps,
     /// Its own caps, and its tenant's default for each that it lacks.
@@ -121,6 +124,8 @@ impl Volume {
             lasting_id: report.lasting_id(),
             export: report.export_name(),
             reserved_bytes: report.info.reserved_bytes.get().map_or(0, |&it| it.min(report.info.size_bytes)),
+            compress: report.info.compresses(),
+            compression: report.compression.get().copied().unwrap_or_default(),
             caps_in_force: report.info.caps_in_force(),
             attachments_revision: report.attachments.revision,
             settings_revision: report.info.revision,

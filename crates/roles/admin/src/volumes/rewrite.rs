@@ -22,6 +22,7 @@ pub struct Converting {
     pub policy: Policy,
     pub copies: u8,
     pub stripe: Option<String>,
+    pub compress: bool,
     /// The data that does not have the new policy yet.
     pub converting_bytes: u64,
 }
@@ -87,7 +88,30 @@ impl Client {
             self.host().sleep(POLL_INTERVAL).await;
         };
         let stripe = policy.stripe().map(|stripe| stripe.to_string());
-        Ok(Converting { name, policy, copies: policy.copies(), stripe, converting_bytes })
+        Ok(Converting {
+            name,
+            policy,
+            copies: policy.copies(),
+            stripe,
+            compress: info.compresses(),
+            converting_bytes,
+        })
+    }
+
+    /// Compression is changed first, since the policy may be waited for. If the policy is refused, compression stays changed.
+    pub async fn change_policy_and_compression(
+        &self,
+        volume: &Named,
+        copies: Option<u8>,
+        stripe: Option<&str>,
+        compresses: Option<bool>,
+        wait: Wait<'_>,
+    ) -> Result<Converting> {
+        let Some(is_on) = compresses else { return self.change_policy(volume, copies, stripe, wait).await };
+        let volume = self.volume(volume).await?;
+        changed(volume.policy, copies, stripe)?;
+        self.set_compression(&volume.named(), is_on).await?;
+        self.change_policy(&volume.named(), copies, stripe, wait).await.map_err(AdminError::in_part)
     }
 
     /// Gives a clone its own copy of all that it shares with snapshots.

@@ -7,7 +7,7 @@ use weir_commands::guarded::{GrowIfUnchanged, IfUnchanged, Revisions, VolumeChan
 use weir_commands::names::RenameVolume;
 use weir_commands::recovery::{AcceptLoss, SignReturned};
 use weir_commands::tenants::SetTenant;
-use weir_commands::volumes::{GrowVolume, ReserveSpace};
+use weir_commands::volumes::{GrowVolume, ReserveSpace, SetCompression};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::types::VolumeInfo;
@@ -103,10 +103,11 @@ impl Client {
     ) -> Result<()> {
         let decider =
             if matches!(change, VolumeChange::Tenant(_) | VolumeChange::Name(_)) { self } else { cell };
-        if revisions != Revisions::default() {
-            return decider.order(&IfUnchanged { gate: Gate::early(), volume, revisions, change }).await;
-        }
         match change {
+            change if revisions != Revisions::default() => {
+                decider.order(&IfUnchanged { gate: Gate::early(), volume, revisions, change }).await
+            }
+            VolumeChange::Compression(_) => Err(refusal!(NeedsUpgrade, "compression needs release 0.4.0")),
             VolumeChange::Caps(call) => decider.order(&call).await,
             VolumeChange::Policy(call) => decider.order(&call).await,
             VolumeChange::Reservation(call) => decider.order(&call).await,
@@ -142,6 +143,20 @@ impl Client {
             }))
         };
         Ok(Reserved { name: self.change_settings(volume, false, plan).await?.1.name, reserved_bytes: bytes })
+    }
+
+    /// It holds for what is flushed from now on.
+    pub async fn set_compression(&self, volume: &Named, is_on: bool) -> Result<VolumeInfo> {
+        let (cell, report) = self.describe_to_change(volume).await?;
+        if report.info.compresses() == is_on {
+            return volume.revisions.check(&report.info, &report.attachments).map(|()| report.info);
+        }
+        let gate = cell.gate_of_version_11().await?;
+        let plan = |info: &mut VolumeInfo| {
+            info.stays_uncompressed = if is_on { Added::default() } else { Added::new(gate, ()) };
+            Ok(VolumeChange::Compression(SetCompression { gate, name: info.name.clone(), is_on }))
+        };
+        Ok(self.change_settings(volume, true, plan).await?.1)
     }
 
     pub async fn rename_volume(&self, request: &RequestId, volume: &Named, to: &str) -> Result<Renamed> {

@@ -31,6 +31,7 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(volumes::get_volume, volumes::create_volume, volumes::delete_volume))
         .routes(routes!(settings::grow_volume))
         .routes(routes!(settings::cap_volume))
+        .routes(routes!(settings::set_compression))
         .routes(routes!(settings::reserve_space))
         .routes(routes!(settings::set_policy))
         .routes(routes!(settings::set_tenant))

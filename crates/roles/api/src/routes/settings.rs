@@ -130,6 +130,28 @@ pub async fn set_policy(
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
+pub struct NewCompression {
+    compress: bool,
+}
+
+/// Turn compression on or off for a volume and its snapshots
+///
+/// It holds for the data that goes cold from now on.
+#[utoipa::path(put, path = "/v1/volumes/{volume}/compression", params(("volume" = Name, Path), Unchanged), request_body = NewCompression, responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn set_compression(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(seen): Asking<Unchanged>,
+    Body(new): Body<NewCompression>,
+) -> Reply<Volume> {
+    changed(caller, seen.volume(name), async move |client, volume| {
+        client.set_compression(volume, new.compress).await
+    })
+    .await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct NewTenant {
     /// With null, the volume belongs to no tenant.
     #[serde(deserialize_with = "Option::deserialize")]

@@ -33,6 +33,10 @@ pub struct Volume {
     /// What its data becomes once it is cold, such as `4+2`. It is null if the data stays as copies.
     #[schema(required)]
     stripe: Option<String>,
+    /// Whether its data is compressed as it goes cold.
+    compress: bool,
+    /// What compression saves of the data that it and its snapshots keep, before redundancy.
+    saved_bytes: u64,
     /// Whether several attachments may write at once.
     shared: bool,
     #[schema(required)]
@@ -67,6 +71,8 @@ impl From<volumes::Volume> for Volume {
             stored_bytes: it.stored_bytes,
             copies: it.copies,
             stripe: it.stripe,
+            compress: it.compress,
+            saved_bytes: it.compression.saved_bytes,
             shared: it.shared,
             tenant: it.tenant,
             caps: it.caps.into(),
@@ -130,8 +136,8 @@ pub struct NewVolume {
     /// A multiple of 512, up to 64 TiB. A clone needs none, and is never smaller than its source.
     #[schema(minimum = 512, maximum = 70368744177664u64, multiple_of = 512)]
     size_bytes: Option<u64>,
-    /// What to clone: a snapshot as `VOLUME@NAME`, or a volume as it is now. A clone has the copies, the stripe and the
-    /// cell of its source.
+    /// What to clone: a snapshot as `VOLUME@NAME`, or a volume as it is now. A clone has the copies, the stripe, the
+    /// compression and the cell of its source.
     #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]*(@[A-Za-z0-9][A-Za-z0-9._-]*)?$")]
     source: Option<String>,
     /// By default it is 3.
@@ -140,6 +146,8 @@ pub struct NewVolume {
     /// By default it is `4+2` after 3 copies, and `4+1` after 2.
     #[schema(pattern = "^(none|[0-9]+[+][0-9]+)$")]
     stripe: Option<String>,
+    /// Whether its data is compressed as it goes cold. By default it is.
+    compress: Option<bool>,
     /// Whether several attachments may write at once. It cannot be changed later.
     #[serde(default)]
     shared: bool,
@@ -162,19 +170,30 @@ pub async fn create_volume(
     _: Asking<Nothing>,
     Body(new): Body<NewVolume>,
 ) -> Made<Volume> {
-    let NewVolume { size_bytes, source, copies, stripe, shared, tenant, cell } = new;
+    let NewVolume { size_bytes, source, copies, stripe, compress, shared, tenant, cell } = new;
     let tenant = tenant.map(|name| name.0).or(caller.tenant());
     let caller = caller.cloning(source.clone());
     let create = async move |client: &weir_admin::Client| match (source, size_bytes) {
-        (Some(_), _) if copies.is_some() || stripe.is_some() || cell.is_some() => {
-            Err(refusal!(InvalidRequest, "a clone has the copies, the stripe and the cell of its source"))
+        (Some(_), _) if copies.is_some() || stripe.is_some() || compress.is_some() || cell.is_some() => {
+            Err(refusal!(InvalidRequest, "a clone has the policy and the cell of its source"))
         }
         (Some(source), _) => {
             client.ensure_clone(WantedClone { name, source, size_bytes, shared, tenant }, now()).await
         }
         (None, Some(size_bytes)) => {
             let (policy, cell) = (policy_of(copies.unwrap_or(3), stripe.as_deref())?, cell.map(CellId));
-            client.ensure_volume(Create { names: vec![name], size_bytes, policy, shared, tenant, cell }).await
+            let compresses = compress.unwrap_or(true);
+            client
+                .ensure_volume(Create {
+                    names: vec![name],
+                    size_bytes,
+                    policy,
+                    compresses,
+                    shared,
+                    tenant,
+                    cell,
+                })
+                .await
         }
         (None, None) => Err(refusal!(InvalidRequest, "a volume needs size_bytes or a source")),
     };

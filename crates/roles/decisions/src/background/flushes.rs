@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use weir_core::compat::Gate;
+use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Epoch, ExtentId, ExtentNumber, ExtentSpan, Policy, Scheme, VolumeId};
 use weir_format::runs::Rectangle;
 use weir_host::Instant;
@@ -51,6 +52,8 @@ pub struct Flushes {
     /// The raw bytes that flushing would free if nothing compressed, for each sealed extent of copies and for each policy.
     gains: FxHashMap<ExtentId, (Policy, u64)>,
     total_gains: BTreeMap<Policy, u64>,
+    /// The size of the old extents, as of the last round.
+    pub old_bytes: u64,
     /// Whether some extent waits only because it is too young.
     pub awaits_rest: bool,
     /// The simulator has the next round take every extent for rested.
@@ -191,6 +194,9 @@ impl Rewrites {
         let (mut earlier, is_hurried) = (take(&mut self.flushes.due), take(&mut self.flushes.is_hurried));
         let converting = earlier.values().filter(|due| is_moving(due.first_old, now)).count();
         let mut old_turns = steady_gateways(now, env.sessions).saturating_sub(converting);
+        let old_slots =
+            logs.iter().map(|log| env.volumes[log.volume].kept.sealed_log_slots() - log.young_slots());
+        self.flushes.old_bytes = old_slots.sum::<u64>() * BLOCK_BYTES as u64;
         self.flushes.next_round = now + BETWEEN_ROUNDS;
         self.flushes.awaits_rest = logs.iter().filter_map(|log| log.young.first()).any(|it| age(it) < rest);
         for log in logs {

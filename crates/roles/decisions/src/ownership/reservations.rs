@@ -7,6 +7,7 @@
 //! What is unused is kept as copies. A trim of stripes frees less than that, so their blocks are written again as striped
 //! blocks are overwritten: with the help of the encoder. Whatever would take the stripe away must ask for the difference.
 
+use weir_commands::volumes::Compression;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_wire::types::VolumeInfo;
 
@@ -89,6 +90,12 @@ impl Volume {
     /// Returns about how many more slots its live data would take if nothing were compressed.
     pub fn saved_slots(&self) -> u64 {
         share_of(self.kept.plain_slots() - self.kept.slots, self.live_raw_bytes(), self.kept.raw_bytes)
+    }
+
+    pub fn compression(&self) -> Compression {
+        let [stored_bytes, saved_bytes] =
+            [self.live_slots(), self.saved_slots()].map(|slots| slots * BLOCK_BYTES as u64);
+        Compression { plain_bytes: stored_bytes + saved_bytes, saved_bytes }
     }
 
     pub fn live_slots(&self) -> u64 {

@@ -5,7 +5,8 @@ use std::slice;
 
 use weir_commands::names::RenameVolume;
 use weir_commands::tenants::Allocation;
-use weir_commands::volumes::CreateVolumes;
+use weir_commands::volumes::{CreateVolumes, SetCompression};
+use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentId, VolumeId};
 use weir_wire::control::Garbage;
 use weir_wire::types::usage::Caps;
@@ -19,7 +20,8 @@ use crate::records::VolumeRecord;
 impl ControllerState {
     pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), AdminError> {
         call.check()?;
-        let CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell } = call;
+        let CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell, stays_uncompressed } =
+            call;
         if let Some(other) = cell.filter(|&cell| cell != self.cell.id()) {
             return Err(refusal!(
                 NoSuchCell,
@@ -32,6 +34,9 @@ impl ControllerState {
             return Ok(());
         }
         self.cell.check_store(self.cx.now)?;
+        if stays_uncompressed.get().is_some() {
+            Gate::<11>::open(self.cell.cluster_version())?;
+        }
         self.space.check_has_domains_for(policy)?;
         self.check_can_record(names.len())?;
         self.tenants.check_quota(
@@ -48,7 +53,7 @@ impl ControllerState {
                 shared,
                 caps: Caps::default(),
                 default_caps: Default::default(),
-                stays_uncompressed: Default::default(),
+                stays_uncompressed,
                 reserved_bytes: Default::default(),
                 revision: 0,
                 tenant: tenant.clone(),
@@ -66,6 +71,25 @@ impl ControllerState {
         }
         self.measure_members();
         self.dispatch();
+        Ok(())
+    }
+
+    pub fn set_compression(
+        &mut self,
+        SetCompression { gate, name, is_on }: SetCompression,
+    ) -> Result<(), AdminError> {
+        Gate::<11>::open(self.cell.cluster_version())?;
+        let setting = if is_on { Added::default() } else { Added::new(gate, ()) };
+        let change = |info: &mut VolumeInfo| info.stays_uncompressed = setting;
+        self.volumes.alter_volume(&mut self.cx, &self.cell, &mut self.sessions, &name, |info| {
+            change(info);
+            Ok(())
+        })?;
+        // A snapshot flushes the log that it has frozen, and one that is not listed yet would keep the old setting.
+        self.versions.cancel_snapshots_of(&mut self.cx, self.volumes.find(&name)?);
+        for id in Vec::from_iter(self.volumes.snapshots_of(&name)) {
+            self.volumes.revise(&mut self.cx, &mut self.sessions, id, change);
+        }
         Ok(())
     }
 

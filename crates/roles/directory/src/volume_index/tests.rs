@@ -15,6 +15,7 @@ fn call(request: u64) -> CreateVolumes {
         shared: false,
         tenant: None,
         cell: None,
+        stays_uncompressed: Default::default(),
     }
 }
 

@@ -50,7 +50,15 @@ impl Cluster {
 
 pub(super) fn creation_of(volume: &Volume) -> Create {
     let (names, size_bytes) = (vec![volume.name.clone()], bytes_of_blocks(volume.present_blocks()));
-    Create { names, size_bytes, policy: volume.policy, shared: volume.shared, tenant: None, cell: None }
+    Create {
+        names,
+        size_bytes,
+        policy: volume.policy,
+        shared: volume.shared,
+        tenant: None,
+        cell: None,
+        compresses: true,
+    }
 }
 
 pub async fn change_policy(client: &Client, volume: &Named, policy: Policy) -> Result<()> {

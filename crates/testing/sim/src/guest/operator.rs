@@ -20,6 +20,7 @@ impl Cluster {
             shared,
             tenant: None,
             cell: None,
+            stays_uncompressed: Default::default(),
         };
         self.ask_front(&create).expect("a volume that the cluster can hold");
         Rc::new(Volume::new(&self.timeline, name, blocks, policy, shared))

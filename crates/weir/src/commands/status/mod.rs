@@ -106,6 +106,21 @@ fn summary(status: &Status, cells: usize) -> String {
     if let Some(line) = status.encryption.get().and_then(encryption) {
         text += &format!("\n{}  {line}\n", paint(BOLD, "Encryption"));
     }
+    if let Some(&bytes) = status.unsorted_bytes.get().filter(|&&bytes| bytes > 0) {
+        text += &format!(
+            "\n{}  {} of older data has yet to be sorted and compressed.\n",
+            paint(BOLD, "Sorting"),
+            Size(bytes)
+        );
+    }
+    if let Some(compression) = status.compression.get().filter(|it| it.saved_bytes > 0) {
+        text += &format!(
+            "\n{}  {} of {} is saved. Free space assumes that new data will not compress.\n",
+            paint(BOLD, "Compression"),
+            Size(compression.saved_bytes),
+            Size(compression.plain_bytes),
+        );
+    }
     if status.rebalance.gain_bytes > 0 {
         text += &format!(
             "\n{}  {} has been moved to free stranded space; room for up to {} more is to be gained.\n",

@@ -7,6 +7,7 @@ use weir_core::CellId;
 use weir_core::size::Size;
 
 use super::line_with_uri;
+use super::policy::Switch;
 use super::size::volume_size;
 use crate::terminal::Output;
 use crate::terminal::phrase::some_of;
@@ -27,6 +28,9 @@ pub struct Create {
     /// piece takes ten seeks instead of four, so it pays for data that is seldom read.
     #[arg(long, value_name = "4+2|4+1|10+2|none")]
     stripe: Option<String>,
+    /// Whether data is compressed as it goes cold. Turn it off if sizes must not show how well it compresses
+    #[arg(long, value_enum, default_value_t = Switch::On)]
+    compress: Switch,
     // It lets several clients write at once, a gain that has not been measured. It is off because two VMs on one
     // ordinary file system destroy it. Turn it on for a cluster file system, or for a tool that writes over several
     // connections. See journal/one-writer.md.
@@ -43,10 +47,17 @@ pub struct Create {
 
 impl Create {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { names, size, copies, stripe, shared, tenant, cell } = self;
+        let Self { names, size, copies, stripe, compress, shared, tenant, cell } = self;
         let policy = policy_of(copies, stripe.as_deref())?;
-        let create =
-            volumes::Create { names, size_bytes: size.0, policy, shared, tenant, cell: cell.map(CellId) };
+        let create = volumes::Create {
+            names,
+            size_bytes: size.0,
+            policy,
+            compresses: compress == Switch::On,
+            shared,
+            tenant,
+            cell: cell.map(CellId),
+        };
         client.begin_cells_if_all_are_new().await?;
         let made = client.create_volumes(&client.new_request(), create).await?;
         let said = format!("Created {}: {size}, {policy}.", some_of(&made.created));

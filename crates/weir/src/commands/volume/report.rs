@@ -3,6 +3,7 @@
 use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::volumes::{Attachment, Volume};
+use weir_commands::volumes::Compression;
 use weir_core::size::Size;
 use weir_wire::types::nvme_hosts::NvmeHost;
 
@@ -95,6 +96,7 @@ fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
         ),
         ("clients", if clients.is_empty() { "none".into() } else { some_of(clients) }),
         ("stored", format!("{}, as of the last checkpoint", Size(volume.stored_bytes))),
+        ("compressed", compression(volume)),
         ("raw space", raw),
         ("extents", format!("{}, of which {} in stripes", volume.extents, volume.striped_extents)),
         (
@@ -137,6 +139,17 @@ fn sharing(volume: &Volume) -> impl Iterator<Item = (&'static str, String)> {
         },
     ];
     facts.into_iter().flatten()
+}
+
+fn compression(volume: &Volume) -> String {
+    let Compression { plain_bytes, saved_bytes } = volume.compression;
+    let saving = format!("saves {} of {}", Size(saved_bytes), Size(plain_bytes));
+    match (volume.compress, saved_bytes) {
+        (true, 0) => "yes, which saves nothing so far".into(),
+        (true, _) => format!("yes, which {saving}"),
+        (false, 0) => "no".into(),
+        (false, _) => format!("no, but older data {saving}"),
+    }
 }
 
 fn protection(volume: &Volume) -> String {

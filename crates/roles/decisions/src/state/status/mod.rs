@@ -27,6 +27,8 @@ pub use slow_disks::SlowDisks;
 pub use spares::Spares;
 pub use usage::Ledger;
 use weir_commands::status::{ClientLoad, NO_BOUND_SECONDS, NodeReport, NodeSpace, SpaceReport, Status};
+use weir_commands::volumes::Compression;
+use weir_core::compat::Added;
 use weir_core::{Expiry, NodeId, Policy, Scheme};
 use weir_wire::types::NodeLoad;
 
@@ -47,6 +49,7 @@ impl ControllerState {
         let space = Policy::COPIES.map(|copies| (copies, self.space_report(copies)));
         let node_spaces = space.map(|(copies, whole)| (copies, self.node_spaces(copies, &whole)));
         let space_of = |id| node_spaces.iter().map(|(copies, all)| (copies.to_string(), all[&id])).collect();
+        let version = self.cell.cluster_version();
         Status {
             active_controller: self.cx.config.name.clone(),
             term: self.cx.term,
@@ -60,9 +63,17 @@ impl ControllerState {
                     )
                 })
                 .into(),
-            credit_bytes: weir_core::compat::Added::always(self.credit_bytes()),
             encryption: self.encryption_report(),
+            credit_bytes: Added::always(self.credit_bytes()),
             converting_bytes: self.rewrites.converting_bytes(None),
+            unsorted_bytes: Added::if_switched_on(version, self.rewrites.flushes.old_bytes),
+            compression: Added::if_switched_on(
+                version,
+                self.volumes
+                    .iter()
+                    .map(|(_, it)| it.compression())
+                    .fold(Compression::default(), Compression::plus),
+            ),
             space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
             degraded_bytes: forecast.degraded_bytes,
             unrepairable_bytes: self.unrepairable_bytes(),

@@ -4,8 +4,9 @@ use weir_commands::admin::Provisioned;
 use weir_commands::pages::Window;
 use weir_commands::scope::Scope;
 use weir_commands::snapshots::{SnapshotReport, volume_name_of};
-use weir_commands::volumes::VolumeReport;
+use weir_commands::volumes::{Compression, VolumeReport};
 use weir_core::VolumeId;
+use weir_core::compat::Added;
 
 use crate::state::ControllerState;
 
@@ -67,6 +68,12 @@ impl ControllerState {
             inherited_bytes: volume.record.holding.inherited_bytes,
             runs: volume.record.holding.runs,
             anchored_in: self.store_of_anchors(),
+            compression: Added::if_switched_on(
+                self.cell.cluster_version(),
+                snapshots()
+                    .map(|id| self.volumes[id].compression())
+                    .fold(volume.compression(), Compression::plus),
+            ),
             origin: self.versions.tree()[id].parent().and(volume.record.origin.clone()),
             snapshots: snapshots().count() as u64,
             snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),

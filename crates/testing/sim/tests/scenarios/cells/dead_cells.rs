@@ -14,8 +14,16 @@ fn clients_of_a_dead_cell(volumes: usize, size_bytes: u64) -> (Cluster, Vec<Clie
     let stuck = Vec::from_iter((0..volumes).map(|nth| format!("stuck{nth}")));
     for (cell, names) in [(0, vec!["well".into()]), (1, stuck.clone())] {
         let (request, policy, cell) = (cell.into(), copies(2), Some(CellId(cell)));
-        let creation =
-            CreateVolumes { request, names, size_bytes, policy, shared: false, tenant: None, cell };
+        let creation = CreateVolumes {
+            request,
+            names,
+            size_bytes,
+            policy,
+            shared: false,
+            tenant: None,
+            cell,
+            stays_uncompressed: Default::default(),
+        };
         cluster.ask_front(&creation).unwrap();
     }
     let clients = stuck.iter().map(|name| plain_client(&cluster, 0, name)).collect();
@@ -48,8 +56,16 @@ fn requests_that_were_forwarded_for_one_cell_leave_room_for_those_of_another() {
     let stuck = Vec::from_iter((0..28).map(|nth| format!("stuck{nth}")));
     for (cell, names) in [(0, vec!["well".into()]), (1, stuck.clone())] {
         let (request, policy, cell) = (cell.into(), copies(2), Some(CellId(cell)));
-        let creation =
-            CreateVolumes { request, names, size_bytes: 32 << 20, policy, shared: true, tenant: None, cell };
+        let creation = CreateVolumes {
+            request,
+            names,
+            size_bytes: 32 << 20,
+            policy,
+            shared: true,
+            tenant: None,
+            cell,
+            stays_uncompressed: Default::default(),
+        };
         cluster.ask_front(&creation).unwrap();
     }
     let own = |name: &str| {

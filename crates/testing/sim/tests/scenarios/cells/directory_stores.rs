@@ -42,6 +42,7 @@ fn creation(cluster: &Cluster, name: &str, cell: u16) -> CreateVolumes {
         shared: false,
         tenant: Some("blue".into()),
         cell: Some(CellId(cell)),
+        stays_uncompressed: Default::default(),
     }
 }
 

@@ -24,6 +24,7 @@ fn two_cells_with_a_volume_of(tenant: &str) -> Cluster {
         shared: false,
         tenant: Some(tenant.into()),
         cell: Some(CellId(1)),
+        stays_uncompressed: Default::default(),
     };
     cluster.ask_front(&creation).unwrap();
     cluster

@@ -94,6 +94,7 @@ fn an_order_from_before_the_last_volume_list_creates_nothing() {
         shared: false,
         tenant: None,
         cell: None,
+        stays_uncompressed: Default::default(),
     };
     let late = ChangeVolumes { create: vec![create], ..ChangeVolumes::empty(volume_list().permit) };
     volume_list();
@@ -111,8 +112,16 @@ fn create(
 ) -> impl Future<Output = Result<(), AdminError>> + use<> {
     let (host, policy, cell) = (cluster.world.host(), Policy::new(3, None).unwrap(), cell.map(CellId));
     let (directory, request) = (Controllers::new(&host, &[Directory(0).address()]), host.random());
-    let call =
-        CreateVolumes { request, names, size_bytes: 1 << 30, policy, shared: false, tenant: None, cell };
+    let call = CreateVolumes {
+        request,
+        names,
+        size_bytes: 1 << 30,
+        policy,
+        shared: false,
+        tenant: None,
+        cell,
+        stays_uncompressed: Default::default(),
+    };
     async move { directory.try_once(&call, 15 * SECOND).await.unwrap() }
 }
 
@@ -154,8 +163,16 @@ fn a_cell_is_waited_for_though_its_standbys_refuse_at_once() {
     let (host, policy) = (cluster.world.host(), Policy::new(3, None).unwrap());
     let directories: Vec<_> = (0..3).map(|nth| Directory(nth).address()).collect();
     let (names, cell) = (vec!["new".into()], Some(CellId(1)));
-    let call =
-        CreateVolumes { request: 1, names, size_bytes: 4096, policy, shared: false, tenant: None, cell };
+    let call = CreateVolumes {
+        request: 1,
+        names,
+        size_bytes: 4096,
+        policy,
+        shared: false,
+        tenant: None,
+        cell,
+        stays_uncompressed: Default::default(),
+    };
     let directory = Controllers::new(&host, &directories);
     assert_eq!(cluster.wait("the directory", directory.try_each(&call, 15 * SECOND)).unwrap(), Ok(()));
 }

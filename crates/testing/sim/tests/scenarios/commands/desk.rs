@@ -63,7 +63,15 @@ pub const COMMANDS: [Command; 15] = {
 };
 
 pub fn creation(name: String, cell: Option<CellId>) -> Create {
-    Create { names: vec![name], size_bytes: MIB, policy: copies(3), shared: false, tenant: None, cell }
+    Create {
+        names: vec![name],
+        size_bytes: MIB,
+        policy: copies(3),
+        shared: false,
+        tenant: None,
+        cell,
+        compresses: true,
+    }
 }
 
 pub fn attaching(volume: &Named, key: &str, mode: AttachMode) -> Attach {

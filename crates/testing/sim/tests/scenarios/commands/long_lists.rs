@@ -20,8 +20,15 @@ fn crowded() -> (Cluster, Client) {
     let cluster = Cluster::new(0, Shape { flash_bytes: 64 << 20, ..Shape::roomy(4) });
     let client = Client::at(&cluster.world.host(), &cluster.shape.front_addresses());
     let names = (0..VOLUMES).map(|nth| format!("v{nth:05}")).collect();
-    let create =
-        Create { names, size_bytes: 4096, policy: copies(3), shared: false, tenant: None, cell: None };
+    let create = Create {
+        names,
+        size_bytes: 4096,
+        policy: copies(3),
+        shared: false,
+        tenant: None,
+        cell: None,
+        compresses: true,
+    };
     cluster.wait("the volumes", client.create_volumes(&client.new_request(), create)).unwrap();
     (cluster, client)
 }

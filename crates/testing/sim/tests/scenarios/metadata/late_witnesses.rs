@@ -206,6 +206,7 @@ fn nothing_is_written_to_a_new_volume_with_fewer_copies_than_any_other_before_it
         shared: false,
         tenant: None,
         cell: None,
+        stays_uncompressed: Default::default(),
     };
     assert_eq!(cluster.try_ask(&create), None);
     let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());

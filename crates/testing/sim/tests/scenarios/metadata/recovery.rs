@@ -657,6 +657,7 @@ fn an_erased_store_takes_no_volume_and_has_no_disk_formatted_while_a_controller_
             shared: false,
             tenant: None,
             cell: None,
+            stays_uncompressed: Default::default(),
         };
         assert_ne!(cluster.try_ask(&create), Some(Ok(())));
         cluster.heal();

@@ -30,7 +30,16 @@ fn answer_to<C: Call<Reply = Answer<T>>, T>(cluster: &Cluster, call: &C) -> Opti
 
 fn creation(name: &str, request: u64) -> CreateVolumes {
     let (names, policy) = (vec![name.into()], copies(3));
-    CreateVolumes { request, names, size_bytes: 1 << 20, policy, shared: false, tenant: None, cell: None }
+    CreateVolumes {
+        request,
+        names,
+        size_bytes: 1 << 20,
+        policy,
+        shared: false,
+        tenant: None,
+        cell: None,
+        stays_uncompressed: Default::default(),
+    }
 }
 
 #[test]

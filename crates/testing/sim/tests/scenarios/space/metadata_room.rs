@@ -29,6 +29,7 @@ fn create(cluster: &Cluster, request: u64, names: Vec<String>) -> Result<(), Adm
         shared: false,
         tenant: None,
         cell: None,
+        stays_uncompressed: Default::default(),
     })
 }
 

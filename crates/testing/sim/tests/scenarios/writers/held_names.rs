@@ -35,6 +35,7 @@ fn create_in(cluster: &Cluster, name: &str, cell: usize) -> Result<(), ErrorCode
         shared: false,
         tenant: None,
         cell,
+        stays_uncompressed: Default::default(),
     };
     cluster.ask_front(&call).map_err(|why| why.code)
 }

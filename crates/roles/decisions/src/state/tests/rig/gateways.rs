@@ -84,6 +84,7 @@ impl Rig {
             shared: false,
             tenant: None,
             cell: None,
+            stays_uncompressed: Default::default(),
         })?;
         Ok(self.cell.lookup(&Lookup::of(name)).unwrap().info.id)
     }
