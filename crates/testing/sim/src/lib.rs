@@ -51,7 +51,7 @@ pub use check::losses::Ledger;
 pub use cluster::{Cluster, Machine, Shape, give_word_in_advance, give_word_when_asked};
 pub use dead_links::DeadLink;
 pub use full::{run_full, run_full_with_other_timing};
-pub use guest::{Guest, Lag, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume};
+pub use guest::{Guest, Lag, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume, noise};
 pub use outages::{OutageTally, run_with_outages, run_with_outages_excusing_no_move};
 pub use promised_room::{RoomTally, run_with_promised_room};
 pub use resting::run_resting;

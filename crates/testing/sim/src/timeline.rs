@@ -24,6 +24,7 @@ pub struct RefusedTrim {
 
 pub struct Timeline {
     pub host: Host,
+    pub has_compressible_data: bool,
     /// While nodes that were destroyed are away, the fewest failure domains that a cell has left.
     pub fewest_domains: Cell<Option<usize>>,
     /// Whether random faults have begun, after which nodes may have counted as lost.
@@ -40,9 +41,10 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    pub fn new(host: Host, safe_blocks: u64) -> Self {
+    pub fn new(host: Host, safe_blocks: u64, has_compressible_data: bool) -> Self {
         Self {
             host,
+            has_compressible_data,
             fewest_domains: Cell::new(None),
             has_faults: Cell::new(false),
             io_errors: RefCell::default(),

@@ -75,7 +75,16 @@ impl Packer {
 
     /// Returns the plain slots that have been made since the last call. They have yet to be protected.
     pub fn take_slots(&mut self) -> BytesMut {
-        self.slots.split()
+        std::mem::take(&mut self.slots)
+    }
+
+    pub fn untaken_slots(&self) -> u32 {
+        slot::count(&self.slots)
+    }
+
+    /// Makes room for so many more slots, which would otherwise be copied again and again as their buffer grows.
+    pub fn reserve(&mut self, slots: u32) {
+        self.slots.reserve(slot::bytes_of(slots) as usize);
     }
 
     /// Returns the extent's shape and the rest of its slots, or `None` if it has no entry and so is not stored.

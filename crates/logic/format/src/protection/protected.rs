@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use bytes::{Bytes, BytesMut};
-use weir_core::Stripe;
+use weir_core::{Geometry, Row, Stripe, slot};
 
 /// Slots that a node may have, or their parity.
 #[derive(Clone)]
@@ -16,9 +16,12 @@ impl Protected {
         Self(stored)
     }
 
-    /// Returns each piece's part of a stripe's rows.
-    pub fn cut_rows(stripe: Stripe, rows: Vec<Self>) -> Vec<Self> {
-        let mut rows = Vec::from_iter(rows.into_iter().map(|row| weir_erasure::cut_row(stripe, row.0)));
+    /// Returns each piece's share of slots that begin a row of a stripe. Of a single row, no data is copied but for padding.
+    pub fn cut(self, stripe: Stripe) -> Vec<Self> {
+        let cut_row = |Row { extent_slots: slots, .. }| {
+            weir_erasure::cut_row(stripe, slot::slice(&self.0, slots.start, slots.len() as u32))
+        };
+        let mut rows = Vec::from_iter(Geometry::new(stripe, slot::count(&self.0)).rows().map(cut_row));
         if rows.len() == 1 {
             return rows.remove(0).into_iter().map(Self).collect();
         }

@@ -28,7 +28,8 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     ("client_writes", "gateway", "Writes to volumes."),
     ("client_read_bytes", "gateway", "Bytes read from volumes."),
     ("client_written_bytes", "gateway", "Bytes written to volumes."),
-    ("cleaned_bytes", "gateway", "Live bytes that cleaning has moved."),
+    ("cleaned_bytes", "gateway", "Live bytes that merges have moved."),
+    ("flushed_bytes", "gateway", "Live bytes that flushes have moved out of the log."),
     ("decoded_reads", "gateway", "Reads that were decoded from other pieces of a stripe."),
     ("filled_out_blocks", "gateway", "Partly written blocks that were completed in the background."),
     (

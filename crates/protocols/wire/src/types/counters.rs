@@ -69,4 +69,5 @@ counters! {
     reads_from_memory,
     refused_writes,
     extents_opened_on_credit,
+    flushed_bytes,
 }

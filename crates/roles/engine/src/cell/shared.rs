@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
+use tokio::sync::Semaphore;
 use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
 use weir_wire::types::Counters;
 use weir_wire::types::latency::Latencies;
@@ -18,6 +19,9 @@ pub struct SharedCell {
     pub id: CellId,
     pub controllers: ControllerProxy,
     pub wallet: Wallet,
+    /// Each permit is a mebibyte. A long merge must not hold up the flushes that journals are waiting for.
+    pub memory_for_flushes: Semaphore,
+    pub memory_for_merges: Semaphore,
     store: Mutex<Option<StoreId>>,
     seen: Mutex<Option<MetadataVersion>>,
     unsaved_grants: Mutex<UnsavedGrants>,
@@ -27,9 +31,26 @@ pub struct SharedCell {
 }
 
 impl SharedCell {
+    /// Either has room for the largest of its kind, and for small ones beside it.
+    pub const MEBIBYTES_FOR_FLUSHES: u32 = 768;
+    pub const MEBIBYTES_FOR_MERGES: u32 = 768;
+
     pub fn new(id: CellId, controllers: ControllerProxy) -> Self {
         let (wallet, store, seen, unsaved_grants, totals, tallies) = Default::default();
-        Self { id, controllers, wallet, store, seen, unsaved_grants, totals, tallies }
+        let memory_for_flushes = Semaphore::new(Self::MEBIBYTES_FOR_FLUSHES as usize);
+        let memory_for_merges = Semaphore::new(Self::MEBIBYTES_FOR_MERGES as usize);
+        Self {
+            id,
+            controllers,
+            wallet,
+            memory_for_flushes,
+            memory_for_merges,
+            store,
+            seen,
+            unsaved_grants,
+            totals,
+            tallies,
+        }
     }
 
     /// Returns the newest metadata version that any thread has seen.

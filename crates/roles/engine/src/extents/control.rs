@@ -4,6 +4,7 @@ use weir_core::compat::{Added, Gate};
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentNumber, MetadataVersion, NodeId};
 use weir_format::runs::Rectangle;
+use weir_wire::control::runs::OpenOutput;
 use weir_wire::control::{ContinueGrant, Grade, Open, Opened, Purpose, Refusal, WriteAdmission};
 use weir_wire::types::{Extent, ExtentState, Origin};
 
@@ -98,11 +99,10 @@ impl Extents {
         let opened = opened.map_err(|_| OpenError::Closed)?;
         self.last_opening_was_refused.set(!matches!(opened, Opened::Extent { .. }));
         match opened {
-            Opened::Extent { extent, grade, space, garbage_weight, is_backed_up, metadata_version } => {
+            Opened::Extent { extent, grade, space, garbage_weight, metadata_version, .. } => {
                 // A store that has forgotten this extent must not give out the next.
                 cell.observe_version(metadata_version, seen);
                 self.garbage_weight.set(garbage_weight);
-                self.is_backed_up.set(is_backed_up.get() == Some(&true));
                 cell.set_space(space);
                 let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }
                     if *capacity_slots <= MAX_EXTENT_SLOTS && incarnations.len() == extent.layout.pieces().len());
@@ -130,6 +130,24 @@ impl Extents {
                 Err(OpenError::Nowhere(purpose))
             }
         }
+    }
+
+    /// Asks for an output of a flush or a merge, which enters the table only with its commit. Returns `None` if it must wait.
+    pub async fn open_output(&self, mut call: OpenOutput) -> Result<Option<Extent>, IoError> {
+        let (cell, seen) = (&self.ownership.cell, self.ownership.cell.seen());
+        call.avoid.extend([cell.nodes.stalled(), cell.nodes.frozen()].concat());
+        let (space, extent) = match self.ownership.change(&call).await? {
+            Opened::Extent { extent, space, metadata_version, .. } => {
+                cell.observe_version(metadata_version, seen);
+                (space, Some(extent))
+            }
+            Opened::Wait { space }
+            | Opened::Withheld { space, .. }
+            | Opened::Full { space }
+            | Opened::Nowhere { space, .. } => (space, None),
+        };
+        cell.set_space(space);
+        Ok(extent)
     }
 
     /// Measuring goes through all of the volume's extents, so it is done only where the answer may matter.

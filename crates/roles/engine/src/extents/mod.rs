@@ -62,8 +62,6 @@ pub struct Extents {
     garbage: Cell<Garbage>,
     /// The volume's factor on the cell's garbage allowance, which comes with each new extent.
     garbage_weight: Cell<f32>,
-    /// Whether the volume gets full backups. That comes with each new extent too.
-    is_backed_up: Cell<bool>,
     /// Gives the most slots that the next checkpoint can take, after so many more records.
     pub checkpoint_size: OnceCell<Box<dyn Fn(u32) -> u32>>,
 }
@@ -131,7 +129,6 @@ impl Extents {
             last_opening_was_refused: Cell::new(false),
             garbage: Cell::default(),
             garbage_weight: Cell::new(grant.garbage_weight.get().copied().unwrap_or(1.0)),
-            is_backed_up: Cell::new(false),
             checkpoint_size: OnceCell::new(),
             ownership,
             next: Cell::new(grant.next_extent.max(ExtentNumber(1))),
@@ -188,10 +185,6 @@ impl Extents {
 
     pub fn set_garbage(&self, garbage: Garbage) {
         self.garbage.set(garbage);
-    }
-
-    pub fn is_backed_up(&self) -> bool {
-        self.is_backed_up.get()
     }
 
     pub fn garbage_weight(&self) -> f32 {

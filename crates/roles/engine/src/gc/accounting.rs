@@ -1,46 +1,119 @@
-//! Measures a volume's garbage, and keeps the controller informed of it.
+//! Measures a version's garbage, and keeps the controller informed of it.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
-use weir_core::compat::Added;
-use weir_core::size::MIB;
-use weir_core::slot::BLOCK_BYTES;
-use weir_core::{ExtentNumber, Scheme, Stripe};
-use weir_host::Instant;
-use weir_wire::control::versions::{Holding, Review};
+use weir_core::{ExtentNumber, Location, Scheme};
+use weir_format::extent::Name;
+use weir_format::runs::{Kind, Rectangle, Source};
+use weir_wire::control::versions::Review;
 use weir_wire::control::{Garbage, Renew};
-use weir_wire::types::Keeping;
 
-use super::page_victims::Overhead;
-use super::squeeze_plan::SnapshotExtent;
-use super::victims::{Candidate, GcStats};
+use super::estimates::Estimates;
+use crate::blocks::BLOCK;
 use crate::error::IoError;
-use crate::extents::{Entry, ExtentLayout, Extents, Stage};
-use crate::map::{PagedMap, Summary};
+use crate::extents::{ColdEntry, Entry, ExtentLayout, Extents, Stage};
+use crate::map::PagedMap;
 use crate::ownership::Ownership;
 
-/// A stored leaf takes about this much if it is one run, and this much more for each further run.
-const ORDERLY_LEAF_BYTES: u64 = 12;
-const RUN_BYTES: u64 = 6;
-/// The pages in a slot take more than this part of it, however small or large they are.
-const LEAST_SHARE_OF_PAGES: f64 = 1.0 / 3.0;
+/// To free anything costs a checkpoint or an index of a few slots, so less garbage than this is left alone, and never reported.
+const FLOOR_SLOTS: u32 = 16;
+/// The cell's allowance fills four fifths of its spare room, so this many times the allowance fills all of it.
+const OVERRUN: f64 = 1.25;
+const MOST_OVERRUN: f64 = 6.0;
 
 pub struct Accounting {
-    ownership: Rc<Ownership>,
-    extents: Rc<Extents>,
-    map: Rc<PagedMap>,
-    /// The size of the last checkpoint's summary with its repeats, how many bytes of each are fragments of partial blocks,
-    /// and how many repeats there are.
-    summary: Cell<(u32, u64, u8)>,
+    pub(super) ownership: Rc<Ownership>,
+    pub(super) extents: Rc<Extents>,
+    pub(super) map: Rc<PagedMap>,
+    pub(super) estimates: RefCell<Estimates>,
+    /// The births of the flush that is under way. Its sources are not deleted by their counts, or its output would be refused.
+    pub(super) being_flushed: RefCell<Option<Range<ExtentNumber>>>,
+    summary: RefCell<StoredSummary>,
     reported_garbage: Cell<Garbage>,
-    /// These extents have so few live slots left that the controller should not encode them.
-    dying: RefCell<BTreeSet<ExtentNumber>>,
-    unreported_dying: RefCell<Vec<ExtentNumber>>,
     has_reported_short_extent: Cell<bool>,
-    /// While the volume is at rest, the last extent that it had before.
-    last_before_rest: Cell<Option<ExtentNumber>>,
+}
+
+/// The summary of the last checkpoint, which the map does not count.
+#[derive(Default)]
+struct StoredSummary {
+    /// How many of its slots were born in each extent.
+    slots: BTreeMap<ExtentNumber, u32>,
+    /// How many bytes of each repeat are fragments of partial blocks.
+    partial_bytes: u64,
+    repeats: u8,
+}
+
+/// Cold extents that are joined by the births that they share. The sources of an unfinished merge go with its outputs.
+pub(super) struct Run {
+    pub births: Range<ExtentNumber>,
+    extents: Vec<ColdEntry>,
+    /// It comes from a flush that is unfinished.
+    pub has_log: bool,
+}
+
+/// An extent that the version keeps.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Kept {
+    pub number: ExtentNumber,
+    pub source: Source,
+    pub scheme: Scheme,
+    /// What the map once counted in it, and no longer does.
+    pub dead_bytes: u64,
+    /// The extent is of the log, sealed and has nothing live, so that it takes no flush to free it.
+    pub is_dead: bool,
+}
+
+impl Kept {
+    pub fn is_log(&self) -> bool {
+        matches!(self.source.kind, Kind::Log { .. })
+    }
+
+    pub fn raw_garbage(&self) -> f64 {
+        if self.source.is_pinned { 0.0 } else { self.source.garbage_bytes as f64 * self.scheme.expansion() }
+    }
+
+    pub fn live_slots(&self) -> u32 {
+        self.source.live_bytes.div_ceil(BLOCK) as u32
+    }
+}
+
+/// A version's live data and garbage, in raw bytes, so that garbage in three copies counts double that in a 4+2 stripe.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Totals {
+    pub live: f64,
+    /// The garbage in extents that are [dead](Kept::is_dead).
+    pub dead: f64,
+    /// The garbage that only a flush can free, and that which only a merge can.
+    pub in_log: f64,
+    pub in_runs: f64,
+    /// So much of each of the first two is not worth freeing, and so much of the last.
+    pub floor: f64,
+    pub floor_of_runs: f64,
+}
+
+impl Totals {
+    /// Returns how far the garbage is over the `allowance` for each live byte, once the dead extents are gone.
+    pub fn excess(&self, allowance: f64) -> f64 {
+        self.in_log + self.in_runs - allowance * self.live - self.floor
+    }
+
+    /// Returns how far the keeper has fallen behind. That is 0 within the `allowance`, and 1 once the garbage takes all of the
+    /// volume's part of the spare room.
+    pub fn overrun(&self, allowance: f64) -> f64 {
+        (self.excess(allowance) / ((OVERRUN - 1.0) * allowance * self.live).max(1.0)).clamp(0.0, MOST_OVERRUN)
+    }
+
+    fn reclaimable(&self) -> Garbage {
+        let beyond = |bytes: f64, floor: f64| (bytes - floor) as u64;
+        Garbage(
+            beyond(self.dead, self.floor)
+                + beyond(self.in_log, self.floor)
+                + beyond(self.in_runs, self.floor_of_runs),
+        )
+    }
 }
 
 impl Accounting {
@@ -49,141 +122,227 @@ impl Accounting {
             ownership,
             extents,
             map,
-            summary: Cell::default(),
+            estimates: RefCell::default(),
+            being_flushed: RefCell::default(),
+            summary: RefCell::default(),
             reported_garbage: Cell::default(),
-            dying: RefCell::default(),
-            unreported_dying: RefCell::default(),
             has_reported_short_extent: Cell::new(false),
-            last_before_rest: Cell::new(None),
         }
     }
 
-    pub fn note_summary(&self, slots: u32, partial_bytes: u64, repeats: u8) {
-        self.summary.set((slots, partial_bytes, repeats));
+    pub(super) fn note_summary(&self, places: &[Location], partial_bytes: u64, repeats: u8) {
+        let mut slots = BTreeMap::new();
+        places.iter().for_each(|at| *slots.entry(at.extent()).or_default() += 1);
+        self.summary.replace(StoredSummary { slots, partial_bytes, repeats });
     }
 
-    pub fn note_rest(&self, is_at_rest: bool) {
-        let last = || self.extents.all().entries().last().map(|entry| entry.number);
-        self.last_before_rest.update(|known| if is_at_rest { known.or_else(last) } else { None });
+    /// Notes that the map no longer refers to the version of a block that was `born` there.
+    pub fn note_dead(&self, block: u64, born: Location) {
+        if let Some(home) = self.extents.cold_home_of(Name::block(block, born)) {
+            self.estimates.borrow_mut().note_death(home.id.number, BLOCK);
+        }
     }
 
-    /// Returns how much of the last summary another checkpoint would only replace. It looks like garbage, and is not.
+    /// Returns the extents that the version keeps, in order of rectangle, and their totals. It also brings up to date what the
+    /// controller is told.
+    pub(super) fn measure(&self) -> (Vec<Kept>, Totals) {
+        self.estimates.borrow_mut().retain(|number| self.extents.cold(number).is_some());
+        let kept = self.kept();
+        let totals = self.totals(kept.iter());
+        self.extents.set_garbage(totals.reclaimable());
+        (kept, totals)
+    }
+
+    pub(super) fn garbage_among(&self, is_counted: impl Fn(&Kept) -> bool) -> Garbage {
+        self.totals(self.kept().iter().filter(|it| is_counted(it))).reclaimable()
+    }
+
+    pub(super) fn totals<'a>(&self, kept: impl Iterator<Item = &'a Kept>) -> Totals {
+        let floor_slots =
+            FLOOR_SLOTS + if self.ownership.info.is_snapshot { 0 } else { self.needed_summary_slots() };
+        let raw_bytes =
+            |slots| f64::from(slots) * BLOCK as f64 * f64::from(self.ownership.limits.policy().copies());
+        let mut totals = Totals {
+            floor: raw_bytes(floor_slots),
+            floor_of_runs: raw_bytes(FLOOR_SLOTS / 2),
+            ..Totals::default()
+        };
+        for extent in kept {
+            totals.live += extent.source.live_bytes as f64 * extent.scheme.expansion();
+            *match () {
+                _ if extent.is_dead => &mut totals.dead,
+                _ if extent.is_log() => &mut totals.in_log,
+                _ => &mut totals.in_runs,
+            } += extent.raw_garbage();
+        }
+        totals
+    }
+
+    /// Returns how much of a head's last summary another checkpoint would only replace. It looks like garbage, and is not.
     fn needed_summary_slots(&self) -> u32 {
-        let ((slots, stored_bytes, repeats), current_bytes) =
-            (self.summary.get(), self.map.borrow().partial().data_bytes());
-        let stale_bytes = stored_bytes - current_bytes.min(stored_bytes);
-        slots - (stale_bytes / BLOCK_BYTES as u64) as u32 * u32::from(repeats)
+        let StoredSummary { slots, partial_bytes, repeats } = &*self.summary.borrow();
+        let stale_bytes = partial_bytes.saturating_sub(self.map.borrow().partial().data_bytes());
+        let in_log = slots.iter().filter(|(number, _)| self.extents.all().entry(**number).is_some());
+        in_log
+            .map(|(_, slots)| slots)
+            .sum::<u32>()
+            .saturating_sub((stale_bytes / BLOCK) as u32 * u32::from(*repeats))
     }
 
-    /// Returns the sealed extents that the volume keeps, and their totals. It also brings up to date what the controller is told.
-    pub fn measure(&self) -> (Vec<Candidate>, GcStats) {
-        let (now, policy, map) =
-            (self.ownership.host.now(), self.ownership.limits.policy(), self.map.borrow());
-        let (extents, mut live_bytes) = (self.extents.all(), map.summary().usage.in_order());
-        let mut candidates = Vec::with_capacity(extents.len());
-        let sealed =
-            extents.entries_from(self.extents.kept_from()).filter(|entry| entry.stage == Stage::Sealed);
-        candidates.extend(sealed.map(|entry| self.candidate(&entry, live_bytes(entry.number), now)));
-        candidates.retain(|it| self.holds_what_it_should(it) && !map.uncleanable.contains(&it.number));
-        let (indexes, index_bytes) = map.stored_indexes();
-        let overhead = Overhead { indexes, index_bytes, summary_slots: self.needed_summary_slots() };
-        let stats = GcStats::of(&candidates, policy.copies(), overhead);
-        self.extents.set_garbage(Garbage(stats.reclaimable()));
-        let dying: BTreeSet<_> =
-            candidates.iter().filter(|extent| extent.is_dying()).map(|extent| extent.number).collect();
-        self.unreported_dying.borrow_mut().extend(dying.difference(&self.dying.borrow()));
-        self.dying.replace(dying);
-        (candidates, stats)
+    fn kept(&self) -> Vec<Kept> {
+        let (table, from) = (self.extents.all(), self.extents.kept_from());
+        let mut kept = Vec::from_iter(table.entries_from(from).map(|entry| self.of_log(&entry)));
+        kept.extend(
+            self.runs().iter().filter(|run| run.births.start >= from).flat_map(|run| self.of_run(run)),
+        );
+        kept.sort_by_key(|it| it.source.rectangle);
+        kept
     }
 
-    /// Returns the extents that snapshots keep, that the map refers to, and for which `is_wanted` holds.
-    pub fn shared_in_use(&self, is_wanted: impl Fn(&Entry, &Candidate) -> bool) -> Vec<Candidate> {
-        let (now, map, extents) = (self.ownership.host.now(), self.map.borrow(), self.extents.all());
-        let mut live_bytes = map.summary().usage.in_order();
-        let shared = extents.entries().take_while(|entry| !self.extents.keeps(entry.number));
-        let candidates = shared.map(|entry| (entry, self.candidate(&entry, live_bytes(entry.number), now)));
-        let movable = candidates.filter(|(entry, _)| !map.uncleanable.contains(&entry.number));
-        let in_use = movable.filter(|(entry, extent)| extent.live_bytes > 0 && is_wanted(entry, extent));
-        in_use.map(|(_, extent)| extent).collect()
+    /// Returns all the runs that the version sees, in order.
+    pub(super) fn runs(&self) -> Vec<Run> {
+        let mut runs = Vec::<Run>::new();
+        for entry in self.extents.cold_entries() {
+            match (runs.last_mut(), entry.rectangle.births()) {
+                (Some(run), births) if births.start < run.births.end => {
+                    run.births.end = run.births.end.max(births.end);
+                    run.extents.push(entry);
+                }
+                (_, births) => runs.push(Run { births, extents: vec![entry], has_log: false }),
+            }
+        }
+        let table = self.extents.all();
+        let mut log = table.entries().map(|entry| entry.number).peekable();
+        for run in &mut runs {
+            while log.next_if(|&number| number < run.births.start).is_some() {}
+            run.has_log = log.peek().is_some_and(|number| run.births.contains(number));
+        }
+        runs
     }
 
-    /// Returns about what deleting and squeezing would give back, if a snapshot kept the volume's extents below `cut`.
-    pub fn garbage_after_cut(&self, cut: ExtentNumber) -> Garbage {
-        let (map, extents) = (self.map.borrow(), self.extents.all());
-        let mut live_bytes = map.summary().usage.in_order();
-        let passing = extents.entries_from(self.extents.kept_from()).take_while(|entry| entry.number < cut);
-        let frozen = passing.map(|entry| SnapshotExtent::of(entry, live_bytes(entry.number)));
-        Garbage(frozen.map(|extent| extent.garbage_bytes()).sum())
+    pub(super) fn is_being_flushed(&self, number: ExtentNumber) -> bool {
+        self.being_flushed.borrow().as_ref().is_some_and(|births| births.contains(&number))
     }
 
-    /// Whether cleaning the extent would leave the nodes more room, although those that are away give back none.
-    pub fn pays_for_its_copies(&self, extent: &Candidate) -> bool {
-        let Some(ExtentLayout { layout, .. }) = self.extents.get(extent.number) else { return false };
+    fn of_log(&self, entry: &Entry) -> Kept {
+        let (map, number, stored_bytes) =
+            (self.map.borrow(), entry.number, u64::from(entry.record_slots()) * BLOCK);
+        let counted_bytes = map.summary().usage.live_bytes(number);
+        // A snapshot's summary is never replaced.
+        let summary_slots =
+            self.summary.borrow().slots.get(&number).copied().filter(|_| self.ownership.info.is_snapshot);
+        let live_bytes =
+            (counted_bytes + u64::from(summary_slots.unwrap_or(0)) * BLOCK).next_multiple_of(BLOCK);
+        let is_pinned = entry.stage != Stage::Sealed
+            || map.uncleanable.contains(&number)
+            || !self.holds_what_it_should(number, stored_bytes, counted_bytes);
+        let rectangle = self.extents.rectangle_of(number).unwrap_or(Rectangle::of_log(number));
+        let dead_bytes = stored_bytes.saturating_sub(live_bytes);
+        Kept {
+            number,
+            source: Source {
+                is_pinned,
+                ..self.source(entry, rectangle, Kind::Log { is_due: false }, live_bytes, dead_bytes)
+            },
+            scheme: entry.scheme,
+            dead_bytes,
+            is_dead: live_bytes == 0 && !is_pinned && !self.is_being_flushed(number),
+        }
+    }
+
+    fn of_run(&self, Run { births, extents: run, has_log }: &Run) -> Vec<Kept> {
+        let (map, table, now) = (self.map.borrow(), self.extents.all(), self.ownership.host.now());
+        let plain = Vec::from_iter(run.iter().map(|it| (it.extent.id.number, it.contents.plain_bytes)));
+        // While a flush is unfinished, the counts of its sources include what it has copied.
+        let live_bytes =
+            if *has_log { u64::MAX } else { map.summary().usage.live_bytes_among(births.clone()) };
+        let has_summary = self.summary.borrow().slots.range(births.clone()).next().is_some();
+        let is_pinned = plain.iter().any(|(number, _)| map.uncleanable.contains(number));
+        let kept = run.iter().zip(self.estimates.borrow().spread(&plain, live_bytes, now)).map(
+            |(cold, dead_bytes)| {
+                let entry = table.entry(cold.extent.id.number).expect("a cold extent is in the table");
+                let stored_bytes = u64::from(entry.slots) * BLOCK;
+                let garbage_bytes = match cold.contents.plain_bytes {
+                    0 if has_summary => 0,
+                    0 => stored_bytes,
+                    plain_bytes => {
+                        (u128::from(stored_bytes) * u128::from(dead_bytes) / u128::from(plain_bytes)) as u64
+                    }
+                };
+                let kind = if cold.contents.is_fresh { Kind::Fresh } else { Kind::Merged };
+                let source =
+                    self.source(&entry, cold.rectangle, kind, stored_bytes - garbage_bytes, garbage_bytes);
+                Kept {
+                    number: entry.number,
+                    source: Source { is_pinned, ..source },
+                    scheme: entry.scheme,
+                    dead_bytes,
+                    is_dead: false,
+                }
+            },
+        );
+        kept.collect()
+    }
+
+    /// The garbage is what moving the extent would gain, which is less if a stripe would become copies.
+    fn source(
+        &self,
+        entry: &Entry,
+        rectangle: Rectangle,
+        kind: Kind,
+        live_bytes: u64,
+        dead_bytes: u64,
+    ) -> Source {
+        let growth = match self.has_useless_stripes() {
+            true => f64::from(self.ownership.limits.policy().copies()) / entry.scheme.expansion() - 1.0,
+            false => 0.0,
+        };
+        let garbage_bytes = dead_bytes.saturating_sub((live_bytes as f64 * growth) as u64);
+        let age = self.ownership.host.now() - entry.written_at;
+        Source { rectangle, kind, is_pinned: false, live_bytes, garbage_bytes, age }
+    }
+
+    fn has_useless_stripes(&self) -> bool {
+        self.ownership
+            .cell
+            .space()
+            .useless_stripes
+            .get()
+            .is_some_and(|it| it.contains(self.ownership.limits.policy()))
+    }
+
+    /// Whether moving the extent would leave the nodes more room, although those that are away give back none.
+    pub(super) fn pays_for_its_copies(&self, extent: &Kept) -> bool {
+        let Some(ExtentLayout { layout, slots, .. }) = self.extents.get(extent.number) else { return false };
         let left = layout.nodes().filter(|&node| self.ownership.cell.nodes.get(node).is_up()).count();
-        let freed_slots = left as u64 * u64::from(layout.scheme().piece_slots(extent.slots));
+        let freed_slots = left as u64 * u64::from(layout.scheme().piece_slots(slots));
         let taken_slots = u64::from(extent.live_slots()) * u64::from(self.ownership.limits.policy().copies());
         left == layout.pieces().len() || freed_slots > taken_slots
     }
 
-    /// Returns the stripe into which the cleaner moves even young copies, if the cell is crowded enough for that.
-    pub fn stripe_for_copies(&self) -> Option<Stripe> {
-        let (policy, space) = (self.ownership.limits.policy(), self.ownership.cell.space());
-        let is_useless = space.useless_stripes.get().is_some_and(|it| it.contains(policy));
-        policy.stripe().filter(|_| !is_useless && space.crowding() > 0.0)
-    }
-
-    fn candidate(&self, entry: &Entry, live_bytes: u64, now: Instant) -> Candidate {
-        let is_replicated = matches!(entry.scheme, Scheme::Copies(_));
-        let (policy, space) = (self.ownership.limits.policy(), self.ownership.cell.space());
-        let is_stripe_useless = space.useless_stripes.get().is_some_and(|it| it.contains(policy));
-        let becomes_copies = !is_replicated && is_stripe_useless;
-        let stripe = is_replicated.then(|| self.stripe_for_copies()).flatten();
-        // The room between a checkpoint's pages looks dead, and cleaning would only write it again. So it would the
-        // summaries, of which a round stores two if its pages have filled the map's cache.
-        let page_slots = entry.record_slots().saturating_sub(2 * self.summary.get().0);
-        let is_as_written = self.last_before_rest.get().is_some_and(|last| entry.number > last)
-            && live_bytes as f64 > LEAST_SHARE_OF_PAGES * f64::from(page_slots) * BLOCK_BYTES as f64;
-        Candidate {
-            number: entry.number,
-            slots: entry.record_slots(),
-            live_bytes,
-            pages: self.map.borrow().pages_in(entry.number),
-            expansion: entry.scheme.expansion(),
-            moved_expansion: if becomes_copies { policy.copies().into() } else { entry.scheme.expansion() },
-            saving_by_stripe: stripe
-                .map_or(0.0, |it| entry.scheme.expansion() - Scheme::Stripe(it).expansion()),
-            age: now - entry.written_at,
-            awaits_encoding: policy.stripe().is_some() && is_replicated && !is_as_written,
-        }
-    }
-
     /// An extent that is shorter than its live bytes has lost its end with more copies than the policy survives, or
-    /// else the map is wrong about it. It is neither cleaned nor deleted.
-    fn holds_what_it_should(&self, extent: &Candidate) -> bool {
-        let is_long_enough = extent.live_bytes <= u64::from(extent.slots) * BLOCK_BYTES as u64;
+    /// else the map is wrong about it. It is neither flushed nor deleted.
+    fn holds_what_it_should(&self, number: ExtentNumber, stored_bytes: u64, live_bytes: u64) -> bool {
+        let is_long_enough = live_bytes <= stored_bytes;
         if !is_long_enough && !self.has_reported_short_extent.replace(true) {
-            let number = extent.number;
             self.ownership
                 .report_bug(format_args!("the block map refers to more of extent {number} than there is"));
         }
         is_long_enough
     }
 
-    pub fn holding(&self, summary: &Summary, keeping: Keeping) -> Holding {
-        let leaves = summary.stored_bytes().div_ceil(MIB);
-        let runs = leaves + summary.page_bytes().saturating_sub(leaves * ORDERLY_LEAF_BYTES) / RUN_BYTES;
-        Holding { runs: Added::always(runs), ..summary.holding(keeping) }
-    }
-
-    /// Tells the controller what the volume holds and could give back, going by the extents that it keeps now.
-    pub async fn review(&self) -> Result<(), IoError> {
-        self.measure();
+    /// Tells the controller what the version holds and could give back, going by the extents that it keeps now. A snapshot also
+    /// has its dead extents deleted, which takes no room and waits for nothing.
+    pub(super) async fn review(&self) -> Result<Garbage, IoError> {
         let Ownership { info, epoch, limits, .. } = &*self.ownership;
+        let dead = self.measure().0.into_iter().filter(|it| it.is_dead && info.is_snapshot);
+        let delete = Vec::from_iter(dead.map(|it| it.number));
+        self.extents.remove(&delete);
         let (garbage, holding) =
-            (self.extents.garbage(), self.holding(self.map.borrow().summary(), limits.keeping()));
-        self.ownership
-            .change(&Review { volume: info.id, epoch: *epoch, delete: Vec::new(), garbage, holding })
-            .await
+            (self.measure().1.reclaimable(), self.map.borrow().summary().holding(limits.keeping()));
+        self.map.check_sound()?;
+        self.ownership.change(&Review { volume: info.id, epoch: *epoch, delete, garbage, holding }).await?;
+        Ok(garbage)
     }
 
     /// Adds what has changed to a renewal, or `everything` if the last one may not have been heard.
@@ -192,10 +351,16 @@ impl Accounting {
         if self.reported_garbage.replace(garbage) != garbage || everything {
             renew.garbage.push((volume, garbage));
         }
-        let mut dying = self.unreported_dying.take();
-        if everything {
-            dying = self.dying.borrow().iter().copied().collect();
-        }
-        renew.dying.extend(dying.into_iter().map(|number| self.extents.id_of(number)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_overrun_rises_by_one_for_each_quarter_above_the_allowance() {
+        let with = |in_runs| Totals { live: 800.0, in_runs, ..Totals::default() }.overrun(0.5);
+        assert_eq!([300.0, 400.0, 450.0, 550.0, 900.0].map(with), [0.0, 0.0, 0.5, 1.5, 5.0]);
     }
 }

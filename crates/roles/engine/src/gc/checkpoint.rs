@@ -12,7 +12,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::{Either, join, select};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Mutex, MutexGuard};
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{ExtentNumber, Heat, VolumeId};
 use weir_format::record::Record;
@@ -23,12 +23,11 @@ use weir_wire::types::{Keeping, Origin};
 
 use super::Accounting;
 use super::cut_priority::CutPriority;
-use super::scatter::{Scatter, Spread};
 use crate::error::IoError;
 use crate::extents::{Extents, Location, Stage};
 use crate::log::{Log, Need, Remainder};
 use crate::map::page::{self, Packed, PackedPage};
-use crate::map::{Change, Image, PageKey, PagedMap, Root};
+use crate::map::{Change, Image, PagedMap, Root};
 use crate::ownership::Ownership;
 use crate::scheduler::Scheduler;
 use crate::wakeup::Wakeup;
@@ -56,6 +55,10 @@ pub(super) struct Begun {
     deletable: Vec<ExtentNumber>,
 }
 
+/// An instant, as far as the order of checkpoints can tell.
+#[derive(Clone, Copy)]
+pub(super) struct Moment(u64);
+
 /// Where a checkpoint's slots go.
 pub(super) enum Destination<'a> {
     Log,
@@ -75,7 +78,6 @@ pub struct Checkpointer {
     /// The task that takes the checkpoints sleeps on this. It is woken when one becomes due.
     pub(super) wakeup: Wakeup,
     pub(super) cut_priority: CutPriority,
-    pub(super) scatter: RefCell<Scatter>,
     running: Mutex<()>,
     last_root: RefCell<Root>,
     serial: Cell<u64>,
@@ -83,6 +85,11 @@ pub struct Checkpointer {
     is_requested: Cell<bool>,
     /// How many checkpoints have begun and not been committed. One that fails or is cancelled counts for good.
     unfinished: Cell<u32>,
+    begun: Cell<u64>,
+    /// Where a replay of the latest commit begins, whether or not that has been answered.
+    replay_from: Cell<Location>,
+    /// How many checkpoints had begun when the last was committed, and where its replay begins.
+    committed: Cell<(u64, Location)>,
     unsaved_records: Cell<u32>,
     /// The leaves in which the unsaved trims begin.
     trimmed_leaves: RefCell<BTreeSet<u64>>,
@@ -113,12 +120,14 @@ impl Checkpointer {
             scheduler,
             wakeup: Wakeup::default(),
             cut_priority: CutPriority::default(),
-            scatter: RefCell::default(),
             running: Mutex::default(),
             last_root: RefCell::default(),
             serial: Cell::new(0),
             is_requested: Cell::new(false),
             unfinished: Cell::new(0),
+            begun: Cell::new(0),
+            replay_from: Cell::new(Location::ORIGIN),
+            committed: Cell::new((0, Location::ORIGIN)),
             unsaved_records: Cell::new(0),
             trimmed_leaves: RefCell::default(),
         }
@@ -126,6 +135,10 @@ impl Checkpointer {
 
     /// Says which checkpoint the map was recovered from.
     pub fn note_recovered(&self, root: Root) {
+        let (partial_bytes, repeats) =
+            (self.map.borrow().partial().data_bytes(), root.repeats().count() as u8);
+        self.accounting.note_summary(&root.summary, partial_bytes, repeats);
+        self.committed.set((0, root.replay_from));
         self.last_root.replace(root);
     }
 
@@ -178,7 +191,7 @@ impl Checkpointer {
         self.unfinished.get() > 0
     }
 
-    pub(super) fn replay_would_be_long(&self) -> bool {
+    fn replay_would_be_long(&self) -> bool {
         self.unsaved_records.get() >= MAX_UNSAVED_RECORDS
     }
 
@@ -186,16 +199,15 @@ impl Checkpointer {
         self.ownership.host.now() - self.last_at.get()
     }
 
-    /// Whether a checkpoint is due. On a large volume, each block that the cleaner moves changes another page, so
-    /// their number counts too.
     fn is_due(&self) -> bool {
         let changed = self.map.borrow().changed_pages();
         let was_requested = self.is_requested.get() && changed > 0 && !self.puts_off_requests();
-        was_requested || self.replay_would_be_long() || self.would_be_long()
+        was_requested || self.would_be_long()
     }
 
+    /// Whether the next checkpoint or a replay would be. Pages also change without records, as when they are swept.
     pub(super) fn would_be_long(&self) -> bool {
-        self.map.borrow().changed_pages() >= MAX_UNSAVED_RECORDS as usize
+        self.replay_would_be_long() || self.map.borrow().changed_pages() >= MAX_UNSAVED_RECORDS as usize
     }
 
     pub(super) async fn checkpoint_if_due(&self) -> Result<(), IoError> {
@@ -231,9 +243,51 @@ impl Checkpointer {
         self.checkpoint_under_lock().await
     }
 
-    /// Waits for the `commit` of a cut, whose caller holds the lock. If the controllers are away, pages are stored meanwhile
+    pub(super) fn now(&self) -> Moment {
+        Moment(self.begun.get())
+    }
+
+    /// Returns once the committed checkpoint needs nothing that the map had dropped at the `moment`, and its replay nothing
+    /// `below` an extent. Like any checkpoint, this must not be cancelled. A snapshot has nothing to wait for.
+    pub(super) async fn commit_after(
+        &self,
+        Moment(moment): Moment,
+        below: ExtentNumber,
+    ) -> Result<(), IoError> {
+        let is_past_the_extent = || self.committed.get().1.extent() >= below;
+        let is_done = || self.committed.get().0 > moment && is_past_the_extent();
+        if self.ownership.info.is_snapshot || is_done() {
+            return Ok(());
+        }
+        let _lock = self.lock().await;
+        if is_done() || (self.is_up_to_date() && is_past_the_extent()) {
+            Ok(())
+        } else if self.is_up_to_date() {
+            self.finish_commit(self.commit(&self.reuse_last(self.replay_point()))).await
+        } else {
+            self.checkpoint_under_lock().await
+        }
+    }
+
+    /// Returns the place after the last record in the map. At the end of an extent that is the start of the next, so that a replay
+    /// does not need it.
+    fn replay_point(&self) -> Location {
+        let last = self.log.applied().extent();
+        if self.extents.all().entry(last).is_some_and(|entry| entry.stage == Stage::Sealed) {
+            self.log.skip_to(ExtentNumber(last.0 + 1));
+        }
+        self.log.applied()
+    }
+
+    /// Returns the extent below which the map has taken in all that the log has. A checkpoint's pages are in the log before that.
+    pub(super) fn settled_below(&self) -> ExtentNumber {
+        let is_fixed = self.is_unfinished() || self.ownership.info.is_snapshot;
+        if is_fixed { self.committed.get().1 } else { self.replay_point() }.extent()
+    }
+
+    /// Waits for a `commit` that may be a cut's. The caller holds the lock. If the controllers are away, pages are stored meanwhile
     /// as memory needs it. That deletes nothing, since nobody can tell which extents are the snapshot's by now.
-    pub(super) async fn finish_cut(
+    pub(super) async fn finish_commit(
         &self,
         commit: impl Future<Output = Result<(), IoError>>,
     ) -> Result<(), IoError> {
@@ -245,7 +299,7 @@ impl Checkpointer {
             }
             let _permit = self.scheduler.admit_metadata(self.ownership.info.size_bytes).await;
             self.check_sound()?;
-            let begun = Begun { deletable: Vec::new(), ..self.begin(self.log.applied()) };
+            let begun = Begun { deletable: Vec::new(), ..self.begin(self.replay_point()) };
             self.store(begun, Destination::Log).await?;
             uncommitted += 1;
         }
@@ -262,7 +316,7 @@ impl Checkpointer {
         loop {
             let permit = self.scheduler.admit_metadata(self.ownership.info.size_bytes).await;
             self.check_sound()?;
-            let mut commit = self.store(self.begin(self.log.applied()), Destination::Log).await?;
+            let mut commit = self.store(self.begin(self.replay_point()), Destination::Log).await?;
             if let Some(earlier) = uncommitted {
                 commit.delete.extend(earlier.delete);
                 self.note_committed();
@@ -311,8 +365,13 @@ impl Checkpointer {
     /// Fixes what a checkpoint holds. The map must have exactly the records before `replay_from`.
     pub(super) fn begin(&self, replay_from: Location) -> Begun {
         self.unfinished.update(|count| count + 1);
+        self.begun.update(|begun| begun + 1);
+        if let Ok(gate) = Gate::open(self.ownership.cell.settings().cluster_version) {
+            let runs = self.accounting.runs().into_iter().filter(|run| !run.has_log);
+            runs.for_each(|run| self.map.borrow_mut().fold(gate, run.births));
+        }
         let (image, keeping) = (self.map.borrow_mut().image(), self.ownership.limits.keeping());
-        self.scatter.borrow_mut().note_checkpoint(self.unsaved_records.take().into());
+        self.unsaved_records.take();
         self.trimmed_leaves.take();
         self.is_requested.set(false);
         self.scheduler.eased.raise();
@@ -332,17 +391,18 @@ impl Checkpointer {
         let times = repeats.get().copied().unwrap_or(1);
         let slots = Bytes::from(slots.repeat(times.into()));
         let delete = self.map.borrow_mut().unused_extents(&image, deletable);
-        let delete = delete.map_err(|broken| self.ownership.close_as_broken(broken))?;
-        let (stored_bytes, holding) =
-            (image.summary.stored_bytes(), self.accounting.holding(&image.summary, keeping));
+        let mut delete = delete.map_err(|broken| self.ownership.close_as_broken(broken))?;
+        let (stored_bytes, holding) = (image.summary.stored_bytes(), image.summary.holding(keeping));
         let partial_bytes = image.partial_bytes();
         drop(image);
         let summary = self.append(slots, Heat::COLD, &mut to).await?;
 
         self.check_sound()?;
+        // A flush would be refused for the loss of a source, and may have replaced some by now.
+        delete.retain(|&it| !self.accounting.is_being_flushed(it) && self.extents.all().entry(it).is_some());
         // A read that still wants one of these fails, and asks the map again.
         self.extents.remove(&delete);
-        self.accounting.note_summary(summary.len() as u32, partial_bytes, times);
+        self.accounting.note_summary(&summary, partial_bytes, times);
         self.last_root.replace(Root { replay_from, summary, repeats });
         Ok(self.commit_of(replay_from, delete, stored_bytes, holding))
     }
@@ -357,7 +417,7 @@ impl Checkpointer {
     pub(super) fn reuse_last(&self, replay_from: Location) -> Commit {
         self.unfinished.update(|count| count + 1);
         let map = self.map.borrow();
-        let holding = self.accounting.holding(map.summary(), self.ownership.limits.keeping());
+        let holding = map.summary().holding(self.ownership.limits.keeping());
         self.commit_of(replay_from, Vec::new(), map.summary().stored_bytes(), holding)
     }
 
@@ -371,6 +431,7 @@ impl Checkpointer {
         self.accounting.measure();
         self.serial.update(|serial| serial + 1);
         self.last_at.set(self.ownership.host.now());
+        self.replay_from.set(replay_from);
         Commit {
             volume: self.ownership.info.id,
             epoch: self.ownership.epoch,
@@ -385,6 +446,9 @@ impl Checkpointer {
 
     pub(super) fn note_committed(&self) {
         self.unfinished.update(|count| count - 1);
+        if !self.is_unfinished() {
+            self.committed.set((self.begun.get(), self.replay_from.get()));
+        }
     }
 
     /// Returns how many slots a checkpoint that began in a moment is likely to take at most.
@@ -417,19 +481,11 @@ impl Checkpointer {
             host.offload_if_large(batch.len() * COST_OF_A_PAGE, move || {
                 let Packed { blocks, pages } =
                     page::pack(batch.iter().map(|page| (page.key, &*page.entries)));
-                let spreads = Vec::from_iter(batch.iter().filter_map(|page| match page.key {
-                    PageKey::Leaf(leaf) => Some((leaf, Spread::of(page.entries.iter().flatten().copied()))),
-                    PageKey::Index(_) => None,
-                }));
-                (slots_of(Record::Pages, volume, blocks.into_iter()), pages, spreads)
+                (slots_of(Record::Pages, volume, blocks.into_iter()), pages)
             })
         };
         let mut batches = stream::iter(std::iter::from_fn(next_batch)).map(encode).buffered(2);
-        while let Some((slots, pages, spreads)) = batches.next().await {
-            let now = host.now();
-            spreads
-                .into_iter()
-                .for_each(|(leaf, spread)| self.scatter.borrow_mut().note_changed(leaf, spread, now));
+        while let Some((slots, pages)) = batches.next().await {
             let locations = self.append(slots, self.map.page_heat(), to).await?;
             for PackedPage { key, stored_bytes, block_index } in pages {
                 self.map.borrow_mut().stored(

@@ -4,8 +4,7 @@
 //! the cut and none above it. The checkpoint is stored below the cut, and is committed together with the snapshot.
 //! If any of that fails, it is committed as an ordinary checkpoint, which leaves less for the next attempt to store.
 //!
-//! Nothing else is committed, and nothing is cleaned, from before the cut is fixed until the controller has
-//! answered.
+//! No other checkpoint is committed from before the cut is fixed until the controller has answered.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -159,7 +158,7 @@ impl Cutter {
                 false => self.ownership.change(&commit).await,
             }
         };
-        self.checkpointer.finish_cut(committed).await?;
+        self.checkpointer.finish_commit(committed).await?;
         self.failures.update(|failures| if is_snapshot { 0 } else { failures + 1 });
         Ok(if is_snapshot { Attempt::Committed } else { Attempt::Failed })
     }
@@ -198,7 +197,8 @@ impl Cutter {
 
     async fn commit_cut(&self, cut: CutId, at: ExtentNumber, mut commit: Commit) -> Result<(), IoError> {
         commit.garbage = Garbage(0);
-        let snapshot_garbage = self.checkpointer.accounting.garbage_after_cut(at);
+        let snapshot_garbage =
+            self.checkpointer.accounting.garbage_among(|kept| kept.source.rectangle.births().end <= at);
         let call = CommitCut { commit, cut, at, snapshot_garbage };
         let info = loop {
             match self.ownership.change(&call).await? {
@@ -207,7 +207,7 @@ impl Cutter {
             }
         };
         self.ownership.limits.learn(self.ownership.host.now(), &info);
-        // The garbage has passed to the snapshot, and the collector may be in a pause.
+        // The garbage has passed to the snapshot, and the keeper may be in a pause.
         self.checkpointer.accounting.measure();
         self.checkpointer.wakeup.wake();
         Ok(())

@@ -1,50 +1,29 @@
-//! Writes the cleaner's extent, a few rows at a time and straight to the slow tier, as copies or as a stripe.
-
-use std::rc::Rc;
+//! Writes an extent of version 10 slot by slot, for a [refit](mod@super::refit) or the [sweeper](super::sweeper).
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use weir_core::compat::Added;
-use weir_core::{ExtentNumber, Geometry, Heat, Layout, PieceId, Scheme};
+use weir_core::{ExtentNumber, Heat, Layout, Scheme, slot};
 use weir_format::protection::{Protected, ProtectedRow, Protection};
-use weir_wire::node::{Class, MAX_CALL_SLOTS, Put};
-use weir_wire::types::{Extent, ExtentState};
+use weir_host::Host;
 
-use crate::cell::{Lane, Node, Nodes};
+use super::pieces::{Part, Pieces, Unwritten};
+use crate::cell::Nodes;
 use crate::extents::Location;
-
-/// The cleaner reads and writes about this many slots at a time. That is 4 MiB of each piece of a 4+2 stripe, so a
-/// spindle spends a quarter of its time seeking.
-pub const RUN_SLOTS: u32 = 4 * MAX_CALL_SLOTS;
-
-/// A node refused its piece, or stopped answering.
-pub struct Unwritten;
 
 pub struct Output {
     pub number: ExtentNumber,
-    /// See [`Put::is_urgent`].
-    pub is_urgent: Added<10, ()>,
+    pub pieces: Pieces,
+    host: Host,
     scheme: Scheme,
     protection: Protection,
-    pieces: Vec<(PieceId, Rc<Node>)>,
     capacity_slots: u32,
-    written_slots: u32,
-    /// The slots that have not been sent are in these, and in the `row` after them.
-    full_rows: Vec<Protected>,
-    row: ProtectedRow,
+    sent_slots: u32,
+    unsent: ProtectedRow,
+    /// The heat of each slot that is unsent.
     heat: Vec<Heat>,
 }
 
 impl Output {
-    pub fn new(extent: &Extent, nodes: &Nodes) -> Self {
-        let capacity_slots = match extent.state {
-            ExtentState::Open { capacity_slots, .. } => capacity_slots,
-            ExtentState::Sealed { .. } => 0,
-        };
-        Self::of_layout(extent.number, &extent.layout, capacity_slots, extent.protection(), nodes)
-    }
-
-    pub fn of_layout(
+    pub fn new(
         number: ExtentNumber,
         layout: &Layout,
         capacity_slots: u32,
@@ -53,20 +32,19 @@ impl Output {
     ) -> Self {
         Self {
             number,
-            is_urgent: Added::default(),
+            pieces: Pieces::new(layout, capacity_slots, nodes),
+            host: nodes.get(layout.pieces()[0].node).host().clone(),
             scheme: layout.scheme(),
             protection,
-            pieces: layout.pieces().iter().map(|piece| (piece.id, nodes.get(piece.node))).collect(),
             capacity_slots,
-            written_slots: 0,
-            full_rows: Vec::new(),
-            row: ProtectedRow::default(),
+            sent_slots: 0,
+            unsent: ProtectedRow::default(),
             heat: Vec::new(),
         }
     }
 
     pub fn slots(&self) -> u32 {
-        self.written_slots + self.heat.len() as u32
+        self.sent_slots + self.heat.len() as u32
     }
 
     pub fn room(&self) -> u32 {
@@ -83,79 +61,29 @@ impl Output {
     }
 
     pub async fn push_protected(&mut self, slot: Protected, heat: Heat) -> Result<Location, Unwritten> {
-        // A full row waits for the next slot, because the last row must be sent as the last.
-        let row_slots = match self.scheme {
-            Scheme::Copies(_) => MAX_CALL_SLOTS as usize,
-            Scheme::Stripe(stripe) => stripe.data() * Geometry::UNIT_SLOTS as usize,
-        };
-        if self.row.bytes() == row_slots * slot.len() {
-            let unsent_slots = self.heat.len() as u32;
-            if unsent_slots >= RUN_SLOTS || self.scheme.piece_slots(unsent_slots) == MAX_CALL_SLOTS {
-                self.write_rows(false).await?;
-            } else {
-                self.full_rows.push(self.row.take());
-            }
+        // A full part waits for the next slot, because the last part must be sent as the last.
+        let part_slots = Part::full_slots(self.scheme);
+        if self.heat.len() == part_slots as usize {
+            self.send(false).await?;
         }
-        if self.row.bytes() == 0 {
-            // Growing the row step by step would copy it again and again.
-            self.row = ProtectedRow::with_capacity(row_slots.min(self.room() as usize) * slot.len());
+        if self.heat.is_empty() {
+            self.unsent = ProtectedRow::with_capacity(slot::bytes_of(part_slots.min(self.room())) as usize);
         }
         let at = Location::new(self.number, self.slots());
-        self.row.push(&slot);
+        self.unsent.push(&slot);
         self.heat.push(heat);
         Ok(at)
     }
 
-    /// Writes the last rows, and returns once every piece is durable.
+    /// Writes the last part, and returns once every piece is durable.
     pub async fn finish(&mut self) -> Result<(), Unwritten> {
-        self.write_rows(true).await
+        self.send(true).await
     }
 
-    async fn write_rows(&mut self, last: bool) -> Result<(), Unwritten> {
-        let (row, heat) = (self.row.take(), std::mem::take(&mut self.heat));
-        let mut heats = vec![Vec::new(); self.pieces.len()];
-        let parts = match self.scheme {
-            Scheme::Copies(copies) => {
-                let nearest = (0..self.pieces.len()).min_by_key(|&index| self.pieces[index].1.rank());
-                heats[nearest.unwrap_or(0)].clone_from(&heat);
-                vec![row; copies.into()]
-            }
-            Scheme::Stripe(stripe) => {
-                let geometry = Geometry::new(stripe, heat.len() as u32);
-                for (piece, own) in heats.iter_mut().enumerate().take(stripe.data()) {
-                    let slots = (0..geometry.piece_slots()).map(|at| geometry.extent_slot(piece, at));
-                    own.extend(slots.map(|slot| slot.map_or(Heat::COLD, |slot| heat[slot as usize])));
-                }
-                let mut rows = std::mem::take(&mut self.full_rows);
-                rows.push(row);
-                let (host, bytes) = (self.pieces[0].1.host(), rows.iter().map(|row| row.len()).sum());
-                host.offload_if_large(bytes, move || Protected::cut_rows(stripe, rows)).await
-            }
-        };
-        let (capacity_slots, at) =
-            (self.scheme.piece_slots(self.capacity_slots), self.scheme.piece_slots(self.written_slots));
-        let put = async |((piece, node), (unit, heat)): (&(_, Rc<Node>), (_, Vec<_>))| {
-            let heat = if heat.iter().any(|&heat| heat > Heat::COLD) { heat } else { Vec::new() };
-            let put = Put {
-                piece: *piece,
-                capacity_slots,
-                at,
-                last,
-                class: Class::Background,
-                heat,
-                is_urgent: self.is_urgent,
-            };
-            match node.while_responsive(node.send_slots(Lane::Bulk, &put, unit)).await {
-                Some(Ok((Ok(()), _))) => Ok(()),
-                Some(Err(_)) => {
-                    node.lost_contact();
-                    Err(Unwritten)
-                }
-                _ => Err(Unwritten),
-            }
-        };
-        try_join_all(self.pieces.iter().zip(parts.into_iter().zip(heats)).map(put)).await?;
-        self.written_slots += heat.len() as u32;
-        Ok(())
+    async fn send(&mut self, last: bool) -> Result<(), Unwritten> {
+        let (scheme, slots, heat) = (self.scheme, self.unsent.take(), std::mem::take(&mut self.heat));
+        self.sent_slots += heat.len() as u32;
+        let part = self.host.offload_if_large(slots.len(), move || Part::of(scheme, slots, &heat)).await;
+        self.pieces.put(part, last).await
     }
 }

@@ -56,7 +56,7 @@ impl WritePace {
         }
     }
 
-    fn is_over_its_share(&self) -> bool {
+    pub(super) fn is_over_its_share(&self) -> bool {
         self.overrun.get() > 0.0
     }
 

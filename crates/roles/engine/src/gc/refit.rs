@@ -17,6 +17,9 @@ use super::output::Output;
 use crate::cell::Nodes;
 use crate::fetch::{Examination, Verdict};
 
+/// Clients' requests go first after this many slots have been copied, which takes about 50 µs.
+const SLOTS_PER_STEP: u32 = 64;
+
 /// Returns the signature of the extent's bitmap, if it has one, once all the new pieces are durable.
 pub async fn refit(host: &Host, nodes: &Nodes, order: Refit) -> Result<Option<NonZeroU64>, NotRefitted> {
     let Refit { gate, extent, key, repeats, new_layout, new_slots, vouched_for } = order;
@@ -26,7 +29,7 @@ pub async fn refit(host: &Host, nodes: &Nodes, order: Refit) -> Result<Option<No
         return Err(NotRefitted::Failed);
     }
     let (added, squeezed_from) = (repeats.as_ref().map_or(0..0, |it| it.numbers()), extent.squeezed_from);
-    let mut output = Output::of_layout(extent.number, &new_layout, new_slots, Protection::of(key), nodes);
+    let mut output = Output::new(extent.number, &new_layout, new_slots, Protection::of(key), nodes);
     let mut examination = Examination::new(host, nodes, extent, slots).at_leisure();
     // The number of the slot in each of the old places. Those of a bitmap have none.
     let mut numbers = Vec::from_iter((0..slots).map(Some)).into_iter();
@@ -99,7 +102,7 @@ async fn write(host: &Host, output: &mut Output, slot: Protected) -> Result<(), 
     if output.room() == 0 || output.push_protected(slot, Heat::COLD).await.is_err() {
         return Err(NotRefitted::Failed);
     }
-    if output.slots().is_multiple_of(super::cleaner::SLOTS_PER_STEP) {
+    if output.slots().is_multiple_of(SLOTS_PER_STEP) {
         host.yield_now().await;
     }
     Ok(())

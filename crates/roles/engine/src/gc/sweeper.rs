@@ -18,6 +18,7 @@ use weir_format::protection::Revealed;
 use weir_format::record::Record;
 use weir_wire::control::Purpose;
 use weir_wire::node::Class;
+use weir_wire::types::ExtentState;
 
 use super::Checkpointer;
 use super::output::Output;
@@ -338,9 +339,12 @@ impl Round<'_> {
             .await
         {
             Ok(placed) => {
-                let mut output = Output::new(&placed.extent, &ownership.cell.nodes);
+                let (extent, nodes) = (&placed.extent, &ownership.cell.nodes);
+                let ExtentState::Open { capacity_slots, .. } = extent.state else { return None };
+                let mut output =
+                    Output::new(extent.number, &extent.layout, capacity_slots, extent.protection(), nodes);
                 if ownership.cell.space().crowding() > 0.0 {
-                    output.is_urgent = Added::always(());
+                    output.pieces.is_urgent = Added::always(());
                 }
                 Some(output)
             }

@@ -3,7 +3,6 @@
 //! Each rest seals an extent, however little it holds, and each piece takes an entry in a node's table. So these extents are
 //! weighed by their number, while all other garbage is weighed in bytes. The controller [relies](ENTRIES_TO_OVERWRITE) on that.
 
-use weir_core::ExtentNumber;
 #[cfg(doc)]
 use weir_wire::control::ENTRIES_TO_OVERWRITE;
 
@@ -13,20 +12,20 @@ const MOST_DEAD: usize = 3;
 const MOST_SHORT: usize = 2;
 
 /// What to do, once in each rest. What that leaves behind is no reason to do it again.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tidying {
     Nothing,
     Checkpoint,
-    /// These are rewritten as one, and a checkpoint follows.
-    Merge(Vec<ExtentNumber>),
+    /// The short log is flushed, and the short runs are merged.
+    Merge,
 }
 
 /// Takes the live slots of each sealed extent, and the size below which one is not worth its entries, if those are scarce.
-pub fn choose(extents: impl Iterator<Item = (ExtentNumber, u32)>, short_below: Option<u32>) -> Tidying {
-    let short = extents.filter(|&(_, live_slots)| live_slots < short_below.unwrap_or(0).max(1));
-    let (dead, live): (Vec<_>, Vec<_>) = short.partition(|&(_, live_slots)| live_slots == 0);
+pub fn choose(extents: impl Iterator<Item = u32>, short_below: Option<u32>) -> Tidying {
+    let short = extents.filter(|&live_slots| live_slots < short_below.unwrap_or(0).max(1));
+    let (dead, live): (Vec<_>, Vec<_>) = short.partition(|&live_slots| live_slots == 0);
     if live.len() > MOST_SHORT {
-        Tidying::Merge(live.into_iter().map(|(number, _)| number).collect())
+        Tidying::Merge
     } else if dead.len() + live.len() > if short_below.is_some() { MOST_SHORT } else { MOST_DEAD } {
         Tidying::Checkpoint
     } else {
@@ -39,7 +38,7 @@ mod tests {
     use super::*;
 
     fn chosen(live_slots: &[u32], short_below: Option<u32>) -> Tidying {
-        choose((0..).map(ExtentNumber).zip(live_slots.iter().copied()), short_below)
+        choose(live_slots.iter().copied(), short_below)
     }
 
     #[test]
@@ -52,6 +51,6 @@ mod tests {
     fn two_short_extents_stay_while_entries_are_scarce() {
         assert_eq!(chosen(&[100, 100, 8, 1], Some(12)), Tidying::Nothing);
         assert_eq!(chosen(&[100, 0, 1, 1], Some(12)), Tidying::Checkpoint);
-        assert_eq!(chosen(&[100, 8, 0, 2, 1], Some(12)), Tidying::Merge([1, 3, 4].map(ExtentNumber).into()));
+        assert_eq!(chosen(&[100, 8, 0, 2, 1], Some(12)), Tidying::Merge);
     }
 }

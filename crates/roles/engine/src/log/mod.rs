@@ -154,11 +154,6 @@ impl Log {
         self.rate.borrow().is_stream(self.host.now())
     }
 
-    /// Notes that the cleaner is moving the log's short extents into a stripe.
-    pub fn note_taken_along(&self) {
-        self.rate.borrow_mut().note_taken_along(self.host.now());
-    }
-
     /// Says how much the log may keep open, if the cell is crowded.
     pub fn set_affordable_slots(&self, slots: Option<u32>) {
         self.rate.borrow_mut().set_affordable_slots(slots);

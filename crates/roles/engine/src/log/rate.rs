@@ -20,10 +20,6 @@ const MOMENT: Duration = Duration::from_millis(500);
 /// A log that must spare room still has extents that last this long, and opens the next only this long ahead.
 const FRUGAL_LIFETIME: Duration = Duration::from_secs(1);
 const FRUGAL_LEAD: Duration = Duration::from_millis(100);
-/// Where the cleaner takes the log along so often, its extents last only this long. Even a small journal holds their slots
-/// until they are deleted.
-const OFTEN: Duration = Duration::from_secs(4);
-const LIFETIME_UNTIL_TAKEN_ALONG: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct WriteRate {
@@ -36,8 +32,6 @@ pub struct WriteRate {
     new_slots: u32,
     /// In a crowded cell, how much the log may keep open without taking room that makes cleaning cheaper.
     affordable_slots: Option<u32>,
-    /// The last two times that the cleaner took the log along, the earlier first.
-    taken_along_at: [Option<Instant>; 2],
 }
 
 impl WriteRate {
@@ -71,10 +65,6 @@ impl WriteRate {
         self.slots_in(now, LIFETIME).max(self.new_slots / 2).max(MIN_SLOTS).min(most)
     }
 
-    pub fn note_taken_along(&mut self, now: Instant) {
-        self.taken_along_at = [self.taken_along_at[1], Some(now)];
-    }
-
     pub fn set_affordable_slots(&mut self, slots: Option<u32>) {
         self.affordable_slots = slots;
     }
@@ -83,10 +73,6 @@ impl WriteRate {
     fn frugal_slots(&self, now: Instant, most: u32) -> Option<u32> {
         let affordable = self.affordable_slots.filter(|_| self.recent_new_slots < self.recent_slots / 2.0)?;
         let usual = self.usual_slots(now, most);
-        if self.taken_along_at[0].is_some_and(|at| now - at < 2 * OFTEN) {
-            // The controller takes a writer that asks for the least to be a quiet one.
-            return Some(self.slots_in(now, LIFETIME_UNTIL_TAKEN_ALONG).max(MIN_SLOTS * 3 / 2).min(usual));
-        }
         (affordable < usual)
             .then(|| affordable.max(self.slots_in(now, FRUGAL_LIFETIME)).max(MIN_SLOTS).min(usual))
     }
@@ -149,22 +135,5 @@ mod tests {
         let of_overwrites = [None, Some(9000), Some(800), Some(0)].map(|slots| wishes(slots, false));
         assert_eq!(of_overwrites, [(2000, true), (2000, true), (800, false), (500, false)]);
         assert_eq!(wishes(Some(0), true), (2000, true));
-    }
-
-    #[test]
-    fn extents_are_short_only_while_the_cleaner_keeps_taking_them_along() {
-        let slots_with_rounds_every = |writes: u32| {
-            let (mut rate, mut now) = (WriteRate::default(), Instant(0));
-            rate.set_affordable_slots(Some(800));
-            for nth in 1..=20_000 {
-                now += Duration::from_millis(2);
-                rate.note(now, 1, false);
-                if nth % writes == 0 {
-                    rate.note_taken_along(now);
-                }
-            }
-            rate.extent_slots(now, 2000)
-        };
-        assert_eq!([500, 5000].map(slots_with_rounds_every), [200, 800]);
     }
 }

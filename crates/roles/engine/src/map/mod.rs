@@ -17,23 +17,20 @@ mod deferred;
 mod eviction;
 mod excerpts;
 mod invariants;
-mod live_slots;
+mod liveness;
 mod lost_pages;
 mod lost_reads;
 mod neighbours;
 mod numbers;
 pub mod outline;
 pub mod page;
-mod page_counts;
 mod page_reads;
 mod paged;
 mod partial;
 mod pins;
 mod recount;
-mod references;
 #[cfg(test)]
 mod samples;
-mod scan;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -48,17 +45,15 @@ pub use eviction::{Memory, Part, STEPS_PER_ROUND};
 pub use excerpts::KnownGranule;
 use excerpts::{Excerpts, Marks};
 pub use invariants::BrokenInvariant;
-pub use live_slots::SnapshotMap;
+pub use liveness::Liveness;
 pub use neighbours::SparePages;
 use page::{Entries, FANOUT, StoredPage};
 pub use page::{Malformed, PageKey};
-pub use page_counts::LivePages;
 pub use paged::{OutOfReach, PagedMap};
 pub use partial::{FRAGMENT_OVERHEAD_BYTES, Overlay, PartialBlocks};
 pub use pins::LeafPin;
 use pins::LeafPins;
 use rustc_hash::FxHashMap;
-pub use scan::Scan;
 pub use summary::Summary;
 pub use warm::WarmPages;
 use weir_core::ExtentNumber;
@@ -79,7 +74,6 @@ pub struct BlockMap {
     /// Pages come only through [`Self::insert_page`], and go only through [`Self::remove_page`].
     pages: FxHashMap<PageKey, Page>,
     index_count: usize,
-    page_counts: page_counts::PageCounts,
     excerpts: Excerpts,
     rounds: [eviction::Round; Part::ALL.len()],
     changed: BTreeSet<PageKey>,
@@ -366,7 +360,6 @@ impl BlockMap {
             summary.usage.transfer(old, location, [old_bytes, new_bytes])
         });
         outcomes.into_iter().for_each(|outcome| self.record(outcome));
-        self.page_counts.transfer(key, old, location, [old_bytes, new_bytes]);
         self.recount_move(key, old, location, Some([old_bytes, new_bytes]));
         if let PageKey::Leaf(leaf) = key {
             self.change(PageKey::Index(leaf / FANOUT)).entries[within(leaf)] = location;

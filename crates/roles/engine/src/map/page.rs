@@ -171,6 +171,16 @@ pub fn unpack(block: &[u8]) -> Result<Vec<StoredPage>, Malformed> {
     (0..count).map(take).collect()
 }
 
+/// Returns where in a block each of its pages lies.
+pub fn split(block: &[u8]) -> Result<Vec<(PageKey, Range<usize>)>, Malformed> {
+    let mut end = 1;
+    let place = |page: StoredPage| {
+        end += page.stored_bytes as usize;
+        (page.key, end - page.stored_bytes as usize..end)
+    };
+    Ok(unpack(block)?.into_iter().map(place).collect())
+}
+
 /// Decodes the page at the start of these bytes.
 pub fn decode(bytes: &[u8]) -> Result<StoredPage, Malformed> {
     let ((key, runs), after) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;

@@ -24,10 +24,6 @@ impl Directory {
         Location::from_bits(self.0.get(index))
     }
 
-    pub fn len(&self) -> usize {
-        self.0.0.len()
-    }
-
     pub fn pages(&self) -> impl Iterator<Item = (u64, Location)> {
         let Directory(Numbers(table)) = self;
         table.rows().map(|row| (row.get(0), Location::from_bits(row.get(1)).expect("checked when decoded")))

@@ -17,18 +17,10 @@ pub enum Class {
     MapMerge,
     /// Reading the rest of a block that has been written in part, and logging it whole.
     FillOut,
-    /// Filling one extent with the live blocks of others. Each unit of cost holds about 16 MiB of memory.
-    Cleaning,
-    /// Reading from an extent that is being cleaned. The cost is the number of slots.
+    /// Reading what a flush, a merge or a flattening copies. The cost is the number of slots.
     ///
-    /// Volumes that are written alike need cleaning at the same moment, and would double a busy thread's work.
+    /// Volumes that are written alike need merging at the same moment, and would double a busy thread's work.
     CleaningRead,
-    /// Merging the small extents of a volume that is in use.
-    ///
-    /// Many at once would fill the network, and make appends so late that logs moved, which leaves more small extents.
-    Compaction,
-    /// Scanning a snapshot's map and having its extents squeezed. The cost is the mebibytes that their bitmaps take.
-    Squeezing,
     /// Taking a snapshot of one volume, with its checkpoint.
     ///
     /// A schedule asks for thousands at the same moment, and their pages would fill the nodes' journals.
@@ -54,24 +46,15 @@ pub(super) enum Pacing {
     WhenBusy {
         per_unit: Duration,
     },
-    /// The class pauses for `times` as long as its last work took, so the pause grows with whatever is scarce. Work
-    /// that takes more than `longest`, or never ends, counts as having taken that long.
-    DutyCycle {
-        times: u32,
-        longest: Duration,
-    },
 }
 
 impl Class {
-    pub(super) const ALL: [Class; 9] = [
+    pub(super) const ALL: [Class; 6] = [
         Class::Recovery,
         Class::Metadata,
         Class::MapMerge,
         Class::FillOut,
-        Class::Cleaning,
         Class::CleaningRead,
-        Class::Compaction,
-        Class::Squeezing,
         Class::Snapshot,
     ];
 
@@ -87,17 +70,12 @@ impl Class {
             // This admits one of the largest volumes, with room for others to pass it.
             Class::Metadata => Rule { capacity: 120, longest_wait: Some(Duration::from_secs(10)), ..free },
             Class::MapMerge => Rule { capacity: 64, ..free },
-            Class::Squeezing => Rule { capacity: 64, ..free },
             Class::FillOut => Rule { capacity: 256, ..free },
-            Class::Cleaning => Rule { capacity: 16, ..free },
             // This is 40 MB/s.
             Class::CleaningRead => {
                 Rule { pacing: Pacing::WhenBusy { per_unit: Duration::from_micros(100) }, ..free }
             }
             Class::Snapshot => Rule { capacity: 4, longest_wait: Some(Duration::from_secs(10)), ..free },
-            Class::Compaction => {
-                Rule { pacing: Pacing::DutyCycle { times: 4, longest: Duration::from_secs(2) }, ..free }
-            }
         }
     }
 }

@@ -118,7 +118,7 @@ impl Volume {
     }
 
     fn outruns_cleaner(&self) -> bool {
-        self.collector.write_pace.is_needed(self.ownership.cell.space().crowding())
+        self.keeper.write_pace.is_needed(self.ownership.cell.space().crowding())
             && self.ownership.takes_requests()
     }
 
@@ -126,7 +126,7 @@ impl Volume {
     pub(super) async fn keep_to_cleaners_pace(&self, written_bytes: u64) {
         let turn = async {
             let (crowding, now) = (self.ownership.cell.space().crowding(), self.ownership.host.now());
-            let start = self.collector.write_pace.take_turn(written_bytes.div_ceil(BLOCK), crowding, now);
+            let start = self.keeper.write_pace.take_turn(written_bytes.div_ceil(BLOCK), crowding, now);
             self.sleep_while_limited(start, || self.outruns_cleaner()).await;
         };
         self.backpressure.behind_cleaner.go_through(turn).await;

@@ -1,6 +1,6 @@
 //! One volume, for as long as this gateway owns it under one epoch.
 //!
-//! A volume puts together a log, a map, a reader and a garbage collector, and passes on what each has to say to the
+//! A volume puts together a log, a map, a reader and a keeper, and passes on what each has to say to the
 //! others. Its life begins in [`recover`] and ends in [`leave`]. Every read and write starts in [`request`].
 
 mod backpressure;
@@ -56,7 +56,7 @@ pub use crate::error::IoError;
 use crate::extents::{Descriptions, Extents};
 use crate::fetch::{BitmapCache, ExtentReader, IndexCache};
 use crate::floods::Meter;
-use crate::gc::{Accounting, Checkpointer, Cleaner, Collector, Cutter, Squeezer};
+use crate::gc::{Accounting, Checkpointer, Cutter, Keeper, Replacer};
 use crate::log::Log;
 pub use crate::map::WarmPages;
 use crate::map::{PagedMap, SparePages};
@@ -125,10 +125,9 @@ pub struct Volume {
     pub reader: Rc<Reader>,
     accounting: Rc<Accounting>,
     pub checkpointer: Rc<Checkpointer>,
-    collector: Collector,
+    pub keeper: Keeper,
+    /// This runs only for a head.
     cutter: Cutter,
-    /// The squeezer runs only for a snapshot, and the collector and the cutter only for a head.
-    squeezer: Squeezer,
     scheduler: Rc<Scheduler>,
 
     backpressure: Backpressure,
@@ -215,28 +214,15 @@ impl Volume {
             accounting.clone(),
             scheduler.clone(),
         ));
-        let cleaner = Cleaner::new(
-            ownership.clone(),
-            extents.clone(),
-            extent_reader.clone(),
-            map.clone(),
-            reader.clone(),
-            checkpointer.clone(),
-            scheduler.clone(),
-        );
+        let replacer =
+            Replacer::new(extent_reader.clone(), reader.clone(), checkpointer.clone(), scheduler.clone());
         Self {
-            collector: Collector::new(log.clone(), accounting.clone(), cleaner),
+            keeper: Keeper::new(log.clone(), replacer),
             cutter: Cutter::new(
                 ownership.clone(),
                 extents.clone(),
                 log.clone(),
                 checkpointer.clone(),
-                scheduler.clone(),
-            ),
-            squeezer: Squeezer::new(
-                ownership.clone(),
-                extents.clone(),
-                extent_reader.clone(),
                 scheduler.clone(),
             ),
             backpressure: Backpressure::default(),
@@ -309,8 +295,7 @@ impl Volume {
 
     /// Asks for the extents that the volume has inherited to be looked at, as soon as it has been recovered.
     pub fn review(&self) {
-        self.collector.request_review();
-        self.squeezer.request_review();
+        self.keeper.request_review();
     }
 
     /// Returns what the volume has answered in the `elapsed` time since it was last asked, unless it has been idle.
@@ -344,12 +329,8 @@ impl Volume {
 
     /// Whether nobody has used the volume for that long, and it has no garbage to collect.
     pub fn has_been_idle_for(&self, period: Duration) -> bool {
-        let has_nothing_due = match self.ownership.info.is_snapshot {
-            true => self.squeezer.has_nothing_due(),
-            false => self.collector.has_nothing_due(),
-        };
         self.unused_for() >= period
-            && has_nothing_due
+            && self.keeper.has_nothing_due()
             && self.survey_order.borrow().is_none()
             && !self.has_flattener.get()
     }
@@ -359,7 +340,10 @@ impl Volume {
         self.ownership.recent_requests.decay(self.ownership.host.now());
         self.reader.expire_read_ahead();
         let superseded = self.map.borrow_mut().take_superseded();
-        superseded.into_iter().for_each(|(block, old)| self.reader.invalidate(block, old, true));
+        for (block, old) in superseded {
+            self.accounting.note_dead(block, old);
+            self.reader.invalidate(block, old, true);
+        }
         if self.ownership.phase() != Phase::Serving {
             return;
         }
@@ -367,9 +351,9 @@ impl Volume {
             self.log.drop_abandoned();
             self.log.wake_writer();
         }
-        self.collector.tick();
+        self.keeper.tick();
         self.flatten_if_wanted();
-        // The collector may be waiting for the controller.
+        // The keeper may be waiting for the controller.
         if self.checkpointer.is_needed_without_controller() && !self.checkpointer.is_running() {
             let checkpointer = self.checkpointer.clone();
             self.ownership.spawn(async move { checkpointer.checkpoint().await });

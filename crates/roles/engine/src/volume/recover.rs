@@ -22,7 +22,7 @@ use crate::blocks::BLOCK;
 use crate::caller::Caller;
 use crate::error::IoError;
 use crate::log::{Ended, Loss, Need, checkpointed_slots, end_extent};
-use crate::map::{BlockMap, BrokenInvariant, Malformed, OutOfReach, Root, SnapshotMap, Summary, WarmPages};
+use crate::map::{BlockMap, BrokenInvariant, Malformed, OutOfReach, Root, Summary, WarmPages};
 use crate::ownership::Phase;
 use crate::scheduler::Class;
 
@@ -83,8 +83,8 @@ pub async fn recover_and_serve(
         }
     }
     recovered?;
+    ownership.spawn(tasks::keep(volume.clone()));
     if !ownership.info.is_snapshot {
-        ownership.spawn(tasks::collect_garbage(volume.clone()));
         ownership.spawn(tasks::take_snapshots(volume.clone()));
         ownership.spawn(tasks::fill_out_blocks(volume.clone()));
     }
@@ -120,10 +120,6 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
             ownership.fail_early_requests(is_lost && loss.is_from_backup(last.extent()));
         })?,
     };
-    let snapshot_map = ownership
-        .info
-        .is_snapshot
-        .then(|| SnapshotMap { summary: stored.clone(), summary_slots: summary.clone() });
     *volume.map.borrow_mut() = BlockMap::new(stored);
     summary.last().inspect(|last| volume.map.borrow_mut().partial_mut().note_read_from(last.extent()));
     volume.map.borrow_mut().warm_up(warm);
@@ -138,10 +134,9 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     soundness.inspect_err(|broken| ownership.report_bug(broken)).map_err(RecoveryError::Broken)?;
     let replay = lap();
 
-    if let Some(snapshot_map) = snapshot_map {
+    if ownership.info.is_snapshot {
         // A snapshot's checkpoint has all of its data, so nothing was replayed, and no record may follow.
         volume.log.close();
-        ownership.spawn(tasks::squeeze(volume.clone(), snapshot_map));
         return Ok(());
     }
     volume.log.skip_to(extents.next_number());

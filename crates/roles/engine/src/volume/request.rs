@@ -20,7 +20,7 @@ use weir_wire::types::slow::{SLOW, Stage};
 use super::Volume;
 use super::range_locks::RangeLock;
 use super::write_serializer::NotQueued;
-use crate::blocks::{Parts, blocks_of, cut_at_multiples};
+use crate::blocks::{Parts, cut_at_multiples};
 use crate::caller::Caller;
 use crate::error::IoError;
 use crate::extents::Location;
@@ -403,7 +403,6 @@ impl Volume {
     }
 
     fn count_read(&self, range: &Range<u64>) {
-        self.collector.note_read(blocks_of(range));
         let mut counters = self.ownership.cell.counters.borrow_mut();
         counters.client_reads += 1;
         counters.client_read_bytes += range.end - range.start;

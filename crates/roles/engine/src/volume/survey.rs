@@ -86,7 +86,7 @@ impl Volume {
             let next_order = || self.for_surveyor.until_some(|| self.survey_order.borrow().clone());
             if self.ownership.host.timeout(FINDINGS_HOLD_FOR, next_order()).await.is_err() {
                 self.map.borrow_mut().uncleanable.clear();
-                self.collector.wake();
+                self.keeper.wake();
             }
             let order = next_order().await;
             if self.ownership.phase() != Phase::Serving {
@@ -150,7 +150,7 @@ impl Surveyor<'_> {
         } else {
             has_news |= found.blocks.is_empty() && map.borrow_mut().end_losses();
             map.borrow_mut().uncleanable = &found.needed | &reading.kept_by_lost_pages;
-            self.volume.collector.wake();
+            self.volume.keeper.wake();
             // A checkpoint ends the need for the last one, and for the log since. The lock alone waits for a snapshot
             // that is being taken, which may need what this map no longer does.
             if has_news { checkpointer.checkpoint().await? } else { drop(checkpointer.lock().await) }

@@ -7,7 +7,6 @@ use std::task::Poll;
 use super::Volume;
 use crate::error::IoError;
 use crate::log::{Event, Writer};
-use crate::map::SnapshotMap;
 
 pub async fn write_log(volume: Rc<Volume>) -> Result<(), IoError> {
     let mut writer = Writer::new(volume.ownership.clone(), volume.extents.clone(), volume.log.clone());
@@ -19,7 +18,7 @@ pub async fn write_log(volume: Rc<Volume>) -> Result<(), IoError> {
                     records.complete();
                 }
                 Event::WaitingForRoom => {
-                    volume.collector.wake();
+                    volume.keeper.wake();
                     if volume.log.has_nowhere_to_go() {
                         volume.scheduler.eased.raise();
                     }
@@ -35,7 +34,7 @@ pub async fn write_log(volume: Rc<Volume>) -> Result<(), IoError> {
 pub async fn seal_extents(volume: Rc<Volume>) -> Result<(), IoError> {
     loop {
         volume.log.seal_next(&volume.extents).await?;
-        volume.collector.wake();
+        volume.keeper.wake();
     }
 }
 
@@ -43,12 +42,8 @@ pub async fn repeat_unsaved_seals(volume: Rc<Volume>) -> Result<(), IoError> {
     volume.extents.repeat_unsaved_seals().await
 }
 
-pub async fn collect_garbage(volume: Rc<Volume>) -> Result<(), IoError> {
-    volume.collector.run().await
-}
-
-pub async fn squeeze(volume: Rc<Volume>, map: SnapshotMap) -> Result<(), IoError> {
-    volume.squeezer.run(map).await
+pub async fn keep(volume: Rc<Volume>) -> Result<(), IoError> {
+    volume.keeper.run().await
 }
 
 pub async fn take_snapshots(volume: Rc<Volume>) -> Result<(), IoError> {
@@ -58,9 +53,9 @@ pub async fn take_snapshots(volume: Rc<Volume>) -> Result<(), IoError> {
 pub async fn merge_deferred(volume: Rc<Volume>) -> Result<(), IoError> {
     loop {
         volume.map.merge_next(&volume.scheduler).await;
-        // An open extent wakes the collector when it is sealed.
+        // An open extent wakes the keeper when it is sealed.
         if !volume.log.has_open_extents() {
-            volume.collector.wake();
+            volume.keeper.wake();
         }
     }
 }

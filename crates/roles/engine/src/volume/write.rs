@@ -276,7 +276,7 @@ impl Volume {
         Record::Trim(blocks).push(&mut slot, self.ownership.info.id, &[]);
         self.log.note_client_write();
         self.log.append(slot.freeze(), Vec::new(), need, Some(caller.clone())).await?;
-        self.collector.wake();
+        self.keeper.wake();
         Ok(())
     }
 
@@ -288,6 +288,7 @@ impl Volume {
         self.checkpointer.note_records((mapped.len() / TRIMMED_BLOCKS_PER_RECORD) as u32);
         for block in mapped {
             let old = self.map.borrow_mut().set(block, None);
+            old.inspect(|&old| self.accounting.note_dead(block, old));
             old.inspect(|&old| self.reader.invalidate(block, old, false));
         }
     }
@@ -298,7 +299,7 @@ impl Volume {
             match Record::of(slot, self.ownership.info.id) {
                 Some(Record::Block(block)) => {
                     let old = self.map.borrow_mut().set_or_defer(block, first.plus(index as u32));
-                    self.collector.note_written(block);
+                    old.inspect(|&old| self.accounting.note_dead(block, old));
                     self.reader.note_written(block, first.plus(index as u32), slot);
                     // Records that are replayed come without heat. Their old versions were invalidated long ago.
                     old.filter(|_| !heat.is_empty()).inspect(|&old| self.reader.invalidate(block, old, true));

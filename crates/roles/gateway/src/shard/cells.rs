@@ -163,9 +163,7 @@ async fn keep_warm(routes: Rc<Routes>, cell: Rc<CellClient>) {
             .map(|&node| cell.nodes.get(node))
             .any(|node| node.is_ejected() && !node.is_in_maintenance())
         {
-            for class in [Class::Cleaning, Class::CleaningRead] {
-                routes.resources.scheduler.put_off(class, CLEANING_PUT_OFF_FOR);
-            }
+            routes.resources.scheduler.put_off(Class::CleaningRead, CLEANING_PUT_OFF_FOR);
         }
         routes.host.spawn(rewarm(routes.host.clone(), readers_in(&routes, &cell), away));
     }

@@ -74,7 +74,9 @@ impl Shard {
                     route.note_replacement(creator, rectangle, output.as_ref());
                 }
             }
-            Notification::Flush { .. } => {}
+            Notification::Flush { volume, from, below, old_below, .. } => {
+                routes.owner_of(volume).inspect(|volume| volume.keeper.request_flush(from..below, old_below));
+            }
             Notification::Altered(info) => drop(routes.to(&cell, info)),
             Notification::Deleted(id) => routes.remove(id),
             Notification::Examine(..) | Notification::Refit(_) => unreachable!("these are errands"),

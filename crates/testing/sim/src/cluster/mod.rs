@@ -100,7 +100,11 @@ impl Cluster {
                 .map(|cell| Controllers::new(&world.host(), &shape.controller_addresses(cell)))
                 .map(Rc::new)
                 .collect(),
-            timeline: Rc::new(Timeline::new(world.host(), shape.blocks_that_always_fit())),
+            timeline: Rc::new(Timeline::new(
+                world.host(),
+                shape.blocks_that_always_fit(),
+                shape.has_compressible_data,
+            )),
             shape,
             world,
         }

@@ -60,6 +60,8 @@ pub struct Shape {
     pub extents_per_grant_page: usize,
     /// Whether a seed nearly fills the nodes, however large they are.
     pub is_crowded: bool,
+    /// Whether guests write blocks that shrink to any size, instead of random bytes.
+    pub has_compressible_data: bool,
 }
 
 impl Shape {
@@ -99,6 +101,7 @@ impl Shape {
             fencing_tokens_per_term: u32::MAX / 2,
             extents_per_grant_page: 8192,
             is_crowded: false,
+            has_compressible_data: false,
         }
     }
 
@@ -164,6 +167,7 @@ impl Shape {
             fencing_tokens_per_term: u32::MAX / 2,
             extents_per_grant_page: 12,
             is_crowded: false,
+            has_compressible_data: !tight && rng.clone().random_ratio(2, 3),
         }
     }
 

@@ -15,6 +15,7 @@ pub use connection::{Change, Connection, Outcome};
 pub use lag::Lag;
 pub use multipath::MultipathClient;
 pub use orchestrator::{Orchestrator, Uri};
+pub use registers::noise;
 pub use scenario::{Guest, requests};
 pub use volume::{Tally, Volume};
 pub use workload::{Workload, WorkloadProfile};

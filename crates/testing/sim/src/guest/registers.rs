@@ -37,15 +37,40 @@ pub fn bytes_in(registers: &Registers) -> u32 {
     (offset_of(registers.end) - offset_of(registers.start)) as u32
 }
 
-/// `salt` sets one volume's data apart from another's.
-pub fn fill(salt: u32, write: WriteId, registers: Registers) -> Bytes {
-    let mut data = Vec::with_capacity(bytes_in(&registers) as usize + size_of::<u64>());
-    for register in registers {
-        let word = (u64::from(salt ^ register) << 32 | u64::from(write.0)).to_le_bytes();
-        let bytes = bytes_in(&(register..register + 1)) as usize;
-        data.extend_from_slice(&word.repeat(bytes.div_ceil(word.len()))[..bytes]);
+/// Returns the word with this number in a register's bytes. The `first` decides them all.
+fn word_of(first: u64, nth: usize, is_random: bool) -> [u8; 8] {
+    let mixed = (first ^ nth as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    if is_random && nth > 0 {
+        (mixed ^ mixed >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_left(29)
+    } else {
+        first
     }
-    data.into()
+    .to_le_bytes()
+}
+
+fn words(first: u64, bytes: usize, is_random: bool) -> Vec<u8> {
+    let mut words =
+        Vec::from_iter((0..bytes.div_ceil(8)).map(|nth| word_of(first, nth, is_random))).into_flattened();
+    words.truncate(bytes);
+    words
+}
+
+/// Returns bytes that take their full room wherever they are stored, for a client whose answers nobody checks.
+pub fn noise(bytes: usize) -> Bytes {
+    words(1, bytes, true).into()
+}
+
+/// `salt` sets one volume's data apart from another's. If it `is_compressible`, about half of the registers repeat one word.
+pub fn fill(salt: u32, write: WriteId, registers: Registers, is_compressible: bool) -> Bytes {
+    let of_register = |register| {
+        let first = u64::from(salt ^ register) << 32 | u64::from(write.0);
+        words(
+            first,
+            bytes_in(&(register..register + 1)) as usize,
+            !is_compressible || word_of(first, 1, true)[0] < 128,
+        )
+    };
+    registers.map(of_register).collect::<Vec<_>>().concat().into()
 }
 
 /// Returns none if no write could have left these bytes in this register.
@@ -53,8 +78,8 @@ pub fn recognise(salt: u32, register: u32, data: &[u8]) -> Option<Value> {
     let (first, rest) = data.split_first_chunk::<8>()?;
     let word = u64::from_le_bytes(*first);
     match word {
-        _ if !data.starts_with(rest) => None,
-        0 => Some(Value::Zeros),
+        0 => data.starts_with(rest).then_some(Value::Zeros),
+        _ if !data.starts_with(rest) && data != words(word, data.len(), true) => None,
         _ => ((word >> 32) as u32 == salt ^ register).then_some(Value::Of(WriteId(word as u32))),
     }
 }

@@ -11,5 +11,6 @@ mod metadata_room;
 mod narrowing;
 mod promised_room;
 mod reservations;
+mod runs;
 mod shared_fragments;
 mod unusable_room;

@@ -1,0 +1,116 @@
+//! Says which log is due, and within which limits the [planner](weir_format::runs) is to work. Nothing here does I/O.
+
+use std::ops::Range;
+
+use weir_core::ExtentNumber;
+use weir_format::runs::{self, Kind, Limits, Order, Source};
+
+use super::accounting::{Kept, Totals};
+use super::flush::FLUSH_BYTES;
+use crate::scheduler::Urgency;
+
+/// A merge has 4 MiB of buffer for each of so many runs. `journal/sorted-runs.md` has the figures for both limits.
+pub const FAN_IN: usize = 128;
+pub const MOST_RUNS: usize = 48;
+/// This is the least share of an extent that is ever worth moving the rest for.
+const LEAST_SHARE: f64 = 0.015;
+/// All that the decisions depend on.
+pub struct Outlook<'a> {
+    pub kept: &'a [Kept],
+    pub totals: Totals,
+    /// How much garbage may stay for each live byte.
+    pub allowance: f64,
+    /// Writers are waiting for room, or soon will be.
+    pub is_room_short: bool,
+    pub is_crowded: bool,
+    pub room_bytes: u64,
+    pub output_bytes: u64,
+    /// The controller has asked for this log to be flushed, and for what an earlier release has left below a number.
+    pub asked: Range<ExtentNumber>,
+    pub old_below: ExtentNumber,
+    pub is_snapshot: bool,
+    /// This is set while the volume is [tidied](super::tidying).
+    pub short_below: Option<u32>,
+    pub fan_in: usize,
+    pub most_runs: usize,
+}
+
+impl Outlook<'_> {
+    pub fn next_flush(&self) -> Option<(Order, Urgency)> {
+        let plan = |is_due: &dyn Fn(&Kept) -> bool| runs::next_flush(&self.sources(is_due), &self.limits());
+        // The log may have the garbage that the runs leave of the allowance, and at least half of that.
+        let is_overrun = self.totals.in_log > self.allowed_beside(self.totals.in_runs) + self.totals.floor;
+        let least_share = (self.allowance / 4.0).max(LEAST_SHARE);
+        let is_sparse =
+            |it: &Kept| it.source.garbage_bytes as f64 >= least_share * it.source.live_bytes as f64;
+        let is_due = |it: &Kept| {
+            (is_overrun && !it.is_dead && is_sparse(it)) || self.is_short(it) || it.number < self.old_below
+        };
+        // Journals fill while this waits.
+        let asked =
+            plan(&|it| self.asked.contains(&it.number)).map(|order| (order, Urgency::ClientsAreWaiting));
+        asked.or_else(|| Some((plan(&is_due)?, self.urgency())))
+    }
+
+    pub fn next_merge(&self) -> Option<(Order, Urgency)> {
+        Some((runs::next_merge(&self.sources(&|_| false), &self.limits())?, self.urgency()))
+    }
+
+    /// When room is short, it is the keepers that clients are waiting for. One that is behind, or in a crowded cell, is not
+    /// paced either, because they would be waiting for it as soon as a node was lost.
+    fn urgency(&self) -> Urgency {
+        let fresh_extents = self.kept.iter().filter(|it| it.source.kind == Kind::Fresh).count();
+        let is_behind = self.totals.overrun(self.allowance) >= 1.0 || fresh_extents > 2 * self.fan_in;
+        match () {
+            _ if self.is_room_short => Urgency::ClientsAreWaiting,
+            _ if self.is_crowded || is_behind => Urgency::IsBehind,
+            _ => Urgency::CanWait,
+        }
+    }
+
+    fn is_short(&self, extent: &Kept) -> bool {
+        self.short_below.is_some_and(|slots| extent.live_slots() < slots)
+    }
+
+    /// Returns the raw garbage that the log or the runs may have, given that of the other.
+    fn allowed_beside(&self, other: f64) -> f64 {
+        let all = self.allowance * self.totals.live;
+        all - other.min(all / 2.0)
+    }
+
+    fn sources(&self, is_due: &dyn Fn(&Kept) -> bool) -> Vec<Source> {
+        let source = |it: &Kept| Source {
+            kind: if it.is_log() { Kind::Log { is_due: is_due(it) } } else { it.source.kind },
+            garbage_bytes: if it.source.is_pinned { 0 } else { it.source.garbage_bytes },
+            ..it.source
+        };
+        self.kept.iter().map(source).collect()
+    }
+
+    fn limits(&self) -> Limits {
+        let cold = || self.kept.iter().filter(|it| !it.is_log());
+        let garbage_bytes: u64 =
+            cold().filter(|it| !it.source.is_pinned).map(|it| it.source.garbage_bytes).sum();
+        let allowed = self.allowed_beside(self.totals.in_log) + self.totals.floor_of_runs;
+        // Short runs are merged with each other where they are neighbours, and else with the cheapest long one.
+        let mut long_runs =
+            Vec::from_iter(cold().filter(|it| !self.is_short(it)).map(|it| it.source.rectangle.births()));
+        long_runs.dedup();
+        let is_tidying = self.short_below.is_some();
+        let mut log = self.kept.iter().filter(|it| it.is_log() && !it.source.is_pinned);
+        Limits {
+            // A flush frees nothing before its last key.
+            flush_bytes: FLUSH_BYTES.min(self.room_bytes),
+            extent_bytes: self.output_bytes,
+            fan_in: self.fan_in,
+            most_runs: if is_tidying { self.most_runs.min(long_runs.len() + 1) } else { self.most_runs },
+            allowed_garbage_bytes: (garbage_bytes as f64 * allowed / self.totals.in_runs.max(1.0)) as u64,
+            room_bytes: self.room_bytes,
+            is_frozen: if is_tidying {
+                !log.any(|it| self.is_short(it))
+            } else {
+                self.is_snapshot && log.next().is_none()
+            },
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! A merge copies what is live in some runs into one, in order of key, and decompresses nothing.
+//!
+//! It first goes through the sources' indexes and asks the map. So it knows how much room it needs before it reads any data, and
+//! reads only the slots that have something live.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use weir_core::slot::BLOCK_BYTES;
+use weir_core::{Geometry, Heat, Scheme};
+use weir_format::extent::{IndexPage, Key, Name, Place, Subject};
+use weir_format::protection::Revealed;
+use weir_format::runs::Cause;
+use weir_wire::node::{Class, MAX_CALL_SLOTS};
+
+use super::packing::{Entry, plain_bytes};
+use super::replacing::{ENTRIES_PER_STEP, Job, Replacer, Stop, Survivors, step_length};
+use crate::cell::SharedCell;
+use crate::extents::ColdEntry;
+use crate::fetch::ReadOptions;
+use crate::map::{Liveness, PassedOver};
+use crate::scheduler;
+
+/// Where outputs are small, one pass over the indexes serves as many of them as hold this much.
+const PASS_BYTES: u64 = 256 << 20;
+/// However well they compress, a pass takes no more entries than this, whose list takes 48 MiB.
+const MOST_ENTRIES: usize = 1 << 20;
+const INDEX_PAGES_PER_READ: u32 = 64;
+/// A spindle passes over this many dead slots in the time of a seek.
+const MOST_SKIPPED_SLOTS: u32 = 256;
+const READS_AT_ONCE: usize = 8;
+
+/// The entries of one source that are yet to be looked at.
+struct Cursor {
+    source: ColdEntry,
+    /// The slots of the index pages that have not been read. They are unknown until the directory has been.
+    unread: Option<Range<u32>>,
+    pages: VecDeque<IndexPage>,
+    entries: VecDeque<(Name, Place)>,
+    /// What the map counts of the entries that have been found live.
+    live_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Survivor {
+    name: Name,
+    place: Place,
+    /// This is an index among the cursors.
+    source: usize,
+}
+
+/// Slots of one source that lie in a row in one piece.
+struct Read {
+    source: usize,
+    slots: Range<u32>,
+}
+
+struct Merge<'a> {
+    replacer: &'a Replacer,
+    job: Job,
+    cursors: Vec<Cursor>,
+}
+
+impl Replacer {
+    /// Returns how many slots of garbage it has left behind in the sources.
+    pub(super) async fn merge(&self, job: Job) -> Result<f64, Stop> {
+        let sources = || {
+            self.extents.cold_entries().into_iter().filter(|it| it.rectangle.overlaps(job.order.rectangle))
+        };
+        let slots_of = |source: ColdEntry, most: u32| {
+            u64::from(source.extent.shape.slots().min(most)) * BLOCK_BYTES as u64
+        };
+        let first_of_runs =
+            sources().filter(|it| it.rectangle.keys().start <= job.order.rectangle.keys().start);
+        let buffers = first_of_runs.map(|it| slots_of(it, MAX_CALL_SLOTS)).sum::<u64>();
+        let all_bytes = sources().map(|it| slots_of(it, u32::MAX)).sum::<u64>();
+        let ahead = (2 * READS_AT_ONCE * MAX_CALL_SLOTS as usize * BLOCK_BYTES) as u64;
+        let memory = (&self.ownership.cell.shared.memory_for_merges, SharedCell::MEBIBYTES_FOR_MERGES);
+        let _memory = self.reserve(memory, all_bytes.min(buffers + ahead), all_bytes).await;
+
+        let cursor = |source| Cursor {
+            source,
+            unread: None,
+            pages: VecDeque::new(),
+            entries: VecDeque::new(),
+            live_bytes: 0,
+        };
+        let mut merge = Merge { replacer: self, job, cursors: sources().map(cursor).collect() };
+        let (survivors, end, dead_bytes) = merge.find_survivors().await?;
+        let asked = self.checkpointer.now();
+        if !merge.is_worthwhile(end) && !survivors.is_empty() {
+            return Ok(0.0);
+        }
+        let sources =
+            Vec::from_iter(merge.cursors.iter().map(|it| (it.source.extent.id.number, it.source.rectangle)));
+        let sizes = survivors.iter().map(|it| (it.name.key, it.place.stored_bytes())).collect();
+        let heat_of = async |it: &Cursor| match it.live_bytes {
+            0 => Vec::new(),
+            _ => self.extent_reader.heat_of_extent(it.source.extent.id.number).await,
+        };
+        let heat = join_all(merge.cursors.iter().map(heat_of)).await;
+        self.replace(job, Survivors { sources, sizes, end, asked }, merge.entries(&survivors, &heat)).await?;
+        Ok(dead_bytes as f64 / BLOCK_BYTES as f64)
+    }
+}
+
+impl Cursor {
+    /// Reads on until there is a next entry, and returns its name, or until the source has ended.
+    async fn peek(&mut self, replacer: &Replacer) -> Result<Option<Name>, Stop> {
+        let (ColdEntry { extent, rectangle, .. }, reader) = (self.source, &replacer.extent_reader);
+        while self.entries.is_empty() {
+            if let Some(page) = self.pages.pop_front() {
+                self.entries.extend(page.entries().filter(|&(name, _)| rectangle.contains(name)));
+                continue;
+            } else if self.unread.as_ref().is_some_and(Range::is_empty) {
+                return Ok(None);
+            }
+            let attempt = async || {
+                let directory = reader.directory_of(extent, Class::Background).await?;
+                let Range { start, end } =
+                    self.unread.clone().unwrap_or(directory.pages_over(rectangle.keys()));
+                let next = end.min(start + INDEX_PAGES_PER_READ);
+                Ok((
+                    reader.read_index_pages(extent, &directory, start..next, Class::Background).await?,
+                    next..end,
+                ))
+            };
+            let (pages, unread) = replacer.read(extent.id.number, attempt).await?;
+            (self.pages, self.unread) = (pages.into(), Some(unread));
+        }
+        Ok(Some(self.entries[0].0))
+    }
+}
+
+impl Merge<'_> {
+    /// Returns the live entries in order, the key at which they end, and the stored bytes of the dead ones among them.
+    async fn find_survivors(&mut self) -> Result<(Vec<Survivor>, Key, u64), Stop> {
+        let (replacer, keys) = (self.replacer, self.job.order.rectangle.keys());
+        let first_of_runs =
+            self.cursors.iter_mut().filter(|it| it.source.rectangle.keys().start <= keys.start);
+        try_join_all(first_of_runs.map(|cursor| cursor.peek(replacer))).await?;
+        // A source is listed by its first key, and with no birth, until it has been looked into.
+        let first_keys = self.cursors.iter().map(|it| it.source.rectangle.keys().start);
+        let mut next =
+            BinaryHeap::from_iter(first_keys.zip(0..).map(|(key, source)| Reverse((key, None, source))));
+        let summary = std::collections::BTreeSet::from_iter(replacer.live_summary().summary);
+        let most_bytes = replacer.output_bytes() * (PASS_BYTES / replacer.output_bytes()).max(1);
+        let (mut survivors, mut live_bytes, mut dead_bytes) = (Vec::new(), 0, 0);
+        let (mut step, passed_over) = (Vec::<Survivor>::new(), PassedOver::default());
+        while !next.is_empty() && live_bytes < most_bytes && survivors.len() < MOST_ENTRIES {
+            while let Some(&Reverse((key, born, source))) = next.peek()
+                && (step.len() < ENTRIES_PER_STEP || step[step.len() - 1].name.key == key)
+            {
+                next.pop();
+                let cursor: &mut Cursor = &mut self.cursors[source];
+                let entry = born.and_then(|_| cursor.entries.pop_front());
+                step.extend(entry.map(|(name, place)| Survivor { name, place, source }));
+                next.extend(
+                    cursor.peek(replacer).await?.map(|name| Reverse((name.key, Some(name.born), source))),
+                );
+            }
+            let verdicts = replacer.map.liveness_of(step.iter().map(|it| it.name), &passed_over).await?;
+            for (entry @ Survivor { name, place, source }, verdict) in step.drain(..).zip(verdicts) {
+                let is_stale_summary =
+                    matches!(name.key.subject(), Subject::Summary(_)) && !summary.contains(&name.born);
+                if verdict == Liveness::Live && !is_stale_summary {
+                    self.cursors[source].live_bytes += plain_bytes(name.key, place.stored_bytes() as usize);
+                    live_bytes += u64::from(place.stored_bytes());
+                    survivors.push(entry);
+                } else {
+                    dead_bytes += u64::from(place.stored_bytes());
+                }
+            }
+            replacer.ownership.host.yield_now().await;
+        }
+        Ok((survivors, next.peek().map_or(keys.end, |&Reverse((key, ..))| key), dead_bytes))
+    }
+
+    /// Notes what has been found in the sources that lie before the `end`. Returns false if a run was to be rewritten for garbage
+    /// that is not in this part of it.
+    fn is_worthwhile(&self, end: Key) -> bool {
+        let (accounting, order) = (&self.replacer.accounting, self.job.order);
+        let (kept, mut expected_bytes, mut found_bytes) = (accounting.measure().0, 0, 0);
+        let counted = Vec::from_iter(self.cursors.iter().filter(|it| it.source.rectangle.keys().end <= end));
+        let dead_bytes = |it: &Cursor| it.source.contents.plain_bytes.saturating_sub(it.live_bytes);
+        for cursor in &counted {
+            let at = kept.binary_search_by_key(&cursor.source.rectangle, |it| it.source.rectangle);
+            expected_bytes += at.map_or(0, |at| kept[at].dead_bytes);
+            found_bytes += dead_bytes(cursor);
+        }
+        let is_one_run =
+            self.cursors.iter().all(|it| it.source.rectangle.births() == order.rectangle.births());
+        let is_futile = order.cause == Cause::Garbage && is_one_run && 2 * found_bytes < expected_bytes;
+        let (mut estimates, now) = (accounting.estimates.borrow_mut(), self.replacer.ownership.host.now());
+        for cursor in counted {
+            let number = cursor.source.extent.id.number;
+            if is_futile {
+                estimates.note_futile_count(number, now);
+            }
+            estimates.note_count(number, dead_bytes(cursor));
+        }
+        !is_futile
+    }
+
+    /// Returns the reads that the survivors take, in the order in which they are first needed.
+    fn plan_reads(&self, survivors: &[Survivor]) -> Vec<Read> {
+        // For each source this has its latest read, and the slot before which that must end.
+        let (mut reads, mut latest) = (Vec::<Read>::new(), vec![None::<(usize, u32)>; self.cursors.len()]);
+        for &Survivor { place, source, .. } in survivors {
+            for slot in place.slots() {
+                match latest[source] {
+                    Some((nth, limit)) if slot < limit.min(reads[nth].slots.end + MOST_SKIPPED_SLOTS) => {
+                        reads[nth].slots.end = slot + 1
+                    }
+                    _ => {
+                        latest[source] = Some((reads.len(), slot + self.slots_in_a_row(source, slot)));
+                        reads.push(Read { source, slots: slot..slot + 1 });
+                    }
+                }
+            }
+        }
+        reads
+    }
+
+    fn slots_in_a_row(&self, source: usize, first: u32) -> u32 {
+        let extent = self.cursors[source].source.extent;
+        match self.replacer.extents.all().entry(extent.id.number).map(|entry| entry.scheme) {
+            Some(Scheme::Stripe(stripe)) => {
+                Geometry::new(stripe, extent.shape.slots()).run_from(first).count.min(MAX_CALL_SLOTS)
+            }
+            _ => MAX_CALL_SLOTS,
+        }
+    }
+
+    async fn read(&self, Read { source, slots }: Read) -> Result<(Range<u32>, Revealed), Stop> {
+        let (Replacer { extent_reader, scheduler, .. }, extent) =
+            (self.replacer, self.cursors[source].source.extent);
+        let _permit =
+            scheduler.admit(scheduler::Class::CleaningRead, slots.len() as u32, self.job.urgency).await;
+        let attempt = async || {
+            extent_reader.fetch_cold(extent, slots.clone(), ReadOptions::plain(Class::Background)).await
+        };
+        Ok((slots.clone(), self.replacer.read(extent.id.number, attempt).await?))
+    }
+
+    /// Reads the survivors' bytes. The `heat` is that of each source's slots.
+    fn entries(
+        &self,
+        survivors: &[Survivor],
+        heat: &[Vec<Heat>],
+    ) -> impl Stream<Item = Result<Vec<Entry>, Stop>> {
+        let reads = Box::pin(
+            stream::iter(self.plan_reads(survivors)).map(|read| self.read(read)).buffered(READS_AT_ONCE),
+        );
+        let buffers = vec![(0..0, Revealed::default()); self.cursors.len()];
+        stream::try_unfold((survivors, reads, buffers), move |(left, mut reads, mut buffers)| async move {
+            let (step, rest) = left.split_at(step_length(left, |it| it.name.key));
+            let mut entries = Vec::with_capacity(step.len());
+            for &Survivor { name, place, source } in step {
+                let mut stored = [Bytes::new(), Bytes::new()];
+                for (slot, stored) in place.slots().zip(&mut stored) {
+                    if !buffers[source].0.contains(&slot) {
+                        buffers[source] = reads.try_next().await?.expect("each slot has a read");
+                    }
+                    let ((slots, read), start) = (&buffers[source], slot * BLOCK_BYTES as u32);
+                    let within = |offset: u32| (offset.saturating_sub(start) as usize).min(BLOCK_BYTES);
+                    *stored = read
+                        .block(slot - slots.start)
+                        .slice(within(place.bytes().start)..within(place.bytes().end))
+                        .into();
+                }
+                // An entry is on flash only if all its slots are. By the hottest, heat would spread with each merge.
+                let on_flash =
+                    place.slots().map(|slot| heat[source].get(slot as usize).copied()).min().flatten();
+                entries.push(Entry {
+                    name,
+                    heat: self.replacer.heat_of(name, on_flash.unwrap_or(Heat::COLD)),
+                    stored,
+                });
+            }
+            self.replacer.ownership.host.yield_now().await;
+            Ok((!step.is_empty()).then_some((entries, (rest, reads, buffers))))
+        })
+    }
+}

@@ -1,0 +1,103 @@
+//! Says which names a flush or a merge must copy. Whatever it calls dead is destroyed, so in doubt a name is live.
+//!
+//! A name that has died never comes back. So an answer stays safe, provided that the name had entered the map by then.
+
+use std::ops::Range;
+
+use weir_format::extent::{Name, Subject};
+
+use super::page::FANOUT;
+use super::{BlockMap, Location, OutOfReach, PageKey, PagedMap, PassedOver};
+use crate::error::IoError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Liveness {
+    /// The map refers to it, or a page that cannot be read may do so.
+    Live,
+    /// Nothing will read it once a checkpoint that begins from now on has been committed, but it may still be counted.
+    Superseded,
+    Dead,
+}
+
+impl Liveness {
+    fn live_if(is_live: bool) -> Self {
+        if is_live { Self::Live } else { Self::Dead }
+    }
+}
+
+impl BlockMap {
+    /// A head's changed pages will be stored again, and a snapshot's never are. The map knows nothing of summaries.
+    pub(super) fn liveness(&self, Name { key, born }: Name, is_head: bool) -> Liveness {
+        match key.subject() {
+            Subject::Block(block) => self.liveness_of_block(block, born),
+            Subject::Leaf(leaf) => self.liveness_of_page(PageKey::Leaf(leaf), born, is_head),
+            Subject::Index(index) => self.liveness_of_page(PageKey::Index(index), born, is_head),
+            Subject::Summary(_) => Liveness::Live,
+        }
+    }
+
+    fn liveness_of_block(&self, block: u64, born: Location) -> Liveness {
+        match self.locate(block) {
+            Ok(entry) if entry == Some(born) => Liveness::Live,
+            // A lost page that returns fills in the entries that still say lost, with whichever versions it has.
+            Ok(entry)
+                if self.may_have_lost_entries() && !self.lost_pages_over(&(block..block + 1)).is_empty() =>
+            {
+                if entry.is_some_and(Location::is_lost) {
+                    Liveness::Live
+                } else {
+                    Liveness::Superseded
+                }
+            }
+            Ok(_) => Liveness::Dead,
+            Err(_) if self.deferred_at(block).is_some_and(|at| at != born) => Liveness::Superseded,
+            Err(_) => Liveness::Live,
+        }
+    }
+
+    fn liveness_of_page(&self, key: PageKey, born: Location, is_head: bool) -> Liveness {
+        // A lost index page may name any leaf that was born before it.
+        let may_return = |(lost, at): (PageKey, Option<Location>)| match (lost, key) {
+            (PageKey::Index(_), PageKey::Leaf(_)) => Some(born) <= at,
+            _ => (lost, at) == (key, Some(born)),
+        };
+        match self.stored_at(key) {
+            _ if self.lost_pages_over(&key.blocks()).into_iter().any(may_return) => Liveness::Live,
+            Ok(at) if at == Some(born) && is_head && self.changed.contains(&key) => Liveness::Superseded,
+            Ok(at) => Liveness::live_if(at == Some(born)),
+            Err(_) => Liveness::Live,
+        }
+    }
+}
+
+impl PagedMap {
+    /// Answers for each of the names, after reading the pages that it takes.
+    pub async fn liveness_of(
+        &self,
+        names: impl Iterator<Item = Name> + Clone,
+        passed_over: &PassedOver,
+    ) -> Result<Vec<Liveness>, IoError> {
+        let (mut blocks, mut leaves) = (Vec::<Range<u64>>::new(), Vec::new());
+        for name in names.clone() {
+            match name.key.subject() {
+                Subject::Block(block)
+                    if blocks.last().is_some_and(|it| it.start / FANOUT == block / FANOUT) => {}
+                Subject::Block(block) if !self.borrow().is_deferred(block) => blocks.push(block..block + 1),
+                Subject::Leaf(leaf) => leaves.push(leaf),
+                _ => {}
+            }
+        }
+        let mut pins = self.pin_what_is_left(blocks.into_iter(), passed_over, OutOfReach::PassOver).await?;
+        for leaf in leaves {
+            // Its index page alone says whether a leaf is the current one.
+            pins.push(self.borrow().pin(leaf..leaf + 1));
+            let missing = || self.borrow().stored_at(PageKey::Leaf(leaf)).err();
+            while let Some(missing) = missing().filter(|&it| !passed_over.contains(it)) {
+                self.load_unless_lost(missing, passed_over, OutOfReach::PassOver).await?;
+            }
+        }
+        self.check_sound()?;
+        let (map, is_head) = (self.borrow(), !self.ownership.info.is_snapshot);
+        Ok(names.map(|name| map.liveness(name, is_head)).collect())
+    }
+}
