@@ -75,7 +75,7 @@ pub enum Opened {
         space: Space,
         /// The volume's factor on [`Space::garbage_allowance`](super::Space::garbage_allowance). It is above 1 if the volume writes more than others.
         garbage_weight: f32,
-        /// Whether a snapshot of the volume has lately been read from end to end, so that sorting its blocks is likely to pay.
+        /// Nothing sets this any more.
         is_backed_up: Added<10, bool>,
         /// A store that has reached this metadata version has recorded the extent.
         metadata_version: MetadataVersion,

@@ -1,4 +1,5 @@
-//! Turning write-cold copies into stripes. `journal/when-data-is-cold.md` has the reasons.
+//! Turning write-cold copies into stripes. `journal/when-data-is-cold.md` has the reasons. From version 11 on a log is
+//! [flushed](super::flushes) instead, and only a cold extent that found no place as a stripe is encoded.
 //!
 //! Extents wait in the order in which they were sealed. The space map counts both the copies and the stripe while
 //! it is built, so headroom holds whichever of them is left in the end.
@@ -104,6 +105,9 @@ impl Rewrites {
     ) {
         let Some(extent) = extents.get(&id) else { return };
         let policy = versions.policy_of(volumes, extents, id);
+        if self.flushes.is_switched_on && !id.number.is_cold() {
+            return self.flushes.consider(id, extent, policy);
+        }
         let is_replicated = extent.layout.scheme() == Scheme::Copies(policy.copies());
         let gain_bytes = gain_bytes(policy, slots(extent));
         let is_too_short = |stripe| may_lose_twins(Scheme::Stripe(stripe), extent);

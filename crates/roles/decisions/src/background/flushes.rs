@@ -46,6 +46,8 @@ const OLD_SLOTS_AT_ONCE: u32 = 65_536;
 
 #[derive(Default)]
 pub struct Flushes {
+    /// Until then logs are encoded. Those that are waiting for that at the switch still are.
+    pub is_switched_on: bool,
     due: BTreeMap<VolumeId, Due>,
     next_round: Instant,
     /// The raw bytes that flushing would free if nothing compressed, for each sealed extent of copies and for each policy.
@@ -94,7 +96,7 @@ fn is_moving(first: Option<(Rectangle, Instant)>, now: Instant) -> bool {
 }
 
 impl Flushes {
-    pub fn consider(&mut self, id: ExtentId, extent: &Extent, policy: Policy) {
+    pub(super) fn consider(&mut self, id: ExtentId, extent: &Extent, policy: Policy) {
         self.withdraw(id);
         if !id.number.is_cold()
             && !is_open(extent)

@@ -1,4 +1,5 @@
-//! Squeezing the dead slots out of extents that snapshots keep. `journal/squeezing.md` has the reasons.
+//! Squeezing the dead slots out of extents that snapshots keep. `journal/squeezing.md` has the reasons. Only gateways of
+//! release 0.3 ask for it, so it ends with version 10.
 //!
 //! A snapshot's owner says which slots are live, and repeats that until the extent has been squeezed. So nothing here is
 //! durable, and a request that cannot be carried out just now is simply dropped. References to a sealed extent only

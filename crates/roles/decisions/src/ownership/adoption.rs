@@ -9,7 +9,7 @@ use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Notification, Space};
 
-use super::{Sessions, Volumes};
+use super::{Sessions, Volume, Volumes};
 use crate::context::Context;
 
 /// A client that is about to come back through some gateway gets the first chance.
@@ -17,6 +17,8 @@ const FIRST_OFFER_AFTER: Duration = Duration::from_secs(1);
 const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// An owner may find that garbage is not worth cleaning, and let the volume go again.
 const GARBAGE_OFFER_AGAIN_AFTER: Duration = Duration::from_secs(30);
+/// No merge is made for less.
+const THINNEST_GARBAGE_SHARE: f32 = 0.015;
 /// After a partition, the first gateway to be back is not handed the volumes of those just behind it.
 const ADOPTER_STEADY_FOR: Duration = Duration::from_secs(2);
 /// Gateways that have no business in a cell join it until it has this many, so that one can always adopt.
@@ -53,6 +55,7 @@ impl Volumes {
         sessions: &mut Sessions,
         space: Space,
         is_repairing: bool,
+        weight_of: impl Fn(&Volume) -> f32,
     ) {
         let now = cx.now;
         let is_due = |volumes: &Volumes| volumes.offers.first().is_some_and(|&(at, _)| at <= now);
@@ -80,7 +83,7 @@ impl Volumes {
                 continue;
             }
             self.schedule_offer(id, now + OFFER_AGAIN_AFTER);
-            if self.needs_owner(cx.now, space, is_repairing, id) {
+            if needs_owner(cx.now, space, is_repairing, &self[id], weight_of(&self[id])) {
                 let volume = self.volume_mut(id);
                 volume.last_offered = Some(now);
                 // One gateway is asked for a while before the next is, so that a slow claim does not race another's.
@@ -127,20 +130,17 @@ impl Volumes {
             sessions.tell_owner(cx, self, info.id, Notification::Adopt(info));
         }
     }
+}
 
-    fn needs_owner(&self, now: Instant, space: Space, is_repairing: bool, id: VolumeId) -> bool {
-        let volume = &self[id];
-        let garbage_bytes = volume.record.garbage.0;
-        let live_bytes = volume.live_raw_bytes();
-        let is_rested = volume.last_offered.is_none_or(|at| now - at >= GARBAGE_OFFER_AGAIN_AFTER);
-        if volume.record.info.is_snapshot {
-            // It reports only garbage that is worth a squeeze, but that can wait for a repair.
-            return space.under_pressure || (is_rested && !is_repairing);
+fn needs_owner(now: Instant, space: Space, is_repairing: bool, volume: &Volume, weight: f32) -> bool {
+    let garbage_share = volume.record.garbage.0 as f32 / volume.live_raw_bytes().max(1) as f32;
+    let is_rested = volume.last_offered.is_none_or(|at| now - at >= GARBAGE_OFFER_AGAIN_AFTER);
+    let is_overrun = is_rested && garbage_share > space.garbage_allowance * weight;
+    match volume.record.info.is_snapshot {
+        true => {
+            garbage_share > THINNEST_GARBAGE_SHARE && (space.under_pressure || (is_overrun && !is_repairing))
         }
-        // With no writer, no more garbage will come to make cleaning cheaper, so an idle volume is allowed less than a
-        // busy one.
-        let allowed_bytes = (live_bytes as f64 * f64::from(space.garbage_allowance.min(1.0)) / 4.0) as u64;
-        volume.kept.open_extents > 0 || space.under_pressure || (garbage_bytes > allowed_bytes && is_rested)
+        false => volume.kept.open_extents > 0 || space.under_pressure || is_overrun,
     }
 }
 

@@ -213,7 +213,6 @@ impl Volumes {
         sessions: &mut Sessions,
         Activity { volume: id, revision, usage }: Activity,
     ) {
-        self.watch_for_backup(cx.now, id, usage.reads);
         let volume = self.volume_mut(id);
         volume.usage = Some((cx.now, usage));
         if revision < volume.record.info.revision {

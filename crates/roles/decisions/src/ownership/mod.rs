@@ -2,7 +2,6 @@
 
 mod adoption;
 mod attachments;
-mod backups;
 mod begun_deletions;
 mod canvass;
 mod claims;

@@ -63,10 +63,6 @@ pub struct Volume {
     pub refused_host: Option<Box<RefusedHost>>,
     /// Its extents below this number may have been opened by others than its present owner.
     pub(super) inherited_below: ExtentNumber,
-    /// About how much of a snapshot has been read with long reads.
-    pub(super) scanned_bytes: u64,
-    /// When one of a head's snapshots was last [backed up](super::backups).
-    pub(super) backed_up_at: Option<Instant>,
     /// The most that any of a head's snapshots refers to.
     largest_snapshot_bytes: u64,
     /// The longest summary among them.
@@ -456,8 +452,6 @@ impl Volumes {
             target_refused_at: None,
             refused_host: None,
             inherited_below: ExtentNumber(0),
-            scanned_bytes: 0,
-            backed_up_at: None,
             largest_snapshot_bytes: 0,
             longest_snapshot_summary_slots: 0,
         };

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{PieceId, Policy, Scheme, slot};
 use weir_host::Instant;
@@ -265,10 +265,15 @@ impl SpaceAccounts {
         volumes.garbage_bytes() + self.pending_free_bytes - self.written_off_bytes + self.building_bytes
     }
 
-    /// Returns the part of those that will be free whoever is away. The garbage of a snapshot is freed only if it is
-    /// thick enough, and only while its extent has all its pieces.
+    /// Returns the part of those that will be free whoever is away. Before version 11, nothing is sure to free the
+    /// garbage of a snapshot.
     pub(super) fn sure_bytes(&self, volumes: &Volumes) -> u64 {
-        self.returning_bytes(volumes) - volumes.frozen_garbage_bytes()
+        self.returning_bytes(volumes)
+            - if self.merges_snapshots() { 0 } else { volumes.frozen_garbage_bytes() }
+    }
+
+    pub(super) fn merges_snapshots(&self) -> bool {
+        Gate::<11>::open(self.settings.cluster_version).is_ok()
     }
 
     /// What encoding might gain does not count: its stripes may never find a place.

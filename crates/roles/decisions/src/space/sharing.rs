@@ -22,8 +22,8 @@ impl SpaceAccounts {
         }
     }
 
-    /// New blocks may have been admitted against the garbage of these `heads`. A snapshot keeps that, unless it is worth
-    /// a squeeze, so overwrites must have their room without it.
+    /// New blocks may have been admitted against the garbage of these `heads`. Before version 11 a snapshot
+    /// keeps that, so overwrites must have their room without it.
     pub fn check_can_spare_garbage_of(
         &self,
         volumes: &Volumes,
@@ -53,7 +53,7 @@ impl SpaceAccounts {
             let level = self.level(copies);
             matters(level) && level.free_bytes + other_bytes / u64::from(copies) <= level.sure_floor_bytes()
         };
-        if own_bytes > 0 && volumes.copies_in_use().any(is_short) {
+        if own_bytes > 0 && !self.merges_snapshots() && volumes.copies_in_use().any(is_short) {
             return Err(refusal!(
                 NoSpace,
                 "the cell is full but for garbage that a snapshot would keep: try again once that has been \

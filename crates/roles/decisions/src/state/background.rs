@@ -86,6 +86,9 @@ impl ControllerState {
 
     pub fn squeeze(&mut self, call: Squeeze) -> Result<Squeezed, Refusal> {
         self.check_owner(call.volume, call.epoch)?;
+        if self.rewrites.flushes.is_switched_on {
+            return Ok(Squeezed::NotYet);
+        }
         let (answer, is_queued) = self.rewrites.queue_squeeze(
             &self.cx,
             &self.volumes,

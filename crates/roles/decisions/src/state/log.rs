@@ -107,8 +107,8 @@ impl ControllerState {
             extent,
             grade,
             space: self.space.summary(),
-            garbage_weight: self.space.garbage_weight(&self.volumes, volume),
-            is_backed_up: Added::always(self.volumes.is_backed_up(self.cx.now, volume)),
+            garbage_weight: self.space.garbage_weight(&self.volumes[volume]),
+            is_backed_up: Added::default(),
             metadata_version: self.cx.metadata_version,
         }
     }

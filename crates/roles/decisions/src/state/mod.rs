@@ -53,6 +53,7 @@ use rand::rngs::{SmallRng, StdRng};
 pub use recorders::RecorderEvent;
 use recovery::RecoveryState;
 use status::{Expiries, Ledger, SlowDisks, Spares};
+use weir_core::compat::Gate;
 use weir_core::{MetadataVersion, Restoration, Term, VolumeId};
 use weir_host::{Instant, Outage};
 use weir_wire::Warning;
@@ -216,6 +217,7 @@ impl ControllerState {
             slow_disks: SlowDisks::default(),
             failure_domain_warning,
         };
+        state.rewrites.flushes.is_switched_on = Gate::<11>::open(state.cell.cluster_version()).is_ok();
         state.scrubbing.recall_wrong_parity(&mut state.cx, &mut state.nodes);
         state.sessions.inherit_sightings(now, records.sightings);
         state.sessions.inherit_uses(records.uses);
@@ -261,7 +263,9 @@ impl ControllerState {
         self.volumes.pursue_vacatings(&mut self.cx, &mut self.sessions);
         self.volumes.pursue_former_hosts(&mut self.cx, &mut self.sessions);
         let (space, is_repairing) = (self.space.summary(), self.repairs.is_repairing());
-        self.volumes.offer_ownerless_volumes(&mut self.cx, &mut self.sessions, space, is_repairing);
+        self.volumes.offer_ownerless_volumes(&mut self.cx, &mut self.sessions, space, is_repairing, |it| {
+            self.space.garbage_weight(it)
+        });
         self.volumes.remind_owners_of_garbage(&mut self.cx, &mut self.sessions, space);
         self.watch_versions();
         self.watch_trash();
@@ -271,6 +275,7 @@ impl ControllerState {
         }
         self.watch_marks();
         self.watch_losses();
+        self.watch_flushes();
         self.give_up_unsaved_pieces();
         self.repairs.observe_clients(self.cx.now, &self.space, &self.jobs, &self.counters, &self.latencies);
         self.with_repairs(|repairs, env| repairs.watch_repairs(env));

@@ -136,7 +136,7 @@ impl ControllerState {
         Ok(self.extents.lowest_numbered(wanted.map(|(id, _)| id), DescribeRectangle::PER_PAGE))
     }
 
-    pub fn watch_flushes(&mut self) {
+    pub(super) fn watch_flushes(&mut self) {
         let Ok(gate) = Gate::open(self.cell.cluster_version()) else { return };
         if self.rewrites.flushes.is_round_due(self.cx.now)
             && self.nodes.may_change_disks(self.cx.now, &self.cell)

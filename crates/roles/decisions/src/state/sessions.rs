@@ -282,7 +282,7 @@ impl ControllerState {
             rested: Added::always(rested),
             garbage_weight: Added::if_switched_on(
                 self.cell.cluster_version(),
-                self.space.garbage_weight(&self.volumes, id),
+                self.space.garbage_weight(&self.volumes[id]),
             ),
         }
     }

@@ -62,6 +62,7 @@ impl ControllerState {
 
         tracing::info!(version, "switching a new version on");
         self.cell.raise_version(&mut self.cx);
+        self.rewrites.flushes.is_switched_on = true;
         self.space.set_cluster_version(self.cell.version_of_slots(&self.cx));
         Ok(())
     }

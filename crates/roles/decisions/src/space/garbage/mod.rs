@@ -14,13 +14,12 @@ use std::time::Duration;
 use allowance::{CellCondition, GarbageAllowance, SpareRoom};
 use shares::{GarbageShares, WriteHistory};
 use smallvec::SmallVec;
-use weir_core::VolumeId;
 use weir_host::Instant;
 use weir_wire::types::NodeState;
 
 use crate::extents::Extents;
 use crate::membership::Membership;
-use crate::ownership::Volumes;
+use crate::ownership::{Volume, Volumes};
 use crate::space::{Backlog, SpaceAccounts};
 
 /// How often the allowance is divided among the volumes anew.
@@ -57,8 +56,8 @@ impl SpaceAccounts {
     }
 
     /// Returns the factor by which the volume's owner multiplies the cell's allowance.
-    pub fn garbage_weight(&self, volumes: &Volumes, volume: VolumeId) -> f32 {
-        self.garbage.shares.weight_of(WriteHistory::of(&volumes[volume]))
+    pub fn garbage_weight(&self, volume: &Volume) -> f32 {
+        self.garbage.shares.weight_of(WriteHistory::of(volume))
     }
 
     /// Returns how far the free room has fallen from where it is tight, which is 0, to where writes wait, which is 1. It is
