@@ -11,7 +11,7 @@ fn encoded(rig: &mut Rig) -> u64 {
 
 #[test]
 fn cold_extents_become_stripes_and_their_copies_go_only_after_the_switch() {
-    let mut rig = Rig::new(&[64; 8]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     let (_, owned) = rig.attach(striped(3));
     rig.write(owned, 4);
     rig.hold_builds = true;
@@ -28,7 +28,7 @@ fn cold_extents_become_stripes_and_their_copies_go_only_after_the_switch() {
 
 #[test]
 fn parity_that_was_found_wrong_is_rebuilt_although_the_leader_changes() {
-    let mut rig = Rig::new(&[64; 8]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     let (_, owned) = rig.attach(striped(2));
     let number = rig.write(owned, 1)[0].number;
     rig.run(12.0);
@@ -52,7 +52,7 @@ fn parity_that_was_found_wrong_is_rebuilt_although_the_leader_changes() {
 
 #[test]
 fn a_check_of_parity_condemns_no_piece_that_it_was_not_about() {
-    let mut rig = Rig::new(&[64; 8]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     let (_, owned) = rig.attach(striped(3));
     let numbers = Vec::from_iter(rig.write(owned, 2).iter().map(|extent| extent.number));
     rig.run(16.0);
@@ -64,7 +64,7 @@ fn a_check_of_parity_condemns_no_piece_that_it_was_not_about() {
 
 #[test]
 fn the_worker_of_a_check_cannot_have_all_the_parity_of_a_stripe_rebuilt() {
-    for mut rig in [Rig::new(&[64; 8]), Rig::without_keys(&[64; 8])] {
+    for mut rig in [Rig::with_keys_before_upgrade(&[64; 8]), Rig::before_upgrade(&[64; 8])] {
         let (_, owned) = rig.attach(striped(3));
         let number = rig.write(owned, 1)[0].number;
         rig.run(16.0);
@@ -79,7 +79,7 @@ fn the_worker_of_a_check_cannot_have_all_the_parity_of_a_stripe_rebuilt() {
 
 #[test]
 fn a_scrub_checks_the_parity_of_a_stripe_that_is_being_moved() {
-    let mut rig = Rig::without_keys(&[64; 8]);
+    let mut rig = Rig::before_upgrade(&[64; 8]);
     let (_, owned) = rig.attach(striped(2));
     let number = rig.write(owned, 1)[0].number;
     rig.run(12.0);
@@ -97,8 +97,8 @@ fn a_scrub_checks_the_parity_of_a_stripe_that_is_being_moved() {
 
 #[test]
 fn a_stripe_whose_data_disagrees_with_all_its_parity_is_left_alone_and_reported_until_it_is_gone() {
-    left_alone_and_reported(Rig::without_keys(&[64; 8]), "disagrees with all of their parity");
-    left_alone_and_reported(Rig::new(&[64; 8]), "disagrees with their parity");
+    left_alone_and_reported(Rig::before_upgrade(&[64; 8]), "disagrees with all of their parity");
+    left_alone_and_reported(Rig::with_keys_before_upgrade(&[64; 8]), "disagrees with their parity");
 }
 
 fn left_alone_and_reported(mut rig: Rig, warning: &str) {
@@ -126,7 +126,7 @@ fn left_alone_and_reported(mut rig: Rig, warning: &str) {
 
 #[test]
 fn dying_and_tiny_extents_are_not_encoded() {
-    let mut rig = Rig::new(&[64; 8]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     let (session, owned) = rig.attach(striped(3));
     let dying = vec![ExtentId { volume: owned.volume, number: rig.write(owned, 1)[0].number }];
     rig.cell.renew(Renew { dying, ..rig.renewal_call(session) }).unwrap();
@@ -138,7 +138,7 @@ fn dying_and_tiny_extents_are_not_encoded() {
 
 #[test]
 fn encoding_that_races_with_deletion_repair_or_failover_leaks_nothing() {
-    let mut rig = Rig::new(&[64; 9]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 9]);
     let (_, owned) = rig.attach(striped(3));
     let written = rig.write(owned, 30);
     rig.hold_builds = true;
@@ -155,7 +155,7 @@ fn encoding_that_races_with_deletion_repair_or_failover_leaks_nothing() {
 
 #[test]
 fn a_stripe_that_is_being_built_as_a_drain_begins_leaves_no_piece_on_the_drained_node() {
-    let mut rig = Rig::new(&[64; 9]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 9]);
     let (_, owned) = rig.attach(striped(3));
     let written = rig.write(owned, 1).remove(0);
     rig.hold_builds = true;
@@ -179,7 +179,7 @@ fn a_stripe_that_is_being_built_as_a_drain_begins_leaves_no_piece_on_the_drained
 
 #[test]
 fn where_stripes_gain_nothing_data_stays_replicated_and_status_says_why() {
-    let mut rig = Rig::new(&[64; 5]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 5]);
     let (_, owned) = rig.attach(striped(3));
     rig.write(owned, 4);
     rig.run(20.0);
@@ -197,7 +197,7 @@ fn where_stripes_gain_nothing_data_stays_replicated_and_status_says_why() {
 #[test]
 fn under_pressure_age_does_not_matter_so_a_cluster_fills_as_stripes_and_keeps_its_headroom() {
     let shape = [2918, 243, 243, 243, 243, 243, 243, 243, 243, 243, 243];
-    let mut rig = Rig::new(&shape);
+    let mut rig = Rig::with_keys_before_upgrade(&shape);
     rig.cell.cx.config.encode_after *= 1000;
     let (_, owned) = rig.attach(striped(2));
     let mut stored_bytes = 0;
@@ -216,7 +216,7 @@ fn under_pressure_age_does_not_matter_so_a_cluster_fills_as_stripes_and_keeps_it
 
 #[test]
 fn under_pressure_young_extents_are_left_to_the_cleaner_while_there_is_much_garbage() {
-    let mut rig = Rig::new(&[64; 8]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     rig.cell.cx.config.encode_after *= 1000;
     let (_, owned) = rig.attach(striped(3));
     rig.write(owned, 64);
@@ -233,7 +233,7 @@ fn under_pressure_young_extents_are_left_to_the_cleaner_while_there_is_much_garb
 
 #[test]
 fn the_wait_for_encoding_goes_on_from_one_controller_to_the_next_and_is_not_cut_short() {
-    let mut rig = Rig::new(&[64; 8]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     let (_, owned) = rig.attach(striped(3));
     // The extents must not pass for older than they are, although the clock has not been saved for long.
     rig.run(30.0);

@@ -10,7 +10,7 @@ use crate::FailureDomain::{self, Node, Rack};
 
 /// Returns a cell of `racks` racks with two nodes each, and a volume with 60 extents.
 fn cell(level: FailureDomain, racks: usize, policy: Policy) -> (Rig, Owned) {
-    let mut rig = Rig::new(&[]);
+    let mut rig = Rig::with_keys_before_upgrade(&[]);
     rig.cell.cx.config.may_lower_failure_domain = true;
     fail_over_to(&mut rig, level);
     rig.cell.cx.config.may_lower_failure_domain = false;
@@ -119,7 +119,7 @@ fn label_machines(rig: &mut Rig) {
 
 /// Returns a cell that was begun with no flag, whose eight nodes have no machine labels.
 fn default_cell() -> Rig {
-    let mut rig = Rig::new(&[]);
+    let mut rig = Rig::with_keys_before_upgrade(&[]);
     for node in 0..8 {
         rig.add_node(128);
         rig.nodes[node].beat.profile.labels.rack = Some(format!("r{}", node / 2));

@@ -35,7 +35,7 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
         println!("seed {seed}, with maintenance: {has_maintenance}");
         let mut rng = SmallRng::seed_from_u64(seed);
         let sizes: Vec<u64> = (0..NODES).map(|_| rng.random_range(24..96)).collect();
-        let mut rig = Rig::new(&sizes);
+        let mut rig = Rig::with_keys_before_upgrade(&sizes);
         rig.cell.cx.config.encode_after /= 5;
         let (session, mut owned) = rig.attach(striped(3));
         // Only these two ever lose data, which the policy survives.

@@ -11,6 +11,7 @@ mod encoding;
 mod failure_domains;
 mod fencing_tokens;
 mod fleet;
+mod flushes;
 mod histories;
 mod identity;
 mod long_steps;

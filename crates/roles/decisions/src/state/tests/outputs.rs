@@ -144,6 +144,15 @@ impl Rig {
         self.merge_part(owned, all_keys_of(sources), sources)
     }
 
+    /// The output has so many `slots`, if any, and would have the `plain_slots` if nothing were compressed.
+    pub fn merge_into(&mut self, owned: Owned, sources: &[Extent], slots: u32, plain_slots: u64) -> Extent {
+        let call = OpenOutput { slots, ..self.output_call(owned, all_keys_of(sources)) };
+        let output = (slots > 0).then(|| self.output_for(&call).unwrap());
+        let mut call = self.replace_call(owned, call.rectangle, sources, output);
+        call.output.iter_mut().for_each(|(_, contents)| contents.plain_bytes = plain_slots * 4096);
+        self.replace(&call).unwrap().unwrap_or(sources[0].clone())
+    }
+
     /// Claims a version, and returns the numbers in its whole grant.
     fn granted(&mut self, session: SessionId, volume: VolumeId) -> (Owned, Vec<ExtentNumber>) {
         let Claimed::Granted(grant) = self.claim(session, volume, None) else { panic!("not granted") };

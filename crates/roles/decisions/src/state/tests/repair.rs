@@ -227,7 +227,7 @@ fn a_heartbeat_that_was_on_its_way_from_an_empty_disk_does_not_bring_back_a_forg
 
 #[test]
 fn a_scrub_finishes_without_a_dead_node_and_what_it_found_is_degraded_by_then() {
-    let mut rig = Rig::new(&[64; 8]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     let (_, owned) = rig.attach(striped(2));
     let written = rig.write(owned, 2);
     rig.kill(7);

@@ -225,7 +225,7 @@ fn once_a_fault_has_left_no_reserve_a_checkpoint_may_enter_the_headroom() {
 /// Writes and then trims have taken all that they are given, and there is no garbage. Encoding would make room, but a
 /// stripe needs six nodes, and all but four are full of another volume's copies. Also returns that volume's extents.
 fn with_no_place_for_a_stripe() -> (Rig, Owned, (Owned, Vec<ExtentNumber>)) {
-    let mut rig = Rig::new(&[128; 7]);
+    let mut rig = Rig::with_keys_before_upgrade(&[128; 7]);
     let squatter = another_volume(&mut rig, "squatter", copies(2));
     let (gone, kept) = take_all(&mut rig, squatter, Purpose::Writes)
         .into_iter()

@@ -131,6 +131,11 @@ impl Rig {
         Self::start(node_mib, false, ClusterVersion::OF_THIS_RELEASE)
     }
 
+    /// Its logs are still encoded by nodes, and squeezed.
+    pub fn with_keys_before_upgrade(node_mib: &[u64]) -> Self {
+        Self::start(node_mib, true, ClusterVersion::default())
+    }
+
     pub fn before_upgrade(node_mib: &[u64]) -> Self {
         Self::start(node_mib, false, ClusterVersion::default())
     }

@@ -20,7 +20,7 @@ fn assert_only_its_own_pieces_are_spoiled(rig: &Rig, rogue: usize, misdeed: Misd
 
 #[test]
 fn a_node_that_only_claims_to_have_encoded_an_extent_cannot_have_its_copies_deleted() {
-    let mut rig = Rig::new(&[64; 8]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     let (_, owned) = rig.attach(striped(3));
     rig.write(owned, 1);
     rig.hold_builds = true;
@@ -34,7 +34,7 @@ fn a_node_that_only_claims_to_have_encoded_an_extent_cannot_have_its_copies_dele
 #[test]
 fn every_extent_is_encoded_with_true_pieces_whatever_one_node_does() {
     for (rogue, misdeed) in (0..8).flat_map(|rogue| MISDEEDS.map(|misdeed| (rogue, misdeed))) {
-        let mut rig = Rig::new(&[64; 8]);
+        let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
         let (_, owned) = rig.attach(striped(3));
         rig.write(owned, 20);
         rig.nodes[rogue].misdeed = Some(misdeed);
@@ -61,7 +61,7 @@ fn a_repair_of_two_pieces_ends_with_true_ones_whatever_one_node_does() {
 
 #[test]
 fn status_names_the_worker_of_a_job_whose_pieces_are_false() {
-    let mut rig = Rig::new(&[64; 8]);
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     let (_, owned) = rig.attach(striped(3));
     rig.write(owned, 1);
     rig.hold_builds = true;

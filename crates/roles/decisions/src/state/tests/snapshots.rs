@@ -333,7 +333,7 @@ fn volumes_are_taken_together_only_by_owners_that_all_held_their_writes_at_one_t
 
 #[test]
 fn a_clone_outlives_its_snapshot_and_that_snapshot_s_volume_and_the_last_one_frees_everything() {
-    let mut rig = rig();
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     let (gateway, head) = rig.attach(striped(3));
     let shared = rig.write(head, 3);
     rig.snapshot(head, "v@a", &shared);
@@ -362,7 +362,7 @@ fn a_clone_outlives_its_snapshot_and_that_snapshot_s_volume_and_the_last_one_fre
 
 #[test]
 fn each_gateway_that_reads_a_shared_extent_hears_once_that_it_has_moved() {
-    let mut rig = rig();
+    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
     let (first, head) = rig.attach(striped(3));
     let (second, third, shared) = (rig.join("g1"), rig.join("g2"), rig.write(head, 1));
     rig.snapshot(head, "v@a", &shared);

@@ -248,7 +248,7 @@ fn garbage_on_lost_nodes_is_not_taken_from_what_the_members_store() {
 
 #[test]
 fn the_garbage_of_a_volume_with_no_owner_shrinks_with_it_as_it_is_encoded() {
-    let mut rig = Rig::new(&[256; 8]);
+    let mut rig = Rig::with_keys_before_upgrade(&[256; 8]);
     let (_, owned) = rig.attach(striped(3));
     rig.write(owned, 16);
     rig.cell.set_garbage(owned.volume, Garbage(rig.cell.extents.raw_bytes() / 2));

@@ -18,7 +18,7 @@ struct Frozen {
 
 impl Frozen {
     fn new(node_mib: &[u64], policy: Policy, extents: usize) -> Self {
-        let mut rig = Rig::new(node_mib);
+        let mut rig = Rig::with_keys_before_upgrade(node_mib);
         let (gateway, head) = rig.attach(policy);
         let extents = rig.write(head, extents);
         let snapshot = rig.snapshot(head, "v@a", &extents);
