@@ -129,6 +129,7 @@ impl<'a> Nemesis<'a> {
             self.old_images.insert(node, self.cluster.image_of(node));
             self.remember_the_store();
             self.check_placement_if_answered();
+            self.cluster.check_rectangles();
             let victim = self.any_machine();
             self.start_requests();
             if let Some(&fault) = self.faults.choose(&mut self.rng) {

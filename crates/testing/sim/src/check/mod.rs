@@ -7,4 +7,5 @@ pub(crate) mod liveness;
 pub mod losses;
 pub mod placement;
 mod redundancy;
+mod runs;
 mod space;

@@ -20,6 +20,7 @@ impl Cluster {
         self.wait_for_nodes(&(0..self.shape.nodes()).filter(is_away).collect::<Vec<_>>());
         self.await_redundancy();
         Placement::of(&self.shape, &self.extents());
+        self.check_rectangles();
     }
 
     /// Settles as [`Cluster::settle`] does, and also scrubs, to find and repair damage that nobody has noticed.
