@@ -28,6 +28,7 @@ impl Policy {
     pub const COPIES: [u8; 2] = [2, 3];
 
     pub fn new(copies: u8, stripe: Option<Stripe>) -> Result<Self, PolicyError> {
+        let stripe = stripe.map(Stripe::in_usual_units);
         match stripe {
             _ if !Self::COPIES.contains(&copies) => Err(PolicyError::Copies(copies)),
             Some(stripe) if stripe.parity() < usize::from(copies) - 1 => {
@@ -50,7 +51,10 @@ impl Policy {
 
     /// Whether an extent may stay in this scheme.
     pub fn allows(self, scheme: Scheme) -> bool {
-        scheme == Scheme::Copies(self.copies) || Some(scheme) == self.stripe.map(Scheme::Stripe)
+        match scheme {
+            Scheme::Copies(copies) => copies == self.copies,
+            Scheme::Stripe(stripe) => Some(stripe.in_usual_units()) == self.stripe,
+        }
     }
 
     /// Returns a policy that survives as many failures as either does, both while data is new and once it is cold. It

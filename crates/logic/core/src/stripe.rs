@@ -1,7 +1,7 @@
 //! Stripes, and where each slot of an extent lies in one.
 //!
 //! An extent is cut into rows, and each row into one unit for every data piece. All rows but the last
-//! have units of [`Geometry::UNIT_SLOTS`], so that a stripe can be written a row at a time before its length
+//! have [full units](Stripe::unit_slots), so that a stripe can be written a row at a time before its length
 //! is known. The last row has the smallest unit that holds the rest, and is padded with zeros.
 
 use std::fmt;
@@ -10,11 +10,15 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// The arithmetic that makes parity. It is part of the stored format.
+use crate::compat::Gate;
+
+/// The arithmetic that makes parity, and the length of a unit. It is part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Codec {
     /// Systematic Reed-Solomon over GF(2^8), as pinned by the golden vectors in `weir-erasure`.
     ReedSolomon8,
+    /// The same in units of 4 MiB, so that a merge or a scan reads that much for each seek. Only cold extents have it.
+    InLongUnits(Gate<11>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,6 +44,22 @@ impl Stripe {
 
     pub fn codec(self) -> Codec {
         self.codec
+    }
+
+    pub fn in_long_units(self, gate: Gate<11>) -> Self {
+        Self { codec: Codec::InLongUnits(gate), ..self }
+    }
+
+    /// Returns the stripe as a policy has it.
+    pub fn in_usual_units(self) -> Self {
+        Self { codec: Codec::ReedSolomon8, ..self }
+    }
+
+    pub fn unit_slots(self) -> u32 {
+        match self.codec {
+            Codec::ReedSolomon8 => Geometry::UNIT_SLOTS,
+            Codec::InLongUnits(_) => 4 * Geometry::UNIT_SLOTS,
+        }
     }
 
     pub fn data(self) -> usize {
@@ -98,6 +118,7 @@ impl fmt::Display for Stripe {
 #[derive(Clone, Copy, Debug)]
 pub struct Geometry {
     data: u32,
+    unit_slots: u32,
     slots: u32,
 }
 
@@ -118,10 +139,11 @@ pub struct PieceRun {
 }
 
 impl Geometry {
+    /// Every full unit is a multiple of this.
     pub const UNIT_SLOTS: u32 = 256;
 
     pub fn new(stripe: Stripe, slots: u32) -> Self {
-        Self { data: stripe.data.into(), slots }
+        Self { data: stripe.data.into(), unit_slots: stripe.unit_slots(), slots }
     }
 
     pub fn piece_slots(self) -> u32 {
@@ -129,20 +151,20 @@ impl Geometry {
     }
 
     pub fn rows(self) -> impl Iterator<Item = Row> {
-        (0..self.slots.div_ceil(self.data * Self::UNIT_SLOTS)).map(move |index| self.row(index))
+        (0..self.slots.div_ceil(self.data * self.unit_slots)).map(move |index| self.row(index))
     }
 
     fn row(self, index: u32) -> Row {
-        let first = index * self.data * Self::UNIT_SLOTS;
-        let count = (self.slots - first).min(self.data * Self::UNIT_SLOTS);
-        let at = index * Self::UNIT_SLOTS;
+        let first = index * self.data * self.unit_slots;
+        let count = (self.slots - first).min(self.data * self.unit_slots);
+        let at = index * self.unit_slots;
         Row { extent_slots: first..first + count, piece_slots: at..at + count.div_ceil(self.data) }
     }
 
     /// Returns the longest run that starts at `slot`, which must be in the extent.
     pub fn run_from(self, slot: u32) -> PieceRun {
         assert!(slot < self.slots, "slot {slot} is beyond an extent of {}", self.slots);
-        let row = self.row(slot / (self.data * Self::UNIT_SLOTS));
+        let row = self.row(slot / (self.data * self.unit_slots));
         let (unit, within) = (row.piece_slots.len() as u32, slot - row.extent_slots.start);
         PieceRun {
             piece: (within / unit) as usize,
@@ -163,7 +185,7 @@ impl Geometry {
         if piece >= self.data as usize || at >= self.piece_slots() {
             return None;
         }
-        let row = self.row(at / Self::UNIT_SLOTS);
+        let row = self.row(at / self.unit_slots);
         let unit = row.piece_slots.len() as u32;
         let slot = row.extent_slots.start + piece as u32 * unit + (at - row.piece_slots.start);
         row.extent_slots.contains(&slot).then_some(slot)
@@ -191,8 +213,12 @@ mod tests {
 
     #[test]
     fn every_slot_has_one_place_and_is_found_there_again() {
-        for (data, slots) in [(4, 1), (4, 5), (4, 1024), (4, 1025), (3, 2000), (16, 4097)] {
-            let geometry = Geometry::new(Stripe::new(data, 2).unwrap(), slots);
+        let shapes = [(4, 1), (4, 5), (4, 1024), (4, 1025), (3, 2000), (16, 4097), (4, 4096), (2, 5000)];
+        let stripes = |data| Stripe::new(data, 2).map(|it| [it, it.in_long_units(Gate::early())]).unwrap();
+        for (stripe, slots) in
+            shapes.into_iter().flat_map(|(data, slots)| stripes(data).map(|it| (it, slots)))
+        {
+            let geometry = Geometry::new(stripe, slots);
             assert_eq!(geometry.rows().last().unwrap().piece_slots.end, geometry.piece_slots());
             for slot in 0..slots {
                 let run = geometry.run_from(slot);

@@ -16,7 +16,7 @@ pub(crate) type Known<'a> = SmallVec<[(usize, &'a [u8]); 16]>;
 
 /// Returns the slots of piece `wanted`, from exactly k distinct pieces of equally many whole slots.
 pub(crate) fn interpolate(codec: Codec, known: &Known, wanted: usize) -> Bytes {
-    let Codec::ReedSolomon8 = codec;
+    let (Codec::ReedSolomon8 | Codec::InLongUnits(_)) = codec;
     let weights: SmallVec<[u8; 16]> = known.iter().map(|&(piece, _)| weight(known, piece, wanted)).collect();
     let length = known[0].1.len();
     let mut slots = Vec::with_capacity(length);
@@ -35,7 +35,7 @@ pub(crate) fn interpolate(codec: Codec, known: &Known, wanted: usize) -> Bytes {
 
 /// Like [`interpolate`], but for any equally long parts of the slots' bodies.
 pub(crate) fn interpolate_bytes(codec: Codec, known: &Known, wanted: usize) -> Bytes {
-    let Codec::ReedSolomon8 = codec;
+    let (Codec::ReedSolomon8 | Codec::InLongUnits(_)) = codec;
     let mut sum = vec![0; known[0].1.len()];
     known.iter().for_each(|&(piece, term)| mul_slice_xor(weight(known, piece, wanted), term, &mut sum));
     sum.into()

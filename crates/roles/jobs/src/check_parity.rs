@@ -21,7 +21,8 @@ pub async fn run(shared: &Shared, source: &Source) -> Result<Vec<PieceId>, JobEr
         return Ok(Vec::new());
     };
     let mut wrong = BTreeSet::new();
-    for row in Geometry::new(stripe, source.slots).rows() {
+    // Parity belongs to its place, whatever the units. Short ones take less memory.
+    for row in Geometry::new(stripe.in_usual_units(), source.slots).rows() {
         let units: Vec<_> = reader.as_stored(&all, row.piece_slots).await?.into_iter().enumerate().collect();
         let (data, parity) = units.split_at(stripe.data());
         for unit in parity {

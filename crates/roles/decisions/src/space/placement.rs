@@ -130,9 +130,12 @@ impl SpaceAccounts {
         };
         let allowed = self.allowed_slots(volumes, policy, Grade::Gc, &open)?;
         let wish = Wish { open: &open, policy, least_slots };
-        let placement = (self.find_placement(cx, nodes, volumes, allowed, &wish))
+        let mut placement = (self.find_placement(cx, nodes, volumes, allowed, &wish))
             .or_else(|| self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, &wish))?;
         self.note_placed(cx.now, policy, open.purpose, Grade::Gc);
+        if let Scheme::Stripe(stripe) = &mut placement.scheme {
+            *stripe = stripe.in_long_units(call.gate);
+        }
         Some(self.new_extent(nodes, number, Origin::Cold(call.gate), placement))
     }
 

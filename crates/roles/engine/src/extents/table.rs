@@ -21,7 +21,7 @@ const MAX_PIECES: usize = Stripe::MAX_WIDTH;
 const TIME_UNIT: u64 = Duration::from_millis(1).as_nanos() as u64;
 
 // These are the columns. Those of an entry come first.
-const FIRST_PIECE: usize = 14;
+const FIRST_PIECE: usize = 15;
 /// The halves of the signing key are in this column and the next.
 const KEY: usize = 9;
 /// This has a bit for each piece that is an exception.
@@ -230,6 +230,7 @@ impl Entry {
                 Some(SigningMethod::Locked(..)) => panic!("a leader unlocks every key before it sends any"),
             },
             self.has_twin.into(),
+            matches!(self.scheme, Scheme::Stripe(it) if it != it.in_usual_units()).into(),
         ]
     }
 
@@ -249,6 +250,7 @@ impl Entry {
             bitmap,
             method,
             has_twin,
+            has_long_units,
         ] = std::array::from_fn(|column| row.get(column));
         let key = u128::from(high) << 64 | u128::from(low);
         // The gate was open when the controller chose the method.
@@ -257,7 +259,10 @@ impl Entry {
             1 => Added::always(SigningMethod::AesGcmSiv),
             place => Added::always(SigningMethod::Encrypted(Gate::early(), volume_keys[place - 2])),
         };
-        let stripe = || Stripe::new(data as u8, (width - data) as u8).expect("it was a stripe");
+        let stripe = || {
+            let stripe = Stripe::new(data as u8, (width - data) as u8).expect("it was a stripe");
+            if has_long_units == 1 { stripe.in_long_units(Gate::early()) } else { stripe }
+        };
         Self {
             number: ExtentNumber(number),
             origin: match by_cleaner {
@@ -314,7 +319,8 @@ mod tests {
 
     #[test]
     fn an_extent_comes_back_as_it_was_last_put_and_leaves_nothing_when_removed() {
-        let stripes = [(2, 1), (4, 2), (16, 4)].map(|(k, m)| Scheme::Stripe(Stripe::new(k, m).unwrap()));
+        let [narrow, usual, wide] = [(2, 1), (4, 2), (16, 4)].map(|(k, m)| Stripe::new(k, m).unwrap());
+        let stripes = [narrow, usual, usual.in_long_units(Gate::early()), wide].map(Scheme::Stripe);
         let schemes = [&stripes[..], &[Scheme::Copies(2), Scheme::Copies(3)]].concat();
         let (rng, mut model) = (&mut SmallRng::seed_from_u64(1), BTreeMap::new());
         let mut table = ExtentTable::of(std::iter::empty()).unwrap();

@@ -49,7 +49,7 @@ fn piece_by_rank<R: Ord>(
         }
         Scheme::Stripe(stripe) => {
             let run = Geometry::new(stripe, extent.slots).run_from(slot);
-            (run.piece, run.at, slot - run.at % Geometry::UNIT_SLOTS..slot + run.count)
+            (run.piece, run.at, slot - run.at % stripe.unit_slots()..slot + run.count)
         }
     };
     let piece = layout.pieces()[index];

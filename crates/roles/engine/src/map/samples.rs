@@ -1,6 +1,7 @@
 //! Holds all that a volume stores to the samples of each version.
 
 use bytes::BytesMut;
+use weir_core::compat::Gate;
 use weir_core::{CellId, ExtentNumber, Geometry, SlotBitmap, Stripe, VolumeId};
 use weir_format::record::Record;
 
@@ -40,6 +41,15 @@ fn formats_match_their_samples() {
         let geometry = Geometry::new(Stripe::new(4, 2).unwrap(), 5000);
         for slot in [0, 300, 2500, 4999] {
             samples.fact(&format!("slot {slot} of 5000 in a stripe of 4+2: {:?}", geometry.run_from(slot)));
+        }
+        if samples.version() >= 11 {
+            let geometry = Geometry::new(Stripe::new(4, 2).unwrap().in_long_units(Gate::early()), 5000);
+            for slot in [300, 2500, 4999] {
+                samples.fact(&format!(
+                    "slot {slot} of 5000 in long units of 4+2: {:?}",
+                    geometry.run_from(slot)
+                ));
+            }
         }
     });
 }

@@ -8,8 +8,15 @@ use crate::cluster::{Cluster, id, scheme};
 
 #[test]
 fn any_scheme_becomes_any_other_at_any_length() {
-    for (from, to) in [("3", "4+2"), ("2", "4+1"), ("3", "2+4"), ("3", "16+4"), ("4+2", "3"), ("4+2", "3+2")]
-    {
+    for (from, to) in [
+        ("3", "4+2"),
+        ("2", "4+1"),
+        ("3", "2+4"),
+        ("3", "16+4"),
+        ("4+2", "3"),
+        ("4+2", "3+2"),
+        ("2+1 in long units", "4+2"),
+    ] {
         for slots in [1, 5, 1024, 1025, 4500] {
             assert_eq!(Cluster::holding(from, slots).encode(to), Ok(()), "{slots} slots, {from} to {to}");
         }
@@ -32,7 +39,7 @@ fn jobs_spread_their_reads_over_the_copies() {
 
 #[test]
 fn two_lost_pieces_are_decoded_from_one_read_of_each_row() {
-    let mut cluster = Cluster::holding("4+2", 8400);
+    let mut cluster = Cluster::holding("4+2 in long units", 8400);
     cluster.lose(1);
     cluster.lose(4);
     cluster.repair(&[4, 1]).unwrap();

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::{Bytes, BytesMut};
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
-use weir_core::{Geometry, Heat, PieceId, Scheme, SlotBitmap};
+use weir_core::{Heat, PieceId, Scheme, SlotBitmap, Stripe};
 use weir_jobs::Jobs;
 use weir_wire::node::{
     Build, CheckParity, Class, CrossCheck, Digest, DryRun, JobError, Remnant, Salvage, Selection, Source,
@@ -30,6 +30,11 @@ pub struct Cluster {
 }
 
 pub fn scheme(text: &str) -> Scheme {
+    if let Some(stripe) = text.strip_suffix(" in long units") {
+        return Scheme::Stripe(
+            stripe.parse::<Stripe>().unwrap().in_long_units(weir_core::compat::Gate::early()),
+        );
+    }
     text.parse().map_or_else(|_| Scheme::Stripe(text.parse().unwrap()), Scheme::Copies)
 }
 
@@ -44,7 +49,7 @@ fn address(node: usize) -> String {
 fn pieces_of(extent: &Bytes, scheme: Scheme) -> Vec<Vec<u8>> {
     let Scheme::Stripe(stripe) = scheme else { return vec![extent.to_vec(); scheme.width()] };
     let mut pieces = vec![Vec::new(); stripe.width()];
-    for row in extent.chunks(stripe.data() * Geometry::UNIT_SLOTS as usize * SLOT_BYTES) {
+    for row in extent.chunks(stripe.data() * stripe.unit_slots() as usize * SLOT_BYTES) {
         for (piece, unit) in pieces.iter_mut().zip(weir_erasure::cut_row(stripe, extent.slice_ref(row))) {
             piece.extend_from_slice(&unit);
         }

@@ -194,10 +194,13 @@ fn an_extent_without_entries_is_not_stored() {
 
 #[test]
 fn no_twin_lies_where_one_bad_sector_could_take_it_with_its_original() {
-    for scheme in (2..=16).map(|data| stripe(&format!("{data}+2"))) {
-        let row = scheme.data_pieces() as u32 * weir_core::Geometry::UNIT_SLOTS;
+    let usual = (2..=16).map(|data| weir_core::Stripe::new(data, 2).unwrap());
+    for stripe in usual.flat_map(|it| [it, it.in_long_units(weir_core::compat::Gate::early())]) {
+        let (scheme, row) = (Scheme::Stripe(stripe), stripe.data() as u32 * stripe.unit_slots());
         for entry_slots in (0..200).chain(row - 300..row + 100) {
-            for (summary_slots, pages) in [(0, 1), (1, 1), (0, 2), (3, 5), (0, 62), (0, 254), (200, 55)] {
+            for (summary_slots, pages) in
+                [(0, 1), (1, 1), (0, 2), (3, 5), (0, 62), (0, 254), (200, 55), (0, 1010), (0, 1016)]
+            {
                 let shape = Shape::new(entry_slots, entry_slots + summary_slots, pages, scheme);
                 assert!(shape.is_safe_in(scheme), "{shape:?} in {scheme}");
             }
