@@ -51,6 +51,7 @@ pub struct ExtentTotals {
     pub open_slots: u64,
     pub clear_slots: u64,
     pub raw_bytes: u64,
+    pub cold_extents: u64,
     /// The slots of the cold extents, and how many they would be if nothing were compressed.
     pub cold_slots: u64,
     pub cold_plain_slots: u64,
@@ -70,6 +71,7 @@ impl ExtentTotals {
             open_slots: if is_open_log { slots(extent).into() } else { 0 },
             clear_slots: clear_slots(extent),
             raw_bytes: raw_bytes(scheme, slots(extent)),
+            cold_extents: extent.number.is_cold().into(),
             cold_slots,
             // No extent has more entries than a `u32` counts, whatever its owner has said.
             cold_plain_slots: plain_slots.min(u32::MAX.into()).max(cold_slots),
@@ -85,6 +87,7 @@ impl ExtentTotals {
         change(&mut self.clear_slots, other.clear_slots);
         change(&mut self.raw_bytes, other.raw_bytes);
         change(&mut self.outputs, other.outputs);
+        change(&mut self.cold_extents, other.cold_extents);
         change(&mut self.cold_slots, other.cold_slots);
         change(&mut self.cold_plain_slots, other.cold_plain_slots);
     }

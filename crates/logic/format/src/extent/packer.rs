@@ -38,6 +38,12 @@ impl Packer {
         stored_bytes.div_ceil(BLOCK_BYTES as u64) + u64::from(rest)
     }
 
+    /// Returns about how many slots a short extent takes besides its entries: an index page and a directory with their twins, the
+    /// rest of the last slot, and the padding of a stripe.
+    pub fn usual_overhead_slots(scheme: Scheme) -> u32 {
+        5 + scheme.data_pieces() as u32 / 2
+    }
+
     /// Whether so many more versions of this key fit, with so many stored bytes in all. They must go into one extent together,
     /// since rectangles end between keys.
     pub fn has_room_for(&self, key: Key, versions: u32, stored_bytes: usize) -> bool {

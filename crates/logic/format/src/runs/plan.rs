@@ -67,6 +67,8 @@ pub enum Cause {
     FreshRuns,
     ManyRuns,
     Garbage,
+    /// Neighbours are so short that their indexes are worth saving.
+    ShortExtents,
 }
 
 /// Copy what is live in the rectangle into one output. If that fills up, its own rectangle ends at an earlier key.
@@ -111,6 +113,38 @@ pub fn next_merge(sources: &[Source], limits: &Limits) -> Option<Order> {
         .or_else(|| stretches.clone().find_map(|stretch| merge_fresh_runs(stretch, limits)))
         .or_else(|| bound_runs(stretches.clone(), limits))
         .or_else(|| is_overrun.then(|| free_garbage(stretches, limits))?)
+}
+
+/// Returns the merges that put short neighbours into one output of at most `most_bytes`, each with the bytes that it saves.
+/// The `sources` are in order of rectangle, and each takes `index_bytes` however short it is.
+pub fn packings(sources: &[Source], most_bytes: u64, index_bytes: u64) -> Vec<(Order, u64)> {
+    // Merging a longer one moves more than the thinnest garbage would.
+    let most_short_bytes = ((index_bytes as f64 / LEAST_GARBAGE_SHARE) as u64).min(most_bytes);
+    let groups_of = |lengths: Vec<u64>| {
+        let (mut groups, mut first, mut sum) = (Vec::new(), 0, 0);
+        for (at, bytes) in lengths.into_iter().chain([u64::MAX]).enumerate() {
+            sum = bytes.saturating_add(sum);
+            if sum > most_bytes || bytes > most_short_bytes {
+                groups.extend((at > first + 1).then_some(first..at));
+                (first, sum) = if bytes > most_short_bytes { (at + 1, 0) } else { (at, bytes) };
+            }
+        }
+        groups
+    };
+    let (runs, mut packings) = (runs_of(sources), Vec::new());
+    for stretch in runs.split(|run| run.has_log() || run.is_pinned() || run.width() > 1) {
+        for span in groups_of(stretch.iter().map(|run| run.live_bytes).collect()) {
+            let extents: usize = stretch[span.clone()].iter().map(|run| run.extents.len()).sum();
+            let order = Order { is_fresh: stretch[span.start].is_fresh(), ..order_for(&stretch[span], Cause::ShortExtents) };
+            packings.push((order, (extents as u64 - 1) * index_bytes));
+        }
+        for run in stretch.iter().filter(|run| run.live_bytes > most_short_bytes) {
+            for part in groups_of(run.extents.iter().map(|it| it.live_bytes).collect()) {
+                packings.push((run.order_for_part(part.clone(), Cause::ShortExtents), (part.len() as u64 - 1) * index_bytes));
+            }
+        }
+    }
+    packings
 }
 
 fn merge_fresh_runs(stretch: &[Run], limits: &Limits) -> Option<Order> {
@@ -279,9 +313,13 @@ impl Run<'_> {
         while part.start > 0 && fits(part.start - 1..part.end) {
             part.start -= 1;
         }
+        self.order_for_part(part, Cause::Garbage)
+    }
+
+    fn order_for_part(&self, part: Range<usize>, cause: Cause) -> Order {
         let keys =
             self.extents[part.start].rectangle.keys().start..self.extents[part.end - 1].rectangle.keys().end;
         let rectangle = Rectangle::new(self.births.clone(), keys).expect("a run is in order of key");
-        Order { rectangle, is_fresh: self.is_fresh(), cause: Cause::Garbage }
+        Order { rectangle, is_fresh: self.is_fresh(), cause }
     }
 }

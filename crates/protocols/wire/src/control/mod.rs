@@ -186,10 +186,15 @@ impl Settings {
         if self.has_long_extents() { LONG_ENOUGH_SLOTS.clamp(slots, slots.saturating_mul(2)) } else { slots }
     }
 
+    /// Returns the most slots that a piece has. However short the log's extents are, a cold one must be worth its index.
+    pub fn max_piece_slots(&self) -> u32 {
+        self.max_extent_slots.max(64)
+    }
+
     /// Returns the most slots that an [output](runs::OpenOutput) gets. A stripe may take the room of a largest extent's copies.
     pub fn max_output_slots(&self, policy: Policy) -> u32 {
-        let Some(stripe) = policy.stripe() else { return self.max_extent_slots };
-        let raw_slots = u64::from(self.max_extent_slots) * u64::from(policy.copies());
+        let Some(stripe) = policy.stripe() else { return self.max_piece_slots() };
+        let raw_slots = u64::from(self.max_piece_slots()) * u64::from(policy.copies());
         let slots = raw_slots * stripe.data() as u64 / (stripe.data() + stripe.parity()) as u64;
         (slots as u32).max(self.max_cleaned_slots()).min(MAX_EXTENT_SLOTS)
     }

@@ -56,7 +56,7 @@ impl Repairs {
     fn relieve_nodes_for(&mut self, env: &mut Resources, id: ExtentId, moves_good_pieces: bool) -> bool {
         let waiting = || self.unplaceable.iter().take(MAX_MOVES).map(|id| piece_bytes(&env.extents[id]));
         let largest_bytes =
-            slot::piece_bytes(env.space.settings().max_extent_slots).max(piece_bytes(&env.extents[&id]));
+            slot::piece_bytes(env.space.settings().max_piece_slots()).max(piece_bytes(&env.extents[&id]));
         let needed_bytes = largest_bytes + env.space.bytes_left_by_repair(env.volumes);
         let able = env.nodes.iter().filter(|(_, node)| node.takes_repairs()).map(|(node, _)| node);
         let (roomy, full): (Vec<_>, Vec<_>) =

@@ -90,7 +90,7 @@ impl Rebalancing {
     }
 
     fn plan_evening(&mut self, env: &mut Resources, protected: &[ProtectedScheme]) -> Vec<(ExtentId, Move)> {
-        let least_bytes = UNDERUSED_BY_EXTENTS * slot::bytes_of(env.space.settings().max_extent_slots);
+        let least_bytes = UNDERUSED_BY_EXTENTS * slot::bytes_of(env.space.settings().max_piece_slots());
         if env.cx.now < self.no_evening_before
             || env.space.is_tight()
             || env.space.map().underused_nodes(least_bytes).is_empty()
@@ -130,7 +130,7 @@ impl Rebalancing {
     }
 
     fn worthwhile_bytes(&self, space: &SpaceAccounts, scheme: Scheme) -> u64 {
-        let extent_bytes = slot::bytes_of(space.settings().max_extent_slots);
+        let extent_bytes = slot::bytes_of(space.settings().max_piece_slots());
         let share_bytes = bound_bytes(&space.map().domain_capacities(), scheme) / WORTHWHILE_ONE_IN;
         let is_under_way = self.report.gain_bytes > 0;
         share_bytes.max(4 * extent_bytes) / if is_under_way { 4 } else { 1 }

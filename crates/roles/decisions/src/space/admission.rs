@@ -99,13 +99,13 @@ impl SpaceAccounts {
         let reserves = self.map.reserves();
         let max_slots = cx.config.max_extent_slots.unwrap_or(reserves.largest_extent_slots());
         self.settings = derive_settings(cx, cell, nodes, max_slots.clamp(1, MAX_EXTENT_SLOTS));
-        let reserves = reserves.with_largest_extent(self.settings.max_extent_slots);
-        self.map.set_largest_piece(slot::piece_bytes(self.settings.max_extent_slots));
+        let reserves = reserves.with_largest_extent(self.settings.max_piece_slots());
+        self.map.set_largest_piece(slot::piece_bytes(self.settings.max_piece_slots()));
         self.domains = self.map.domain_capacities().len();
         for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
             level.set_reserves(&reserves, copies);
             level.extent_bytes = reserves.largest_extent_bytes();
-            level.victim_bytes = slot::piece_bytes(self.settings.max_cleaned_slots());
+            level.victim_bytes = slot::piece_bytes(self.settings.max_cleaned_slots().max(self.settings.max_piece_slots()));
             level.capacity_after_losses =
                 [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
         }
@@ -269,10 +269,10 @@ impl SpaceAccounts {
     /// garbage of a snapshot.
     pub(super) fn sure_bytes(&self, volumes: &Volumes) -> u64 {
         self.returning_bytes(volumes)
-            - if self.merges_snapshots() { 0 } else { volumes.frozen_garbage_bytes() }
+            - if self.has_runs() { 0 } else { volumes.frozen_garbage_bytes() }
     }
 
-    pub(super) fn merges_snapshots(&self) -> bool {
+    pub(super) fn has_runs(&self) -> bool {
         Gate::<11>::open(self.settings.cluster_version).is_ok()
     }
 

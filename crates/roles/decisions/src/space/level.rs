@@ -78,6 +78,8 @@ pub struct Level {
     pub(super) flattening_bytes: u64,
     /// The room that overwrites will take as they turn useless stripes into copies.
     pub(super) unstriping_bytes: u64,
+    /// The room that the [indexes](super::indexes) of what is stored may yet take.
+    pub(super) index_bytes: u64,
     /// Whether copies are being turned into stripes, which will make room.
     pub(super) is_being_striped: bool,
     /// Whether room that is sure to come back would lift us above the floor for overwrites.
@@ -134,6 +136,7 @@ impl Default for Level {
             reserved_bytes: 0,
             flattening_bytes: 0,
             unstriping_bytes: 0,
+            index_bytes: 0,
             is_being_striped: false,
             has_room_to_overwrite: false,
             is_down_to_promises: false,
@@ -291,6 +294,7 @@ impl Level {
             self.reserved_bytes,
             self.flattening_bytes,
             self.unstriping_bytes,
+            self.index_bytes,
             self.own_map_bytes,
             self.table_bytes(),
         ]
@@ -315,7 +319,7 @@ impl Level {
 
     /// Returns the free bytes that new data and snapshots must leave even if no snapshot's garbage is ever freed.
     pub(super) fn sure_floor_bytes(&self) -> u64 {
-        [self.reserved_bytes, self.flattening_bytes, self.unstriping_bytes]
+        [self.reserved_bytes, self.flattening_bytes, self.unstriping_bytes, self.index_bytes]
             .into_iter()
             .fold(self.overwrite_floor_bytes(), u64::saturating_add)
     }

@@ -3,6 +3,7 @@
 //! - `level` says how full the cell is, `admission` which writes it takes, and `reserve` how far each kind of work may draw
 //!   on what is left.
 //! - `promises` adds up the room that volumes have been promised, and `reservations` lets them have theirs.
+//! - `indexes` keeps room for the indexes of cold extents.
 //! - `offers` works out the free space that is reported, and `sharing` whether there is room for a snapshot.
 //! - `placement` chooses the size and the nodes of a new extent, and `piece_ids` names its pieces.
 //! - `pending_frees` counts the space that nodes have yet to give back.
@@ -20,6 +21,7 @@ mod conversions;
 mod credit;
 mod drain_trial;
 mod garbage;
+mod indexes;
 mod level;
 mod moves;
 mod narrowing;

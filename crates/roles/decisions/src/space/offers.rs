@@ -29,7 +29,7 @@ impl SpaceAccounts {
                 level.reachable_bytes = level.reachable_bytes.min(left_bytes);
             }
             let bytes = level.writable_bytes(volumes.heads(), self.settings.max_extent_slots);
-            less_copied_leaves(bytes, shared_bytes)
+            less_copied_leaves(self.less_indexes(copies, bytes), shared_bytes)
         };
         let level = self.level(copies);
         let Some(wider) = self.wider_level(volumes, copies) else { return writable(copies) };

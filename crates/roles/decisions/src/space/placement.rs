@@ -318,7 +318,10 @@ impl SpaceAccounts {
         let striped =
             striped.filter(|it| copied.as_ref().is_none_or(|copied| room_after(copied) <= room_after(it)));
         // Only a stripe may be longer than the largest extent, since no piece may.
-        let most_copied_slots = self.settings.max_extent_slots.max(least_slots);
+        let most_copied_slots = match open.number.is_cold() {
+            true => self.settings.max_piece_slots().max(least_slots),
+            false => self.settings.max_extent_slots,
+        };
         if striped.is_none() && slots > most_copied_slots {
             return self.best_placement(cx, nodes, volumes, most_copied_slots, wish, limits);
         }

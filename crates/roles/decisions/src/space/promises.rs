@@ -19,10 +19,12 @@ impl SpaceAccounts {
                 flattening_bytes.saturating_add(head.flattening_bytes().saturating_sub(unused_bytes));
         }
         let unstriping_bytes = unstriping_bytes(volumes, &self.map.domain_capacities());
+        let index_bytes = self.index_bytes(volumes);
         for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES.map(u64::from)) {
             level.reserved_bytes = reserved_bytes / copies;
             level.flattening_bytes = flattening_bytes / copies;
             level.unstriping_bytes = unstriping_bytes / copies;
+            level.index_bytes = index_bytes / copies;
         }
     }
 

@@ -64,8 +64,12 @@ impl SpaceAccounts {
 
     /// Returns the raw bytes that a byte takes once it is cold.
     pub fn cold_expansion(&self, policy: Policy) -> f64 {
+        self.cold_scheme(policy).expansion()
+    }
+
+    pub(super) fn cold_scheme(&self, policy: Policy) -> Scheme {
         let stripe = policy.stripe().filter(|_| !self.useless_stripes.contains_key(&policy));
-        stripe.map_or(Scheme::Copies(policy.copies()), Scheme::Stripe).expansion()
+        stripe.map_or(Scheme::Copies(policy.copies()), Scheme::Stripe)
     }
 
     pub fn reservations_warning(&self, volumes: &Volumes) -> Option<Warning> {

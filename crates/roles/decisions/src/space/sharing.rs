@@ -53,7 +53,7 @@ impl SpaceAccounts {
             let level = self.level(copies);
             matters(level) && level.free_bytes + other_bytes / u64::from(copies) <= level.sure_floor_bytes()
         };
-        if own_bytes > 0 && !self.merges_snapshots() && volumes.copies_in_use().any(is_short) {
+        if own_bytes > 0 && !self.has_runs() && volumes.copies_in_use().any(is_short) {
             return Err(refusal!(
                 NoSpace,
                 "the cell is full but for garbage that a snapshot would keep: try again once that has been \

@@ -87,7 +87,7 @@ impl SpaceAccounts {
         node: NodeId,
         left: &RoomLeft,
     ) -> Result<(), AdminError> {
-        let reserves = left.reserves.clone().with_largest_extent(self.settings.max_extent_slots);
+        let reserves = left.reserves.clone().with_largest_extent(self.settings.max_piece_slots());
         let short_bytes = |&(copies, free_bytes): &(u8, u64)| {
             let mut level = self.level_on(volumes, copies, reserves.domain_capacities());
             level.set_reserves(&reserves, copies);

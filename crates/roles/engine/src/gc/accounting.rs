@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use weir_core::{ExtentNumber, Location, Scheme};
-use weir_format::extent::Name;
-use weir_format::runs::{Kind, Rectangle, Source};
+use weir_format::extent::{Name, Packer};
+use weir_format::runs::{self, Kind, Order, Rectangle, Source};
 use weir_wire::control::versions::Review;
 use weir_wire::control::{Garbage, Renew};
 
@@ -89,6 +89,9 @@ pub(super) struct Totals {
     /// The garbage that only a flush can free, and that which only a merge can.
     pub in_log: f64,
     pub in_runs: f64,
+    /// The indexes that putting short cold extents together would save, and the merge that saves the most.
+    pub in_indexes: f64,
+    pub best_packing: Option<Order>,
     /// So much of each of the first two is not worth freeing, and so much of the last.
     pub floor: f64,
     pub floor_of_runs: f64,
@@ -111,7 +114,7 @@ impl Totals {
         Garbage(
             beyond(self.dead, self.floor)
                 + beyond(self.in_log, self.floor)
-                + beyond(self.in_runs, self.floor_of_runs),
+                + beyond(self.in_runs + self.in_indexes, self.floor_of_runs),
         )
     }
 }
@@ -167,7 +170,9 @@ impl Accounting {
             floor_of_runs: raw_bytes(FLOOR_SLOTS / 2),
             ..Totals::default()
         };
+        let mut sources = Vec::new();
         for extent in kept {
+            sources.push(extent.source);
             totals.live += extent.source.live_bytes as f64 * extent.scheme.expansion();
             *match () {
                 _ if extent.is_dead => &mut totals.dead,
@@ -175,6 +180,14 @@ impl Accounting {
                 _ => &mut totals.in_runs,
             } += extent.raw_garbage();
         }
+        // Each must fit one output, even if that finds no place as a stripe.
+        let (cell, scheme) = (&self.ownership.cell, self.cold_scheme());
+        let most_slots = u64::from(cell.settings().max_piece_slots()) - Packer::capacity_for(Scheme::Copies(2), 0, 0);
+        let room_bytes = cell.space().merge_room_bytes.get().copied().unwrap_or(0);
+        let index_bytes = u64::from(Packer::usual_overhead_slots(Scheme::Copies(2))) * BLOCK;
+        let packings = runs::packings(&sources, (most_slots * BLOCK + 2 * index_bytes).min(room_bytes), index_bytes);
+        totals.in_indexes = packings.iter().map(|&(_, bytes)| bytes as f64 * scheme.expansion()).sum();
+        totals.best_packing = packings.into_iter().max_by_key(|&(_, bytes)| bytes).map(|(order, _)| order);
         totals
     }
 
@@ -300,6 +313,12 @@ impl Accounting {
         let garbage_bytes = dead_bytes.saturating_sub((live_bytes as f64 * growth) as u64);
         let age = self.ownership.host.now() - entry.written_at;
         Source { rectangle, kind, is_pinned: false, live_bytes, garbage_bytes, age }
+    }
+
+    /// Returns the scheme that an output is likely to get.
+    pub(super) fn cold_scheme(&self) -> Scheme {
+        let policy = self.ownership.limits.policy();
+        policy.stripe().filter(|_| !self.has_useless_stripes()).map_or(Scheme::Copies(policy.copies()), Scheme::Stripe)
     }
 
     fn has_useless_stripes(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use weir_core::ExtentNumber;
-use weir_format::runs::{self, Kind, Limits, Order, Source};
+use weir_format::runs::{self, Cause, Kind, Limits, Order, Source};
 
 use super::accounting::{Kept, Totals};
 use super::flush::FLUSH_BYTES;
@@ -53,7 +53,17 @@ impl Outlook<'_> {
     }
 
     pub fn next_merge(&self) -> Option<(Order, Urgency)> {
-        Some((runs::next_merge(&self.sources(&|_| false), &self.limits())?, self.urgency()))
+        let Totals { in_log, in_runs, in_indexes, floor_of_runs, best_packing, .. } = self.totals;
+        let is_free = |order: &Order| {
+            !self.kept.iter().any(|it| it.source.is_pinned && it.source.rectangle.overlaps(order.rectangle))
+        };
+        let is_overrun = in_runs + in_indexes > self.allowed_beside(in_log) + floor_of_runs;
+        let packing = best_packing.filter(|order| is_overrun && is_free(order));
+        let order = match runs::next_merge(&self.sources(&|_| false), &self.limits()) {
+            Some(order) if order.cause != Cause::Garbage => order,
+            for_garbage => packing.or(for_garbage)?,
+        };
+        Some((order, self.urgency()))
     }
 
     /// When room is short, it is the keepers that clients are waiting for. One that is behind, or in a crowded cell, is not

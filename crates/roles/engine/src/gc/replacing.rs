@@ -174,20 +174,19 @@ impl Replacer {
         held_bytes: u64,
         live_bytes: u64,
     ) -> SemaphorePermit<'a> {
-        let part_bytes = u64::from(Part::full_slots(self.usual_scheme())) * BLOCK_BYTES as u64;
+        let part_bytes = u64::from(Part::full_slots(self.accounting.cold_scheme())) * BLOCK_BYTES as u64;
         let mebibytes =
             (held_bytes + 3 * live_bytes.min(part_bytes)).div_ceil(MIB).clamp(4, most_mebibytes.into());
         memory.acquire_many(mebibytes as u32).await.expect("the semaphore is never closed")
     }
 
-    fn usual_scheme(&self) -> Scheme {
-        let policy = self.ownership.limits.policy();
-        policy.stripe().map_or(Scheme::Copies(policy.copies()), Scheme::Stripe)
-    }
-
     pub(super) fn output_bytes(&self) -> u64 {
-        u64::from(self.ownership.cell.settings().max_output_slots(self.ownership.limits.policy()))
-            * BLOCK_BYTES as u64
+        let settings = self.ownership.cell.settings();
+        BLOCK_BYTES as u64
+            * u64::from(match self.accounting.cold_scheme() {
+                Scheme::Copies(_) => settings.max_piece_slots(),
+                Scheme::Stripe(_) => settings.max_output_slots(self.ownership.limits.policy()),
+            })
     }
 
     /// Returns the heat with which to write an entry. It keeps its place on flash, and a block gets one if the rest of its
@@ -272,7 +271,7 @@ impl Replacer {
     async fn open(&self, job: Job, rectangle: Rectangle, sizes: &[(Key, u32)]) -> Result<Opened, Stop> {
         let Ownership { host, cell, info, epoch, .. } = &*self.ownership;
         let first_key = &sizes[..sizes.partition_point(|it| it.0 == sizes[0].0)];
-        let mut least_slots = capacity_for(self.usual_scheme(), first_key);
+        let mut least_slots = capacity_for(self.accounting.cold_scheme(), first_key);
         for _ in 0..ATTEMPTS_TO_OPEN {
             self.check_kept(job)?;
             self.serial.update(|serial| serial + 1);
@@ -283,7 +282,7 @@ impl Replacer {
                 is_flush: job.is_flush,
                 serial: self.serial.get(),
                 rectangle,
-                slots: capacity_for(self.usual_scheme(), sizes).max(least_slots),
+                slots: capacity_for(self.accounting.cold_scheme(), sizes).max(least_slots),
                 least_slots,
                 avoid: self.to_avoid.take().into_iter().collect(),
                 garbage: self.extents.garbage(),

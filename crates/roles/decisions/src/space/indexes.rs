@@ -1,0 +1,50 @@
+//! Keeps room for the indexes of cold extents, which make data that does not compress a little larger than its log.
+//!
+//! Each takes a few slots however short its extent is. So this counts only in a cell of very small nodes.
+
+use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_core::{Policy, Scheme};
+use weir_format::extent::Packer;
+
+use super::SpaceAccounts;
+use crate::ownership::{Volume, Volumes};
+
+/// Extents shrink as their garbage is freed, and are put together again once two fit in one. The room for overwrites can
+/// bear this share of the data in further indexes.
+const BORNE_BY_RESERVE: f64 = 0.013;
+
+impl SpaceAccounts {
+    /// Returns the most slots that indexes take for each slot of data in this scheme.
+    fn index_share(&self, policy: Policy, scheme: Scheme) -> f64 {
+        if !self.has_runs() {
+            return 0.0;
+        }
+        let capacity_slots = match scheme {
+            Scheme::Copies(_) => self.settings.max_piece_slots(),
+            Scheme::Stripe(_) => self.settings.max_output_slots(policy),
+        };
+        let data_slots = u64::from(capacity_slots).saturating_sub(Packer::capacity_for(scheme, 0, 0)).max(1);
+        let when_full = f64::from(Packer::usual_overhead_slots(scheme)) / data_slots as f64;
+        when_full.max(2.0 * when_full - BORNE_BY_RESERVE)
+    }
+
+    /// Returns the raw bytes that indexes may yet take for the data that is stored.
+    pub(super) fn index_bytes(&self, volumes: &Volumes) -> u64 {
+        let lacking_bytes = |(_, volume): (_, &Volume)| {
+            let (policy, kept) = (volume.record.info.policy, volume.kept);
+            let scheme = self.cold_scheme(policy);
+            let taken_slots = kept.cold_extents * u64::from(Packer::usual_overhead_slots(scheme));
+            let data_slots = volume.live_slots().saturating_sub(taken_slots);
+            let slots = data_slots as f64 * self.index_share(policy, scheme) - taken_slots as f64;
+            (slots * scheme.expansion()) as u64 * SLOT_BYTES as u64
+        };
+        volumes.iter().map(lacking_bytes).sum()
+    }
+
+    /// Returns how much of some room for new data is left once its indexes have had theirs. It may never be striped.
+    pub(super) fn less_indexes(&self, copies: u8, bytes: u64) -> u64 {
+        let policy = Policy::new(copies, None).expect("each level has a policy");
+        let blocks = bytes / BLOCK_BYTES as u64;
+        (blocks as f64 / (1.0 + self.index_share(policy, Scheme::Copies(copies)))) as u64 * BLOCK_BYTES as u64
+    }
+}
