@@ -43,8 +43,8 @@ pub struct SchemeTotals {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ExtentTotals {
     pub extents: u64,
-    /// These, and the `open_slots`, leave out the `outputs`.
     pub open_extents: u64,
+    /// Those that are open count in nothing else.
     pub outputs: u64,
     pub striped_extents: u64,
     pub slots: u64,
@@ -59,16 +59,19 @@ pub struct ExtentTotals {
 
 impl ExtentTotals {
     pub fn of(extent: &Extent) -> Self {
-        let (scheme, is_open_log) = (extent.layout.scheme(), is_open(extent) && !is_output(extent));
+        if is_output(extent) {
+            return Self { outputs: 1, ..Self::default() };
+        }
+        let scheme = extent.layout.scheme();
         let cold_slots = if extent.number.is_cold() { slots(extent).into() } else { 0 };
         let plain_slots = extent.contents().map_or(0, |it| it.plain_bytes.div_ceil(BLOCK_BYTES as u64));
         Self {
             extents: 1,
-            open_extents: is_open_log.into(),
-            outputs: is_output(extent).into(),
+            open_extents: is_open(extent).into(),
+            outputs: 0,
             striped_extents: matches!(scheme, Scheme::Stripe(_)).into(),
             slots: slots(extent).into(),
-            open_slots: if is_open_log { slots(extent).into() } else { 0 },
+            open_slots: if is_open(extent) { slots(extent).into() } else { 0 },
             clear_slots: clear_slots(extent),
             raw_bytes: raw_bytes(scheme, slots(extent)),
             cold_extents: extent.number.is_cold().into(),
@@ -213,7 +216,7 @@ impl Extents {
         self.clear_slots
     }
 
-    /// Open extents count at their full capacity.
+    /// Open extents count at their full capacity, and outputs not at all.
     pub fn open_raw_bytes(&self) -> u64 {
         self.open_raw_bytes
     }
@@ -272,7 +275,7 @@ impl Extents {
         let totals = self.by_scheme.entry(extent.layout.scheme()).or_default();
         change(&mut totals.extents, 1);
         change(&mut totals.piece_bytes, piece_bytes(extent));
-        if is_open(extent) {
+        if is_open(extent) && !is_output(extent) {
             change(&mut self.open_raw_bytes, raw_bytes);
         }
     }

@@ -135,12 +135,18 @@ pub fn packings(sources: &[Source], most_bytes: u64, index_bytes: u64) -> Vec<(O
     for stretch in runs.split(|run| run.has_log() || run.is_pinned() || run.width() > 1) {
         for span in groups_of(stretch.iter().map(|run| run.live_bytes).collect()) {
             let extents: usize = stretch[span.clone()].iter().map(|run| run.extents.len()).sum();
-            let order = Order { is_fresh: stretch[span.start].is_fresh(), ..order_for(&stretch[span], Cause::ShortExtents) };
+            let order = Order {
+                is_fresh: stretch[span.start].is_fresh(),
+                ..order_for(&stretch[span], Cause::ShortExtents)
+            };
             packings.push((order, (extents as u64 - 1) * index_bytes));
         }
         for run in stretch.iter().filter(|run| run.live_bytes > most_short_bytes) {
             for part in groups_of(run.extents.iter().map(|it| it.live_bytes).collect()) {
-                packings.push((run.order_for_part(part.clone(), Cause::ShortExtents), (part.len() as u64 - 1) * index_bytes));
+                packings.push((
+                    run.order_for_part(part.clone(), Cause::ShortExtents),
+                    (part.len() as u64 - 1) * index_bytes,
+                ));
             }
         }
     }

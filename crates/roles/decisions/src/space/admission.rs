@@ -105,7 +105,8 @@ impl SpaceAccounts {
         for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
             level.set_reserves(&reserves, copies);
             level.extent_bytes = reserves.largest_extent_bytes();
-            level.victim_bytes = slot::piece_bytes(self.settings.max_cleaned_slots().max(self.settings.max_piece_slots()));
+            level.victim_bytes =
+                slot::piece_bytes(self.settings.max_cleaned_slots().max(self.settings.max_piece_slots()));
             level.capacity_after_losses =
                 [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
         }
@@ -127,6 +128,7 @@ impl SpaceAccounts {
         self.count_promises(volumes);
         self.read_levels();
         self.watch_swellings(now, volumes);
+        self.watch_overhangs(now, volumes);
     }
 
     /// Reads the free bytes from the space map if it has changed. That takes a search.
@@ -268,8 +270,7 @@ impl SpaceAccounts {
     /// Returns the part of those that will be free whoever is away. Before version 11, nothing is sure to free the
     /// garbage of a snapshot.
     pub(super) fn sure_bytes(&self, volumes: &Volumes) -> u64 {
-        self.returning_bytes(volumes)
-            - if self.has_runs() { 0 } else { volumes.frozen_garbage_bytes() }
+        self.returning_bytes(volumes) - if self.has_runs() { 0 } else { volumes.frozen_garbage_bytes() }
     }
 
     pub(super) fn has_runs(&self) -> bool {

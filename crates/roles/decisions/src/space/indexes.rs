@@ -41,10 +41,19 @@ impl SpaceAccounts {
         volumes.iter().map(lacking_bytes).sum()
     }
 
-    /// Returns how much of some room for new data is left once its indexes have had theirs. It may never be striped.
+    /// Returns how much of some room for new data is left once its indexes have had theirs.
     pub(super) fn less_indexes(&self, copies: u8, bytes: u64) -> u64 {
-        let policy = Policy::new(copies, None).expect("each level has a policy");
-        let blocks = bytes / BLOCK_BYTES as u64;
-        (blocks as f64 / (1.0 + self.index_share(policy, Scheme::Copies(copies)))) as u64 * BLOCK_BYTES as u64
+        ((bytes / BLOCK_BYTES as u64) as f64 / (1.0 + self.index_share_of_copies(copies))) as u64
+            * BLOCK_BYTES as u64
+    }
+
+    /// Returns the room that some new data takes together with its indexes.
+    pub(super) fn with_indexes(&self, copies: u8, bytes: u64) -> u64 {
+        bytes.saturating_add((bytes as f64 * self.index_share_of_copies(copies)) as u64)
+    }
+
+    /// New data may never be striped.
+    fn index_share_of_copies(&self, copies: u8) -> f64 {
+        self.index_share(Policy::new(copies, None).expect("each level has a policy"), Scheme::Copies(copies))
     }
 }

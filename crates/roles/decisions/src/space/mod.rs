@@ -6,6 +6,7 @@
 //! - `indexes` keeps room for the indexes of cold extents.
 //! - `offers` works out the free space that is reported, and `sharing` whether there is room for a snapshot.
 //! - `placement` chooses the size and the nodes of a new extent, and `piece_ids` names its pieces.
+//! - `overhangs` keeps room for the flushes and merges that have begun.
 //! - `pending_frees` counts the space that nodes have yet to give back.
 //! - `refusals` ends the wait of clients for whom no extent can be placed.
 //! - `shared_trims` keeps room for trims of the blocks that snapshots hold.
@@ -26,6 +27,7 @@ mod level;
 mod moves;
 mod narrowing;
 mod offers;
+mod overhangs;
 mod pending_frees;
 mod piece_ids;
 mod placement;
@@ -66,7 +68,7 @@ use weir_wire::control::{Settings, Space, WriteAdmission};
 use weir_wire::types::Extent;
 
 use crate::context::Context;
-use crate::extents::{piece_bytes, raw_bytes, slots};
+use crate::extents::{is_output, piece_bytes, raw_bytes, slots};
 use crate::membership::Membership;
 
 /// The account of the cell's space. Only these methods change the space map, and each notes by how much, so that the
@@ -93,7 +95,7 @@ pub struct SpaceAccounts {
     pending_free_bytes: u64,
     /// The part of those that the levels count as free already.
     written_off_bytes: u64,
-    /// The raw bytes of the new pieces of the extents that are being rewritten.
+    /// The raw bytes of the new pieces of the extents that are being rewritten, and of open outputs.
     building_bytes: u64,
     /// The raw bytes of open extents that trims of shared blocks may be about to take for good.
     begun_trim_bytes: u64,
@@ -110,6 +112,7 @@ pub struct SpaceAccounts {
     unheard_since: Option<Instant>,
     waiters: BTreeMap<VolumeId, turns::Waiter>,
     swellings: swelling::Swellings,
+    overhangs: overhangs::Overhangs,
     reserve_grant: Option<VolumeId>,
     /// When any volume last drew on the last reserve.
     reserve_drawn_at: Instant,
@@ -170,6 +173,7 @@ impl SpaceAccounts {
             waiters: BTreeMap::new(),
             levels: [Level::default(); 2],
             swellings: Default::default(),
+            overhangs: Default::default(),
             reserve_grant: None,
             reserve_drawn_at: Instant::default(),
             changed_bytes: 0,
@@ -251,12 +255,19 @@ impl SpaceAccounts {
         }
     }
 
+    /// An output will give back about as much as it takes.
+    pub fn note_output(&mut self, extent: &Extent) {
+        self.building_bytes += output_bytes(extent);
+    }
+
     pub fn add_extent(&mut self, extent: &Extent) {
+        self.note_output(extent);
         self.map.add(extent.layout.nodes(), piece_bytes(extent));
         self.note_change(raw_bytes(extent.layout.scheme(), slots(extent)));
     }
 
     pub fn remove_extent(&mut self, extent: &Extent) {
+        self.building_bytes -= output_bytes(extent);
         self.map.remove(extent.layout.nodes(), piece_bytes(extent));
         self.note_change(raw_bytes(extent.layout.scheme(), slots(extent)));
     }
@@ -334,4 +345,8 @@ impl SpaceAccounts {
     pub fn is_overfull(&self, nodes: &Membership, id: NodeId) -> bool {
         self.map.used_bytes(id) > nodes[id].record.profile.usable_bytes
     }
+}
+
+fn output_bytes(extent: &Extent) -> u64 {
+    if is_output(extent) { raw_bytes(extent.layout.scheme(), slots(extent)) } else { 0 }
 }

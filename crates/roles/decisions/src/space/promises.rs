@@ -13,10 +13,11 @@ impl SpaceAccounts {
     pub fn count_promises(&mut self, volumes: &Volumes) {
         let (mut reserved_bytes, mut flattening_bytes) = (0u64, 0u64);
         for head in volumes.listed_heads() {
-            let unused_bytes = head.unused_reserved_bytes();
+            let with_indexes = |bytes| self.with_indexes(head.record.info.policy.copies(), bytes);
+            let unused_bytes = with_indexes(head.unused_reserved_bytes());
             reserved_bytes = reserved_bytes.saturating_add(unused_bytes);
-            flattening_bytes =
-                flattening_bytes.saturating_add(head.flattening_bytes().saturating_sub(unused_bytes));
+            flattening_bytes = flattening_bytes
+                .saturating_add(with_indexes(head.flattening_bytes()).saturating_sub(unused_bytes));
         }
         let unstriping_bytes = unstriping_bytes(volumes, &self.map.domain_capacities());
         let index_bytes = self.index_bytes(volumes);

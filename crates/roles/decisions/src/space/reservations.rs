@@ -40,7 +40,8 @@ impl SpaceAccounts {
             let level = self.level(copies);
             let room_bytes = level.free_bytes + self.sure_bytes(volumes) / u64::from(copies);
             !level.is_short()
-                && room_bytes.saturating_sub(level.new_data_floor_bytes()) >= raw_bytes / u64::from(copies)
+                && room_bytes.saturating_sub(level.new_data_floor_bytes())
+                    >= self.with_indexes(copies, raw_bytes) / u64::from(copies)
         };
         raw_bytes == 0 || volumes.copies_in_use().filter(|&copies| self.domains > copies.into()).all(has_room)
     }

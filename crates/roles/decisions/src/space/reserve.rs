@@ -137,7 +137,10 @@ impl SpaceAccounts {
                 let sure_bytes =
                     level.free_bytes.min(level.last_bytes()).saturating_sub(level.checkpoint_bytes());
                 sure_bytes
-                    + level.free_bytes.saturating_sub(level.last_bytes()) / (volumes.heads() as u64 + 2)
+                    + level
+                        .free_bytes
+                        .saturating_sub(level.last_bytes() + self.overhang_bytes(policy.copies()))
+                        / (volumes.heads() as u64 + 2)
             }
         };
         // Each piece takes a page besides its slots.
@@ -145,7 +148,7 @@ impl SpaceAccounts {
     }
 
     /// Returns how many slots of cold data fit into the room of one that is copied.
-    fn stripe_factor(&self, policy: Policy) -> f64 {
+    pub(super) fn stripe_factor(&self, policy: Policy) -> f64 {
         let stripe = policy
             .stripe()
             .filter(|_| !self.useless_stripes.contains_key(&policy) && !self.is_broken(policy));

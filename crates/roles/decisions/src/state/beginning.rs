@@ -69,6 +69,7 @@ impl ControllerState {
             self.volumes.add_extent(keeper, id, extent);
             self.nodes.count_striped_bytes(extent);
             if is_output(extent) {
+                self.space.note_output(extent);
                 continue;
             }
             self.rewrites.refits.consider(&self.cx, id, extent);

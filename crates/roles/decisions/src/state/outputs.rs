@@ -108,10 +108,14 @@ impl ControllerState {
 
         let creator = self.creator_if_kept(volume, rectangle).expect("there was no objection");
         let output = call.output.map(|(id, contents)| self.commit_output(&call, id, contents));
-        let mut replaced = Vec::new();
+        let is_flush = call.replacement.sources.first().is_some_and(|number| !number.is_cold());
+        let (mut replaced, mut is_finished) = (Vec::new(), true);
         for (id, source) in sources.into_iter().filter(|(_, it)| it.overlaps(rectangle)) {
             match source.left_by(rectangle) {
-                Some(rest) => self.cut_down_extent(id, Added::new(call.gate, rest)),
+                Some(rest) => {
+                    self.cut_down_extent(id, Added::new(call.gate, rest));
+                    is_finished = false;
+                }
                 None => replaced.extend(self.retire_extent(id)),
             }
         }
@@ -122,7 +126,8 @@ impl ControllerState {
         self.volumes.set_garbage(volume, call.garbage);
         // Its next number must stay above those of the sources.
         self.volumes.save_volume(&mut self.cx, volume);
-        if rectangle.keys().end == weir_format::extent::Key::END {
+        if is_finished {
+            self.space.end_overhang(volume, is_flush);
             self.space.end_reserve_grant(volume);
         }
         self.dispatch();

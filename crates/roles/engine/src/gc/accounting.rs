@@ -64,6 +64,8 @@ pub(super) struct Kept {
     pub dead_bytes: u64,
     /// The extent is of the log, sealed and has nothing live, so that it takes no flush to free it.
     pub is_dead: bool,
+    /// It comes from a flush that is unfinished, whose sources still have all that it has.
+    pub is_twice_stored: bool,
 }
 
 impl Kept {
@@ -89,6 +91,8 @@ pub(super) struct Totals {
     /// The garbage that only a flush can free, and that which only a merge can.
     pub in_log: f64,
     pub in_runs: f64,
+    /// What comes back once the flushes that have begun are finished.
+    pub twice_stored: f64,
     /// The indexes that putting short cold extents together would save, and the merge that saves the most.
     pub in_indexes: f64,
     pub best_packing: Option<Order>,
@@ -112,7 +116,8 @@ impl Totals {
     fn reclaimable(&self) -> Garbage {
         let beyond = |bytes: f64, floor: f64| (bytes - floor) as u64;
         Garbage(
-            beyond(self.dead, self.floor)
+            self.twice_stored as u64
+                + beyond(self.dead, self.floor)
                 + beyond(self.in_log, self.floor)
                 + beyond(self.in_runs + self.in_indexes, self.floor_of_runs),
         )
@@ -173,7 +178,8 @@ impl Accounting {
         let mut sources = Vec::new();
         for extent in kept {
             sources.push(extent.source);
-            totals.live += extent.source.live_bytes as f64 * extent.scheme.expansion();
+            *if extent.is_twice_stored { &mut totals.twice_stored } else { &mut totals.live } +=
+                extent.source.live_bytes as f64 * extent.scheme.expansion();
             *match () {
                 _ if extent.is_dead => &mut totals.dead,
                 _ if extent.is_log() => &mut totals.in_log,
@@ -182,10 +188,12 @@ impl Accounting {
         }
         // Each must fit one output, even if that finds no place as a stripe.
         let (cell, scheme) = (&self.ownership.cell, self.cold_scheme());
-        let most_slots = u64::from(cell.settings().max_piece_slots()) - Packer::capacity_for(Scheme::Copies(2), 0, 0);
+        let most_slots =
+            u64::from(cell.settings().max_piece_slots()) - Packer::capacity_for(Scheme::Copies(2), 0, 0);
         let room_bytes = cell.space().merge_room_bytes.get().copied().unwrap_or(0);
         let index_bytes = u64::from(Packer::usual_overhead_slots(Scheme::Copies(2))) * BLOCK;
-        let packings = runs::packings(&sources, (most_slots * BLOCK + 2 * index_bytes).min(room_bytes), index_bytes);
+        let packings =
+            runs::packings(&sources, (most_slots * BLOCK + 2 * index_bytes).min(room_bytes), index_bytes);
         totals.in_indexes = packings.iter().map(|&(_, bytes)| bytes as f64 * scheme.expansion()).sum();
         totals.best_packing = packings.into_iter().max_by_key(|&(_, bytes)| bytes).map(|(order, _)| order);
         totals
@@ -260,6 +268,7 @@ impl Accounting {
             scheme: entry.scheme,
             dead_bytes,
             is_dead: live_bytes == 0 && !is_pinned && !self.is_being_flushed(number),
+            is_twice_stored: false,
         }
     }
 
@@ -291,6 +300,7 @@ impl Accounting {
                     scheme: entry.scheme,
                     dead_bytes,
                     is_dead: false,
+                    is_twice_stored: *has_log,
                 }
             },
         );
@@ -318,7 +328,10 @@ impl Accounting {
     /// Returns the scheme that an output is likely to get.
     pub(super) fn cold_scheme(&self) -> Scheme {
         let policy = self.ownership.limits.policy();
-        policy.stripe().filter(|_| !self.has_useless_stripes()).map_or(Scheme::Copies(policy.copies()), Scheme::Stripe)
+        policy
+            .stripe()
+            .filter(|_| !self.has_useless_stripes())
+            .map_or(Scheme::Copies(policy.copies()), Scheme::Stripe)
     }
 
     fn has_useless_stripes(&self) -> bool {

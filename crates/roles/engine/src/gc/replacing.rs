@@ -20,9 +20,11 @@ use weir_core::{ExtentId, ExtentNumber, Heat, NodeId, Scheme};
 use weir_format::extent::{Key, Name, Packer, Subject};
 use weir_format::runs::{Order, Rectangle, Replacement};
 use weir_host::{Backoff, Instant};
+use weir_wire::control::Garbage;
 use weir_wire::control::runs::{DropOutput, OpenOutput, Replace};
 use weir_wire::types::{Extent, ExtentState};
 
+use super::accounting::Kept;
 use super::checkpoint::Moment;
 use super::packing::{Entry, Packed, Packing};
 use super::pieces::{Part, Pieces, Unwritten};
@@ -392,6 +394,13 @@ impl Replacer {
             Vec::from_iter(passed.iter().filter_map(|&(number, it)| Some((number, it.left_by(rectangle)?))));
         let gone =
             |number| passed.iter().any(|&(source, it)| source == number && it.left_by(rectangle).is_none());
+        let is_finished = rests.is_empty() && ahead.is_empty();
+        let is_settled = |kept: &Kept| kept.is_twice_stored && job.is_flush && is_finished;
+        let left = self.accounting.garbage_among(|kept| !gone(kept.number) && !is_settled(kept));
+        let slots =
+            output.as_ref().filter(|_| !is_finished).map_or(0, |(_, packed)| packed.contents.shape.slots());
+        let twice_stored_bytes =
+            (f64::from(slots) * self.accounting.cold_scheme().expansion()) as u64 * BLOCK_BYTES as u64;
         self.map.check_sound()?;
         let call = Replace {
             gate: job.gate,
@@ -402,9 +411,7 @@ impl Replacer {
                 sources: passed.iter().map(|&(number, _)| number).collect(),
             },
             output: output.as_ref().map(|(id, packed)| (*id, packed.contents)),
-            garbage: self
-                .accounting
-                .garbage_among(|kept| !(kept.source.rectangle.overlaps(rectangle) && gone(kept.number))),
+            garbage: Garbage(left.0 + twice_stored_bytes),
         };
         let extent = match self.ownership.change(&call).await? {
             Ok(extent) => extent,
