@@ -3,12 +3,14 @@
 //! Every piece is asked. Slots are true once one piece more than it takes to make them agrees, since one liar then leaves
 //! enough honest ones. If no more pieces are at hand than it takes, they are believed: a liar would be one failure more
 //! than the policy survives. If the pieces disagree and none is outvoted, the read waits, so nothing is given up for lost.
+//! What is read in the background is stored again with a signature, so that always waits for pieces that agree.
 
 use bytes::Bytes;
 use futures::future::{Either, join_all, pending, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use weir_core::{ExtentNumber, Scheme, slot};
+use weir_wire::node::Class;
 use weir_wire::warning;
 
 use super::signed::{Answers, derive};
@@ -73,7 +75,11 @@ impl ExtentReader {
             return Box::pin(self.fetch_in_two(first, count / 2, count, options)).await;
         }
         if are_just_enough(&answers) {
-            return made_from(&answers);
+            return if options.class == Class::Background {
+                Err(Failure::OutOfReach)
+            } else {
+                made_from(&answers)
+            };
         }
         if answers.len() < scheme.data_pieces() {
             return Err(failures.into_iter().fold(Failure::Gone, Failure::max));

@@ -8,6 +8,7 @@ use weir_wire::WarningCode::{self, ParityMismatchUnrepairable, UnsignedData};
 use weir_wire::node::{Fenced, NodeCall};
 
 use super::false_slots::{BLOCK, BLOCKS, contents, forge, forge_at, forge_stripes, verify, with_data};
+use crate::snapshots::squeezed_extents::squeeze_blocks;
 use crate::{MILLISECOND, SECOND, copies, plain_client};
 
 fn warns(cluster: &Cluster, code: WarningCode) -> bool {
@@ -29,8 +30,15 @@ fn written_unsigned(nodes: usize, policy: Policy) -> Cluster {
     cluster
 }
 
-fn sign_everything(cluster: &Cluster) {
+/// A gateway without credentials could not reach the controllers, so all have them by now.
+fn finish_upgrade(cluster: &Cluster) {
+    (0..cluster.shape.gateways).for_each(|gateway| cluster.restart(Gateway(gateway)));
+    cluster.world.run_for(SECOND);
     cluster.finish_upgrade();
+}
+
+fn sign_everything(cluster: &Cluster) {
+    finish_upgrade(cluster);
     cluster.wait_until("all data to be signed", || !warns(cluster, UnsignedData));
     cluster.world.run_for(5 * SECOND);
 }
@@ -188,7 +196,7 @@ fn two_unsigned_copies_that_disagree_are_both_kept_unsigned_and_status_names_the
             cluster.scrub();
             assert!(warns(&cluster, ParityMismatchUnrepairable));
         }
-        cluster.finish_upgrade();
+        finish_upgrade(&cluster);
         cluster.world.run_for(60 * SECOND);
         cluster.restart(Controller(0));
         cluster.world.run_for(60 * SECOND);
@@ -197,6 +205,23 @@ fn two_unsigned_copies_that_disagree_are_both_kept_unsigned_and_status_names_the
         cluster.process(Node(nodes[0])).crash();
         verify(&cluster, 0);
     }
+}
+
+#[test]
+fn an_unsigned_copy_is_not_flushed_and_signed_while_the_other_is_away() {
+    let shape = Shape { encode_after: SECOND, rebuild_after: 3600 * SECOND, ..Shape::roomy(8) };
+    let cluster = with_data(Cluster::with_old_data(1, shape), copies(2));
+    cluster.world.run_for(30 * SECOND);
+    cluster.begin_checking_jobs();
+    let [liar, honest] = cluster.first_extent_nodes()[..] else { panic!("there are two copies") };
+    forge(&cluster, liar);
+    cluster.process(Node(honest)).crash();
+    finish_upgrade(&cluster);
+    cluster.world.run_for(60 * SECOND);
+    cluster.ensure_running(Node(honest));
+    cluster.world.run_for(10 * SECOND);
+    cluster.process(Node(liar)).crash();
+    verify(&cluster, 0);
 }
 
 /// With one piece to spare, nothing tells which piece of an unsigned stripe is wrong.
@@ -241,7 +266,7 @@ fn the_squeezed_extents_of_a_snapshot_are_signed_under_their_readers() {
         let new = cluster.snapshot(&volume, "new");
         let clone = cluster.clone_snapshot(&new, "clone");
         cluster.delete_snapshot(&old);
-        cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+        squeeze_blocks(&cluster, &new.name, false, 1024, |block| block % 4 >= 2);
         cluster.world.run_for(20 * SECOND);
         cluster.begin_checking_jobs();
 
@@ -267,7 +292,7 @@ fn signing_outlasts_a_crash_of_any_role_and_leaves_no_piece_behind() {
     let roles = [vec![Controller(0)], vec![Gateway(0), Gateway(1)], vec![Node(0), Node(1)]];
     for (machines, delay_ms) in roles.iter().flat_map(|it| [5, 30, 60, 120, 250].map(|delay| (it, delay))) {
         let cluster = written_unsigned(4, copies(2));
-        cluster.finish_upgrade();
+        finish_upgrade(&cluster);
         cluster.world.run_for(delay_ms * MILLISECOND);
         machines.iter().for_each(|&machine| cluster.restart(machine));
         sign_everything(&cluster);
