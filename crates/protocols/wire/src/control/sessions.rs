@@ -250,6 +250,8 @@ pub struct Space {
     pub short_extent_slots: Added<11, u32>,
     /// The stored bytes that one merge may write before any of its sources is freed.
     pub merge_room_bytes: Added<11, u64>,
+    /// A fault has taken the room that was kept for flattening, and what is left is needed for other promises.
+    pub lacks_room_to_flatten: Added<11, ()>,
 }
 
 /// So many entries of the nodes' tables are kept for each copy of a volume that holds something: for its next write, for
@@ -257,6 +259,10 @@ pub struct Space {
 pub const ENTRIES_TO_OVERWRITE: u64 = 3;
 
 impl Space {
+    /// However much room there is, a snapshot keeps no more garbage than this for each live byte. A merge then moves at most
+    /// five slots to free one.
+    pub const MOST_ALLOWANCE_OF_SNAPSHOTS: f32 = 0.2;
+
     pub fn crowding(&self) -> f32 {
         self.crowding.get().copied().unwrap_or(0.0)
     }

@@ -135,7 +135,8 @@ impl Volumes {
 fn needs_owner(now: Instant, space: Space, is_repairing: bool, volume: &Volume, weight: f32) -> bool {
     let garbage_share = volume.record.garbage.0 as f32 / volume.live_raw_bytes().max(1) as f32;
     let is_rested = volume.last_offered.is_none_or(|at| now - at >= GARBAGE_OFFER_AGAIN_AFTER);
-    let is_overrun = is_rested && garbage_share > space.garbage_allowance * weight;
+    let most = if volume.record.info.is_snapshot { Space::MOST_ALLOWANCE_OF_SNAPSHOTS } else { f32::MAX };
+    let is_overrun = is_rested && garbage_share > most.min(space.garbage_allowance * weight);
     match volume.record.info.is_snapshot {
         true => {
             garbage_share > THINNEST_GARBAGE_SHARE && (space.under_pressure || (is_overrun && !is_repairing))

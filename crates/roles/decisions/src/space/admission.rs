@@ -232,6 +232,10 @@ impl SpaceAccounts {
                 self.settings.cluster_version,
                 merge_room_slots.unwrap_or(0) * BLOCK_BYTES as u64,
             ),
+            lacks_room_to_flatten: match self.lacks_room_to_flatten(volumes) {
+                true => Added::if_switched_on(self.settings.cluster_version, ()),
+                false => Added::default(),
+            },
             under_pressure,
             refuses_shared_trims: Added::always(is_scarce),
             is_overfilled: Added::always(is_overfilled),

@@ -147,6 +147,7 @@ impl SpaceAccounts {
                 is_overfilled: Default::default(),
                 short_extent_slots: Default::default(),
                 merge_room_bytes: Default::default(),
+                lacks_room_to_flatten: Default::default(),
                 useless_stripes: Default::default(),
                 crowding: Default::default(),
             },

@@ -37,6 +37,16 @@ impl SpaceAccounts {
         self.level_on(volumes, copies, &self.map.domain_capacities_without(lost))
     }
 
+    /// Flattenings go on as overwrites do, so they must be told when to stop.
+    pub(super) fn lacks_room_to_flatten(&self, volumes: &Volumes) -> bool {
+        volumes.copies_in_use().any(|copies| {
+            let level = self.level(copies);
+            let floor_bytes = level.promised_floor_bytes() - level.flattening_bytes;
+            level.flattening_bytes > 0
+                && level.free_bytes + self.sure_bytes(volumes) / u64::from(copies) <= floor_bytes
+        })
+    }
+
     /// Returns the room for copies of blocks that a volume shares, or for putting its own in order. Unless it is being
     /// flattened, nobody is waiting for that, so it does not count on garbage that has yet to come back.
     pub(super) fn room_to_copy_out(&self, volumes: &Volumes, volume: &Volume) -> u64 {

@@ -83,6 +83,7 @@ impl CellClient {
             is_overfilled: Default::default(),
             short_extent_slots: Default::default(),
             merge_room_bytes: Default::default(),
+            lacks_room_to_flatten: Default::default(),
             useless_stripes: Default::default(),
             crowding: Default::default(),
         };

@@ -12,7 +12,7 @@ use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
 use weir_format::runs::{Order, Rectangle};
 use weir_host::{Backoff, Instant, Outage, Signal};
-use weir_wire::control::Garbage;
+use weir_wire::control::{Garbage, Space};
 
 use super::accounting::{Kept, Totals};
 use super::due::{FAN_IN, MOST_RUNS, Outlook};
@@ -32,8 +32,6 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const REST_AFTER: Duration = Duration::from_secs(10);
 const REST_AFTER_UNDER_PRESSURE: Duration = Duration::from_millis(500);
 const ALLOWANCE_AT_REST: f64 = 0.08;
-/// With this much, a merge moves at most four slots to free one.
-const ALLOWANCE_OF_SNAPSHOTS: f64 = 0.25;
 /// However much room there is, a volume keeps no more garbage than its live data and what it writes in this long.
 /// More would save little merging, and leave more for a repair to copy.
 const KEEP_WRITES_FOR: Duration = Duration::from_secs(10);
@@ -296,7 +294,8 @@ impl Keeper {
         if host.buggify() {
             0.0
         } else if self.is_at_rest() {
-            let most = if info.is_snapshot { ALLOWANCE_OF_SNAPSHOTS } else { ALLOWANCE_AT_REST };
+            let most =
+                if info.is_snapshot { Space::MOST_ALLOWANCE_OF_SNAPSHOTS.into() } else { ALLOWANCE_AT_REST };
             self.share_of_allowance().min(most)
         } else {
             let recent_bytes = f64::from(self.log.slots_in(KEEP_WRITES_FOR)) * BLOCK_BYTES as f64;

@@ -177,8 +177,8 @@ impl Volume {
                 ownership.write_admission(),
                 WriteAdmission::Everything | WriteAdmission::Overwrites
             );
-            if takes_overwrites && !ownership.cell.space().under_pressure && !ownership.refuses_shared_trims()
-            {
+            let space = ownership.cell.space();
+            if takes_overwrites && !space.under_pressure && space.lacks_room_to_flatten.get().is_none() {
                 return Some(());
             }
             ownership.report_wait(warning!(
