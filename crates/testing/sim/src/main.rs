@@ -94,7 +94,7 @@ struct Kind {
     /// The writers are NVMe hosts with several paths, whose connections are held up.
     #[arg(long, group = "twist")]
     nvme: bool,
-    /// An upgrade is finished under load, and what the version before had written is refitted.
+    /// An upgrade is finished under load, and what the version before had written is converted.
     #[arg(long, group = "twist")]
     upgraded: bool,
     /// A crowded cell with large extents, where faults strike while cleaners write long stripes.

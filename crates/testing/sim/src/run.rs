@@ -75,7 +75,7 @@ pub fn run_with_nvme_hosts(seed: u64) -> Report {
     run_seed(seed, false, Credentials::Never, Some(Twist::NvmeHosts))
 }
 
-/// Runs a cluster with snapshots whose upgrade is finished under load, so that the faults meet the refits of what it had
+/// Runs a cluster with snapshots whose upgrade is finished under load, so that the faults meet the conversion of what it had
 /// written. Odd seeds have credentials.
 pub fn run_with_upgrade(seed: u64) -> Report {
     let credentials = if seed % 2 == 1 { Credentials::Always } else { Credentials::Never };
@@ -258,7 +258,9 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         cluster.begin_checking_jobs();
         operator
     });
-    if is_upgraded {
+    // Otherwise the first faults meet a cell that is still at the last version.
+    let is_finished_first = is_upgraded && rng.random_bool(0.6);
+    if is_finished_first {
         cluster.finish_upgrade();
     }
     let _keeper_of_keys = (credentials != Credentials::Never).then(|| cluster.keep_replacing_root_keys(seed));
@@ -271,7 +273,10 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         2 => nemesis.retire_a_node(),
         _ => {}
     }
-    for _ in 0..rng.random_range(1..=2) {
+    for round in 0..if is_upgraded && !is_finished_first { 2 } else { rng.random_range(1..=2) } {
+        if is_upgraded && !is_finished_first && round == 1 {
+            cluster.finish_upgrade();
+        }
         nemesis.inject_faults(rng.random_range(1..=if is_crowded { 8 } else { 24 }));
         if rng.random_bool(0.2) {
             nemesis.destroy_and_read_back();
@@ -296,6 +301,9 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
         assert_eq!(clear_bytes, Some(0), "an extent has been written in the clear");
     }
     cluster.world.adjust(|conditions| conditions.buggify_rate = 0.0);
+    if is_upgraded && !tight {
+        cluster.wait_until_converted();
+    }
     if let Some(filler) = filler {
         cluster.read_back(&filler, 0);
         cluster.delete_volume(&filler);

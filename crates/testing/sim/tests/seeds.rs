@@ -6,6 +6,7 @@ use weir_sim::{
     replay_command, run, run_cells, run_cells_with_snapshots, run_full, run_with_checked_jobs,
     run_with_late_signatures, run_with_snapshots, run_with_upgrade,
 };
+use weir_wire::types::Counters;
 
 /// `make test DRAW=new` moves every range.
 fn drawn(seeds: Range<u64>) -> Range<u64> {
@@ -15,9 +16,8 @@ fn drawn(seeds: Range<u64>) -> Range<u64> {
 }
 
 fn keep_every_promise(seeds: Range<u64>) {
-    for seed in drawn(seeds) {
-        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "replay with: {}", replay_command(seed));
-    }
+    let counters = outcomes_of("", seeds, run).fold(Counters::default(), |sum, it| sum.plus(it.counters));
+    assert!(counters.flushed_bytes > 0 && counters.cleaned_bytes > 0, "no seed has both flushed and merged");
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn clusters_that_check_their_jobs_keep_every_promise() {
 }
 
 #[test]
-fn clusters_that_refit_what_version_9_wrote_keep_every_promise() {
+fn clusters_that_convert_what_version_9_wrote_keep_every_promise() {
     for seed in drawn(0..10) {
         let outcome = std::panic::catch_unwind(|| run_with_upgrade(seed));
         assert!(outcome.is_ok(), "replay with: {} --upgraded", replay_command(seed));

@@ -3,7 +3,7 @@
 //! This reads a copy of the store, as a backup does. Whether every live name is in its extent shows when volumes and
 //! snapshots are read back, and a leak when they have been trimmed or deleted.
 
-use weir_core::{ExtentId, ExtentNumber};
+use weir_core::{Epoch, ExtentId, ExtentNumber, VolumeId};
 use weir_decisions::records::{Records, Version};
 use weir_format::runs::Rectangle;
 use weir_metastore::MemoryStore;
@@ -27,6 +27,10 @@ impl Cluster {
     /// Returns the controller's record of every extent in every cell.
     pub fn stored_extents(&self) -> Vec<(ExtentId, Extent)> {
         (0..self.shape.cells).filter_map(|cell| self.records_of(cell)).flat_map(|it| it.extents).collect()
+    }
+
+    pub fn epoch_of(&self, volume: VolumeId) -> Epoch {
+        self.records_of(volume.cell.0.into()).expect("the store can be read").volumes[&volume].epoch
     }
 
     /// This holds at every moment, whatever has failed.

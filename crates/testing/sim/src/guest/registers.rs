@@ -48,7 +48,7 @@ fn word_of(first: u64, nth: usize, is_random: bool) -> [u8; 8] {
     .to_le_bytes()
 }
 
-fn words(first: u64, bytes: usize, is_random: bool) -> Vec<u8> {
+pub fn words(first: u64, bytes: usize, is_random: bool) -> Vec<u8> {
     let mut words =
         Vec::from_iter((0..bytes.div_ceil(8)).map(|nth| word_of(first, nth, is_random))).into_flattened();
     words.truncate(bytes);

@@ -12,6 +12,7 @@ use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::{Client, ClientError};
 
+use crate::guest::registers::words;
 use crate::{Cluster, Machine};
 
 const BULK_BLOCKS: u32 = 256;
@@ -20,7 +21,7 @@ const WAIT_FOR_ENCODING: Duration = Duration::from_secs(60);
 pub struct PlainDisk(Client);
 
 fn contents(block: u32, version: u32) -> Vec<u8> {
-    (u64::from(block) << 32 | u64::from(version)).to_le_bytes().repeat(BLOCK_BYTES / 8)
+    words(u64::from(block) << 32 | u64::from(version), BLOCK_BYTES, true)
 }
 
 fn offset_of(block: u32) -> u64 {

@@ -5,16 +5,26 @@ use std::ops::RangeBounds;
 use weir_admin::Client;
 use weir_core::slot::SLOT_BYTES;
 use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, Ledger};
+use weir_sim::{Cluster, Ledger, Shape};
 use weir_wire::{ErrorCode, WarningCode};
 use weir_world::Drive;
 
-use super::lost_slots::{NONE, cell, shape, spare_bytes, until_whole, warns_of_loss};
+use super::lost_slots::{NONE, spare_bytes, until_whole, warns_of_loss};
+use crate::snapshots::squeezed_extents::squeeze_blocks;
 use crate::{SECOND, copies};
 
 const BLOCKS: u64 = 48;
 pub const SUMMARY_TAG: [u8; 5] = [4, 0, 0, 0, 0];
 pub const BITMAP_TAG: [u8; 4] = [15, 0, 0, 0];
+
+/// The log is never flushed for its age.
+fn shape(checks_jobs: bool) -> Shape {
+    Shape { checks_jobs, ..Shape::roomy(10) }
+}
+
+fn cell(checks_jobs: bool) -> Cluster {
+    Cluster::new(1, shape(checks_jobs))
+}
 
 pub fn find_tags(drive: &Drive, tag: &[u8]) -> Vec<u64> {
     let is_of_a_slot = |at: &u64| at.is_multiple_of(16) && drive.read(at - 64, 64) == [0; 64];
@@ -100,11 +110,11 @@ fn a_volume_whose_summary_is_lost_in_every_repeat_is_served_again_when_the_node_
 #[test]
 fn a_squeezed_extent_is_read_and_repaired_whole_if_either_end_has_lost_the_bitmap() {
     for (checks_jobs, end) in [(false, 0..1), (false, 1..2), (true, 0..1), (true, 1..2)] {
-        let cluster = cell(checks_jobs);
+        let cluster = Cluster::before_upgrade(1, shape(checks_jobs));
         let mut disk = written(&cluster);
         disk.trim(2..BLOCKS);
-        cluster.snapshot(&disk.handle(copies(2)), "sparse");
-        cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+        let snapshot = cluster.snapshot(&disk.handle(copies(2)), "sparse");
+        squeeze_blocks(&cluster, &snapshot.name, true, BLOCKS as u32, |block| block < 2);
         cluster.close_volumes();
         lose_slots_tagged(&cluster, &BITMAP_TAG, end);
         cluster.restart(Gateway(0));
@@ -125,10 +135,10 @@ fn a_squeezed_extent_is_read_and_repaired_whole_if_either_end_has_lost_the_bitma
 fn squeezed(cluster: &Cluster) -> Ledger<'_> {
     let mut disk = written(cluster);
     disk.trim(2..BLOCKS);
-    let snapshot = disk.copied_as(&cluster.snapshot(&disk.handle(copies(2)), "sparse").name);
-    cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+    let name = &cluster.snapshot(&disk.handle(copies(2)), "sparse").name;
+    squeeze_blocks(cluster, name, false, BLOCKS as u32, |block| block < 2);
     cluster.close_volumes();
-    snapshot
+    disk.copied_as(name)
 }
 
 fn has_fragile_data(cluster: &Cluster) -> bool {
@@ -203,22 +213,25 @@ fn a_bad_sector_in_a_summary_of_version_9_costs_no_block() {
 
 /// The volume has been open since before the refit, and its snapshot takes over the checkpoint of version 9.
 #[test]
-fn a_squeeze_keeps_the_repeats_that_a_refit_has_added() {
+fn a_flush_takes_a_summary_from_the_repeats_that_a_refit_has_added() {
     for checks_jobs in [false, true] {
-        let cluster = Cluster::with_old_data(1, shape(checks_jobs));
-        let mut disk = written(&cluster);
-        disk.trim(30..BLOCKS);
+        let cluster = Cluster::with_old_data(1, Shape { encode_after: 200 * SECOND, ..shape(checks_jobs) });
+        let disk = written(&cluster);
         cluster.close_volumes();
         let client = disk.connect();
         cluster.wait("a read", client.read(0, 4096)).unwrap();
         cluster.finish_upgrade();
         cluster.world.run_for(SECOND);
         cluster.wait_until("the refit", || !has_fragile_data(&cluster));
-        let snapshot = disk.copied_as(&cluster.snapshot(&disk.handle(copies(2)), "sparse").name);
-        cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+        let snapshot = disk.copied_as(&cluster.snapshot(&disk.handle(copies(2)), "old").name);
         drop(client);
         cluster.close_volumes();
         lose_slots_tagged(&cluster, &SUMMARY_TAG, 0..2);
+        until_whole(&cluster);
+        assert_eq!(snapshot.unreadable(), NONE);
+        cluster.world.run_for(cluster.shape.encode_after);
+        cluster.wait_until("a flush", || cluster.extents().iter().all(|it| it.id.number.is_cold()));
+        cluster.close_volumes();
         assert_eq!(snapshot.unreadable(), NONE);
     }
 }

@@ -3,7 +3,8 @@
 mod busy_flattening;
 mod changed_blocks;
 mod cuts;
+mod freeing;
 mod inherited_fragments;
 mod snapshot_space;
-mod squeezing;
+pub mod squeezed_extents;
 mod templates;

@@ -9,9 +9,13 @@ use crate::{SECOND, replicated};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
+/// Returns what is in use, less the garbage, which is freed as soon as its room is wanted.
 fn raw_bytes(cluster: &Cluster) -> u64 {
     cluster.world.run_for(60 * SECOND);
-    cluster.extents().iter().map(|extent| extent.piece_bytes * extent.nodes.len() as u64).sum()
+    let used_bytes: u64 = cluster.extents().iter().map(|it| it.piece_bytes * it.nodes.len() as u64).sum();
+    let garbage_bytes = cluster.status().space["3"].garbage_bytes;
+    assert!(5 * garbage_bytes <= used_bytes, "{garbage_bytes} of {used_bytes} bytes are garbage");
+    used_bytes - garbage_bytes
 }
 
 fn small() -> Shape {

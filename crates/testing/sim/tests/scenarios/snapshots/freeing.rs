@@ -1,4 +1,4 @@
-//! Getting space back from snapshots: squeezing and flattening.
+//! Getting space back from snapshots, by merging and flattening.
 
 use std::rc::Rc;
 
@@ -8,17 +8,16 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Machine, Outcome, RetentionTrial, Shape, Snapshot, Volume};
 use weir_wire::{ErrorCode, Warning};
 
-use crate::redundancy::false_slots::forge_at;
 use crate::{MILLISECOND, SECOND, replicated};
 
-const BLOCKS: u32 = 1024;
+pub(super) const BLOCKS: u32 = 1024;
 
-fn shape() -> Shape {
+pub(super) fn shape() -> Shape {
     Shape { max_extent_slots: 256, encode_after: SECOND, ..Shape::roomy(8) }
 }
 
-fn squeezed(cluster: &Cluster) -> u64 {
-    cluster.status().counters.extents_squeezed
+fn merged(cluster: &Cluster) -> u64 {
+    cluster.status().counters.cleaned_bytes
 }
 
 /// Returns the raw space in use, in blocks.
@@ -35,7 +34,7 @@ fn rewrite(cluster: &Cluster, volume: &Rc<Volume>, count: u32, name: &str) -> Rc
 }
 
 /// Returns two snapshots, of which the second uses half of the first's blocks.
-fn half_shared(cluster: &Cluster, policy: Policy) -> (Rc<Volume>, [Rc<Snapshot>; 2]) {
+pub(super) fn half_shared(cluster: &Cluster, policy: Policy) -> (Rc<Volume>, [Rc<Snapshot>; 2]) {
     let volume = cluster.create_volume("disk", BLOCKS, policy, false);
     cluster.attach(&volume, 0).write(0..BLOCKS);
     let snapshots = [cluster.snapshot(&volume, "old"), rewrite(cluster, &volume, 2, "new")];
@@ -43,102 +42,42 @@ fn half_shared(cluster: &Cluster, policy: Policy) -> (Rc<Volume>, [Rc<Snapshot>;
     (volume, snapshots)
 }
 
-fn striped() -> Policy {
+pub(super) fn striped() -> Policy {
     Policy::with_usual_stripe(3).unwrap()
 }
 
 #[test]
-fn a_false_bitmap_is_read_around() {
-    for policy in [Policy::new(2, None).unwrap(), striped()] {
-        let cluster = Cluster::new(1, Shape { checks_jobs: true, ..shape() });
-        let (_volume, [old, new]) = half_shared(&cluster, policy);
-        let clone = cluster.clone_snapshot(&new, "clone");
-        cluster.delete_snapshot(&old);
-        cluster.wait_until("a squeeze", || squeezed(&cluster) > 0);
-        cluster.world.run_for(20 * SECOND);
-        let start_of_tag = [&[0; 64][..], &[15, 0, 0, 0]].concat();
-        for liar in 0..cluster.shape.nodes() {
-            forge_at(&cluster, liar, &start_of_tag, 68);
-            (0..2).for_each(|gateway| cluster.restart(Machine::Gateway(gateway)));
-            cluster.attach(&clone, 1).verify(0..BLOCKS);
-            forge_at(&cluster, liar, &start_of_tag, 68);
-        }
-    }
-}
-
-#[test]
-fn a_scrub_has_the_piece_with_a_false_bitmap_rebuilt() {
-    let cluster = Cluster::new(1, Shape { checks_jobs: true, ..shape() });
-    let (_volume, [old, new]) = half_shared(&cluster, striped());
-    let clone = cluster.clone_snapshot(&new, "clone");
-    cluster.delete_snapshot(&old);
-    cluster.wait_until("a squeeze", || squeezed(&cluster) > 0);
-    cluster.world.run_for(20 * SECOND);
-    let (start_of_tag, mut found) = ([&[0; 64][..], &[15, 0, 0, 0]].concat(), 0);
-    for liar in 0..cluster.shape.nodes() {
-        forge_at(&cluster, liar, &start_of_tag, 68);
-        cluster.scrub();
-        found += cluster.status().scrub.damaged_pieces;
-        cluster.settle();
-        assert!(!cluster.status().warnings.iter().any(|warning| warning.message.contains("parity")));
-    }
-    assert!(found > 0);
-    cluster.attach(&clone, 1).verify(0..BLOCKS);
-}
-
-#[test]
-fn an_extent_is_squeezed_again_and_again_under_its_readers_and_the_head_that_inherits_it_cleans_it() {
+fn a_run_is_merged_again_and_again_under_its_readers_and_by_the_head_that_inherits_it() {
     for (policy, expansion) in [(striped(), 1.5), (Policy::new(2, None).unwrap(), 2.0)] {
         let cluster = Cluster::new(1, shape());
         let (volume, [old, new]) = half_shared(&cluster, policy);
         let is_compact = || (used_blocks(&cluster) as f64) < 1.25 * expansion * f64::from(BLOCKS);
-        let (clone, before) = (cluster.clone_snapshot(&new, "clone"), squeezed(&cluster));
+        let (clone, before) = (cluster.clone_snapshot(&new, "clone"), merged(&cluster));
         let reader = cluster.attach(&clone, 1);
         cluster.delete_snapshot(&old);
-        cluster.wait_until("a squeeze", || {
+        cluster.wait_until("a merge", || {
             reader.verify(0..BLOCKS);
-            squeezed(&cluster) > before && is_compact()
+            merged(&cluster) > before && is_compact()
         });
         cluster.verify_snapshot(&new, 1);
         cluster.delete_volume(&clone);
 
-        let (newest, before) = (rewrite(&cluster, &volume, 3, "newest"), squeezed(&cluster));
+        let (newest, before) = (rewrite(&cluster, &volume, 3, "newest"), merged(&cluster));
         cluster.delete_snapshot(&new);
-        cluster.wait_until("another squeeze", || squeezed(&cluster) > before && is_compact());
+        cluster.wait_until("another merge", || merged(&cluster) > before && is_compact());
         cluster.verify_snapshot(&newest, 1);
 
         cluster.delete_snapshot(&newest);
-        let guest = cluster.attach(&volume, 0);
+        let (guest, before) = (cluster.attach(&volume, 0), merged(&cluster));
         (3..BLOCKS).step_by(8).for_each(|block| guest.write(block..block + 1));
-        cluster.wait_until("cleaning", || cluster.status().counters.cleaned_bytes > 0 && is_compact());
+        cluster.wait_until("the head's merge", || merged(&cluster) > before && is_compact());
         cluster.stop_gateway(0);
         cluster.read_back(&volume, 1);
     }
 }
 
 #[test]
-fn a_squeezed_stripe_is_read_from_cold_without_two_nodes_and_is_repaired_and_scrubbed() {
-    let cluster = Cluster::new(2, shape());
-    let (volume, [old, new]) = half_shared(&cluster, striped());
-    cluster.delete_snapshot(&old);
-    cluster.world.run_for(20 * SECOND);
-    assert!(squeezed(&cluster) > 0);
-    // The first piece has the bitmap.
-    let homes = cluster.first_extent_nodes();
-    homes[..2].iter().for_each(|&node| cluster.process(Machine::Node(node)).crash());
-    (0..2).for_each(|gateway| cluster.restart(Machine::Gateway(gateway)));
-    cluster.verify_snapshot(&new, 1);
-    for &node in &homes[..2] {
-        cluster.destroy(node);
-        cluster.ensure_running(Machine::Node(node));
-    }
-    cluster.settle_and_scrub();
-    homes[2..4].iter().for_each(|&node| cluster.process(Machine::Node(node)).crash());
-    cluster.read_back(&volume, 0);
-}
-
-#[test]
-fn squeezing_is_finished_whenever_the_power_is_cut() {
+fn a_snapshot_s_garbage_is_freed_whenever_the_power_is_cut() {
     for (seed, delay_ms) in (0..).zip([0, 20, 50, 100, 150, 250, 400, 700]) {
         let cluster = Cluster::new(seed, shape());
         let (volume, [old, new]) = half_shared(&cluster, striped());
