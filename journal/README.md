@@ -115,6 +115,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [dead-links](dead-links.md): relays that only copy bytes, and a leader that gives way to one that more nodes reach
 - [deploying](deploying.md): following the guide under systemd and libvirt, and the package
 - [drivers](drivers.md): how Cinder and Proxmox attach without saying why, and what has been run with their real code
+- [encryption](encryption.md): a cipher for slots, a key for each volume, and a root key that cannot be lost by default
 - [failover](failover.md): a dead gateway's lease across failovers, replacing a starved controller, and where the time after the lease goes
 - [gateway-restarts](gateway-restarts.md): proving that a gateway's predecessor is dead, and keeping its port open
 - [http-api](http-api.md): an API that passes its caller's name on, the roles, and how every request can be repeated
