@@ -16,8 +16,11 @@ const SHOW_EVERY: Duration = Duration::from_secs(1);
 const EARLIER_RELEASE_ASKED_EVERY: Duration = Duration::from_secs(60);
 
 pub async fn keep_showing(dispatcher: &Dispatcher, config: &Config, roots: &RefCell<RootKeys>) {
+    if !config.checks_jobs {
+        return;
+    }
     let (host, mut contact) = (&dispatcher.host, None::<(Link, _)>);
-    while config.checks_jobs {
+    loop {
         host.sleep(SHOW_EVERY).await;
         let Some(leader) = dispatcher.leader_elsewhere() else { continue };
         contact.take_if(|(link, _)| link.address() != leader);
