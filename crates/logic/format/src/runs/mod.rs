@@ -15,7 +15,7 @@ mod replacement;
 mod tests;
 mod tiling;
 
-pub use plan::{Cause, Kind, Limits, Order, Source, next_flush, next_merge};
+pub use plan::{Cause, Kind, Limits, Order, Source, next_flush, next_merge, rewrite};
 pub use rectangle::{FIRST_COLD_NUMBER, Rectangle};
 pub use replacement::{Keeper, Objection, Replacement};
 pub use tiling::Tiling;

@@ -113,6 +113,18 @@ pub fn next_merge(sources: &[Source], limits: &Limits) -> Option<Order> {
         .or_else(|| is_overrun.then(|| free_garbage(stretches, limits))?)
 }
 
+/// Returns the order that replaces this cold extent for a reason of the caller's, or that first finishes the merge which it is part of.
+pub fn rewrite(sources: &[Source], limits: &Limits, extent: Rectangle) -> Option<Order> {
+    let runs = runs_of(sources);
+    let mut movable = runs.iter().filter(|run| !run.has_log() && !run.is_pinned());
+    let (run, at) =
+        movable.find_map(|run| Some((run, run.extents.iter().position(|it| it.rectangle == extent)?)))?;
+    match run.width() {
+        1 => (run.extents[at].live_bytes <= limits.room_bytes).then(|| run.part_from(at, limits)),
+        _ => run.rest(),
+    }
+}
+
 fn merge_fresh_runs(stretch: &[Run], limits: &Limits) -> Option<Order> {
     let fresh = &stretch[older_than_fresh(stretch).len()..];
     let is_due = fresh.len() >= limits.fan_in || limits.is_frozen;

@@ -332,6 +332,8 @@ pub enum Notification {
         from: ExtentNumber,
         below: ExtentNumber,
         old_below: ExtentNumber,
+        /// This cold extent is not encrypted, and is due to be merged into one that is.
+        clear: Option<ExtentNumber>,
     },
 }
 

@@ -2,7 +2,8 @@
 //!
 //! An extent is due once it has rested for `encode_after`. While journals or the cell are filling, the longer logs are due
 //! at once, since a long flush costs the least for each byte. What an earlier release has stored counts as log too, and
-//! is flushed at the [pace](super::optional_pace) of work that nothing waits for.
+//! is flushed at the [pace](super::optional_pace) of work that nothing waits for. At the same pace, cold extents from before
+//! the cell could encrypt are merged, one of each version at a time.
 //!
 //! All of it follows from the records and the heartbeats, so a new controller simply goes on.
 
@@ -68,6 +69,8 @@ struct Due {
     /// The first extent that is due of each kind, as far as it is left, and since when it has been so.
     first_young: Option<(Rectangle, Instant)>,
     first_old: Option<(Rectangle, Instant)>,
+    /// The cold extent that is due because it is in the clear, and since when.
+    clear: Option<(ExtentId, Instant)>,
     /// When its owner was told of all this, and in which epoch.
     told: Option<(Epoch, Instant)>,
     offer_at: Instant,
@@ -89,12 +92,18 @@ impl Log<'_> {
         self.spans.iter().flat_map(|&span| extents.log_within(span)).filter(|(_, it)| !is_open(it))
     }
 
+    /// Returns the next of the version's cold extents that is not encrypted, and after the last the first again.
+    fn next_clear(&self, extents: &Extents, after: Option<ExtentId>) -> Option<ExtentId> {
+        let cold = self.spans.iter().flat_map(|&span| extents.cold_within(span)).map(|(id, _)| id);
+        cold.filter(|id| extents[id].volume_key().is_none()).min_by_key(|&id| (Some(id) <= after, id))
+    }
+
     fn young_slots(&self) -> u64 {
         self.young.iter().map(|it| u64::from(slots(it))).sum()
     }
 }
 
-fn is_moving(first: Option<(Rectangle, Instant)>, now: Instant) -> bool {
+fn is_moving<T>(first: Option<(T, Instant)>, now: Instant) -> bool {
     first.is_some_and(|(_, since)| now - since < STALLED_AFTER)
 }
 
@@ -140,7 +149,12 @@ impl Flushes {
                 if due.told.is_none_or(|(in_epoch, at)| in_epoch != epoch || now - at >= TELL_AGAIN_AFTER) {
                     due.told = Some((epoch, now));
                     let (Range { start: from, end: below }, old_below) = (due.young.clone(), due.old_below);
-                    sessions.tell(cx, owner, Notification::Flush { gate, volume, from, below, old_below });
+                    let clear = due.clear.map(|(id, _)| id.number);
+                    sessions.tell(
+                        cx,
+                        owner,
+                        Notification::Flush { gate, volume, from, below, old_below, clear },
+                    );
                 }
             } else if now >= due.offer_at && offers_left > 0 {
                 offers_left -= 1;
@@ -149,6 +163,7 @@ impl Flushes {
                     .iter()
                     .chain(&due.first_old)
                     .map(|&(_, since)| since)
+                    .chain(due.clear.map(|(_, since)| since))
                     .max()
                     .unwrap_or(now);
                 due.offer_at = now + ((now - since) / 2).clamp(BETWEEN_OFFERS.0, BETWEEN_OFFERS.1);
@@ -167,7 +182,7 @@ impl Flushes {
 
 impl Rewrites {
     /// Works out what is due, given the reading of the cell's clock.
-    pub fn plan_flushes(&mut self, env: &Resources, repairs: &Repairs, seconds: u32) {
+    pub fn plan_flushes(&mut self, env: &Resources, repairs: &Repairs, seconds: u32, encrypts: bool) {
         let (now, rest) = (env.cx.now, env.cx.config.encode_after);
         let age = |extent: &Extent| {
             // The clock is read in whole seconds, so a part of the last one may be missing.
@@ -178,8 +193,11 @@ impl Rewrites {
             self.flushes.gains.contains_key(id)
                 || (extent.layout.scheme().data_pieces() == 1 && age(extent) < rest.saturating_add(OLD_AFTER))
         };
+        let has_clear_data = |it: &Volume| encrypts && it.kept.clear_slots > 0 && it.kept.cold_slots > 0;
         let has_log = |(_, it): &(_, &Volume)| {
-            it.kept.sealed_log_slots() > 0 && !it.record.is_remains() && !it.record.is_in_doubt()
+            (it.kept.sealed_log_slots() > 0 || has_clear_data(it))
+                && !it.record.is_remains()
+                && !it.record.is_in_doubt()
         };
         let mut logs = Vec::from_iter(env.volumes.iter().filter(has_log).map(|(volume, _)| {
             let log =
@@ -194,7 +212,8 @@ impl Rewrites {
 
         let pressed_from_slots = self.pressed_from_slots(env, logs.iter().map(Log::young_slots));
         let (mut earlier, is_hurried) = (take(&mut self.flushes.due), take(&mut self.flushes.is_hurried));
-        let converting = earlier.values().filter(|due| is_moving(due.first_old, now)).count();
+        let converting =
+            earlier.values().filter(|due| is_moving(due.first_old, now) || is_moving(due.clear, now)).count();
         let mut old_turns = steady_gateways(now, env.sessions).saturating_sub(converting);
         let old_slots =
             logs.iter().map(|log| env.volumes[log.volume].kept.sealed_log_slots() - log.young_slots());
@@ -208,6 +227,7 @@ impl Rewrites {
                 old_below: none.end,
                 first_young: None,
                 first_old: None,
+                clear: None,
                 told: None,
                 offer_at: now,
             });
@@ -248,8 +268,26 @@ impl Rewrites {
                     due.offer_at = due.offer_at.min(now + BETWEEN_OFFERS.0);
                 }
             }
+            due.clear.take_if(|(id, _)| !encrypts || !env.extents.contains_key(id));
+            // One that cannot be merged must not hold up the rest.
+            if has_clear_data(&env.volumes[log.volume])
+                && !is_moving(due.clear, now)
+                && old_turns > 0
+                && self.is_turn_of_optional_work(env, repairs)
+            {
+                let last = due.clear.map(|(id, _)| id);
+                let next = log.next_clear(env.extents, last);
+                if next != last {
+                    next.inspect(|&id| {
+                        self.charge_optional_rewrite(env, repairs, id, &env.extents[&id].layout)
+                    });
+                    (due.clear, due.told) = (next.map(|id| (id, now)), None);
+                    due.offer_at = due.offer_at.min(now + BETWEEN_OFFERS.0);
+                    old_turns -= usize::from(next.is_some());
+                }
+            }
             due.told.take_if(|_| due.young.end > before.0 || due.old_below > before.1);
-            if due.first_young.or(due.first_old).is_some() {
+            if due.first_young.or(due.first_old).is_some() || due.clear.is_some() {
                 self.flushes.due.insert(log.volume, due);
             }
         }

@@ -142,8 +142,10 @@ impl ControllerState {
             && self.nodes.may_change_disks(self.cx.now, &self.cell)
         {
             let seconds = self.clock.read_seconds(self.cx.now);
+            let encrypts =
+                self.cx.secrets.is_some() && self.keys.root_for_new_keys(self.cx.now, self.began).is_some();
             let (rewrites, _, repairs, env) = self.background();
-            rewrites.plan_flushes(&env, repairs, seconds);
+            rewrites.plan_flushes(&env, repairs, seconds, encrypts);
             self.rewrites.flushes.ask(&mut self.cx, gate, &mut self.sessions, &mut self.volumes);
         }
     }

@@ -28,6 +28,8 @@ pub struct Outlook<'a> {
     /// The controller has asked for this log to be flushed, and for what an earlier release has left below a number.
     pub asked: Range<ExtentNumber>,
     pub old_below: ExtentNumber,
+    /// It has also asked for this cold extent to be encrypted.
+    pub clear: Option<ExtentNumber>,
     pub is_snapshot: bool,
     /// This is set while the volume is [tidied](super::tidying).
     pub short_below: Option<u32>,
@@ -53,7 +55,12 @@ impl Outlook<'_> {
     }
 
     pub fn next_merge(&self) -> Option<(Order, Urgency)> {
-        Some((runs::next_merge(&self.sources(&|_| false), &self.limits())?, self.urgency()))
+        let (sources, limits) = (self.sources(&|_| false), self.limits());
+        let encrypting = || {
+            let extent = self.kept.iter().find(|it| Some(it.number) == self.clear && !self.is_room_short)?;
+            runs::rewrite(&sources, &limits, extent.source.rectangle)
+        };
+        Some((runs::next_merge(&sources, &limits).or_else(encrypting)?, self.urgency()))
     }
 
     /// When room is short, it is the keepers that clients are waiting for. One that is behind, or in a crowded cell, is not

@@ -65,6 +65,7 @@ pub struct Keeper {
     pub write_pace: WritePace,
     /// See [`Self::request_flush`].
     asked: RefCell<(Range<ExtentNumber>, ExtentNumber)>,
+    clear: Cell<Option<ExtentNumber>>,
     has_nothing_due: Cell<bool>,
     is_review_wanted: Cell<bool>,
     reviewed_garbage: Cell<Garbage>,
@@ -123,6 +124,7 @@ impl Keeper {
             merger: Worker::default(),
             write_pace: WritePace::default(),
             asked: RefCell::new((ExtentNumber(0)..ExtentNumber(0), ExtentNumber(0))),
+            clear: Cell::new(None),
             has_nothing_due: Cell::new(false),
             is_review_wanted: Cell::new(ownership.info.is_snapshot),
             reviewed_garbage: Cell::default(),
@@ -147,8 +149,15 @@ impl Keeper {
         self.wake();
     }
 
-    /// Makes these extents of the log due, and those that an earlier release has left below a number.
-    pub fn request_flush(&self, young: Range<ExtentNumber>, old_below: ExtentNumber) {
+    /// Makes these extents of the log due, and those that an earlier release has left below a number, and a cold one that is
+    /// in the clear.
+    pub fn request_flush(
+        &self,
+        young: Range<ExtentNumber>,
+        old_below: ExtentNumber,
+        clear: Option<ExtentNumber>,
+    ) {
+        self.clear.set(clear);
         self.asked.replace((young, old_below));
         self.has_nothing_due.set(false);
         self.wake();
@@ -417,6 +426,7 @@ impl Keeper {
             output_bytes: self.replacer.output_bytes(),
             asked: if is_eager { ExtentNumber(0)..self.log.applied().extent() } else { asked },
             old_below,
+            clear: self.clear.get(),
             is_snapshot: info.is_snapshot,
             short_below: space.short_extent_slots.get().copied().filter(|_| tidying == Tidying::Merge),
             fan_in: if is_eager { 3 } else { FAN_IN },

@@ -74,8 +74,10 @@ impl Shard {
                     route.note_replacement(creator, rectangle, output.as_ref());
                 }
             }
-            Notification::Flush { volume, from, below, old_below, .. } => {
-                routes.owner_of(volume).inspect(|volume| volume.keeper.request_flush(from..below, old_below));
+            Notification::Flush { volume, from, below, old_below, clear, .. } => {
+                routes
+                    .owner_of(volume)
+                    .inspect(|volume| volume.keeper.request_flush(from..below, old_below, clear));
             }
             Notification::Altered(info) => drop(routes.to(&cell, info)),
             Notification::Deleted(id) => routes.remove(id),

@@ -290,3 +290,31 @@ fn false_ciphertext_is_read_around_and_a_slot_that_is_lost_everywhere_costs_one_
     disk.write(0..1);
     assert_eq!(disk.unreadable(), [0; 0]);
 }
+
+#[test]
+fn all_older_data_is_encrypted_in_the_background_though_nobody_uses_it() {
+    let resting = || Shape { encode_after: SECOND, ..shape() };
+    type History = (Cluster, fn(&Cluster));
+    let histories: [History; 3] = [
+        (Cluster::before_upgrade(1, resting()), Cluster::finish_upgrade),
+        (Cluster::new(1, Shape { checks_jobs: false, ..resting() }), Cluster::begin_checking_jobs),
+        (Cluster::new(1, Shape { has_root_key: false, ..resting() }), |cluster| give_all(cluster, &[0])),
+    ];
+    for (cluster, begin_to_encrypt) in &histories {
+        let volume = cluster.create_volume("disk", BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..BLOCKS);
+        let snapshot = cluster.snapshot(&volume, "first");
+        guest.write(0..BLOCKS / 2);
+        drop(guest);
+        let clone = cluster.clone_snapshot(&snapshot, "clone");
+        cluster.close_volumes();
+        cluster.world.run_for(60 * SECOND);
+        begin_to_encrypt(cluster);
+        assert!(cluster.report_on(&clone).clear_bytes.get() > Some(&0));
+        cluster.wait_until("all data to be encrypted", || clear_bytes(cluster) == 0);
+        assert_eq!(cluster.report_on(&clone).clear_bytes.get(), Some(&0));
+        cluster.verify_snapshot(&snapshot, 1);
+        [&volume, &clone].into_iter().for_each(|it| cluster.read_back(it, 1));
+    }
+}
