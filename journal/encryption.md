@@ -72,6 +72,9 @@ and that a record must not be stored as it is in memory. `Context::put` refuses 
 Two mistakes arose while cold extents were added beside this. One new path stored an extent directly, with its key. And `Extents::of` came to leave out cold extents, so a purged template's key
 was deleted under its clone, which `a_cold_extent_goes_with_its_anchor_and_siblings_do_not_see_it` caught.
 
+Older data is encrypted by the flushes that convert it. Cold extents from before a cell had credentials are merged one at a time, at the same pace. Encrypting in place, as a refit signs,
+would have needed no merge, but a second mechanism for as long as the format lasts.
+
 ## How data could be lost to a key
 
 | Event | What prevents it |
