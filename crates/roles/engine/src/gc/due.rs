@@ -28,6 +28,8 @@ pub struct Outlook<'a> {
     /// The controller has asked for this log to be flushed, and for what an earlier release has left below a number.
     pub asked: Range<ExtentNumber>,
     pub old_below: ExtentNumber,
+    /// It has also asked for this cold extent to be encrypted.
+    pub clear: Option<ExtentNumber>,
     pub is_snapshot: bool,
     /// This is set while the volume is [tidied](super::tidying).
     pub short_below: Option<u32>,
@@ -59,9 +61,14 @@ impl Outlook<'_> {
         };
         let is_overrun = in_runs + in_indexes > self.allowed_beside(in_log) + floor_of_runs;
         let packing = best_packing.filter(|order| is_overrun && is_free(order));
-        let order = match runs::next_merge(&self.sources(&|_| false), &self.limits()) {
+        let (sources, limits) = (self.sources(&|_| false), self.limits());
+        let encrypting = || {
+            let extent = self.kept.iter().find(|it| Some(it.number) == self.clear && !self.is_room_short)?;
+            runs::rewrite(&sources, &limits, extent.source.rectangle)
+        };
+        let order = match runs::next_merge(&sources, &limits) {
             Some(order) if order.cause != Cause::Garbage => order,
-            for_garbage => packing.or(for_garbage)?,
+            for_garbage => packing.or(for_garbage).or_else(encrypting)?,
         };
         Some((order, self.urgency()))
     }
