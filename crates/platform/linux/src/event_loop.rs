@@ -20,7 +20,6 @@ use crate::load::Load;
 use crate::mailbox::Mailbox;
 use crate::pacing::{BETWEEN_DECISIONS, Pacer, Rest};
 use crate::poller::Poller;
-use crate::preemption::Preemption;
 use crate::tasks::{TaskId, Tasks};
 use crate::wake::Stage;
 use crate::{relief, spare_blocks, wake};
@@ -62,7 +61,6 @@ struct Reviews {
     /// The loop's total at the last decision.
     working_time: Duration,
     affinity: Affinity,
-    preemption: Preemption,
 }
 
 impl EventLoop {
@@ -151,7 +149,6 @@ impl EventLoop {
             self.working_time.get() - std::mem::replace(&mut reviews.working_time, self.working_time.get());
         if now - reviews.reviewed_at >= BETWEEN_REVIEWS {
             reviews.reviewed_at = now;
-            reviews.preemption.review(pacer.has_crowd());
             if pacer.has_crowd() {
                 CROWDED_UNTIL.store((now + 2 * BETWEEN_REVIEWS).0, Ordering::Relaxed);
                 reviews.affinity.review(now);

@@ -133,7 +133,6 @@ impl Node {
         };
         let engine = if self.no_io_uring { IoEngine::ThreadPool } else { IoEngine::Uring { io_threads } };
         let devices = weir_linux::devices(&host, engine);
-        weir_linux::tune_for_a_node();
         match weir_node::run_monitored(host, config, devices, monitor).await? {}
     }
 
