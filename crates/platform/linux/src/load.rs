@@ -20,6 +20,8 @@ const BETWEEN_READINGS: Duration = Duration::from_millis(200);
 const SPARE_BELOW: f32 = 0.4;
 /// From here on, time is spent to save cores. Where a core has two threads, none is wholly idle by now.
 const SHORT_FROM: f32 = 0.5;
+/// From here on, more threads would only take cores from each other.
+const CROWDED_FROM: f32 = 0.6;
 const FULL_FROM: f32 = 0.75;
 
 static LOAD: AtomicU32 = AtomicU32::new(Load::UNKNOWN.0.to_bits());
@@ -48,6 +50,10 @@ impl Load {
 
     pub fn leaves_cores_spare(self) -> bool {
         self.0 < SPARE_BELOW
+    }
+
+    pub fn leaves_no_room_for_threads(self) -> bool {
+        self.0 >= CROWDED_FROM
     }
 
     /// Returns how short cores are, from 0 to 1.

@@ -66,7 +66,7 @@ pub fn relieve(is_relieved: bool) {
 
 /// Decides on the relief of the calling loop. `working` is the share of its time in which it had work.
 pub fn review(working: f32, load: Load) {
-    CORES_ARE_SHORT.set(load.shortage() >= 1.0);
+    CORES_ARE_SHORT.set(load.leaves_no_room_for_threads());
     let was_relieved = IS_RELIEVED.get();
     if IS_A_GATEWAY.load(Ordering::Relaxed) && deserves_relief(was_relieved, working, load) != was_relieved {
         relieve(!was_relieved);

@@ -53,7 +53,12 @@ impl Clocks {
     }
 }
 
-/// How busy a shard has been, in shares of one core.
+/// While cores are short, a shard counts as less busy than it is, so that it is split later and merged sooner. With fewer
+/// threads each turn and each send carries more requests, and a gateway takes a tenth less processor time.
+const BUSY_COUNTED_WHILE_CORES_ARE_SHORT: f32 = 0.75;
+const WORKING_COUNTED_WHILE_CORES_ARE_SHORT: f32 = 0.87;
+
+/// How busy a shard counts as having been, in shares of one core.
 #[derive(Clone, Debug, Default)]
 pub struct Load {
     pub busy: f32,
@@ -95,6 +100,12 @@ impl Shard {
         let elapsed = (clocks.now - before.now).max(Duration::from_millis(1));
         let busy = (clocks.busy_time - before.busy_time).div_duration_f32(elapsed);
         let working = (clocks.working_time - before.working_time).div_duration_f32(elapsed);
+        let (busy, working) = match self.host.cores_are_short() {
+            true => {
+                (busy * BUSY_COUNTED_WHILE_CORES_ARE_SHORT, working * WORKING_COUNTED_WHILE_CORES_ARE_SHORT)
+            }
+            false => (busy, working),
+        };
         let work = self.routes.take_work();
         let all_work: u64 = work.iter().map(|&(_, work)| work).sum();
         let share = |(volume, work): (VolumeId, u64)| (volume, busy * work as f32 / all_work as f32);
