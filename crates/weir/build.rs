@@ -1,4 +1,4 @@
-//! Lays the program out so that the kernel can map it with huge pages. See `src/allocator.rs`.
+//! Lays the program out so that the kernel can map it with huge pages. See `weir_linux::code_pages`.
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");

@@ -4,14 +4,14 @@
 //! keeps its free memory for ten seconds while it is working, and returns it all as soon as it falls idle.
 //! That can take tens of milliseconds, so a thread of its own does it. `journal/neighbours.md` has the figures.
 //!
-//! The same thread moves a busy process to huge pages, and an idle one back.
+//! The same thread maps a busy process's code with huge pages.
 
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
 use rustix::time::{ClockId, clock_gettime};
-use weir_linux::{WithSpareBlocks, give_up_huge_pages, prefer_small_pages, use_huge_pages};
+use weir_linux::{WithSpareBlocks, code_pages};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A process is idle if it has used less processor time than this between two checks.
@@ -23,9 +23,6 @@ const KEPT_WHILE_BUSY_FOR_POLLS: u32 = 5;
 const LEFT_TO_THE_PURGER_FOR: Duration = Duration::from_secs(3600);
 /// This is `mi_option_purge_delay`, in milliseconds, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
-/// This is `mi_option_minimal_purge_size`, in KiB.
-const LEAST_PURGE: mi_option_t = 44;
-const HUGE_PAGE_KIB: libc::c_long = 2048;
 
 /// The allocator is built without transparent huge pages, which would count 2 MiB for each arena that an idle node has
 /// touched.
@@ -33,41 +30,42 @@ const HUGE_PAGE_KIB: libc::c_long = 2048;
 // SAFETY: it is the global allocator.
 static ALLOCATOR: WithSpareBlocks<MiMalloc> = unsafe { WithSpareBlocks::new(MiMalloc) };
 
+/// The allocator turns huge pages off for the whole process. Since Linux 6.18, memory that asks for them can be exempt.
+pub fn allow_huge_pages_on_request() {
+    /// This is `PR_THP_DISABLE_EXCEPT_ADVISED`.
+    const EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
+    const ON: libc::c_ulong = 1;
+    const UNUSED: libc::c_ulong = 0;
+    code_pages::prefer_small_pages();
+    // SAFETY: the call passes no memory. An older kernel refuses it, and nothing changes.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, ON, EXCEPT_ADVISED, UNUSED, UNUSED) };
+}
+
 /// It must be called before any other thread is started.
 pub fn keep_returning_free_memory() {
     // SAFETY: options may be set while there is only one thread.
     unsafe { mi_option_set(PURGE_DELAY, LEFT_TO_THE_PURGER_FOR.as_millis() as _) };
-    prefer_small_pages();
-    // Without the thread, the memory is only kept for longer.
-    let _ = std::thread::Builder::new().name("purger".into()).spawn(purge);
-}
-
-fn purge() {
     let mut has_huge_pages = false;
-    loop {
-        let had_huge_pages = has_huge_pages;
+    let purge = move || loop {
         for _ in 0..KEPT_WHILE_BUSY_FOR_POLLS {
             let before = processor_time();
             std::thread::sleep(POLL_INTERVAL);
             let used = processor_time() - before;
-            has_huge_pages = used >= if has_huge_pages { IDLE_BELOW } else { BUSY_ABOVE };
-            if used < IDLE_BELOW || has_huge_pages != had_huge_pages {
+            if used > BUSY_ABOVE && !std::mem::replace(&mut has_huge_pages, true) {
+                code_pages::use_huge_pages();
+            }
+            if used < IDLE_BELOW {
+                if std::mem::take(&mut has_huge_pages) {
+                    code_pages::give_up_huge_pages();
+                }
                 break;
             }
         }
-        // SAFETY: only a purge reads the option, and with their long delay only this thread purges. Any thread may collect at any
-        // time. This one has next to no heap of its own to go through.
-        unsafe {
-            // To return a part of a huge page would split it.
-            mi_option_set(LEAST_PURGE, if has_huge_pages { HUGE_PAGE_KIB } else { 0 });
-            mi_collect(true);
-        }
-        if has_huge_pages {
-            use_huge_pages();
-        } else if had_huge_pages {
-            give_up_huge_pages();
-        }
-    }
+        // SAFETY: any thread may call it at any time. This one has next to no heap of its own to go through.
+        unsafe { mi_collect(true) };
+    };
+    // Without the thread, the memory is only kept for longer.
+    let _ = std::thread::Builder::new().name("purger".into()).spawn(purge);
 }
 
 fn processor_time() -> Duration {
@@ -80,11 +78,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_options_are_still_those_whose_defaults_are_a_second_and_no_size() {
-        // SAFETY: it only reads the options.
-        let defaults = [PURGE_DELAY, LEAST_PURGE, LEAST_PURGE + 1]
-            .map(|it| unsafe { libmimalloc_sys::mi_option_get(it) });
-        // A default of zero says little, so the next option is checked too: the largest object in an arena, in KiB.
-        assert_eq!(defaults, [1000, 0, 2 << 20]);
+    fn the_option_is_still_the_one_whose_default_is_a_second() {
+        // SAFETY: it only reads the option.
+        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY) }, 1000);
     }
 }

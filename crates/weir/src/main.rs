@@ -186,6 +186,7 @@ fn long_version() -> &'static str {
 }
 
 fn main() -> ExitCode {
+    allocator::allow_huge_pages_on_request();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(help) if !help.use_stderr() => help.exit(),
