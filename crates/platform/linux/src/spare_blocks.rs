@@ -10,10 +10,12 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
 const ALIGNMENT: usize = 16;
-const LARGEST_BYTES: usize = 32 << 10;
-/// These bound each stack. All of a thread's stacks together hold less than 4 MiB.
+/// This holds a request of 128 KiB as slots.
+const LARGEST_BYTES: usize = 160 << 10;
+/// These bound each stack. All of a thread's stacks together hold less than 8 MiB.
 const MAX_SPARE_BLOCKS: usize = 64;
 const MAX_SPARE_BYTES: usize = 192 << 10;
+const LEAST_SPARE_BLOCKS: usize = 4;
 const CLASSES: usize = Class::for_bytes(LARGEST_BYTES).index + 1;
 
 thread_local!(static STACKS: [Stack; CLASSES] = const { [const { Stack::without_room() }; CLASSES] });
@@ -36,8 +38,7 @@ impl<A> WithSpareBlocks<A> {
 pub fn renew() {
     release();
     for class in Class::all() {
-        STACKS
-            .with(|stacks| stacks[class.index].room.set(MAX_SPARE_BLOCKS.min(MAX_SPARE_BYTES / class.bytes)));
+        STACKS.with(|stacks| stacks[class.index].room.set(class.most_spares()));
     }
 }
 
@@ -78,6 +79,10 @@ impl Class {
         let doublings = ((last / ALIGNMENT) | 4).ilog2() as usize - 2;
         let steps = (last / ALIGNMENT) >> doublings;
         Self { index: 4 * doublings + steps, bytes: ((steps + 1) * ALIGNMENT) << doublings }
+    }
+
+    fn most_spares(self) -> usize {
+        (MAX_SPARE_BYTES / self.bytes).clamp(LEAST_SPARE_BLOCKS, MAX_SPARE_BLOCKS)
     }
 
     fn all() -> impl Iterator<Item = Self> {
@@ -195,8 +200,8 @@ mod tests {
             assert!((bytes..bytes + ALIGNMENT.max(bytes / 4)).contains(&class.bytes), "{bytes}");
             assert_eq!(all[class.index], class);
         }
-        let held = |class: &Class| MAX_SPARE_BYTES.min(MAX_SPARE_BLOCKS * class.bytes);
-        assert!(all.iter().map(held).sum::<usize>() < 4 << 20);
+        let held = |class: &Class| class.most_spares() * class.bytes;
+        assert!(all.iter().map(held).sum::<usize>() < 8 << 20);
     }
 
     #[test]
