@@ -46,15 +46,8 @@ pub use time::{Sleep, TimedOut};
 use weir_core::Identity;
 
 /// Copying or checking more than this many bytes delays the other tasks for longer than handing the work to another
-/// thread takes.
+/// thread usually takes. See [`Platform::most_inline_bytes`].
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
-/// While cores are short, the other thread would first have to wait for one.
-const MAX_INLINE_BYTES_WHILE_CORES_ARE_SHORT: usize = 2 << 20;
-
-/// Returns how many bytes a loop should work on by itself.
-pub fn most_inline_bytes(cores_are_short: bool) -> usize {
-    if cores_are_short { MAX_INLINE_BYTES_WHILE_CORES_ARE_SHORT } else { MAX_INLINE_BYTES }
-}
 
 /// The first task of a new thread. When it ends, so do the thread and all its other tasks.
 pub type ThreadMain = Box<dyn FnOnce(Host) -> LocalBoxFuture<'static, ()> + Send>;
@@ -101,6 +94,12 @@ pub trait Platform: net::Network {
     /// Whether the machine is so busy that more threads would only take cores from each other.
     fn cores_are_short(&self) -> bool {
         false
+    }
+
+    /// How many bytes this thread should copy or check by itself. They are fewer while it is full and other cores are idle,
+    /// and more while cores are short.
+    fn most_inline_bytes(&self) -> usize {
+        MAX_INLINE_BYTES
     }
 
     /// The processor time that this thread has used, apart from polling for work.
@@ -221,7 +220,7 @@ impl Host {
         bytes: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if bytes <= MAX_INLINE_BYTES || bytes <= most_inline_bytes(self.cores_are_short()) {
+        if bytes <= self.most_inline_bytes() {
             return work();
         }
         let (done, outcome) = futures::channel::oneshot::channel();

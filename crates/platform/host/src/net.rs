@@ -78,9 +78,9 @@ pub trait Stream {
         true
     }
 
-    /// Returns a helper, if so much has arrived that reading it on another thread is worth a hand-off. It is for a layer
+    /// Returns a helper, if so much is missing and has arrived that reading it on another thread is worth a hand-off. It is for a layer
     /// above this stream, which reads nothing itself until the helper's job is done.
-    fn helper_to_read(&self) -> Option<&dyn Helper> {
+    fn helper_to_read(&self, _missing_bytes: usize) -> Option<&dyn Helper> {
         None
     }
 
@@ -121,8 +121,8 @@ pub trait Stream {
 
 /// Lets another thread use a stream, so that bytes are worked on and moved while they are in one processor's cache.
 pub trait Helper {
-    /// The job will move about this many `bytes`.
-    fn run(&self, bytes: usize, job: HelperJob);
+    /// The job will send about this many bytes, or else it receives.
+    fn run(&self, sent_bytes: Option<usize>, job: HelperJob);
 }
 
 pub type HelperJob = Box<dyn FnOnce(&dyn Transfers) + Send>;

@@ -11,13 +11,17 @@ use rustix::io::{Errno, retry_on_intr};
 use weir_host::net::{Helper, HelperJob, Transfers};
 
 use crate::poller::Watched;
-use crate::relief;
 use crate::socket_calls::{receive_into_room, send};
+use crate::{crew, relief};
 
 impl Helper for Watched {
-    fn run(&self, bytes: usize, job: HelperJob) {
+    fn run(&self, sent_bytes: Option<usize>, job: HelperJob) {
         let fd = self.fd.clone();
-        relief::hand_off(bytes, move || job(&Borrowed(&fd)));
+        let job = move || job(&Borrowed(&fd));
+        match sent_bytes {
+            Some(bytes) => relief::hand_off(bytes, job),
+            None => crew::run(job),
+        }
     }
 }
 

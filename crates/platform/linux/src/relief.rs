@@ -1,7 +1,7 @@
 //! Decides what a loop leaves to other threads. `journal/one-busy-volume.md` has the figures.
 //!
 //! One volume is served by one thread, which spends half of its time sending and waking the receivers. So a gateway's loop
-//! that is full has its [crew](crate::crew) do even its small sends. That pays only if a hand-off needs no wake-up, so the
+//! that is full has its [crew](crate::crew) do even its small sends, and receive and check all but short messages. That pays only if a hand-off needs no wake-up, so the
 //! crew must linger between jobs. Both happen only while the [`Load`] leaves cores spare. While cores are short, a loop
 //! keeps even large transfers to itself.
 
@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use weir_host::{MAX_INLINE_BYTES, most_inline_bytes};
+use weir_host::MAX_INLINE_BYTES;
 
 use crate::crew::{self, Lane};
 use crate::load::Load;
@@ -17,6 +17,10 @@ use crate::load::Load;
 /// A loop is full if it works for this share of the time. Once it sends nothing itself, a smaller share means the same.
 const FULL_ABOVE: f32 = 0.8;
 const STILL_FULL_ABOVE: f32 = 0.5;
+/// A crew that lingers takes a job for what it costs to copy this much.
+const MAX_INLINE_BYTES_WHILE_RELIEVED: usize = 32 << 10;
+/// The other thread would first have to wait for a core.
+const MAX_INLINE_BYTES_WHILE_CORES_ARE_SHORT: usize = 2 << 20;
 const CREW_LINGERS_FOR: Duration = Duration::from_micros(500);
 /// Most calls to nodes are no larger than this, and must not wait behind a client's answers.
 const SHORT_SEND_BYTES: usize = 16 << 10;
@@ -40,9 +44,17 @@ pub fn cores_are_short() -> bool {
     CORES_ARE_SHORT.get()
 }
 
+pub fn most_inline_bytes() -> usize {
+    match (IS_RELIEVED.get(), cores_are_short()) {
+        (true, _) => MAX_INLINE_BYTES_WHILE_RELIEVED,
+        (false, true) => MAX_INLINE_BYTES_WHILE_CORES_ARE_SHORT,
+        (false, false) => MAX_INLINE_BYTES,
+    }
+}
+
 /// Whether it is worth a hand-off to move this many bytes.
 pub fn is_large(bytes: usize) -> bool {
-    bytes > most_inline_bytes(cores_are_short())
+    bytes > most_inline_bytes()
 }
 
 /// Whether the calling loop should leave a send of this size to its crew.
@@ -50,7 +62,7 @@ pub fn hands_off(bytes: usize) -> bool {
     is_large(bytes) || IS_RELIEVED.get()
 }
 
-/// Has the crew do a `job` that sends or receives about this many `bytes`.
+/// Has the crew do a `job` that sends about this many `bytes`.
 pub fn hand_off(bytes: usize, job: impl FnOnce() + Send + 'static) {
     if bytes > MAX_INLINE_BYTES {
         return crew::run(job);

@@ -22,7 +22,7 @@ impl<Half: Send + 'static, Outcome: Send + 'static> Lendable<Half, Outcome> {
     pub fn lend(
         &mut self,
         helper: &dyn Helper,
-        bytes: usize,
+        sent_bytes: Option<usize>,
         job: impl FnOnce(&mut Half, &dyn Transfers) -> io::Result<Outcome> + Send + 'static,
     ) {
         let (done, returned) = oneshot::channel();
@@ -30,7 +30,7 @@ impl<Half: Send + 'static, Outcome: Send + 'static> Lendable<Half, Outcome> {
             panic!("it has been lent already")
         };
         helper.run(
-            bytes,
+            sent_bytes,
             Box::new(move |below| {
                 let outcome = job(&mut half, below);
                 let _unless_the_stream_is_gone = done.send((half, outcome));

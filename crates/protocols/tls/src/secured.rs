@@ -86,6 +86,10 @@ impl Platform for Secured {
         self.plain.cores_are_short()
     }
 
+    fn most_inline_bytes(&self) -> usize {
+        self.plain.most_inline_bytes()
+    }
+
     fn busy_time(&self) -> Duration {
         self.plain.busy_time()
     }

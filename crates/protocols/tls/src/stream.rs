@@ -16,7 +16,6 @@ use bytes::{Bytes, BytesMut};
 use futures::task::AtomicWaker;
 use rustls::Error;
 use weir_core::Identity;
-use weir_host::MAX_INLINE_BYTES;
 use weir_host::net::{Detached, Stream, slices_of, sole_owner};
 
 use crate::buffer::BATCH_BYTES;
@@ -103,15 +102,12 @@ impl Stream for TlsStream {
         into: &mut BytesMut,
         missing_bytes: usize,
     ) -> Poll<io::Result<usize>> {
-        if missing_bytes > MAX_INLINE_BYTES
-            && self.incoming.borrow_mut().here().is_some()
-            && let Some(helper) = self.below.helper_to_read()
+        if self.incoming.borrow_mut().here().is_some()
+            && let Some(helper) = self.below.helper_to_read(missing_bytes)
         {
             into.reserve(missing_bytes);
             let room = into.split_off(into.len());
-            self.incoming
-                .borrow_mut()
-                .lend(helper, missing_bytes, move |incoming, below| incoming.fill(room, below));
+            self.incoming.borrow_mut().lend(helper, None, move |incoming, below| incoming.fill(room, below));
         }
         self.poll_read(cx, into, missing_bytes)
     }
@@ -134,7 +130,7 @@ impl Stream for TlsStream {
             let parts = parts.to_vec();
             self.outgoing
                 .borrow_mut()
-                .lend(helper, bytes, move |outgoing, below| outgoing.write_much(&parts, below));
+                .lend(helper, Some(bytes), move |outgoing, below| outgoing.write_much(&parts, below));
         }
         self.poll_write(cx, &slices_of(parts))
     }

@@ -137,8 +137,11 @@ impl Socket {
         self.is_tcp && self.bulk_send.is_engaged()
     }
 
-    fn has_much_arrived(&self) -> bool {
-        rustix::io::ioctl_fionread(&self.watched.fd).is_ok_and(|bytes| relief::is_large(bytes as usize))
+    fn is_worth_handing_off(&self, missing_bytes: usize) -> bool {
+        relief::is_large(missing_bytes)
+            && !self.bulk_receive.is_under_way()
+            && rustix::io::ioctl_fionread(&self.watched.fd)
+                .is_ok_and(|bytes| relief::is_large(bytes as usize))
     }
 
     /// Repeats `attempt` whenever there may be room, until it has found some.
@@ -226,8 +229,7 @@ impl Stream for Socket {
         into: &mut BytesMut,
         missing_bytes: usize,
     ) -> Poll<io::Result<usize>> {
-        let is_free = !self.bulk_receive.is_under_way() && !self.is_held();
-        if relief::is_large(missing_bytes) && is_free && self.has_much_arrived() {
+        if self.is_worth_handing_off(missing_bytes) && !self.is_held() {
             crew::run(self.bulk_receive.begin(&self.watched, into, missing_bytes));
         }
         self.poll_read(cx, into, missing_bytes)
@@ -248,8 +250,8 @@ impl Stream for Socket {
         self.watched.wants_room()
     }
 
-    fn helper_to_read(&self) -> Option<&dyn Helper> {
-        (!self.bulk_receive.is_under_way() && self.has_much_arrived()).then_some(&self.watched)
+    fn helper_to_read(&self, missing_bytes: usize) -> Option<&dyn Helper> {
+        self.is_worth_handing_off(missing_bytes).then_some(&self.watched)
     }
 
     fn helper_to_write(&self, bytes: usize) -> Option<&dyn Helper> {

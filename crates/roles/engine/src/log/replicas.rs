@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use weir_core::slot::SLOT_BYTES;
 use weir_core::{Heat, MetadataVersion, NodeId};
 use weir_format::protection::{Protected, Protection};
-use weir_host::{Host, Instant, MAX_INLINE_BYTES};
+use weir_host::{Host, Instant};
 use weir_wire::node::{Append, Flow, Probe};
 use weir_wire::types::ExtentState;
 
@@ -141,7 +141,7 @@ impl OpenExtent<Replicas> {
         let (lane, bytes) = (self.lane(), entries.iter().map(|sent| sent.entry.slots.len()).sum());
         let Replicas { protection, unsent, .. } = &self.copies;
         let (unanswered, unsent) =
-            if protection.is_signed() && (bytes > MAX_INLINE_BYTES || Rc::strong_count(unsent) > 1) {
+            if protection.is_signed() && (bytes > host.most_inline_bytes() || Rc::strong_count(unsent) > 1) {
                 let (host, protection, parts) = (host.clone(), protection.clone(), Vec::from_iter(parts));
                 let sign = move || protection.protect(first, joined(parts.into_iter(), bytes));
                 let slots = maybe_done(async move { host.offload_if_large(bytes, sign).await }.boxed_local());
