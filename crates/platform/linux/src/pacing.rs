@@ -26,8 +26,10 @@ const ENOUGH_MESSAGES: u32 = 32;
 const LONGEST_PAUSE_IN_SHARED_WAIT: Duration = Duration::from_micros(400);
 /// Sleeping for less than this costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
-/// A loop polls for this long after a message, if messages have on average been coming sooner than that.
+/// A loop polls for this long after a message, unless longer silences have filled more than one part in so many of its time.
+/// So it does not poll between the requests of a light load, although each of them brings a burst of messages.
 const SOON: Duration = Duration::from_micros(500);
+const TIME_PER_SILENCE: u32 = 5;
 const EQUALLY_BUSY_STREAMS_OF_A_CROWD: usize = 12;
 /// So many streams are a crowd, even if one of them makes most of the requests.
 const STREAMS_OF_A_CROWD: usize = 32;
@@ -50,8 +52,9 @@ pub struct Pacer {
     expects_messages: bool,
     polls: bool,
     heard_at: Instant,
-    /// These have come since the last decision.
+    /// These are counted from the last decision.
     messages: u32,
+    long_silences: Duration,
 }
 
 impl Pacer {
@@ -69,7 +72,9 @@ impl Pacer {
 
     pub fn note_messages(&mut self, messages: usize, now: Instant) {
         if messages > 0 {
-            (self.messages, self.heard_at) = (self.messages + messages as u32, now);
+            let silence = now - std::mem::replace(&mut self.heard_at, now);
+            self.messages += messages as u32;
+            self.long_silences += if silence > SOON { silence } else { Duration::ZERO };
         }
     }
 
@@ -84,7 +89,8 @@ impl Pacer {
         let period = LONGEST_PERIOD.mul_f32(load.shortage()).min(gap * ENOUGH_MESSAGES);
         self.period = if is_crowded { period } else { Duration::ZERO };
         self.expects_messages = gap < self.period / 2;
-        self.polls = load.leaves_cores_spare() && gap < SOON && !self.has_crowd();
+        let is_steady = std::mem::take(&mut self.long_silences) * TIME_PER_SILENCE < elapsed && gap < SOON;
+        self.polls = load.leaves_cores_spare() && is_steady && !self.has_crowd();
     }
 
     /// Says how to rest after the turn that `began` then, given the next `alarm`.
@@ -119,7 +125,8 @@ mod tests {
 
     /// Returns a pacer that has had a message after each `gap`, and the last at the start.
     fn serving(streams: usize, gap: Duration, load: Load) -> Pacer {
-        let mut pacer = Pacer { streams: Streams::equally_busy(streams), ..Pacer::default() };
+        let mut pacer =
+            Pacer { streams: Streams::equally_busy(streams), heard_at: START, ..Pacer::default() };
         pacer.note_messages(100, START);
         pacer.decide(100 * gap, load, pacer.has_crowd());
         pacer
@@ -171,6 +178,14 @@ mod tests {
         assert_eq!(rest(6 * WORK, &[true]), Rest::Pause(5 * WORK));
         assert_eq!(rest(SELDOM, &[true, true, false]), Rest::Pause(LONGEST_PAUSE_IN_SHARED_WAIT));
         assert_eq!(rest(6 * WORK, &[true, false]), Rest::Pause(LONGEST_PERIOD - WORK));
+    }
+
+    #[test]
+    fn a_loop_does_not_poll_between_bursts() {
+        let mut pacer = serving(1, OFTEN, IDLE);
+        (1..=10).for_each(|nth| pacer.note_messages(20, START + SELDOM * nth));
+        pacer.decide(10 * SELDOM, IDLE, false);
+        assert_eq!(pacer.rest(START, START + 10 * SELDOM, None), Rest::Wait);
     }
 
     #[test]
