@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{LocalBoxFuture, Shared, select, try_join_all};
+use futures::future::{Either, LocalBoxFuture, Shared, select, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{Geometry, VolumeId};
@@ -54,10 +54,11 @@ struct Batch {
 struct Gathered {
     /// This is for the spans that have gone on by themselves meanwhile.
     stored: Bytes,
-    blocks: RefCell<Vec<Parts>>,
+    blocks: Vec<Parts>,
 }
 
-type Answer = Shared<LocalBoxFuture<'static, Option<Rc<Gathered>>>>;
+/// The slots of a call that is late, if it ever brings them and they are right.
+type LateAnswer<'a> = Shared<LocalBoxFuture<'a, Option<Bytes>>>;
 
 impl Reader {
     /// A node that still responds has `patience` more than usual before its answer is late.
@@ -132,31 +133,37 @@ impl Reader {
     ) -> Result<(), BrokenOff> {
         reads.iter().for_each(|_| self.ownership.cell.nodes.note_read());
         let call = Gather { reads: reads.iter().map(|read| read.piece_read.read).collect() };
-        let (reply, host) =
-            (node.call_in(self.ownership.lane_for(slots), &call), self.ownership.host.clone());
+        let (reply, host) = (node.call_in(self.ownership.lane_for(slots), &call), &self.ownership.host);
         let wanted = Arc::new(wanted);
-        let for_check = wanted.clone();
-        let checked = async move {
+        let mut checked = pin!(async {
             let Ok((Ok(served), stored)) = reply.await else { return None };
-            stopwatch::lap_for_read(&host, served);
-            let bytes = stored.len().max(for_check.iter().map(|it| it.span.decompressed_bytes()).sum());
-            let check = move || blocks_in(&stored, slots, &for_check).map(|blocks| (stored, blocks));
-            let (stored, blocks) = host.offload_if_large(bytes, check).await?;
-            Some(Rc::new(Gathered { stored, blocks: blocks.into() }))
+            stopwatch::lap_for_read(host, served);
+            let bytes = stored.len().max(wanted.iter().map(|it| it.span.decompressed_bytes()).sum());
+            let wanted = wanted.clone();
+            let check = move || blocks_in(&stored, slots, &wanted).map(|blocks| Gathered { stored, blocks });
+            host.offload_if_large(bytes, check).await
+        });
+        let mut answered = host.timeout(LATE_AFTER, &mut checked).await.ok();
+        if answered.is_none() && !patience.is_zero() {
+            let has_stopped = Box::pin(node.found_frozen_or_unresponsive());
+            if let Ok(Either::Left((all, _))) =
+                host.timeout(patience, select(&mut checked, has_stopped)).await
+            {
+                answered = Some(all);
+            }
+        }
+        let late = match answered {
+            Some(Some(all)) => {
+                let note =
+                    |(wanted, blocks): (&Wanted, _)| harvest.borrow_mut().note(&wanted.span, Ok(blocks));
+                return wanted.iter().zip(all.blocks).try_for_each(note);
+            }
+            Some(None) => None,
+            None => Some(checked.map(|all| all.map(|all| all.stored)).boxed_local().shared()),
         };
-        let answer: Answer = checked.boxed_local().shared();
-        let host = &self.ownership.host;
-        if host.timeout(LATE_AFTER, answer.clone()).await.is_err() && !patience.is_zero() {
-            let has_stopped = pin!(node.found_frozen_or_unresponsive());
-            drop(host.timeout(patience, select(answer.clone(), has_stopped)).await);
-        }
-        if let Some(Some(all)) = answer.peek() {
-            let mut read = wanted.iter().zip(all.blocks.take());
-            return read.try_for_each(|(wanted, blocks)| harvest.borrow_mut().note(&wanted.span, Ok(blocks)));
-        }
         let starts = wanted.iter().scan(0, |end, it| Some(std::mem::replace(end, *end + it.span.slots)));
         let retry = async |((wanted, read), start): ((&Wanted, &SpanRead), u32)| {
-            let blocks = match self.retry_span(wanted, read, start, &answer).await {
+            let blocks = match self.retry_span(wanted, read, start, late.as_ref()).await {
                 Ok(slots) => self.blocks_in(&wanted.span, slots).await,
                 Err(failure) => Err(failure),
             };
@@ -172,20 +179,19 @@ impl Reader {
         &Wanted { span: Span { first, slots, .. }, key, .. }: &Wanted,
         read: &SpanRead,
         start: u32,
-        answer: &Answer,
+        late: Option<&LateAnswer<'_>>,
     ) -> Result<Revealed, Failure> {
-        let (reader, cut_from) =
-            (&self.extent_reader, |all: &Gathered| slot::slice(&all.stored, start, slots));
+        let (reader, cut_from) = (&self.extent_reader, |all: &Bytes| slot::slice(all, start, slots));
         let numbers = first.slot()..first.slot() + slots;
         let reveal = |stored| reader.reveal(first.extent(), key, numbers.clone(), stored, read.options.class);
-        if answer.peek().is_none() {
+        if let Some(answer) = late.filter(|answer| answer.peek().is_none()) {
             let direct =
-                pin!(answer.clone().map(|all| all.as_deref().map(cut_from).ok_or(Failure::OutOfReach)));
+                pin!(answer.clone().map(|all| all.as_ref().map(cut_from).ok_or(Failure::OutOfReach)));
             if let Ok(stored) = reader.read_late(first, &read.piece_read, direct).await {
                 return reveal(stored).await;
             }
         }
-        match answer.peek() {
+        match late.and_then(Shared::peek) {
             Some(Some(all)) => reveal(cut_from(all)).await,
             _ => reader.fetch(first, slots, read.options).await,
         }
