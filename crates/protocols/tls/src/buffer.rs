@@ -6,8 +6,9 @@ use bytes::BytesMut;
 
 use crate::record::MAX_RECORD_BYTES;
 
-/// This much is read from the stream below at a time, or encrypted ahead of it.
-pub const BATCH_BYTES: usize = 128 << 10;
+/// This much is read from the stream below at a time, or encrypted ahead of it. A request of 128 KiB fits, with its tags
+/// and headers, and so takes one system call.
+pub const BATCH_BYTES: usize = 160 << 10;
 const SHARED_BUFFER_BYTES: usize = BATCH_BYTES + MAX_RECORD_BYTES;
 
 thread_local! {
