@@ -105,6 +105,8 @@ Sharing root keys through the store, as [the metadata's secrets](metadata-secret
 - Revoking a controller does not change the default root key. A new authority or an operator's key does.
 - Tests that aim damage by searching disks for a guest's bytes, and the seeds of `--beyond`, run with signatures but without a root key. Other seeds with credentials encrypt, and replace the root key again and again.
   `--keys` adds lost stores and upgrades.
+- Seeds 0 to 59 of `--keys` passed before cold data was kept in sorted runs. With those, at dafd9d25, three of the first 30 failed. In 25 a small full cell refused an overwrite, as it did without credentials in seed 10 of `--snapshots`.
+  In 6 and 27 a takeover waited for destroyed nodes with `log_end_unknown`. That is decided before any slot is read, but why the other copies did not suffice has not been traced.
 
 ## Replaced tests
 
