@@ -350,6 +350,10 @@ impl<J: Merge> Scheduler<J> {
 }
 
 impl Slice {
+    pub fn class(&self) -> Class {
+        self.grant.class
+    }
+
     pub fn transferred_bytes(&self) -> u64 {
         if self.op == Op::Discard { 0 } else { self.range.end - self.range.start }
     }

@@ -145,6 +145,13 @@ fn node_load(metrics: &mut MetricSet, load: &NodeLoad) {
         ["tier"],
         busy,
     );
+    let causes = load.spindle_shares.get().into_iter().flat_map(|shares| shares.by_name());
+    metrics.gauges(
+        "node_spindle_busy_ratio",
+        "The share of the last seconds in which the spindles were busy, by cause.",
+        ["cause"],
+        causes.map(|(cause, share)| ([cause], share.into())),
+    );
     metrics.gauge("node_cached_bytes", "Promoted data on flash.", load.cached_bytes as f64);
     metrics.gauge(
         "node_undestaged_bytes",

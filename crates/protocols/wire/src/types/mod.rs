@@ -22,5 +22,5 @@ pub use answer::{Answer, NotActive, Outcome};
 pub use counters::Counters;
 pub use extent::{Cold, Contents, Extent, ExtentState, Origin, Repeats};
 pub use lease::{LEASE, LEASE_MARGIN, SHORT_LEASE};
-pub use process::{NodeLoad, NodeState, Portal, ProcessRole};
+pub use process::{ByCause, NodeLoad, NodeState, Portal, ProcessRole};
 pub use volume::{Keeping, VolumeInfo};

@@ -48,6 +48,47 @@ pub struct NodeLoad {
     /// The share of the journal that is in use. Logs are flushed as it rises.
     #[serde(default)]
     pub journal_fill: Added<11, f32>,
+    /// These add up to the `spindle_busy_share`.
+    #[serde(default)]
+    pub spindle_shares: Added<11, ByCause<f32>>,
+}
+
+/// A figure for each thing that keeps spindles busy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ByCause<T> {
+    /// Clients' reads that flash could not serve, and the node's own tables.
+    pub clients: T,
+    pub destaging: T,
+    pub repair: T,
+    pub warming: T,
+    /// Flushes, merges and moves of pieces.
+    pub rewriting: T,
+    pub scrub: T,
+}
+
+impl<T: Copy> ByCause<T> {
+    pub fn by_name(self) -> [(&'static str, T); 6] {
+        let Self { clients, destaging, repair, warming, rewriting, scrub } = self;
+        [
+            ("clients", clients),
+            ("destaging", destaging),
+            ("repair", repair),
+            ("warming", warming),
+            ("rewriting", rewriting),
+            ("scrub", scrub),
+        ]
+    }
+
+    pub fn combined<U, V>(self, other: ByCause<U>, combine: impl Fn(T, U) -> V) -> ByCause<V> {
+        ByCause {
+            clients: combine(self.clients, other.clients),
+            destaging: combine(self.destaging, other.destaging),
+            repair: combine(self.repair, other.repair),
+            warming: combine(self.warming, other.warming),
+            rewriting: combine(self.rewriting, other.rewriting),
+            scrub: combine(self.scrub, other.scrub),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use weir_commands::status::NodeReport;
 use weir_core::size::Size;
 use weir_wire::types::disk::DiskState;
-use weir_wire::types::{NodeLoad, NodeState};
+use weir_wire::types::{ByCause, NodeLoad, NodeState};
 
 use crate::terminal::phrase::{count, percent, share};
 use crate::terminal::{BAD, DIM, GOOD, Table, USED_SPACE, WARNING, paint};
@@ -57,7 +57,19 @@ pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
         }
         footnote += "\nA group shows its average node. --all-nodes lists each.";
     }
-    format!("{table}{}\n", paint(DIM, footnote))
+    format!("{table}{}{}\n", spindle_time(nodes), paint(DIM, footnote))
+}
+
+/// Returns a line on what keeps the average node's spindles busy, unless they are idle.
+fn spindle_time(nodes: &[NodeReport]) -> String {
+    let up = nodes.iter().filter(|node| node.state == NodeState::Up);
+    let shares = up.filter_map(|node| node.load.spindle_shares.get().copied());
+    let count = shares.clone().count() as f32;
+    let means =
+        shares.fold(ByCause::default(), |sum: ByCause<f32>, it| sum.combined(it, |sum, it| sum + it / count));
+    let causes = means.by_name().into_iter().filter(|&(_, share)| share >= 0.01);
+    let causes = Vec::from_iter(causes.map(|(cause, share)| format!("{cause} {}", percent(share.into()))));
+    if causes.is_empty() { String::new() } else { format!("Spindle time: {}\n", causes.join(", ")) }
 }
 
 /// Groups the nodes by size, or by rank if there are too many sizes.
