@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::Value;
+use weir_core::ExtentId;
 use weir_core::size::MIB;
 
 use crate::support::{Cluster, eventually, items, succeed};
@@ -111,22 +112,31 @@ fn assert_outlasts_a_crash_and_a_loss(cluster: &Cluster) {
 }
 
 #[test]
-fn what_the_first_two_releases_wrote_reads_the_same_once_it_has_been_refitted() {
-    let cluster = unpack_and_switch_to_version_10();
-    cluster.run("up --detach c0 n0 n1 n2 n3 n4 n5 n6 n7");
-    let stored_bytes = || -> u64 {
-        items(&cluster.json("extents")).iter().map(|extent| extent["piece_bytes"].as_u64().unwrap()).sum()
-    };
-    let before = stored_bytes();
+fn what_the_first_two_releases_wrote_reads_the_same_once_it_has_been_converted() {
+    assert_is_converted(&unpack_and_switch_to_version_10());
+}
+
+#[test]
+fn what_the_first_three_releases_wrote_reads_the_same_once_it_has_been_converted() {
+    assert_is_converted(&unpack(10));
+}
+
+/// Nobody has any volume open, and one is kept as deleted.
+fn assert_is_converted(cluster: &Cluster) {
     cluster.run("up --detach");
-    finish_upgrade(&cluster);
-    cluster.await_status("the extents have been refitted", |status| {
-        stored_bytes() != before && !status["warnings"].to_string().contains("only once")
+    finish_upgrade(cluster);
+    let is_cold =
+        |extent: &Value| serde_json::from_value::<ExtentId>(extent["id"].clone()).unwrap().number.is_cold();
+    cluster.await_status("all extents are sorted runs", |status| {
+        items(&cluster.json("extents")).iter().all(is_cold)
+            && status["unsorted_bytes"] == 0
+            && !status["warnings"].to_string().contains("fragile_data")
     });
     cluster.run("down");
     cluster.run("up --detach");
     cluster.run("volume undelete deleted");
-    assert_matches_its_images(&cluster);
+    assert_matches_its_images(cluster);
+    assert_outlasts_a_crash_and_a_loss(cluster);
 }
 
 #[test]
