@@ -13,7 +13,7 @@ pub struct Output {
     pub number: ExtentNumber,
     pub pieces: Pieces,
     host: Host,
-    scheme: Scheme,
+    pub scheme: Scheme,
     protection: Protection,
     capacity_slots: u32,
     sent_slots: u32,

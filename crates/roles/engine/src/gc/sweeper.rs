@@ -1,8 +1,8 @@
 //! Frees a head's garbage while its cell is still at version 10, and so can have no cold extents. This file goes with that
 //! version.
 //!
-//! A round copies the live blocks of the sparsest extents, its *victims*, into one new extent, and points the map at that.
-//! The moves are in no log. Until a checkpoint commits them, a crash leaves the victims as they were, and the new extent as
+//! A round copies the live blocks of the sparsest extents, its *victims*, into new extents, and points the map at those.
+//! The moves are in no log. Until a checkpoint commits them, a crash leaves the victims as they were, and the new extents as
 //! garbage. `journal/cleaning-at-version-10.md` says why the blocks do not go through the log.
 
 use std::cell::{Cell, RefCell};
@@ -16,7 +16,7 @@ use weir_core::slot::{BLOCK_BYTES, MAX_STORED_SLOTS};
 use weir_core::{ExtentNumber, Heat};
 use weir_format::protection::Revealed;
 use weir_format::record::Record;
-use weir_wire::control::Purpose;
+use weir_wire::control::{Grade, Purpose};
 use weir_wire::node::Class;
 use weir_wire::types::ExtentState;
 
@@ -34,6 +34,9 @@ const FLOOR_SLOTS: u32 = 16;
 const WORTHWHILE_SLOTS: u32 = 768;
 /// This is the least share of garbage that is ever worth moving the rest for.
 const LEAST_SHARE: f64 = 0.015;
+/// The headers and the padding of one more stripe of 16 data pieces can take this much.
+const THIN_ROUND_SLOTS: u32 = 32;
+const MOST_OUTPUTS: u32 = 8;
 const MOST_VICTIMS: usize = 256;
 /// Fewer small extents than this are left as they are.
 const FEWEST_MERGED: usize = 16;
@@ -75,11 +78,14 @@ struct Victim {
     live_slots: u32,
     dead_slots: u32,
     expansion: f64,
+    /// What its live slots take once they have been moved. It is more for a stripe that would become copies.
+    moved_expansion: f64,
 }
 
 impl Victim {
     fn raw_garbage(&self) -> f64 {
-        f64::from(self.dead_slots) * self.expansion
+        let growth = f64::from(self.live_slots) * (self.moved_expansion - self.expansion);
+        (f64::from(self.dead_slots) * self.expansion - growth).max(0.0)
     }
 
     fn gain_per_slot(&self) -> f64 {
@@ -92,6 +98,9 @@ struct Round<'a> {
     /// It begins with the one that is being read.
     victims: &'a [Victim],
     output: Option<Output>,
+    /// The output takes a part of a victim rather than stay short, since no cleaning gets back the headers and the padding of
+    /// more and shorter ones.
+    is_to_be_filled: bool,
     moves: Vec<Move>,
     has_moved_pages: Cell<bool>,
     lost_pages: PassedOver,
@@ -112,17 +121,26 @@ impl Sweeper {
                 !self.setbacks.extents.take().is_empty() | self.setbacks.too_many_slots.take().is_some();
             return Ok(if had_setbacks { Swept::Failed } else { Swept::Nothing });
         }
-        let (output, moves, has_moved_pages, lost_pages) = Default::default();
-        let mut round =
-            Round { sweeper: self, victims: &victims, output, moves, has_moved_pages, lost_pages };
-        let copied = round.copy().await;
-        if let Some(output) = &round.output {
-            self.conclude(output, if copied.is_some() { &round.moves } else { &[] }).await?;
+        let (mut read, mut has_moved) = (0, false);
+        while read < victims.len() {
+            let (output, moves, has_moved_pages, lost_pages, is_to_be_filled) = Default::default();
+            let victims = &victims[read..];
+            let mut round =
+                Round { sweeper: self, victims, output, moves, has_moved_pages, lost_pages, is_to_be_filled };
+            let copied = round.copy().await;
+            if let Some(output) = &round.output {
+                self.conclude(output, if copied.is_some() { &round.moves } else { &[] }).await?;
+            }
+            self.map.check_sound()?;
+            // The room that the rest lacks may be what the checkpoint gives back.
+            let Some(done) = copied else { break };
+            has_moved |= !round.moves.is_empty() || round.has_moved_pages.get();
+            read += done;
         }
-        self.map.check_sound()?;
-        let Some(read) = copied else { return Ok(Swept::Failed) };
-        if !round.moves.is_empty() || round.has_moved_pages.get() {
+        if has_moved {
             self.checkpointer.checkpoint().await?;
+        } else if read == 0 {
+            return Ok(Swept::Failed);
         }
         let (left, gone): (Vec<&Victim>, _) =
             victims[..read].iter().partition(|it| self.live_slots(it.number) > 0);
@@ -142,18 +160,21 @@ impl Sweeper {
     /// Returns the victims of one round, the best first.
     fn choose(&self, allowance: f64) -> Vec<Victim> {
         let (extents, map, space) = (self.extents.all(), self.map.borrow(), self.ownership.cell.space());
+        let policy = self.ownership.limits.policy();
+        let writes_only_copies = space.useless_stripes.get().is_some_and(|it| it.contains(policy));
         let sealed = extents.entries_from(self.extents.kept_from()).filter(|it| it.stage == Stage::Sealed);
         let measured = sealed.filter_map(|entry| {
             let (number, live_slots) = (entry.number, self.live_slots(entry.number));
             let dead_slots = entry.record_slots().checked_sub(live_slots).filter(|_| live_slots > 0)?;
-            Some(Victim { number, live_slots, dead_slots, expansion: entry.scheme.expansion() })
+            let expansion = entry.scheme.expansion();
+            let moved_expansion = if writes_only_copies { policy.copies().into() } else { expansion };
+            Some(Victim { number, live_slots, dead_slots, expansion, moved_expansion })
         });
         let mut victims = Vec::from_iter(measured);
         let live: f64 = victims.iter().map(|it| f64::from(it.live_slots) * it.expansion).sum();
         // The last summary looks dead, and cleaning would only write it again.
         let summary_slots = self.checkpointer.last_root().summary.len() as u32;
-        let floor =
-            f64::from(FLOOR_SLOTS + summary_slots) * f64::from(self.ownership.limits.policy().copies());
+        let floor = f64::from(FLOOR_SLOTS + summary_slots) * f64::from(policy.copies());
         let mut excess = victims.iter().map(Victim::raw_garbage).sum::<f64>() - allowance * live - floor;
 
         // The room between a checkpoint's pages looks dead too, and is up to two thirds of their slots.
@@ -171,20 +192,26 @@ impl Sweeper {
         });
         let is_merging = excess <= 0.0;
         if is_merging {
-            victims.retain(|it| it.live_slots + it.dead_slots <= space.small_extent_slots);
+            victims.retain(|it| {
+                it.live_slots + it.dead_slots <= space.small_extent_slots
+                    && it.moved_expansion == it.expansion
+            });
             victims.sort_by_key(|it| it.live_slots);
             excess = f64::MAX;
         } else {
             let least = (allowance / 2.0).max(LEAST_SHARE);
-            victims.retain(|it| f64::from(it.dead_slots) >= least * f64::from(it.live_slots));
+            victims.retain(|it| it.gain_per_slot() >= least * it.expansion);
             victims.sort_by(|one, other| other.gain_per_slot().total_cmp(&one.gain_per_slot()));
         }
-        let mut slots = 0;
+        let (mut slots, mut freed_slots) = (0, 0);
         let is_needed = |victim: &&Victim| {
-            let is_needed = slots == 0
-                || (slots + victim.live_slots <= self.most_slots()
-                    && (excess > 0.0 || slots < WORTHWHILE_SLOTS));
-            (slots, excess) = (slots + victim.live_slots, excess - victim.raw_garbage());
+            // Garbage that is spread thinly takes several outputs to pay for one checkpoint.
+            let is_thin = !is_merging && freed_slots < THIN_ROUND_SLOTS;
+            let fits =
+                slots + victim.live_slots <= self.most_slots() * if is_thin { MOST_OUTPUTS } else { 1 };
+            let is_needed = slots == 0 || (fits && (is_thin || excess > 0.0 || slots < WORTHWHILE_SLOTS));
+            (slots, freed_slots) = (slots + victim.live_slots, freed_slots + victim.dead_slots);
+            excess -= victim.raw_garbage();
             is_needed
         };
         let count = victims.iter().take(MOST_VICTIMS).take_while(is_needed).count();
@@ -235,7 +262,11 @@ impl Round<'_> {
         let (sweeper, mut done) = (self.sweeper, 0);
         while let [victim, rest @ ..] = self.victims {
             // The copies of a victim that does not fit whole would take room and free none.
-            if self.output.as_ref().is_some_and(|output| output.room() < sweeper.live_slots(victim.number)) {
+            let is_too_short = |output: &Output| {
+                let is_padding = (1..output.scheme.data_pieces() as u32).contains(&output.room());
+                output.room() < sweeper.live_slots(victim.number) && !self.is_to_be_filled && !is_padding
+            };
+            if self.output.as_ref().is_some_and(is_too_short) {
                 break;
             }
             if !self.copy_victim(victim.number).await? {
@@ -329,7 +360,7 @@ impl Round<'_> {
         )
     }
 
-    async fn open_output(&self) -> Option<Output> {
+    async fn open_output(&mut self) -> Option<Output> {
         let Sweeper { ownership, extents, setbacks, .. } = self.sweeper;
         let live_slots =
             Vec::from_iter(self.victims.iter().map(|it| self.sweeper.live_slots(it.number).max(1)));
@@ -343,6 +374,10 @@ impl Round<'_> {
                 let ExtentState::Open { capacity_slots, .. } = extent.state else { return None };
                 let mut output =
                     Output::new(extent.number, &extent.layout, capacity_slots, extent.protection(), nodes);
+                // Only copies in the last reserve cannot afford it.
+                let is_in_last_reserve = placed.grade == Grade::Gc && ownership.cell.space().under_pressure;
+                self.is_to_be_filled = capacity_slots >= self.sweeper.most_slots()
+                    && (output.scheme.data_pieces() > 1 || !is_in_last_reserve);
                 if ownership.cell.space().crowding() > 0.0 {
                     output.pieces.is_urgent = Added::always(());
                 }

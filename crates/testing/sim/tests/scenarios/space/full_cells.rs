@@ -129,10 +129,10 @@ fn a_full_cell_takes_overwrites_before_its_upgrade_is_finished_and_afterwards() 
         let status = cluster.status();
         let stored_bytes = guests.iter().map(|(_, blocks)| u64::from(*blocks) * 4096).sum::<u64>();
         assert!(status.free_bytes["3"] < stored_bytes / 20, "the cell is not full");
-        let fails_before = an_overwrite_fails(&cluster, &guests, 3000);
+        assert!(!an_overwrite_fails(&cluster, &guests, 3000), "seed {seed} fails before the upgrade");
         assert!(cluster.status().counters.cleaned_bytes > 0);
         cluster.finish_upgrade();
-        let fails = fails_before || an_overwrite_fails(&cluster, &guests, 1500);
+        let fails = an_overwrite_fails(&cluster, &guests, 1500);
         guests.iter().for_each(|(guest, blocks)| guest.verify(0..*blocks));
         fails
     });
