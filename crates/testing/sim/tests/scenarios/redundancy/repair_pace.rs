@@ -24,6 +24,29 @@ fn saturated_spindles_leave_repair_its_bound_and_clients_nearly_half() {
 }
 
 #[test]
+fn status_says_what_keeps_the_spindles_busy() {
+    let cluster = Cluster::new(1, Shape { flash_bytes: 1 << 20, ..Shape::of_mebibytes(&[128; 4]) });
+    let busiest_cause = || {
+        let load = cluster.status().nodes[0].load;
+        let shares = load.spindle_shares.get().unwrap().by_name();
+        assert!(
+            (shares.iter().map(|it| it.1).sum::<f32>() - load.spindle_busy_share).abs() < 0.02,
+            "{load:?}"
+        );
+        shares
+            .into_iter()
+            .max_by(|one, other| one.1.total_cmp(&other.1))
+            .filter(|it| it.1 > 0.0)
+            .map(|it| it.0)
+    };
+    cluster.attach(&replicated(&cluster, 3, 8192), 0).write(0..8192);
+    cluster.wait_until("destaging to show", || busiest_cause() == Some("destaging"));
+    cluster.world.run_for(60 * SECOND);
+    cluster.tell(StartScrub);
+    cluster.wait_until("the scrub to show", || busiest_cause() == Some("scrub"));
+}
+
+#[test]
 fn a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_busy() {
     let shape = Shape { max_extent_slots: 4, ..Shape::of_mebibytes(&[128; 4]) };
     scrub_beside_busy_clients(shape, 120);
