@@ -24,6 +24,7 @@
 //! [`uses`] has when a volume counts as unused.
 //! [`grants`] has a grant that comes in pages.
 //! [`turns`] has a request through the API that its caller has given up.
+//! [`vault`] has backups that are written and deleted in one bucket at once.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
 pub mod commits;
@@ -41,6 +42,7 @@ pub mod runs;
 mod takeover;
 pub mod turns;
 pub mod uses;
+pub mod vault;
 pub mod versions;
 pub mod writers;
 
