@@ -352,3 +352,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, about: g1 }
             exp_annotations: { summary: "Gateway g1 serves nobody, and is one end of a migration. The guest waits if it runs there. `weir status` says what to do." }
+
+  - name: a backup that is overdue gets a ticket
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_overdue_backup_schedules{instance="c0"}', values: "0 2x4" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: WeirBackupOverdue }
+      - eval_time: 3m
+        alertname: WeirBackupOverdue
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "Some volumes have missed a backup. `weir backup schedules` says which, and why." }

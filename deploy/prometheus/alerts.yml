@@ -140,6 +140,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.holder }} expires within two days. After that, no new connection works with it."
 
+      - alert: WeirBackupOverdue
+        expr: max without (instance) (weir_cell_overdue_backup_schedules) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Some volumes have missed a backup. `weir backup schedules` says which, and why."
+
       - alert: WeirGatewayMissing
         expr: max without (instance, code) (weir_cell_warning{code="gateway_missing"}) == 1
         for: 30s

@@ -107,6 +107,9 @@ enum Command {
     /// Take, list and delete snapshots, and roll volumes back to them
     #[command(subcommand)]
     Snapshot(commands::snapshot::Command),
+    /// Back volumes up to S3 or a folder, and restore them
+    #[command(subcommand)]
+    Backup(commands::backup::Command),
     /// List tenants, and set their quotas
     #[command(subcommand)]
     Tenant(commands::tenant::Command),
@@ -135,6 +138,8 @@ enum Command {
     Etcd(roles::Etcd),
     /// Run a server of the HTTP API
     Api(roles::Api),
+    /// Run a mover, which carries out backups and restores
+    Mover(roles::Mover),
     /// Make a certificate authority, and issue, list and revoke credentials. Needs no cluster
     #[command(subcommand)]
     Ca(commands::ca::Command),
@@ -167,6 +172,7 @@ impl Command {
                 | Self::Controller(_)
                 | Self::Directory(_)
                 | Self::Api(_)
+                | Self::Mover(_)
         )
     }
 }
@@ -247,6 +253,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Top(args) => args.run(&client()?, output).await,
         Command::Volume(command) => command.run(&client()?, output).await,
         Command::Snapshot(command) => command.run(&client()?, output).await,
+        Command::Backup(command) => command.run(&client()?, output).await,
         Command::Tenant(command) => command.run(&client()?, output).await,
         Command::Extents => commands::extents::run(&client()?, output).await,
         Command::Scrub(args) => args.run(&client()?, output).await,
@@ -269,6 +276,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Directory(role) => role.run(host, output).await,
         Command::Etcd(etcd) => etcd.run(cli.credentials, cli.keep_revocations_in, output),
         Command::Api(role) => role.run(host, output).await,
+        Command::Mover(role) => role.run(host, output).await,
         Command::Ca(command) => command.run(&Cli::command(), output),
         Command::Join(join) => join.run(output),
         Command::GoOn(args) => args.run(&client()?, output).await,

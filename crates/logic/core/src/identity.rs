@@ -27,6 +27,8 @@ pub enum Role {
     Backup,
     /// Looks at everything but data, and changes nothing.
     Reader,
+    /// Carries out backups and restores. It reads every snapshot, and writes only to volumes that it is restoring.
+    Mover,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,7 +43,7 @@ pub enum IdentityError {
 }
 
 impl Role {
-    pub const ALL: [Role; 12] = [
+    pub const ALL: [Role; 13] = [
         Role::Controller,
         Role::Node,
         Role::Gateway,
@@ -54,6 +56,7 @@ impl Role {
         Role::TenantAdmin,
         Role::Backup,
         Role::Reader,
+        Role::Mover,
     ];
 
     /// Whether its holders give commands, on the command line or through the API.
@@ -75,6 +78,7 @@ impl Role {
             Role::TenantAdmin => "tenant-admin",
             Role::Backup => "backup",
             Role::Reader => "reader",
+            Role::Mover => "mover",
         }
     }
 }

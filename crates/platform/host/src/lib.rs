@@ -7,6 +7,7 @@
 
 mod alarms;
 mod backoff;
+pub mod bucket;
 mod connection_quota;
 pub mod device;
 mod handshake_limiter;

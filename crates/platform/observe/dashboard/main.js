@@ -105,6 +105,14 @@ function showSnapshots({ snapshots }) {
   say("snapshots-note", `${size(snapshots.frees_raw_bytes)} of it is held by one snapshot alone.${deleted}`);
 }
 
+function showBackups({ backups }) {
+  byId("backups").hidden = !backups || backups.schedules + backups.shipments + backups.movers === 0;
+  if (!backups) return;
+  say("backups-figure", whole(backups.schedules - backups.overdue_schedules));
+  say("backups-words", `of ${count(backups.schedules, "schedule")} on time`);
+  say("backups-note", `${count(backups.shipments, "shipment")} under way, with ${count(backups.movers, "mover")}.`);
+}
+
 function showWater() {
   if (!latest) return;
   // Three copies need a fourth failure domain to rebuild on.
@@ -130,7 +138,7 @@ async function follow(file, show, fail) {
 
 function showStatus(status) {
   latest = status;
-  [showSummary, showRepair, showLoad, showSnapshots, showWater].forEach((show) => show(latest));
+  [showSummary, showRepair, showLoad, showSnapshots, showBackups, showWater].forEach((show) => show(latest));
   document.body.className = "";
 }
 

@@ -25,6 +25,11 @@ use crate::pages::{ListSnapshotPage, ListVolumePage};
 use crate::recovery::{AcceptLoss, BeginCell, GoOn, RecoverMetadata, Recovery, RejoinNode, SignReturned};
 use crate::schedules::{ListSchedules, ScheduleReport, SetSchedule};
 use crate::seen::{Bearer, FindBearers};
+use crate::shipments::{
+    AddTarget, BackupScheduleReport, CancelShipment, ClaimShipments, Finding, Inquire, ListBackupSchedules,
+    ListShipments, ListTargets, Orders, RemoveTarget, SetBackupSchedule, ShipmentReport, StartShipment,
+    TargetReport, TryTarget,
+};
 use crate::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
     RollBack, SnapshotReport,
@@ -42,11 +47,11 @@ use crate::volumes::{
 
 weir_rpc::service! {
     AdminCall at Controller {
-        400: GetStatus by Controller | Operator | Platform | Backup | Reader | Api => Answer<Status>,
+        400: GetStatus by Controller | Operator | Platform | Backup | Reader | Api | Mover => Answer<Status>,
         401: ListExtents by Operator => Answer<Vec<ExtentReport>>,
         402: GetSoftware by Operator | Platform | Backup | Reader => ProcessReport,
         403: SwitchOn by Operator => Outcome<()>,
-        405: ListCells by Gateway | Operator | Platform | TenantAdmin | Backup | Reader | Api => Answer<Vec<Vec<String>>>,
+        405: ListCells by Gateway | Operator | Platform | TenantAdmin | Backup | Reader | Api | Mover => Answer<Vec<Vec<String>>>,
         1020: ListVolumePage by Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<VolumeReport>>,
         1021: ListSnapshotPage by Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<SnapshotReport>>,
         1022: GetProvisioned by Operator | Platform | Backup | Reader => Answer<Provisioned>,
@@ -81,6 +86,17 @@ weir_rpc::service! {
         2400: ChangeHold by Operator | Platform | TenantAdmin => Outcome<()>,
         2401: SetSchedule by Operator | Platform | TenantAdmin => Outcome<()>,
         2402: ListSchedules by Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<ScheduleReport>>,
+        2410: AddTarget by Operator => Outcome<()>,
+        2411: RemoveTarget by Operator => Outcome<()>,
+        2412: ListTargets by Operator | Platform | Backup | Reader => Answer<Vec<TargetReport>>,
+        2413: StartShipment by Operator | Platform => Outcome<ShipmentReport>,
+        2414: CancelShipment by Operator | Platform => Outcome<()>,
+        2415: ListShipments by Operator | Platform | Backup | Reader => Answer<Vec<ShipmentReport>>,
+        2416: SetBackupSchedule by Operator | Platform => Outcome<()>,
+        2417: ListBackupSchedules by Operator | Platform | Backup | Reader => Answer<Vec<BackupScheduleReport>>,
+        2418: Inquire by Operator | Platform | Backup | Reader => Outcome<Option<Finding>>,
+        2419: TryTarget by Operator => Outcome<Option<Finding>>,
+        2420: ClaimShipments by Mover as name => Outcome<Orders>,
         444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,
         445: CloneSnapshot by Operator | Platform | TenantAdmin => Outcome<()>,
         446: FlattenVolume by Operator | Platform => Outcome<()>,

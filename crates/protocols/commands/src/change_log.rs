@@ -11,6 +11,7 @@ use crate::admin::AdminCall;
 use crate::directory::DirectoryCall;
 use crate::guarded::{RemoveFromCell, SnapshotIfUnchanged, VolumeChange};
 use crate::names::{RenameVolume, UndeleteVolume};
+use crate::shipments::Order;
 use crate::snapshots::{CloneSnapshot, CreateSnapshots, RollBack, volume_name_of};
 use crate::tenants::{AdjustQuota, SetQuota, SetTenant};
 use crate::volumes::{
@@ -150,6 +151,23 @@ impl AdminCall {
             }
             Self::SetSchedule(call, _) => {
                 Change::of([name_of(call.volume)], format!("{:?} {:?}", call.name, call.plan))
+            }
+            Self::AddTarget(call, _) => Change::of([&call.target.name], call.target.address.to_string()),
+            Self::RemoveTarget(call, _) => Change::of([&call.name], ""),
+            Self::StartShipment(call, _) => {
+                let (name, verb) = match &call.order {
+                    Order::BackUp(volume) => (name_of(*volume), "back up to".into()),
+                    Order::Restore { backup, volume } => {
+                        (volume.clone(), format!("restore {} from", backup.name))
+                    }
+                    Order::Verify(backup) => (backup.name.clone(), "verify at".into()),
+                    Order::Delete { name, .. } => (name.clone(), "delete from".into()),
+                };
+                Change::of([name], format!("{verb} {}", call.target))
+            }
+            Self::CancelShipment(call, _) => Change::of([call.id.to_string()], ""),
+            Self::SetBackupSchedule(call, _) => {
+                Change::of([name_of(call.volume)], format!("{:?} {:?}", call.target, call.plan))
             }
             Self::RollBack(call, _) => rollback(call).logged_as(RollBack::NAME),
             Self::RollBackIfUnchanged(call, _) => rollback(&call.rollback).logged_as(RollBack::NAME),

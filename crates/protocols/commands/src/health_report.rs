@@ -37,6 +37,10 @@ pub enum RoleMetrics {
     Directory {
         is_active: bool,
     },
+    Mover {
+        shipments: u64,
+        copied_bytes: u64,
+    },
 }
 
 /// What the volumes and the tenants of a cell use. The tallies begin with the active controller's term.

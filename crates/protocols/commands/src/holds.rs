@@ -11,6 +11,8 @@ use weir_wire::{AdminError, refusal};
 use crate::checks::MAX_NAME_BYTES;
 use crate::scope::Scope;
 
+/// No command takes this as a hold's name, so none can place or release it.
+pub const SHIPMENT_HOLD: &str = "(backup)";
 /// Each owner has this many to itself, so a tenant cannot keep an operator from placing one.
 const MAX_HOLDS_PER_OWNER: usize = 8;
 
@@ -31,6 +33,8 @@ pub enum HoldOwner {
     Operator,
     /// The admin of the tenant that has the volume.
     Tenant,
+    /// A backup that is under way. It ends with that, and nobody can release it.
+    Shipment(Gate<11>),
 }
 
 impl HoldOwner {
@@ -44,6 +48,7 @@ impl fmt::Display for HoldOwner {
         f.write_str(match self {
             Self::Operator => "operator",
             Self::Tenant => "tenant",
+            Self::Shipment(_) => "shipment",
         })
     }
 }
@@ -86,10 +91,11 @@ impl Holds {
         if self.0.is_empty() {
             return Ok(());
         }
+        let remedy = if self.0.contains_key(SHIPMENT_HOLD) { "backup cancel" } else { "snapshot release" };
         let all = Vec::from_iter(self.0.iter().map(|(name, owner)| format!("the {owner}'s hold '{name}'")));
         let why = refusal!(
             SnapshotHeld,
-            "snapshot '{snapshot}' is kept by {}: see `weir snapshot release`",
+            "snapshot '{snapshot}' is kept by {}: see `weir {remedy}`",
             all.join(" and ")
         );
         Err(why.volume(snapshot))

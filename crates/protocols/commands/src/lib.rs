@@ -20,6 +20,7 @@ mod samples;
 pub mod schedules;
 pub mod scope;
 pub mod seen;
+pub mod shipments;
 pub mod snapshots;
 pub mod status;
 pub mod tenants;

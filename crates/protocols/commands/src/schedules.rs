@@ -26,6 +26,27 @@ impl Plan {
     pub fn every(self) -> Duration {
         Duration::from_secs(self.every_seconds)
     }
+
+    pub fn check(self) -> Result<(), AdminError> {
+        if !EVERY_SECONDS.contains(&self.every_seconds) {
+            return Err(refusal!(InvalidRequest, "a schedule's interval is from a minute to a year"));
+        }
+        let bad_count =
+            || refusal!(InvalidRequest, "a schedule keeps 1 to {} snapshots or backups", KEEP.end());
+        KEEP.contains(&self.keep).then_some(()).ok_or_else(bad_count)
+    }
+
+    /// Returns the next time, if what was `due` is done `now`. A short delay does not shift the later times. What a long one has
+    /// missed is not made up for.
+    pub fn due_after(self, due: Duration, now: Duration) -> Duration {
+        let from = if now.saturating_sub(due) < self.every() / 2 { due } else { now };
+        from.saturating_add(self.every())
+    }
+
+    /// Returns the next time under a `new` plan. What is due already stays so.
+    pub fn due_if_changed_to(self, new: Plan, due: Duration, now: Duration) -> Duration {
+        due.saturating_add(new.every()).saturating_sub(self.every()).max(due.min(now))
+    }
 }
 
 /// Makes, changes or removes one of a volume's schedules.
@@ -48,13 +69,7 @@ impl SetSchedule {
                  with a letter or digit",
                 self.name
             )),
-            Some(plan) if !EVERY_SECONDS.contains(&plan.every_seconds) => {
-                Err(refusal!(InvalidRequest, "a schedule's interval is from a minute to a year"))
-            }
-            Some(plan) if !KEEP.contains(&plan.keep) => {
-                Err(refusal!(InvalidRequest, "a schedule keeps 1 to {} snapshots", KEEP.end()))
-            }
-            _ => Ok(()),
+            plan => plan.map_or(Ok(()), Plan::check),
         }
     }
 }

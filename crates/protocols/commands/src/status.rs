@@ -11,6 +11,7 @@ use weir_wire::types::latency::Latencies;
 use weir_wire::types::{Counters, NodeLoad, NodeState};
 use weir_wire::{Subject, Warning, WarningCode};
 
+use crate::shipments::BackupsReport;
 use crate::upgrade::UpgradeReport;
 use crate::volumes::Compression;
 
@@ -65,6 +66,8 @@ pub struct Status {
     pub volumes: u64,
     pub snapshots: SnapshotsReport,
     pub deleted: DeletedReport,
+    #[serde(default)]
+    pub backups: Added<11, BackupsReport>,
     pub extents: u64,
     pub gateways: Vec<String>,
     pub nodes: Vec<NodeReport>,

@@ -71,6 +71,8 @@ pub struct VolumeReport {
     pub clear_bytes: Added<11, u64>,
     /// What compression makes of the live data that it and its snapshots keep.
     pub compression: Added<11, Compression>,
+    /// It is being restored, or its restore has failed.
+    pub is_unfinished: Added<11, ()>,
 }
 
 impl VolumeReport {

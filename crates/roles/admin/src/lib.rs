@@ -11,6 +11,7 @@
 //!
 //! A command that destroys something has a step that only looks, so that a front end can ask before it goes on.
 
+pub mod backups;
 pub mod capacity;
 pub mod caps;
 mod client;

@@ -19,7 +19,7 @@ pub struct Failure {
 /// It is the same as the command line prints with `--json`.
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "it only describes how an `AdminError` is serialised")]
-struct Error {
+pub struct Error {
     /// It keeps its meaning from release to release. `codes.md` lists them, and a later release may add some.
     code: String,
     /// One of `invalid`, `not_found`, `conflict`, `no_room`, `unavailable`, `uncertain` and `other`.

@@ -20,6 +20,11 @@ pub trait Caller {
     /// Whether the caller has given up. It may be writing elsewhere by now, so the writes that it left must not be
     /// applied.
     fn has_hung_up(&self) -> bool;
+
+    /// Whether no guest is waiting for its reads.
+    fn is_background(&self) -> bool {
+        false
+    }
 }
 
 impl dyn Caller + '_ {

@@ -5,8 +5,8 @@ use toml::Table;
 /// A crate may import only those on floors below its own.
 const FLOORS: &[&[&str]] = &[
     &["weir", "sim", "model", "imports"],
-    &["api", "bench", "observe", "world", "samples"],
-    &["gateway", "controller", "node", "directory", "admin", "stores", "linux"],
+    &["api", "mover", "bench", "observe", "world", "samples"],
+    &["gateway", "controller", "node", "directory", "admin", "stores", "buckets", "linux"],
     &["decisions"],
     &["engine", "jobs", "commands", "metastore", "device", "nbd", "nvme"],
     &["wire"],
@@ -19,7 +19,7 @@ const FLOORS: &[&[&str]] = &[
 /// Each of these is a part of one role. Only that role and the top floor may import it.
 const PARTS: &[(&str, &str)] = &[("engine", "gateway"), ("decisions", "controller"), ("jobs", "node")];
 /// The gateway touches no slot or key, and nodes learn no key.
-const WITHOUT_FORMAT: &[&str] = &["gateway", "node", "jobs"];
+const WITHOUT_FORMAT: &[&str] = &["gateway", "node", "jobs", "mover"];
 /// The tests of any crate may run on these.
 const RIGS: &[&str] = &["world", "samples", "linux"];
 

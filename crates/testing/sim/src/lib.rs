@@ -21,9 +21,11 @@
 //! | Connected clients go on without controllers | [`run_with_outages`] |
 //! | No accepted command takes promised room, and every accepted job ends | [`run_with_promised_room`] |
 //! | Volumes that rest between writes are refused no overwrite, however small the nodes' tables | [`run_resting`] |
+//! | A restored volume is exactly one snapshot of its source, whatever dies or is deleted meanwhile | [`backups::run_with_backups`] |
 //! | Requests are answered soon after the last fault | `check::liveness` |
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
 
+pub mod backups;
 mod beyond;
 mod cells;
 mod check;

@@ -106,6 +106,9 @@ struct Kind {
     /// The root key is replaced while the store is lost again and again, and perhaps an upgrade is finished.
     #[arg(long, group = "twist")]
     keys: bool,
+    /// Backups are made, restored and deleted at once, while every process dies and the bucket fails.
+    #[arg(long, group = "twist")]
+    backups: bool,
 }
 
 impl Kind {
@@ -113,6 +116,7 @@ impl Kind {
         weir_linux::keep_spare_blocks();
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
+            _ if self.backups => weir_sim::backups::run_with_backups(seed),
             _ if self.resting => weir_sim::run_resting(seed),
             _ if self.commands => println!("{:?}", weir_sim::run_with_commands(seed)),
             _ if self.lifelike => println!("{:?}", weir_sim::run_lifelike(seed)),
@@ -138,6 +142,7 @@ impl Kind {
             (self.cells, "--cells"),
             (self.snapshots, "--snapshots"),
             (self.full, "--full"),
+            (self.backups, "--backups"),
             (self.resting, "--resting"),
             (self.commands, "--commands"),
             (self.lifelike, "--lifelike"),

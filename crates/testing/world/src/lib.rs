@@ -22,6 +22,7 @@
 //! Set `WEIR_LOG=debug` to see what the processes log, in virtual time. `WEIR_SEED_SHIFT=N` adds N to every world's seed,
 //! which shows whether a test holds only by the luck of its own.
 
+mod bucket;
 mod clock;
 mod conditions;
 mod drive;
@@ -35,6 +36,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub use bucket::SimBucket;
 pub use clock::Clock;
 pub use conditions::{Conditions, Latency};
 pub use drive::{DiskFaults, Drive, DriveImage, Drives, DrivesImage, Rot};

@@ -1,6 +1,7 @@
 //! The operator's commands. Each prints text for a person, or JSON.
 
 pub mod assign;
+pub mod backup;
 pub mod bench;
 pub mod ca;
 mod caps;

@@ -31,6 +31,7 @@ pub enum Service {
     Node,
     Gateway,
     Api,
+    Mover,
 }
 
 impl Service {
@@ -48,6 +49,7 @@ impl Service {
             Self::Node => Role::Node,
             Self::Gateway => Role::Gateway,
             Self::Api => Role::Api,
+            Self::Mover => Role::Mover,
         }
     }
 
@@ -60,6 +62,7 @@ impl Service {
             Self::Node => &["CONTROLLERS"],
             Self::Gateway => &["GATEWAY_FLAGS"],
             Self::Api => &["API_FLAGS"],
+            Self::Mover => &["MOVER_FLAGS"],
         }
     }
 }

@@ -31,6 +31,7 @@ const KNOWN: &[(&str, Kind)] = &[
     ("NODE_FLAGS", Kind::Flags("node --controllers s:1 --slow-disk /a --flash-disk /b")),
     ("GATEWAY_FLAGS", Kind::Flags("gateway")),
     ("API_FLAGS", Kind::Flags("api")),
+    ("MOVER_FLAGS", Kind::Flags("mover")),
 ];
 /// A name that differs from a known one by no more letters than this is taken for a typo.
 const TYPO_LETTERS: usize = 2;
@@ -97,8 +98,12 @@ fn peer(text: &str) -> Result<String> {
 fn flags(program: &clap::Command, role: &str, value: &str) -> Result<String> {
     // The unit splits the value at each space, and so also at one after a comma.
     let value = value.split(',').map(str::trim).collect::<Vec<_>>().join(",");
-    let addresses = if role == "api" { "" } else { "--advertise m:1 --http m:1" };
-    let line = format!("weir {role} --name m --credentials c --listen m:1 {addresses} {value}");
+    let addresses = match role {
+        "api" => "--listen m:1",
+        "mover" => "--http m:1",
+        _ => "--listen m:1 --advertise m:1 --http m:1",
+    };
+    let line = format!("weir {role} --name m --credentials c {addresses} {value}");
     program
         .clone()
         .try_get_matches_from(line.split_whitespace())

@@ -23,6 +23,7 @@ pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
         Role::Node => line.node(member, manifest),
         Role::Gateway => line.gateway(member, manifest),
         Role::Api => line.api(member, manifest),
+        Role::Mover => line.mover(member, manifest),
     }
     if member.role != Role::Etcd {
         line.flags("cluster-name", manifest.name()?);
@@ -114,11 +115,25 @@ impl Line {
         self.joining(Labels::default(), member, manifest);
     }
 
+    /// It takes no calls, so its one address is for HTTP.
+    fn mover(&mut self, member: Member, manifest: &Manifest) {
+        let gateways = manifest.nbd_addresses();
+        let (gateway, nbd) = &gateways[member.index % gateways.len()];
+        self.named("mover", member, manifest);
+        self.joining(Labels::default(), member, manifest);
+        self.flag("gateway", gateway);
+        self.flag("nbd", nbd);
+    }
+
     fn role(&mut self, subcommand: &str, member: Member, manifest: &Manifest) {
+        self.named(subcommand, member, manifest);
+        self.flag("listen", manifest.addresses(member).listen.to_string());
+    }
+
+    fn named(&mut self, subcommand: &str, member: Member, manifest: &Manifest) {
         self.0.arg(subcommand).env_remove("WEIR_CREDENTIALS").env_remove("WEIR_KEEP_REVOCATIONS_IN");
         self.flags("credentials", manifest.credentials(member));
         self.flag("name", member.to_string());
-        self.flag("listen", manifest.addresses(member).listen.to_string());
         self.flags("http", manifest.addresses(member).http.map(|address| address.to_string()));
     }
 

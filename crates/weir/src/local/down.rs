@@ -49,7 +49,7 @@ pub(super) async fn stop(host: &Host, processes: &ProcessTable, members: &[Membe
     };
     let mut roles = Role::ALL;
     roles.sort_by_key(|role| match role {
-        Role::Gateway | Role::Api => 0,
+        Role::Gateway | Role::Api | Role::Mover => 0,
         Role::Controller | Role::Directory => 1,
         Role::Node => 2,
         Role::Etcd => 3,

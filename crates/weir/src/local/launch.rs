@@ -199,7 +199,7 @@ fn not_joined(members: &[Member], status: &Status) -> Vec<String> {
     let has_joined = |role, name: &String| match role {
         Role::Node => status.nodes.iter().any(|node| node.name == *name && node.state == NodeState::Up),
         Role::Gateway => status.gateways.contains(name),
-        Role::Controller | Role::Directory | Role::Etcd | Role::Api => true,
+        Role::Controller | Role::Directory | Role::Etcd | Role::Api | Role::Mover => true,
     };
     let named = members.iter().map(|member| (member.role, member.to_string()));
     named.filter(|(role, name)| !has_joined(*role, name)).map(|(_, name)| name).collect()

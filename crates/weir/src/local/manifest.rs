@@ -122,10 +122,13 @@ impl Manifest {
                 Role::Gateway => {
                     Some(allocator.nbd(self.spec.gateways().nth(member.index).and_then(|g| g.prefer_nbd))?)
                 }
-                Role::Controller | Role::Directory | Role::Node | Role::Api => None,
+                Role::Controller | Role::Directory | Role::Node | Role::Api | Role::Mover => None,
             };
-            let http =
-                (!matches!(member.role, Role::Etcd | Role::Api)).then(|| allocator.internal()).transpose()?;
+            let http = match member.role {
+                Role::Etcd | Role::Api => None,
+                Role::Mover => Some(listen),
+                _ => Some(allocator.internal()?),
+            };
             self.addresses.insert(member.to_string(), Addresses { listen, second, http, nvme: None });
         }
         for gateway in self.spec.members_of(Role::Gateway).filter(|_| self.spec.nvme) {
@@ -151,7 +154,7 @@ impl Manifest {
             Role::Etcd | Role::Controller => Some(CellId((member.index / self.spec.replicas()) as u16))
                 .filter(|cell| cell.0 < self.spec.cells.get()),
             Role::Node => Some(self.cells.get(member.index).copied().unwrap_or_default()),
-            Role::Directory | Role::Gateway | Role::Api => None,
+            Role::Directory | Role::Gateway | Role::Api | Role::Mover => None,
         }
     }
 
@@ -229,7 +232,8 @@ impl Manifest {
     /// Returns where the process keeps its data, if it has any.
     pub(super) fn directory(&self, member: Member) -> Option<PathBuf> {
         match (member.role, self.spec.metadata) {
-            (Role::Gateway | Role::Api, _) | (Role::Controller | Role::Directory, Metadata::Etcd) => None,
+            (Role::Gateway | Role::Api | Role::Mover, _)
+            | (Role::Controller | Role::Directory, Metadata::Etcd) => None,
             _ => Some(self.root.join(member.to_string())),
         }
     }

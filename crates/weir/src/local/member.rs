@@ -14,11 +14,12 @@ pub enum Role {
     Node,
     Gateway,
     Api,
+    Mover,
 }
 
 impl Role {
-    pub const ALL: [Role; 6] =
-        [Role::Etcd, Role::Controller, Role::Directory, Role::Node, Role::Gateway, Role::Api];
+    pub const ALL: [Role; 7] =
+        [Role::Etcd, Role::Controller, Role::Directory, Role::Node, Role::Gateway, Role::Api, Role::Mover];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +37,7 @@ impl fmt::Display for Member {
             Role::Node => 'n',
             Role::Gateway => 'g',
             Role::Api => 'a',
+            Role::Mover => 'm',
         };
         write!(f, "{initial}{}", self.index)
     }

@@ -210,7 +210,7 @@ impl RollingRestart<'_> {
                     status.nodes.iter().any(|node| node.name == name && node.state != NodeState::Up)
                 }
                 Role::Gateway => !status.gateways.contains(&name),
-                Role::Etcd | Role::Controller | Role::Directory | Role::Api => false,
+                Role::Etcd | Role::Controller | Role::Directory | Role::Api | Role::Mover => false,
             };
             ensure!(!is_unhealthy, "{name} is not up");
         }

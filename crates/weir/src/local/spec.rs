@@ -53,6 +53,9 @@ pub struct Spec {
     /// How many servers of the HTTP API there are. They need `tls`.
     #[serde(skip_serializing_if = "is_zero")]
     api_servers: u8,
+    /// How many movers there are. Backups need one.
+    #[serde(skip_serializing_if = "is_zero")]
+    movers: u8,
     // It gains what `weir gateway --nvme` does, for hosts on this machine. It is off because any local user who learns an
     // attachment's name can then use it, even with TLS. Turn it on to try NVMe. See journal/nvme.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -79,6 +82,7 @@ impl Default for Spec {
             throttle: true,
             tls: false,
             api_servers: 0,
+            movers: 0,
             nvme: false,
             nodes: Vec::new(),
         }
@@ -165,6 +169,7 @@ impl Spec {
             self.tls || self.api_servers == 0,
             "the API knows its callers by their certificates: set tls = true"
         );
+        ensure!(self.movers == 0 || self.gateways().next().is_some(), "a mover needs a gateway");
         ensure!(nodes > 0, "there are no nodes: add a [[nodes]] table with a capacity and flash");
         ensure!(nodes <= MAX_NODES, "{nodes} nodes are too many for one machine: at most {MAX_NODES}");
         ensure!((1..=MAX_GATEWAYS).contains(&gateways), "there must be 1 to {MAX_GATEWAYS} gateways");
@@ -268,6 +273,7 @@ impl Spec {
             Role::Node => self.nodes().count(),
             Role::Gateway => self.gateways().count(),
             Role::Api => self.api_servers.into(),
+            Role::Mover => self.movers.into(),
         }
     }
 

@@ -52,7 +52,8 @@ impl Manifest {
             let ips = [Some(addresses.listen), addresses.second].into_iter().flatten().map(|at| at.ip());
             // etcd checks the address that a peer connects from, and on loopback that is always this one.
             let hosts: Vec<_> = ips.chain([Ipv4Addr::LOCALHOST.into()]).map(|ip| ip.to_string()).collect();
-            issue(certified_role(member), &member.to_string(), &hosts)?;
+            let is_server = member.role != member::Role::Mover;
+            issue(certified_role(member), &member.to_string(), if is_server { &hosts } else { &[] })?;
         }
         issue(Role::Operator, OPERATOR, &[])
     }
@@ -65,5 +66,6 @@ fn certified_role(member: Member) -> Role {
         member::Role::Node => Role::Node,
         member::Role::Gateway => Role::Gateway,
         member::Role::Api => Role::Api,
+        member::Role::Mover => Role::Mover,
     }
 }

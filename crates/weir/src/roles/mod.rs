@@ -9,6 +9,7 @@ mod exposure;
 mod gateway;
 mod gateway_lock;
 mod kept_secrets;
+mod mover;
 mod node;
 mod root_keys;
 mod spares;
@@ -24,6 +25,7 @@ pub use controller::Controller;
 pub use directory::Directory;
 pub use etcd::Etcd;
 pub use gateway::Gateway;
+pub use mover::Mover;
 pub use node::Node;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_commands::health_report::Monitor;
@@ -55,6 +57,18 @@ struct CommonFlags {
     /// Where the rest of the cluster reaches this process [default: --listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = address::to_connect_to)]
     advertise: Option<String>,
+    #[command(flatten)]
+    http: HttpFlags,
+    // It saves making an authority, and the 7 to 12% of the op/s that TLS cost at 4 KiB. It is off because anybody on
+    // the network can then read or destroy every volume. Turn it on only where all of them are trusted. See
+    // journal/security.md.
+    /// Listen beyond loopback without TLS, trusting everybody on the network
+    #[arg(long)]
+    insecure: bool,
+}
+
+#[derive(clap::Args)]
+struct HttpFlags {
     // It gains probes, metrics and the dashboard, for under 1 MiB on an idle node. The gain has not been measured. It
     // is off because it opens a port that asks nobody who they are. Give it wherever the process is monitored. See
     // journal/monitoring.md.
@@ -64,12 +78,6 @@ struct CommonFlags {
     /// Takes the place of the host in --http, which the package's units fix
     #[arg(long, env = "WEIR_HTTP_HOST", hide_short_help = true, value_name = "HOST", value_parser = address::host)]
     http_host: Option<String>,
-    // It saves making an authority, and the 7 to 12% of the op/s that TLS cost at 4 KiB. It is off because anybody on
-    // the network can then read or destroy every volume. Turn it on only where all of them are trusted. See
-    // journal/security.md.
-    /// Listen beyond loopback without TLS, trusting everybody on the network
-    #[arg(long)]
-    insecure: bool,
     // It lets another machine collect the metrics, a gain that has not been measured. It is off because anybody on
     // the network can then read them too. Turn it on where that network may know the cluster's state. See
     // journal/security.md.
@@ -79,11 +87,6 @@ struct CommonFlags {
 }
 
 impl CommonFlags {
-    fn replace_hosts(&mut self) {
-        replace_host(&mut self.listen, self.listen_host.as_deref());
-        self.http.iter_mut().for_each(|http| replace_host(http, self.http_host.as_deref()));
-    }
-
     fn advertised(&self) -> Result<String> {
         let address = self.advertise.as_ref().unwrap_or(&self.listen);
         let vague = address.parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified() || at.port() == 0);
@@ -91,12 +94,18 @@ impl CommonFlags {
         Ok(address.clone())
     }
 
-    /// Starts the watchdog and HTTP, if they were asked for. They go by what the role attaches to the monitor.
     fn observed(&self, host: &Host, role: &'static str, dashboard: Dashboard) -> Result<Monitor> {
+        self.http.observed(host, role, &self.name, dashboard)
+    }
+}
+
+impl HttpFlags {
+    /// Starts the watchdog and HTTP, if they were asked for. They go by what the role attaches to the monitor.
+    fn observed(&self, host: &Host, role: &'static str, name: &str, dashboard: Dashboard) -> Result<Monitor> {
         let monitor = Monitor::default();
         watchdog::keep_feeding(host, &monitor);
         if let Some(address) = &self.http {
-            let subject = Subject { role, name: self.name.clone(), dashboard };
+            let subject = Subject { role, name: name.into(), dashboard };
             let address = weir_observe::start(host, address, subject, &monitor)
                 .with_context(|| format!("cannot listen on {address}"))?;
             tracing::info!(%address, "serving HTTP");

@@ -189,7 +189,7 @@ fn a_package_whose_units_have_no_watchdog_still_lets_running_roles_be_heard() {
     let root = Root::unpack();
     let [old, new] = ["0.2.0", "0.3.1"].map(|version| root.build_package(version));
     root.run(&format!("apt-get install -y {new}"));
-    let watched = root.run("cd /lib/systemd/system; grep -l ^WatchdogSec weir-* | grep -v api");
+    let watched = root.run("cd /lib/systemd/system; grep -l ^WatchdogSec weir-* | grep -v -e api -e mover");
     root.run(&format!("mkdir -p /run/systemd/system; dpkg -i {old}"));
     let heard = root.run("cd /run/systemd/system; grep -rlx NotifyAccess=main | sed 's,.d/.*,,' | sort");
     assert_eq!(heard, watched);

@@ -13,6 +13,7 @@ const STATES: [(NodeState, &str); 3] =
     [(NodeState::Up, "up"), (NodeState::Suspect, "suspect"), (NodeState::Lost, "lost")];
 
 pub fn report(metrics: &mut MetricSet, status: &Status) {
+    let backups = status.backups.get().copied().unwrap_or_default();
     let plain = [
         ("degraded_bytes", "Data that lacks its full redundancy.", status.degraded_bytes),
         (
@@ -52,6 +53,19 @@ pub fn report(metrics: &mut MetricSet, status: &Status) {
         ),
         ("deleted_volumes", "Deleted volumes that can still be brought back.", status.deleted.volumes),
         ("deleted_raw_bytes", "The raw space that deleted volumes still take.", status.deleted.raw_bytes),
+        ("movers", "Movers that are asking for work.", backups.movers),
+        (
+            "shipments",
+            "Backups, restores, verifications and deletions that have not ended.",
+            backups.shipments,
+        ),
+        ("backup_schedules", "Schedules of backups.", backups.schedules),
+        ("overdue_backup_schedules", "Schedules whose newest backup is too old.", backups.overdue_schedules),
+        (
+            "oldest_backup_age_seconds",
+            "The highest age of any schedule's newest backup.",
+            backups.oldest_seconds,
+        ),
         ("extents", "Extents.", status.extents),
         ("gateways", "Gateways that are renewing their leases.", status.gateways.len() as u64),
     ];

@@ -84,6 +84,14 @@ pub fn render(subject: &Subject, health_report: &HealthReport, expiries: &[Expir
         }
         RoleMetrics::Standby(_) => activity(&mut metrics, "controller", false),
         RoleMetrics::Directory { is_active } => activity(&mut metrics, "directory", *is_active),
+        RoleMetrics::Mover { shipments, copied_bytes } => {
+            metrics.gauge("mover_shipments", "Shipments that this mover is carrying out.", *shipments as f64);
+            metrics.counter(
+                "mover_copied_bytes",
+                "Bytes read from snapshots and backups, before compression.",
+                *copied_bytes,
+            );
+        }
     }
     metrics.into_text()
 }

@@ -44,6 +44,7 @@ fn every_roles_metrics_pass_the_linter_whatever_its_nodes_are_called() {
         },
         RoleMetrics::Standby(None),
         RoleMetrics::Directory { is_active: true },
+        RoleMetrics::Mover { shipments: 1, copied_bytes: 4096 },
         active(&status).figures,
     ] {
         promtool("check metrics", &scrape(HealthReport { not_ready_reason: None, figures }));

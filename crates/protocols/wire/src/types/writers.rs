@@ -15,6 +15,9 @@ use weir_core::{CellId, FencingToken, Identity, NvmeKey, Role, StoreId, VolumeId
 use crate::types::nvme_hosts::{NvmeHost, is_nvme_host};
 use crate::{AdminError, refusal};
 
+/// An NBD client puts this after an export's name to have its reads wait behind all others, and promote nothing to flash.
+pub const IN_BACKGROUND: &str = "?background";
+
 /// Identifies an attachment. It is drawn at random, so that none is used twice, even by a store that was restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AttachmentId(pub u64);

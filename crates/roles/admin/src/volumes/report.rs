@@ -74,6 +74,8 @@ pub struct Volume {
     pub origin: Option<String>,
     pub inherited_bytes: u64,
     pub flattening: bool,
+    /// It is being restored, or its restore has failed. Nobody can use it.
+    pub unfinished: bool,
     pub converting_bytes: u64,
     /// How much of what it and its snapshots can refer to is not encrypted yet. It is null if its cell does not encrypt.
     pub clear_bytes: Option<u64>,
@@ -154,6 +156,7 @@ impl Volume {
                 .and_then(|runs| runs.checked_div(report.stored_bytes.div_ceil(1 << 20)))
                 .map(|runs| runs.min(256)),
             origin: report.origin,
+            unfinished: report.is_unfinished.get().is_some(),
             inherited_bytes: report.inherited_bytes,
             flattening: report.info.is_flattening,
             converting_bytes: report.converting_bytes,

@@ -1,6 +1,7 @@
 //! The operations. What they take and give is the API's own, so that it stays as it is when the library changes.
 
 mod attachments;
+mod backups;
 mod cluster;
 mod holds;
 mod schedules;
@@ -42,6 +43,15 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(holds::place_hold, holds::release_hold))
         .routes(routes!(schedules::list_schedules))
         .routes(routes!(schedules::set_schedule, schedules::remove_schedule))
+        .routes(routes!(backups::list_backup_targets))
+        .routes(routes!(backups::list_backups))
+        .routes(routes!(backups::back_up))
+        .routes(routes!(backups::restore_backup))
+        .routes(routes!(backups::verify_backup))
+        .routes(routes!(backups::delete_backup))
+        .routes(routes!(backups::get_shipment, backups::cancel_shipment))
+        .routes(routes!(backups::list_backup_schedules))
+        .routes(routes!(backups::set_backup_schedule, backups::remove_backup_schedule))
         .routes(routes!(snapshots::roll_back))
         .routes(routes!(attachments::get_attachment, attachments::attach, attachments::detach))
         .routes(routes!(attachments::detach_all))

@@ -51,6 +51,8 @@ pub struct Volume {
     origin: Option<String>,
     /// How many snapshots it has.
     snapshots: u64,
+    /// It is being restored, or its restore has failed. Nobody can use it.
+    unfinished: bool,
     attachments: Vec<Attachment>,
     /// This rises with each change that is made to the attachments, and with each detach.
     attachments_revision: u64,
@@ -80,6 +82,7 @@ impl From<volumes::Volume> for Volume {
             reserved_bytes: it.reserved_bytes,
             origin: it.origin,
             snapshots: it.snapshots,
+            unfinished: it.unfinished,
             attachments_revision: it.attachments_revision,
             settings_revision: it.settings_revision,
         }

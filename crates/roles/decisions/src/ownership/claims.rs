@@ -46,7 +46,7 @@ impl Volumes {
             true => Standing::MayBeWrittenIn(record.epoch),
             false => Standing::NoWriterBefore(Epoch(record.epoch.0 + 1)),
         };
-        let standing = Added::always(standing);
+        let (standing, is_unfinished) = (Added::always(standing), record.is_unfinished);
         self.note_lookup(info.id);
         let volume = self.volume_mut(info.id);
         (volume.looked_up_at, volume.unused_since) = (Some(cx.now), None);
@@ -56,6 +56,7 @@ impl Volumes {
             attachments,
             standing,
             is_name_checked,
+            is_unfinished,
             fencing_token,
             unsaved_version: Added::default(),
             anchor: Added::default(),

@@ -1,6 +1,6 @@
 //! Keeps held snapshots from being deleted. `journal/shipping.md` has the design.
 
-use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner, Holds, check_hold_name};
+use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner, Holds, SHIPMENT_HOLD, check_hold_name};
 use weir_commands::snapshots::is_passing;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
@@ -30,6 +30,17 @@ impl Volumes {
             self.save_volume(cx, id);
         }
         Ok(())
+    }
+
+    pub fn hold_for_shipment(&mut self, cx: &mut Context, gate: Gate<11>, id: VolumeId, is_held: bool) {
+        let record = &mut self.volume_mut(id).record;
+        let mut holds = record.holds.get().cloned().unwrap_or_default();
+        match is_held {
+            true => holds.0.insert(SHIPMENT_HOLD.into(), HoldOwner::Shipment(gate)),
+            false => holds.0.remove(SHIPMENT_HOLD),
+        };
+        record.holds = Added::new(gate, holds);
+        self.save_volume(cx, id);
     }
 
     fn holds_after(&self, id: VolumeId, call: &ChangeHold, by: HoldOwner) -> Result<Holds, AdminError> {

@@ -214,6 +214,9 @@ impl Volumes {
         Activity { volume: id, revision, usage }: Activity,
     ) {
         self.watch_for_backup(cx.now, id, usage.reads);
+        if self[id].record.is_for_guests() && usage.reads.ops_per_second + usage.writes.ops_per_second > 0.0 {
+            self.guests_seen_at = Some(cx.now);
+        }
         let volume = self.volume_mut(id);
         volume.usage = Some((cx.now, usage));
         if revision < volume.record.info.revision {

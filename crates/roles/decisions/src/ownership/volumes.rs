@@ -137,6 +137,8 @@ pub struct Volumes {
     pub(super) vacatings: Vec<Vacating>,
     pub(super) begun_deletions: BegunDeletions,
     pub(super) name_changes: NameChanges,
+    /// When a volume's owner last reported requests that are no mover's.
+    pub guests_seen_at: Option<Instant>,
 }
 
 impl Volumes {
@@ -583,6 +585,11 @@ impl Volumes {
     pub fn mark_scheduled(&mut self, cx: &mut Context, gate: Gate<11>, snapshot: VolumeId, by: ScheduleId) {
         self.volume_mut(snapshot).record.scheduled_by = Added::new(gate, by);
         self.save_volume(cx, snapshot);
+    }
+
+    pub fn mark_finished(&mut self, cx: &mut Context, id: VolumeId) {
+        self.volume_mut(id).record.is_unfinished = Added::default();
+        self.save_volume(cx, id);
     }
 
     pub fn set_marked(&mut self, cx: &mut Context, id: VolumeId, is_marked: bool) {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use weir_commands::shipments::ShipmentId;
 use weir_core::compat::ClusterVersion;
 use weir_core::{CellId, ExtentId, ExtentNumber, NodeId, PieceId, SessionId, VolumeId};
 
@@ -50,6 +51,10 @@ pub enum Key {
     Dispute(ExtentId),
     /// The key of the extents that a volume has created.
     VolumeKey(VolumeId),
+    /// A place for backups.
+    Target(u64),
+    Shipment(ShipmentId),
+    BackupSchedule(u64),
 }
 
 impl Key {
@@ -60,7 +65,19 @@ impl Key {
 
     /// Returns a version whose release knows this kind of record, as all later ones do.
     pub fn known_since(self) -> u8 {
-        if matches!(self, Key::Uses(_) | Key::HeldNames(_) | Key::VolumeKey(_)) { 11 } else { 10 }
+        if matches!(
+            self,
+            Key::Uses(_)
+                | Key::HeldNames(_)
+                | Key::VolumeKey(_)
+                | Key::Target(_)
+                | Key::Shipment(_)
+                | Key::BackupSchedule(_)
+        ) {
+            11
+        } else {
+            10
+        }
     }
 
     pub fn parse(text: &str) -> Option<Key> {
@@ -93,6 +110,9 @@ impl Key {
             ("uses", id) => Key::Uses(volume(id)?),
             ("held", id) => Key::HeldNames(volume(id)?),
             ("key", id) => Key::VolumeKey(volume(id)?),
+            ("target", number) => Key::Target(number.parse().ok()?),
+            ("shipment", id) => Key::Shipment(ShipmentId(id.parse().ok()?)),
+            ("backups", number) => Key::BackupSchedule(number.parse().ok()?),
             ("v", id) => Key::Volume(volume(id)?),
             ("t", id) => Key::Version(volume(id)?),
             ("x", id) => Key::Extent(extent(id)?),
@@ -138,6 +158,9 @@ impl fmt::Display for Key {
             Key::Uses(id) => write!(f, "uses/{id}"),
             Key::HeldNames(id) => write!(f, "held/{id}"),
             Key::VolumeKey(id) => write!(f, "key/{id}"),
+            Key::Target(number) => write!(f, "target/{number}"),
+            Key::Shipment(id) => write!(f, "shipment/{}", id.0),
+            Key::BackupSchedule(number) => write!(f, "backups/{number}"),
             Key::Volume(id) => write!(f, "v/{id}"),
             Key::Version(id) => write!(f, "t/{id}"),
             Key::Extent(id) => write!(f, "x/{id}"),

@@ -14,6 +14,7 @@ mod restore;
 mod samples;
 mod schedules;
 pub mod secrets;
+mod shipments;
 mod uses;
 mod version_tree;
 mod writers;
@@ -30,6 +31,9 @@ pub use restore::{SKIPPED_PIECES, Summary, restore};
 pub use schedules::{Schedule, ScheduleId, Schedules};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use shipments::{
+    BackupJob, BackupScheduleRecord, Cut, Job, ShipmentRecord, ShippingRecords, TargetRecord,
+};
 pub use uses::{HeldNamesRecord, Use, UsesRecord};
 pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree, anchor_of};
 use weir_commands::directory::Unsettled;
@@ -49,6 +53,7 @@ use weir_wire::control::{Garbage, NodeProfile, RunId};
 use weir_wire::types::credit::Credit;
 use weir_wire::types::disk::Mount;
 use weir_wire::types::{Extent, VolumeInfo};
+use weir_wire::{AdminError, refusal};
 pub use writers::{ChangeRefusal, Writers};
 
 use crate::FailureDomain;
@@ -231,6 +236,8 @@ pub struct VolumeRecord {
     pub scheduled_by: Added<11, ScheduleId>,
     /// Only a volume has these. They pass to the head that a rollback makes.
     pub schedules: Added<11, Schedules>,
+    /// A restore has made it, and has not filled it yet.
+    pub is_unfinished: Added<11, ()>,
 }
 
 /// The sessions that may still serve the hypervisor or NVMe host of an attachment that has ended.
@@ -313,7 +320,28 @@ impl VolumeRecord {
             holds: Added::default(),
             scheduled_by: Added::default(),
             schedules: Added::default(),
+            is_unfinished: Added::default(),
         }
+    }
+
+    pub fn lasting_id(&self) -> VolumeId {
+        self.first_id.get().copied().unwrap_or(self.info.id)
+    }
+
+    /// Movers use the others.
+    pub fn is_for_guests(&self) -> bool {
+        !self.info.is_snapshot && self.is_unfinished.get().is_none()
+    }
+
+    pub fn check_is_finished(&self) -> Result<(), AdminError> {
+        let name = &self.info.name;
+        self.is_unfinished.get().map_or(Ok(()), |()| {
+            let why = refusal!(
+                VolumeUnfinished,
+                "the restore of volume '{name}' is not whole: see `weir backup shipments`"
+            );
+            Err(why.volume(name))
+        })
     }
 
     /// Whether it only keeps the extents of a version that is gone, until those have been deleted too.
@@ -439,6 +467,7 @@ pub struct Records {
     pub inconsistent: BTreeSet<ExtentId>,
     pub wrong_parity: BTreeMap<PieceId, WrongParity>,
     pub disputes: BTreeMap<ExtentId, Dispute>,
+    pub shipping: ShippingRecords,
 }
 
 impl Records {
@@ -476,6 +505,9 @@ impl Records {
             Key::VolumeKey(id) => set(&mut self.keys, id, decode(key, value)?),
             Key::Dispute(id) => set(&mut self.disputes, id, decode(key, value)?),
             Key::WrongParity(id) => set(&mut self.wrong_parity, id, decode(key, value)?),
+            Key::Target(number) => set(&mut self.shipping.targets, number, decode(key, value)?),
+            Key::Shipment(id) => set(&mut self.shipping.shipments, id, decode(key, value)?),
+            Key::BackupSchedule(number) => set(&mut self.shipping.schedules, number, decode(key, value)?),
             Key::Inconsistent(id) => match decode(key, value)? {
                 Some(()) => _ = self.inconsistent.insert(id),
                 None => _ = self.inconsistent.remove(&id),

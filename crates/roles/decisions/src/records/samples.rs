@@ -46,6 +46,7 @@ fn formats_match_their_samples() {
             inconsistent: _,
             wrong_parity,
             disputes,
+            shipping: super::ShippingRecords { targets, shipments, schedules },
         } = Records::default();
         one(samples, "cell", cell);
         one(samples, "jury", rollback_quorum);
@@ -66,6 +67,9 @@ fn formats_match_their_samples() {
         table(samples, "u/1/1.2", sightings);
         table(samples, "uses/1.2", uses);
         table(samples, "held/1.2", held_names);
+        table(samples, "target/1", targets);
+        table(samples, "shipment/1", shipments);
+        table(samples, "backups/1", schedules);
         table(samples, "v/1.2", volumes);
         table(samples, "t/1.2", versions);
         table(samples, "x/1.2.3", extents);

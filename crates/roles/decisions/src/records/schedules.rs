@@ -24,10 +24,7 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// A short delay does not shift the later times. What a long one has missed is not made up for.
     pub fn note_taken(&mut self, now: Duration, number: u64) {
-        let every = self.plan.every();
-        let from = if now.saturating_sub(self.due) < every / 2 { self.due } else { now };
-        (self.due, self.last_number) = (from.saturating_add(every), number);
+        (self.due, self.last_number) = (self.plan.due_after(self.due, now), number);
     }
 }

@@ -1,10 +1,11 @@
-//! Takes the secrets out of a record, and puts them back. They are the keys of extents, credits and volumes, and attachments' tokens and keys.
+//! Takes the secrets out of a record, and puts them back. They are the keys of extents, credits, volumes and buckets, and attachments' tokens and keys.
 
 use weir_core::compat;
+use weir_host::bucket::Address;
 use weir_wire::types::Extent;
 use weir_wire::types::writers::AttachmentId;
 
-use super::{CreditRecord, Key, KeyRecord, UsesRecord, VolumeRecord};
+use super::{CreditRecord, Key, KeyRecord, TargetRecord, UsesRecord, VolumeRecord};
 
 /// Returns the record after `change` has been shown each of its secrets, in a fixed order. It is None if there are none.
 fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u8])) -> Option<Vec<u8>> {
@@ -40,6 +41,14 @@ fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u
             record.uses.iter().find(|it| it.user.id.attachment.is_some())?;
             let tokens = record.uses.iter_mut().filter_map(|it| it.user.id.attachment.as_mut());
             tokens.for_each(|token| change_token(token, &mut change));
+            Some(compat::encode(&record))
+        }
+        Key::Target(_) => {
+            let mut record: TargetRecord = compat::decode(value).ok()?;
+            change(&mut record.target.key.0);
+            if let Address::S3 { access, .. } = &mut record.target.address {
+                change(&mut access.secret);
+            }
             Some(compat::encode(&record))
         }
         _ => None,

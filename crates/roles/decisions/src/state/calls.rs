@@ -9,6 +9,7 @@ use weir_commands::guarded::Revisions;
 use weir_commands::names::{DeletedVolume, UndeleteVolume};
 use weir_commands::snapshots::{CreateSnapshots, Creation, SnapshotReport};
 use weir_commands::tenants::SetQuota;
+use weir_commands::volumes::AttachmentChange;
 use weir_commands::volumes::{CapVolume, ChangeAttachments, GrowVolume};
 use weir_core::compat::ClusterVersion;
 use weir_core::{Epoch, ExtentId, SessionId, VolumeId};
@@ -103,6 +104,13 @@ impl ControllerState {
     }
 
     pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), AdminError> {
+        if let (AttachmentChange::Attach(..), Some(volume)) = (&call.change, self.volumes.get(call.volume)) {
+            volume.record.check_is_finished()?;
+        }
+        self.apply_attachment_change(call)
+    }
+
+    pub(super) fn apply_attachment_change(&mut self, call: &ChangeAttachments) -> Result<(), AdminError> {
         let before = self.volumes.get(call.volume).map(|volume| volume.record.writers.attachments.clone());
         self.volumes.change_attachments(&mut self.cx, &self.cell, &self.sessions, call)?;
         before.inspect(|before| self.note_former_hosts(call.volume, before));

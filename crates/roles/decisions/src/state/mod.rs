@@ -34,6 +34,7 @@ mod rescue;
 mod restore;
 mod schedules;
 mod sessions;
+mod shipping;
 mod snapshots;
 mod space;
 mod status;
@@ -126,6 +127,7 @@ pub struct ControllerState {
     space: SpaceAccounts,
     metadata_room: metadata_room::MetadataRoom,
     timetable: schedules::Timetable,
+    shipping: shipping::Shipping,
     policy_check: Option<LongCheck>,
 
     jobs: Jobs,
@@ -189,6 +191,7 @@ impl ControllerState {
             roster_ticket: None,
             metadata_room: Default::default(),
             timetable: Default::default(),
+            shipping: shipping::Shipping::new(records.shipping),
             recovery: RecoveryState::new(sure_history, backup),
             lacked_versions: BTreeMap::new(),
             cx,

@@ -54,8 +54,7 @@ impl ControllerState {
         match (call.plan, schedules.remove(&call.name)) {
             (None, _) => {}
             (Some(plan), Some(old)) => {
-                let due = old.due.saturating_add(plan.every()).saturating_sub(old.plan.every());
-                let due = due.max(old.due.min(self.clock.read(self.cx.now)));
+                let due = old.plan.due_if_changed_to(plan, old.due, self.clock.read(self.cx.now));
                 schedules.insert(call.name.clone(), Schedule { plan, due, ..old });
             }
             (Some(_), None) if schedules.len() >= MAX_PER_VOLUME => {
@@ -129,19 +128,23 @@ impl ControllerState {
         let looked_at = own.len();
         own.retain(|&id| self.volumes[id].record.scheduled_by.get() == Some(&schedule.id));
         own.truncate(own.len().saturating_sub(schedule.plan.keep as usize));
-        let is_free = |&id: &VolumeId| {
-            self.volumes.check_unheld(&[id]).is_ok()
-                && self.volumes.check_is_not_vacated(id).is_ok()
-                && self.check_unused(&[id], "").is_ok()
-        };
-        if let Some(id) = own.into_iter().find(is_free) {
+        own.into_iter().any(|id| self.delete_if_free(id));
+        looked_at
+    }
+
+    /// Deletes a snapshot that the leader has taken, unless somebody holds or uses it. Returns whether it has.
+    pub(super) fn delete_if_free(&mut self, id: VolumeId) -> bool {
+        let is_free = self.volumes.check_unheld(&[id]).is_ok()
+            && self.volumes.check_is_not_vacated(id).is_ok()
+            && self.check_unused(&[id], "").is_ok();
+        if is_free {
             tracing::info!(
                 snapshot = self.volumes[id].record.info.name,
-                "deleting what a schedule no longer keeps"
+                "deleting a snapshot that is no longer kept"
             );
             self.delete_snapshots(&[id]).expect("it is not held, and the store is trusted");
         }
-        looked_at
+        is_free
     }
 
     fn call_if_due(

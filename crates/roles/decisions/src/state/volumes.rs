@@ -62,12 +62,9 @@ impl ControllerState {
                 is_flattening: false,
                 is_deleted: false,
             };
-            self.versions.add_empty_volume(
-                &mut self.cx,
-                &mut self.sessions,
-                &mut self.volumes,
-                VolumeRecord::new(info, request),
-            );
+            let mut record = VolumeRecord::new(info, request);
+            self.note_new_volume(&mut record);
+            self.versions.add_empty_volume(&mut self.cx, &mut self.sessions, &mut self.volumes, record);
         }
         self.measure_members();
         self.dispatch();

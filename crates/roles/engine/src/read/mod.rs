@@ -143,6 +143,9 @@ impl Reader {
     }
 
     pub async fn read(self: &Rc<Self>, range: Range<u64>, caller: &dyn Caller) -> Result<Parts, IoError> {
+        if caller.is_background() {
+            return Box::pin(self.read_range(range, Caching::Background, caller)).await;
+        }
         let blocks = blocks_of(&range);
         let stream = self.follow_streams(&blocks);
         let is_ignored = stream.is_some() && is_bulk(&blocks);

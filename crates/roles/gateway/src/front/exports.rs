@@ -44,6 +44,7 @@ pub struct Export {
     pub needs_attachment: bool,
     /// This is set for a snapshot, or if the volume is attached and the client has opened it by its plain name.
     pub is_read_only: bool,
+    pub is_background: bool,
     pub quota: ConnectionPermit<Principal, Quota>,
     pub opened_at: Instant,
     pub standing: Option<Standing>,
@@ -145,6 +146,8 @@ pub enum OpenError {
     Unknown,
     #[error("{0} may not use volumes")]
     WrongRole(Identity),
+    #[error("the volume is being restored, or its restore has failed")]
+    Unfinished,
     #[error(transparent)]
     TooManyConnections(#[from] QuotaExceeded),
     #[error("this URI cannot be used here: {0}")]
@@ -158,7 +161,7 @@ pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String
     let tenant = match Right::of(client)? {
         Right::All => return Ok(locator.names().await),
         Right::Tenant(tenant) => tenant,
-        Right::Attachments(_) | Right::Snapshots => return Ok(Vec::new()),
+        Right::Attachments(_) | Right::Snapshots | Right::Shipments(_) => return Ok(Vec::new()),
     };
     let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
     let _turn = take_turn(Some(&quota.turns), Question::Listing).await;
@@ -167,9 +170,12 @@ pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String
 
 pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Result<Export, OpenError> {
     let locator = &front.locator;
-    let right = Right::of(client)?;
     let (name, anchor) = parse_export_name(export).ok_or(OpenError::Unknown)?;
     let attachment = anchor.and_then(Anchor::attachment);
+    let (right, is_mover) = match Right::of(client)? {
+        Right::Shipments(mover) => (attachment.map_or(Right::Snapshots, |_| Right::Attachments(mover)), true),
+        right => (right, false),
+    };
     let tenant = match right {
         Right::Tenant(tenant) => Some(tenant),
         Right::Attachments(_) if attachment.is_none() => return Err(OpenError::Unknown),
@@ -188,12 +194,21 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         (found, quota)
     };
     let (
-        Found { guard, session, volume: LookedUp { info, fencing_token, attachments, standing, .. } },
+        Found {
+            guard,
+            session,
+            volume: LookedUp { info, fencing_token, attachments, standing, is_unfinished, .. },
+        },
         connecting,
     ) = found;
     // An anchor leads to its volume whatever the name is.
     if matches!(right, Right::Snapshots) && !info.is_snapshot {
         return Err(OpenError::Unknown);
+    }
+    match (is_unfinished.get(), attachment) {
+        (Some(()), None) => return Err(OpenError::Unfinished),
+        (None, Some(_)) if is_mover => return Err(OpenError::Unknown),
+        _ => {}
     }
     if let Right::Attachments(hypervisor) = right
         && !attachments.all().any(|one| Some(one.id) == attachment && one.hypervisor() == hypervisor)
@@ -224,6 +239,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         needs_attachment: matches!(right, Right::Attachments(_)),
         is_read_only,
         quota,
+        is_background: false,
         opened_at: front.host.now(),
         standing: standing.get().copied(),
         opened: None,
@@ -315,7 +331,7 @@ pub async fn list_bases(
 }
 
 /// Opens the snapshot with which the snapshot `export` is to be compared, under the same rules as any other. Its
-/// `name` may leave out the volume if that is the export's.
+/// `name` may leave out the volume if that is the export's, and may have an anchor.
 pub async fn open_base(
     front: &Front,
     client: Option<&Identity>,
@@ -325,7 +341,9 @@ pub async fn open_base(
     let export = snapshot_name_of(front, client, export).await?;
     let (volume, _) = parse_snapshot_name(&export).map_err(|_| OpenError::Unknown)?;
     let name = if name.contains('@') { name.into() } else { format!("{volume}@{name}") };
-    parse_snapshot_name(&name).map_err(|_| OpenError::Unknown)?;
+    parse_export_name(&name)
+        .filter(|(name, _)| parse_snapshot_name(name).is_ok())
+        .ok_or(OpenError::Unknown)?;
     let identity = Some(format!("a client that compares it with {export}"));
     Ok(Export { identity, ..open(front, client, &name).await? })
 }
@@ -348,6 +366,8 @@ enum Right<'a> {
     /// The attachments that have been made for that hypervisor, whatever their tenant.
     Attachments(&'a str),
     Snapshots,
+    /// Snapshots, and the attachments through which that mover restores volumes.
+    Shipments(&'a str),
 }
 
 impl<'a> Right<'a> {
@@ -358,6 +378,7 @@ impl<'a> Right<'a> {
             Role::Tenant | Role::TenantAdmin => Ok(Self::Tenant(client.name())),
             Role::Hypervisor => Ok(Self::Attachments(client.name())),
             Role::Backup => Ok(Self::Snapshots),
+            Role::Mover => Ok(Self::Shipments(client.name())),
             Role::Controller | Role::Node | Role::Gateway | Role::Etcd | Role::Api | Role::Reader => {
                 Err(OpenError::WrongRole(client.clone()))
             }

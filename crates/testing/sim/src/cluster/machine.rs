@@ -20,6 +20,7 @@ pub enum Machine {
     Directory(usize),
     Node(usize),
     Gateway(usize),
+    Mover(usize),
 }
 
 impl fmt::Display for Machine {
@@ -29,6 +30,7 @@ impl fmt::Display for Machine {
             Machine::Directory(number) => write!(f, "d{number}"),
             Machine::Node(number) => write!(f, "n{number}"),
             Machine::Gateway(number) => write!(f, "g{number}"),
+            Machine::Mover(number) => write!(f, "m{number}"),
         }
     }
 }
@@ -66,6 +68,7 @@ impl Cluster {
             Machine::Directory(_) => self.launch_directory(machine, &process),
             Machine::Node(number) => self.launch_node(number, &process),
             Machine::Gateway(number) => self.launch_gateway(number, &process),
+            Machine::Mover(number) => self.launch_mover(number, &process),
         }
         process
     }
@@ -145,6 +148,20 @@ impl Cluster {
                 running.host().sleep(Duration::from_secs(1)).await;
             }
         });
+    }
+
+    fn launch_mover(&self, number: usize, process: &Process) {
+        let gateway = Machine::Gateway(number % self.shape.gateways);
+        let config = weir_mover::Config {
+            name: process.name().into(),
+            cluster: self.shape.front_addresses(),
+            gateway: gateway.to_string(),
+            nbd: gateway.nbd_address(),
+        };
+        let bucket = Rc::new(self.bucket.clone());
+        let running =
+            weir_mover::run(process.host(), config, Rc::new(move |_| Ok(bucket.clone())), Default::default());
+        process.spawn(async { match running.await {} });
     }
 
     /// A gateway can prove that its predecessor is dead, unless the machine has lost power since.

@@ -24,7 +24,7 @@ pub use shape::Shape;
 use weir_controller::FailureDomain;
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
-use weir_world::{DiskFaults, Drive, Drives, DrivesImage, Process, World};
+use weir_world::{DiskFaults, Drive, Drives, DrivesImage, Process, SimBucket, World};
 
 use crate::timeline::Timeline;
 
@@ -38,6 +38,8 @@ pub struct Cluster {
     pub stores: Vec<MemoryStore>,
     /// Each node's spindles and flash.
     pub disks: Vec<Drives>,
+    /// Every target of backups leads here.
+    pub bucket: SimBucket,
     processes: RefCell<BTreeMap<Machine, Process>>,
     /// Dropping one tells its gateway to stop.
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
@@ -87,6 +89,7 @@ impl Cluster {
         Self {
             stores: (0..=shape.cells).map(|_| MemoryStore::default()).collect(),
             disks: (0..shape.nodes()).map(|_| world.drives()).collect(),
+            bucket: SimBucket::new(&world.host()),
             processes: RefCell::default(),
             stop_buttons: RefCell::default(),
             gateway_runs: RefCell::default(),

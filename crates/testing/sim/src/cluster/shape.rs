@@ -35,6 +35,7 @@ pub struct Shape {
     pub throttle: bool,
     pub gateways: usize,
     pub gateway_threads: Threads,
+    pub movers: usize,
     pub map_cache_bytes: u64,
     /// By default there is none, so that a scenario's reads show what the nodes hold.
     pub read_cache_bytes: u64,
@@ -84,6 +85,7 @@ impl Shape {
             throttle: true,
             gateways: 2,
             gateway_threads: Threads::default(),
+            movers: 0,
             map_cache_bytes: MIB,
             read_cache_bytes: 0,
             controllers: 1,
@@ -149,6 +151,7 @@ impl Shape {
             throttle: rng.random_bool(0.7),
             gateways: rng.random_range(1..=3),
             gateway_threads: rng.one_of(["1", "2", "3", "1-3", "auto"]).parse().expect("these are valid"),
+            movers: 0,
             map_cache_bytes: rng.one_of([4096, MIB]),
             read_cache_bytes: 64 << 10,
             controllers: rng.one_of([1, 3]),
@@ -187,6 +190,7 @@ impl Shape {
             .chain(self.directories())
             .chain((0..self.nodes()).map(Machine::Node))
             .chain((0..self.gateways).map(Machine::Gateway))
+            .chain((0..self.movers).map(Machine::Mover))
             .collect()
     }
 

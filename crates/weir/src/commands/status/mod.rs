@@ -90,6 +90,16 @@ fn summary(status: &Status, cells: usize) -> String {
             Size(snapshots.frees_raw_bytes),
         );
     }
+    if let Some(backups) = status.backups.get().filter(|it| it.shipments + it.schedules > 0) {
+        text += &format!(
+            "\n{}  {}, {} overdue. {} under way, with {}.\n",
+            paint(BOLD, "Backups"),
+            count(backups.schedules, "schedule"),
+            backups.overdue_schedules,
+            count(backups.shipments, "shipment"),
+            count(backups.movers, "mover"),
+        );
+    }
     if status.deleted.volumes > 0 {
         text += &format!(
             "\n{}  {} can still be brought back, and {} of raw space counts as used until `weir volume purge`.\n",

@@ -157,5 +157,6 @@ fn protection(volume: &Volume) -> String {
         0 => String::new(),
         bytes => format!(" ({} is left to convert)", Size(bytes)),
     };
-    format!("{}{converting}{}", volume.policy, if volume.shared { ", shared" } else { "" })
+    let unfinished = if volume.unfinished { ", NOT RESTORED YET" } else { "" };
+    format!("{}{converting}{}{unfinished}", volume.policy, if volume.shared { ", shared" } else { "" })
 }

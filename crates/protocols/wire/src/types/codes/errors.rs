@@ -124,6 +124,12 @@ codes! {
         NoSuchAttachment = "no_such_attachment",
         /// The HTTP API has no such path, or that path does not take the method.
         NoSuchOperation = "no_such_operation",
+        /// No backup target has that name.
+        NoSuchTarget = "no_such_target",
+        /// The target has no backup of that name.
+        NoSuchBackup = "no_such_backup",
+        /// No shipment has that identifier. One that has ended is forgotten after an hour.
+        NoSuchShipment = "no_such_shipment",
     }
     ErrorClass::Conflict => {
         /// Another volume, snapshot or hold has that name.
@@ -138,6 +144,14 @@ codes! {
         VolumeHasSnapshots = "volume_has_snapshots",
         /// The snapshot has a hold, which must be released first.
         SnapshotHeld = "snapshot_held",
+        /// The volume is being restored, or its restore has failed.
+        VolumeUnfinished = "volume_unfinished",
+        /// A schedule or a shipment needs the backup target.
+        TargetInUse = "target_in_use",
+        /// The bucket holds something else, or backups under another key, or lacks what backups need.
+        WrongBucket = "wrong_bucket",
+        /// An object of the backup is damaged, missing or another's.
+        BackupDamaged = "backup_damaged",
         /// Only a deleted volume can be purged.
         VolumeNotDeleted = "volume_not_deleted",
         /// The volume is larger already.
@@ -204,6 +218,10 @@ codes! {
         RecoveryWaits = "recovery_waits",
         /// No active controller or directory answers, and none has been sent a change.
         NoController = "no_controller",
+        /// No mover is running.
+        NoMover = "no_mover",
+        /// The bucket has given an error, or no answer.
+        BucketUnavailable = "bucket_unavailable",
     }
     ErrorClass::Uncertain => {
         /// The change has been made, but too few nodes have saved it for it to outlast a rollback of the metadata store.

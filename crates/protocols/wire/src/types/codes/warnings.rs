@@ -146,6 +146,12 @@ codes! {
         ManySnapshots = "many_snapshots",
         /// A scheduled snapshot is over five minutes late. The message says why.
         ScheduleOverdue = "schedule_overdue",
+        /// A volume's newest scheduled backup is older than one and a half intervals.
+        BackupOverdue = "backup_overdue",
+        /// A backup, a restore, a verification or a deletion has been getting nowhere for five minutes.
+        ShipmentStalled = "shipment_stalled",
+        /// A volume's restore has failed, so the volume cannot be used.
+        RestoreFailed = "restore_failed",
         /// Data keeps its old policy, because there is no room for the new one.
         ConversionAwaitsSpace = "conversion_awaits_space",
         /// Data stays as copies, because the cell has too few nodes for its stripes.

@@ -7,6 +7,7 @@ mod lists;
 mod nodes;
 mod queries;
 mod settings;
+mod shipments;
 mod snapshots;
 mod uses;
 
@@ -34,6 +35,7 @@ pub(super) use self::nodes::pass_on;
 use self::nodes::throttle;
 use self::queries::{answer_about_turn, find, list, list_in_scope, look_up, query, query_as};
 use self::settings::{change_admitted, change_if_unchanged};
+use self::shipments::{claim_shipments, inquire};
 use self::snapshots::{create_snapshots, delete_snapshots, roll_back};
 use super::commands::Commands;
 use super::cordons::{drain, once_recorders_have_followed, withdraw};
@@ -56,6 +58,9 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
             to.reply(Err(NotActive))
         }
         AdminCall::SetSchedule(call, to) if dispatcher.may_have_lost(&[call.volume]) => {
+            to.reply(Err(NotActive))
+        }
+        AdminCall::SetBackupSchedule(call, to) if dispatcher.may_have_lost(&[call.volume]) => {
             to.reply(Err(NotActive))
         }
         AdminCall::PurgeVolumes(call, to) if dispatcher.may_have_lost(&call.volumes) => {
@@ -195,6 +200,30 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::SetSchedule(call, to) => answer(dispatcher, to, |state| state.set_schedule(&call)),
         AdminCall::ListSchedules(call, to) => {
             list_in_scope(dispatcher, to, |state, scope| state.list_schedules(&scope, call.from))
+        }
+        AdminCall::AddTarget(call, to) => answer(dispatcher, to, |state| state.add_target(call.target)),
+        AdminCall::RemoveTarget(call, to) => answer(dispatcher, to, |state| state.remove_target(&call.name)),
+        AdminCall::ListTargets(_, to) => list(dispatcher, to, |state| state.list_targets()),
+        AdminCall::StartShipment(call, to) => {
+            let unix_seconds = dispatcher.0.host.unix_time().as_secs();
+            answer(dispatcher, to, |state| state.start_shipment(call, unix_seconds))
+        }
+        AdminCall::CancelShipment(call, to) => answer(dispatcher, to, |state| state.cancel_shipment(call.id)),
+        AdminCall::ListShipments(call, to) => list(dispatcher, to, |state| state.list_shipments(call)),
+        AdminCall::SetBackupSchedule(call, to) => {
+            answer(dispatcher, to, |state| state.set_backup_schedule(call))
+        }
+        AdminCall::ListBackupSchedules(call, to) => {
+            list(dispatcher, to, |state| state.list_backup_schedules(call.after))
+        }
+        AdminCall::Inquire(it, to) => dispatcher.answer_query(to, |leader| {
+            inquire(leader, it.number, move |state| state.inquire_at(it.number, &it.target, &it.selection))
+        }),
+        AdminCall::TryTarget(it, to) => dispatcher.answer_query(to, |leader| {
+            inquire(leader, it.number, move |state| state.inquire(it.number, &it.target, None))
+        }),
+        AdminCall::ClaimShipments(call, to) => {
+            dispatcher.answer_query(to, |leader| claim_shipments(leader, call))
         }
         AdminCall::RollBack(call, to) => {
             let scope = Scope::of(to.caller());

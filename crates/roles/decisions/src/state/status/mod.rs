@@ -92,6 +92,10 @@ impl ControllerState {
             volumes: self.volumes.heads() as u64,
             snapshots: self.versions.snapshots_report(&self.volumes),
             deleted: self.trash.deleted_report(&self.volumes),
+            backups: weir_core::compat::Added::if_switched_on(
+                self.cell.cluster_version(),
+                self.backups_report(),
+            ),
             extents: self.extents.len() as u64,
             gateways: self.sessions.renewing_gateways(self.cx.now),
             nodes: listed.map(|(id, node)| self.node_report(id, node, space_of(id))).collect(),

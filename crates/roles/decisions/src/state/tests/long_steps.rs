@@ -459,6 +459,44 @@ fn three_thousand_schedules_that_are_due_at_once_are_followed_a_few_at_a_time() 
 }
 
 #[test]
+fn three_thousand_backups_that_are_due_at_once_are_made_a_few_at_a_time() {
+    use weir_commands::shipments::{BackupKey, ClaimShipments, Report, SetBackupSchedule, Target};
+
+    let (mut rig, gate) = (Rig::new(&[32 << 10; 4]), Gate::early());
+    let (gateway, plan) = (rig.join("g0"), Some(Plan { every_seconds: 3600, keep: 1 }));
+    let address = weir_host::bucket::Address::Folder("/vault".into());
+    rig.cell.add_target(Target { name: "vault".into(), address, key: BackupKey([0; 32]) }).unwrap();
+    let mut owned = BTreeMap::new();
+    for nth in 0..3000 {
+        let volume = rig.create(&format!("v{nth}"), copies(2)).unwrap();
+        owned.insert(volume, rig.take_over(gateway, volume, None));
+        rig.cell
+            .set_backup_schedule(SetBackupSchedule { gate, volume, target: "vault".into(), plan })
+            .unwrap();
+    }
+    rig.cell.take_effects();
+    let mut claim = ClaimShipments {
+        gate,
+        name: "m0".into(),
+        gateway: "g0".into(),
+        reports: Vec::new(),
+        findings: Vec::new(),
+    };
+    for _ in 0..800 {
+        rig.cell.follow_shipments(7);
+        let assignments = rig.cell.claim_shipments(&claim).unwrap().assignments;
+        assert!(rig.cell.take_effects().changes.len() <= 400);
+        let done = |lease| Report { lease, done_bytes: 0, saved_bytes: 0, end: Some(Ok(())) };
+        claim.reports = assignments.iter().map(|it| done(it.lease)).collect();
+        let orders = rig.orders(gateway);
+        assert!(orders.len() <= 32);
+        orders.into_iter().for_each(|order| rig.cut(owned[&order.info.id], order.id, &[]));
+    }
+    let report = rig.cell.backups_report();
+    assert_eq!((report.schedules, report.shipments, rig.cell.volumes.snapshot_count()), (3000, 0, 3000));
+}
+
+#[test]
 fn a_dead_node_is_lost_although_the_leader_keeps_changing() {
     let mut rig = Rig::new(&[64; 5]);
     rig.cell.cx.config.rebuild_after = Duration::from_secs(60);

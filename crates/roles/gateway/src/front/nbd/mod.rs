@@ -12,6 +12,7 @@ use std::rc::Rc;
 use weir_core::Identity;
 use weir_host::net::{Listener, Stream};
 use weir_nbd::{Catalog, ExportInfo, Negotiated, Unavailable};
+use weir_wire::types::writers::IN_BACKGROUND;
 
 use super::exports::{self, Export, OpenError};
 use super::{Front, opening, session};
@@ -60,7 +61,9 @@ impl Catalog for Visit {
     }
 
     async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Export, ExportInfo), Unavailable> {
-        let export = exports::open(&self.front, client, name).await?;
+        let plain = name.strip_suffix(IN_BACKGROUND);
+        let mut export = exports::open(&self.front, client, plain.unwrap_or(name)).await?;
+        export.is_background = plain.is_some();
         export.check_host_is_at(self.origin)?;
         let info = ExportInfo {
             size_bytes: export.info.size_bytes,

@@ -51,7 +51,9 @@ impl Refusal {
             Self::CellsUnknown
             | Self::Rival(_)
             | Self::NoController
-            | Self::NotOpened(OpenError::Unknown | OpenError::TooManyConnections(_)) => Status::BUSY,
+            | Self::NotOpened(
+                OpenError::Unknown | OpenError::Unfinished | OpenError::TooManyConnections(_),
+            ) => Status::BUSY,
         }
     }
 }

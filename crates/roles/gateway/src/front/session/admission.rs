@@ -30,6 +30,7 @@ pub struct Admission {
     /// A session cannot write without this.
     pub(super) opened: Option<Opened>,
     pub(super) needs_attachment: bool,
+    pub(super) is_background: bool,
     pub identity: Option<Identity>,
     pub origin: Option<IpAddr>,
     pub opened_at: Instant,
@@ -96,6 +97,7 @@ pub async fn admit(
         id,
         opened: export.opened,
         needs_attachment: export.needs_attachment,
+        is_background: export.is_background,
         identity: stream.peer().cloned(),
         origin: stream.origin(),
         opened_at: export.opened_at,

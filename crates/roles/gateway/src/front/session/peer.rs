@@ -76,6 +76,10 @@ impl Caller for Peer {
     fn has_hung_up(&self) -> bool {
         self.is_disconnected()
     }
+
+    fn is_background(&self) -> bool {
+        self.admission.is_background
+    }
 }
 
 impl Client for Peer {

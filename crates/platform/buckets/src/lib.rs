@@ -1,0 +1,147 @@
+//! Real [buckets](weir_host::bucket): S3, or a folder.
+//!
+//! It may touch the network and files, on threads of its own, and sees no key but S3's.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{TryStreamExt, future};
+use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, StaticCredentialProvider,
+};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::JoinHandle;
+use weir_host::bucket::{AccessKey, Address, Bucket, BucketError, Object, OpenBucket, Pending};
+
+const THREADS: usize = 2;
+/// Nothing is sent back while a pack goes up, and this lets eight of them share a link of 10 Mbit/s.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// After these a shipment says why it is held up, and is tried again from where it was.
+const RETRIES: usize = 5;
+
+/// Starts the threads that all buckets share. A request that takes longer than `timeout` is made again.
+pub fn opener(timeout: Duration) -> std::io::Result<OpenBucket> {
+    let runtime =
+        Builder::new_multi_thread().worker_threads(THREADS).thread_name("buckets").enable_all().build()?;
+    // A runtime must not be dropped within another, and a process needs this one until it ends.
+    let runtime: &Runtime = Box::leak(Box::new(runtime));
+    Ok(Rc::new(move |address| {
+        let store = open(address, timeout).map_err(explain)?;
+        Ok(Rc::new(Store { store, threads: runtime.handle().clone() }))
+    }))
+}
+
+fn open(address: &Address, timeout: Duration) -> Result<Arc<dyn ObjectStore>, Error> {
+    let (bucket, prefix, endpoint, region, AccessKey { id, secret }) = match address {
+        Address::Folder(path) => {
+            return Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
+        }
+        Address::S3 { bucket, prefix, endpoint, region, access } => {
+            (bucket, prefix, endpoint, region, access)
+        }
+    };
+    let is_plain = endpoint.as_ref().is_some_and(|it| it.starts_with("http://"));
+    let options = ClientOptions::new()
+        .with_timeout(timeout)
+        .with_allow_http(is_plain)
+        .with_no_system_certificates(is_plain);
+    // Without credentials of its own, the builder would ask the machine's metadata service for some.
+    let credential =
+        AwsCredential { key_id: id.clone(), secret_key: String::from_utf8_lossy(secret).into(), token: None };
+    let mut builder = AmazonS3Builder::new()
+        .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+        .with_bucket_name(bucket)
+        .with_region(region)
+        .with_client_options(options)
+        .with_retry(RetryConfig { max_retries: RETRIES, retry_timeout: 2 * timeout, ..Default::default() });
+    if let Some(endpoint) = endpoint {
+        builder = builder.with_endpoint(endpoint);
+    }
+    Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
+}
+
+/// The library's own message often leaves out the first cause.
+fn explain(error: Error) -> BucketError {
+    let (said, first) =
+        (error.to_string(), std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source()));
+    let cause = first.last().map(ToString::to_string).filter(|cause| !said.contains(cause));
+    let said = cause.map_or(said.clone(), |cause| format!("{said}: {cause}"));
+    BucketError(said.split_whitespace().collect::<Vec<_>>().join(" "))
+}
+
+struct Store {
+    store: Arc<dyn ObjectStore>,
+    threads: Handle,
+}
+
+/// A request that nobody waits for is not repeated.
+struct Running<T>(JoinHandle<T>);
+
+impl<T> Drop for Running<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Store {
+    fn run<T: Send + 'static, F>(
+        &self,
+        path: String,
+        request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
+    ) -> Pending<'_, T>
+    where
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let request = Path::parse(path).map(|path| request(self.store.clone(), path));
+        Box::pin(async {
+            let mut running = Running(self.threads.spawn(request.map_err(|why| explain(why.into()))?));
+            (&mut running.0).await.map_err(|why| BucketError(why.to_string()))?.map_err(explain)
+        })
+    }
+}
+
+impl Bucket for Store {
+    fn get(&self, path: String) -> Pending<'_, Option<Bytes>> {
+        self.run(path, async |store, path| match store.get(&path).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(found?.bytes().await?)),
+        })
+    }
+
+    fn put(&self, path: String, data: Bytes) -> Pending<'_, ()> {
+        self.run(path, async |store, path| store.put(&path, data.into()).await.map(drop))
+    }
+
+    fn create(&self, path: String, data: Bytes) -> Pending<'_, bool> {
+        self.run(path, async |store, path| {
+            match store.put_opts(&path, data.into(), PutMode::Create.into()).await {
+                // S3 says the same while another request is creating it, which may yet fail.
+                Err(Error::AlreadyExists { .. }) => store.head(&path).await.map(|_| false),
+                outcome => outcome.map(|_| true),
+            }
+        })
+    }
+
+    fn delete(&self, path: String) -> Pending<'_, ()> {
+        self.run(path, async |store, path| match store.delete(&path).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            outcome => outcome,
+        })
+    }
+
+    fn list(&self, folder: String) -> Pending<'_, Vec<Object>> {
+        self.run(folder, async |store, folder| {
+            let objects = store.list(Some(&folder)).and_then(|it| {
+                let unix_seconds = it.last_modified.timestamp().try_into().unwrap_or(0);
+                future::ok(Object { path: it.location.into(), bytes: it.size, unix_seconds })
+            });
+            objects.try_collect().await
+        })
+    }
+}

@@ -1,0 +1,70 @@
+//! A store of whole objects, such as an S3 bucket or a folder.
+
+use std::fmt;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::LocalBoxFuture;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Address {
+    /// An absolute path.
+    Folder(String),
+    /// There is no such address without credentials, so none are ever looked for elsewhere.
+    S3 { bucket: String, prefix: String, endpoint: Option<String>, region: String, access: AccessKey },
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessKey {
+    pub id: String,
+    pub secret: Vec<u8>,
+}
+
+impl fmt::Debug for AccessKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "AccessKey({})", self.id)
+    }
+}
+
+/// Shows where it is, and no secret.
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Folder(path) => write!(f, "file://{path}"),
+            Self::S3 { bucket, prefix, endpoint: None, .. } => write!(f, "s3://{bucket}/{prefix}"),
+            Self::S3 { bucket, prefix, endpoint: Some(at), .. } => {
+                write!(f, "s3://{bucket}/{prefix} at {at}")
+            }
+        }
+    }
+}
+
+/// The request has failed. A change may have been made all the same, or may yet be.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BucketError(pub String);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Object {
+    pub path: String,
+    pub bytes: u64,
+    /// When it was written, by the bucket's own clock.
+    pub unix_seconds: u64,
+}
+
+pub type Pending<'a, T> = LocalBoxFuture<'a, Result<T, BucketError>>;
+
+/// A change is atomic, and once it has returned it is durable and seen by every later request.
+pub trait Bucket {
+    fn get(&self, path: String) -> Pending<'_, Option<Bytes>>;
+    fn put(&self, path: String, data: Bytes) -> Pending<'_, ()>;
+    /// Returns false, and changes nothing, if there is such an object.
+    fn create(&self, path: String, data: Bytes) -> Pending<'_, bool>;
+    /// Does nothing if there is no such object.
+    fn delete(&self, path: String) -> Pending<'_, ()>;
+    /// Returns what lies below a folder, in no order. What comes or goes meanwhile may or may not be listed.
+    fn list(&self, folder: String) -> Pending<'_, Vec<Object>>;
+}
+
+pub type OpenBucket = Rc<dyn Fn(&Address) -> Result<Rc<dyn Bucket>, BucketError>>;

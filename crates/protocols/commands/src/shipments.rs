@@ -1,0 +1,387 @@
+//! The calls by which operators start backups and restores, and by which movers get them to do. `journal/backups.md` has the design.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use weir_core::compat::Gate;
+use weir_core::{Policy, VolumeId, is_plain_name};
+use weir_host::bucket::Address;
+use weir_wire::{AdminError, refusal};
+
+use crate::holds::SnapshotIdentity;
+use crate::schedules::Plan;
+use crate::snapshots::parse_snapshot_name;
+
+const MAX_TARGET_NAME_BYTES: usize = 64;
+const MAX_ADDRESS_BYTES: usize = 4096;
+/// No list has more in one reply.
+pub const PER_PAGE: usize = 500;
+
+/// It comes from the request that starts the shipment, so a repeat finds its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShipmentId(pub u64);
+
+impl fmt::Display for ShipmentId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for ShipmentId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// It encrypts all that a target holds.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupKey(pub [u8; 32]);
+
+impl fmt::Debug for BackupKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("BackupKey")
+    }
+}
+
+/// A place for backups. Only movers are ever told its secrets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Target {
+    pub name: String,
+    pub address: Address,
+    pub key: BackupKey,
+}
+
+impl Target {
+    pub fn check(&self) -> Result<(), AdminError> {
+        if !is_plain_name(&self.name, MAX_TARGET_NAME_BYTES) {
+            return Err(refusal!(
+                InvalidName,
+                "{:?} is not a target's name: use up to {MAX_TARGET_NAME_BYTES} letters, digits, '-', '_' and '.', \
+                 starting with a letter or digit",
+                self.name
+            ));
+        }
+        match weir_core::compat::encode(&self.address).len() {
+            ..=MAX_ADDRESS_BYTES => Ok(()),
+            _ => Err(refusal!(InvalidRequest, "the target's URL or access key is too long")),
+        }
+    }
+}
+
+/// A backup is named like a snapshot.
+pub fn check_backup_name(name: &str) -> Result<(), AdminError> {
+    parse_snapshot_name(name)
+        .map(drop)
+        .map_err(|_| refusal!(InvalidName, "{name:?} is not a backup's name: see `weir backup list`"))
+}
+
+/// Where a backup's objects are in its bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// Only backups of one family share objects. It is the identity of the first of them.
+    pub family: SnapshotIdentity,
+    /// That of the snapshot which it holds.
+    pub identity: SnapshotIdentity,
+}
+
+/// What a bucket says of a backup. This is a part of the bucket's format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backup {
+    pub name: String,
+    pub place: Place,
+    /// When its snapshot was asked for.
+    pub unix_seconds: u64,
+    pub size_bytes: u64,
+    pub policy: Policy,
+    pub shared: bool,
+    pub tenant: Option<String>,
+}
+
+/// A repeat changes nothing. A target may get new credentials this way, but no other URL or key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddTarget {
+    pub gate: Gate<11>,
+    pub target: Target,
+}
+
+/// Leaves the bucket as it is. It is refused while a schedule or a shipment needs the target.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveTarget {
+    pub gate: Gate<11>,
+    pub name: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListTargets {
+    pub gate: Gate<11>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TargetReport {
+    pub name: String,
+    pub url: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// The volume is given by its lasting identifier.
+    BackUp(VolumeId),
+    /// It fills the volume that the caller creates next, with the shipment's identifier as the number of its request.
+    Restore {
+        backup: Backup,
+        volume: String,
+    },
+    Verify(Backup),
+    /// Without a place, only the name is taken away.
+    Delete {
+        name: String,
+        place: Option<Place>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartShipment {
+    pub gate: Gate<11>,
+    pub id: ShipmentId,
+    pub target: String,
+    pub order: Order,
+}
+
+/// Does nothing to one that has ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CancelShipment {
+    pub gate: Gate<11>,
+    pub id: ShipmentId,
+}
+
+/// Lists up to `most` shipments, in the order of their identifiers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListShipments {
+    pub gate: Gate<11>,
+    pub from: ShipmentId,
+    pub most: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Backup,
+    Restore,
+    Verification,
+    Deletion,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShipmentReport {
+    pub id: ShipmentId,
+    pub kind: Kind,
+    pub backup: String,
+    pub target: String,
+    /// The volume that is backed up or restored, under the name that it had at the start.
+    pub volume: Option<String>,
+    pub mover: Option<String>,
+    /// How far into the volume it has come.
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+    /// What it is waiting for, or why its last try has failed.
+    pub setback: Option<String>,
+    pub end: Option<Result<(), AdminError>>,
+}
+
+/// Makes, changes or removes the schedule of a volume's backups to one target.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetBackupSchedule {
+    pub gate: Gate<11>,
+    /// Its lasting identifier.
+    pub volume: VolumeId,
+    pub target: String,
+    /// With none, the schedule is removed if it is there. Its backups stay.
+    pub plan: Option<Plan>,
+}
+
+/// Lists a page of schedules, in the order of their volumes' lasting identifiers and then of their targets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListBackupSchedules {
+    pub gate: Gate<11>,
+    pub after: (VolumeId, String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupScheduleReport {
+    pub volume_id: VolumeId,
+    pub volume: String,
+    pub target: String,
+    pub plan: Plan,
+    pub newest: Option<String>,
+    /// The time since that was begun, or since the schedule was made.
+    pub age_seconds: u64,
+    pub is_overdue: bool,
+    /// Why the last backup has failed, if it has.
+    pub failure: Option<String>,
+}
+
+/// A cell's part of status.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupsReport {
+    pub movers: u64,
+    /// The shipments that have not ended.
+    pub shipments: u64,
+    pub schedules: u64,
+    pub overdue_schedules: u64,
+    /// The highest age of any schedule's newest backup.
+    pub oldest_seconds: u64,
+}
+
+impl BackupsReport {
+    /// Every mover serves every cell.
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            movers: self.movers.max(other.movers),
+            shipments: self.shipments + other.shipments,
+            schedules: self.schedules + other.schedules,
+            overdue_schedules: self.overdue_schedules + other.overdue_schedules,
+            oldest_seconds: self.oldest_seconds.max(other.oldest_seconds),
+        }
+    }
+}
+
+/// Has a mover look into a bucket. Nothing of it is stored, and the caller repeats it until there is a finding.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inquire {
+    pub gate: Gate<11>,
+    /// This is drawn at random.
+    pub number: u64,
+    pub target: String,
+    pub selection: Selection,
+}
+
+/// Asks in the same way whether a bucket works and a key fits. An empty bucket is prepared for that key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TryTarget {
+    pub gate: Gate<11>,
+    pub number: u64,
+    pub target: Target,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Selection {
+    One(String),
+    /// A page of all backups, or of one volume's.
+    Page {
+        volume: Option<String>,
+        after: Option<String>,
+    },
+}
+
+impl Selection {
+    /// These names become paths in a bucket.
+    pub fn check(&self) -> Result<(), AdminError> {
+        match self {
+            Self::One(name) => check_backup_name(name),
+            Self::Page { volume, after } => {
+                volume.iter().try_for_each(|it| crate::checks::check_names(std::slice::from_ref(it)))?;
+                after.iter().try_for_each(|it| check_backup_name(it))
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Finding {
+    pub backups: Vec<Backup>,
+    /// The names of those whose entries cannot be read.
+    pub damaged: Vec<String>,
+    /// The next page comes after this.
+    pub next: Option<String>,
+}
+
+/// A mover's only call. It renews its leases, says how far it is, and is held for a moment unless there is news.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimShipments {
+    pub gate: Gate<11>,
+    pub name: String,
+    /// The gateway through which it reads and writes.
+    pub gateway: String,
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub reports: Vec<Report>,
+    /// The inquiries that it has taken, each with its finding once there is one.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub findings: Vec<(u64, Option<Result<Finding, AdminError>>)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub lease: u64,
+    pub done_bytes: u64,
+    /// All before this is durable, so a successor can go on from here.
+    pub saved_bytes: u64,
+    pub end: Option<Result<(), Setback>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setback {
+    /// Another try may succeed.
+    Passing(String),
+    Final(AdminError),
+}
+
+/// All that a mover is to be doing. It drops whatever is not listed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Orders {
+    pub assignments: Vec<Assignment>,
+    pub inquiries: Vec<(u64, Target, Option<Selection>)>,
+    /// How many of the cell's spindles it may keep busy. With none, there is nobody to hold back for.
+    pub spindles: Option<f32>,
+}
+
+impl Orders {
+    pub fn are_known_to(&self, mover: &ClaimShipments) -> bool {
+        let (leases, inquiries) =
+            (self.assignments.iter().map(|it| it.lease), self.inquiries.iter().map(|it| it.0));
+        leases.eq(mover.reports.iter().map(|it| it.lease))
+            && inquiries.eq(mover.findings.iter().map(|it| it.0))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    /// This is random, and another for each try.
+    pub lease: u64,
+    pub target: Target,
+    pub work: Work,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Work {
+    /// An export is anchored, so it leads to one snapshot or to none, whoever has the name.
+    BackUp {
+        backup: Backup,
+        export: String,
+        base: Option<Base>,
+    },
+    Restore {
+        backup: Backup,
+        export: String,
+        /// Those of the new volume.
+        copies: u8,
+        from_bytes: u64,
+    },
+    Verify {
+        backup: Backup,
+        from_bytes: u64,
+    },
+    Delete {
+        name: String,
+        place: Option<Place>,
+    },
+}
+
+/// An earlier backup of the same family, whose snapshot the cell still has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Base {
+    pub backup: Backup,
+    pub export: String,
+}

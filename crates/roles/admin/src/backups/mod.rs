@@ -1,0 +1,205 @@
+//! Backups. A command only gives orders: movers reach the buckets, and go on if the command dies.
+
+mod schedules;
+mod shipments;
+mod targets;
+
+pub use schedules::BackupSchedule;
+use serde::Serialize;
+pub use shipments::{Shipment, State};
+use weir_commands::shipments::{
+    self as calls, Finding, Inquire, Order, Selection, ShipmentId, StartShipment,
+};
+use weir_commands::volumes::CreateVolumes;
+use weir_core::{CellId, Policy};
+use weir_wire::refusal;
+
+use crate::{Client, Named, RequestId, Result};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Backup {
+    pub name: String,
+    /// These are missing if its entry is damaged.
+    #[serde(flatten)]
+    pub facts: Option<Facts>,
+    pub damaged: bool,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Facts {
+    /// When its snapshot was asked for.
+    pub unix_seconds: u64,
+    pub size_bytes: u64,
+    pub tenant: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Restore {
+    pub target: String,
+    pub backup: String,
+    pub volume: String,
+    /// By default, these two are as they were.
+    pub policy: Option<Policy>,
+    pub tenant: Option<String>,
+    /// By default, it is the cell with the most room.
+    pub cell: Option<CellId>,
+}
+
+impl Client {
+    /// Every cell has every target, so the first that answers will do.
+    async fn any_cell(&self) -> Result<&Client> {
+        let (cells, mut silence) = (self.own_cells().await?, None);
+        for cell in cells {
+            match cell.gate_of_version_11().await {
+                Ok(_) => return Ok(cell),
+                Err(why) => silence = silence.or(Some(why)),
+            }
+        }
+        Err(silence.expect("a cluster has a cell"))
+    }
+
+    async fn inquire(&self, target: &str, selection: Selection) -> Result<Finding> {
+        selection.check()?;
+        let (gate, number) = (self.gate_of_version_11().await?, self.host().random());
+        self.until_found(&Inquire { gate, number, target: target.into(), selection }).await
+    }
+
+    /// Lists a page from the bucket alone, in the order of the names. Returns what the next page comes after.
+    pub async fn page_of_backups(
+        &self,
+        target: &str,
+        volume: Option<String>,
+        after: Option<String>,
+    ) -> Result<(Vec<Backup>, Option<String>)> {
+        self.check_may::<Inquire>()?;
+        let Finding { backups, damaged, next } =
+            self.any_cell().await?.inquire(target, Selection::Page { volume, after }).await?;
+        let whole =
+            backups.into_iter().map(|calls::Backup { name, unix_seconds, size_bytes, tenant, .. }| Backup {
+                name,
+                facts: Some(Facts { unix_seconds, size_bytes, tenant }),
+                damaged: false,
+            });
+        let mut page = Vec::from_iter(whole.chain(damaged.into_iter().map(|name| Backup {
+            name,
+            facts: None,
+            damaged: true,
+        })));
+        page.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok((page, next))
+    }
+
+    pub async fn list_backups(&self, target: &str, volume: Option<String>) -> Result<Vec<Backup>> {
+        let (mut all, mut after) = self.page_of_backups(target, volume.clone(), None).await?;
+        while after.is_some() {
+            let page;
+            (page, after) = self.page_of_backups(target, volume.clone(), after).await?;
+            all.extend(page);
+        }
+        Ok(all)
+    }
+
+    /// Returns `None` if its entry is damaged.
+    async fn find_entry(&self, target: &str, name: &str) -> Result<Option<calls::Backup>> {
+        let Finding { mut backups, damaged, .. } = self.inquire(target, Selection::One(name.into())).await?;
+        match backups.pop() {
+            None if damaged.is_empty() => {
+                Err(refusal!(NoSuchBackup, "target '{target}' has no backup '{name}'"))
+            }
+            found => Ok(found),
+        }
+    }
+
+    async fn find_backup(&self, target: &str, name: &str) -> Result<calls::Backup> {
+        let damaged =
+            || refusal!(BackupDamaged, "the entry of backup '{name}' is damaged, or belongs elsewhere");
+        self.find_entry(target, name).await?.ok_or_else(damaged)
+    }
+
+    async fn start_shipment(&self, id: ShipmentId, target: &str, order: Order) -> Result<Shipment> {
+        let gate = self.gate_of_version_11().await?;
+        Ok(self.order(&StartShipment { gate, id, target: target.into(), order }).await?.into())
+    }
+
+    /// The cell takes a snapshot soon after this has returned, and the backup holds that.
+    pub async fn back_up(&self, request: &RequestId, volume: &Named, target: &str) -> Result<Shipment> {
+        self.check_may::<StartShipment>()?;
+        let (cell, report) = self.describe(volume).await?;
+        let id = ShipmentId(request.number("back up", (report.lasting_id(), target)));
+        cell.start_shipment(id, target, Order::BackUp(report.lasting_id())).await
+    }
+
+    pub async fn verify_backup(&self, request: &RequestId, target: &str, name: &str) -> Result<Shipment> {
+        self.check_may::<StartShipment>()?;
+        let (cell, id) = (self.any_cell().await?, ShipmentId(request.number("verify", (target, name))));
+        cell.start_shipment(id, target, Order::Verify(cell.find_backup(target, name).await?)).await
+    }
+
+    /// The cell that has the backup's volume is given the job, since it must stop counting the backup among those that it keeps.
+    pub async fn delete_backup(&self, request: &RequestId, target: &str, name: &str) -> Result<Shipment> {
+        self.check_may::<StartShipment>()?;
+        let id = ShipmentId(request.number("delete backup", (target, name)));
+        let cell = match self.cell_of_volume(weir_commands::snapshots::volume_name_of(name)).await {
+            Ok(cell) => cell,
+            Err(_) => self.any_cell().await?,
+        };
+        if let Some(begun) = cell.shipment_here(id).await? {
+            return Ok(begun);
+        }
+        let place = cell.find_entry(target, name).await?.map(|it| it.place);
+        cell.start_shipment(id, target, Order::Delete { name: name.into(), place }).await
+    }
+
+    /// The volume is there at once, but nobody can use it until the shipment has succeeded.
+    pub async fn restore_backup(&self, request: &RequestId, restore: Restore) -> Result<Shipment> {
+        self.check_may::<StartShipment>()?;
+        let Restore { target, backup, volume, policy, tenant, cell } = restore;
+        let id = ShipmentId(request.number("restore", (&target, &backup, &volume, policy, &tenant, cell)));
+        let backup = self.any_cell().await?.find_backup(&target, &backup).await?;
+        let (policy, tenant) = (policy.unwrap_or(backup.policy), tenant.or(backup.tenant.clone()));
+        let (names, size_bytes, shared) = (vec![volume.clone()], backup.size_bytes, backup.shared);
+        let mut creation = CreateVolumes {
+            request: id.0,
+            names,
+            size_bytes,
+            policy,
+            shared,
+            tenant,
+            cell,
+            stays_uncompressed: Default::default(),
+        };
+        creation.check()?;
+        if cell.is_none() && self.cells().await?.len() > 1 {
+            creation.cell = Some(self.cell_for_restore(id, policy).await?);
+        }
+        let cell = self.cell_numbered(creation.cell.unwrap_or_default()).await?;
+        // The cell must know of the restore first, so that it marks the volume in the step that creates it.
+        let shipment = cell.start_shipment(id, &target, Order::Restore { backup, volume }).await?;
+        if shipment.state.has_ended() {
+            return Ok(shipment);
+        }
+        match self.order(&creation).await {
+            Err(why) if !why.class.is_worth_retrying() => {
+                let _unless_it_ends_by_itself = cell.cancel_here(id).await;
+                Err(why)
+            }
+            created => created.map(|()| shipment),
+        }
+    }
+
+    /// A repeat goes where the first try went.
+    async fn cell_for_restore(&self, id: ShipmentId, policy: Policy) -> Result<CellId> {
+        let look = async |cell: &Client| {
+            let free_bytes = cell.ask(&weir_commands::admin::GetStatus).await?.free_bytes;
+            Ok((
+                cell.shipment_here(id).await?.is_some(),
+                free_bytes.get(&policy.copies().to_string()).copied(),
+            ))
+        };
+        let looks: Vec<Result<_>> =
+            futures::future::join_all(self.own_cells().await?.into_iter().map(look)).await;
+        let best =
+            looks.iter().zip(0..).filter_map(|(look, cell)| Some((look.as_ref().ok()?, CellId(cell)))).max();
+        best.map(|(_, cell)| cell).ok_or_else(|| refusal!(CellUnavailable, "no cell answers"))
+    }
+}

@@ -1,0 +1,229 @@
+//! The snapshots of backups. Each is held until its backup has ended. It then stays as the base of the next, but anybody may
+//! delete it, which costs only a longer read.
+
+use std::time::Duration;
+
+use rand::Rng;
+use weir_commands::guarded::Revisions;
+use weir_commands::seen::Bearer;
+use weir_commands::shipments::{Backup, Place, ShipmentId};
+use weir_commands::snapshots::{CreateSnapshots, Creation, volume_name_of};
+use weir_core::VolumeId;
+use weir_core::compat::{Added, Gate};
+use weir_wire::{AdminError, refusal};
+
+use super::ControllerState;
+use crate::records::{BackupJob, Cut, Job};
+
+/// No more snapshots are being taken at once.
+const MAX_CUTS: usize = 32;
+/// A snapshot that fails for a passing reason is tried again this often, and for this long.
+const BETWEEN_CUTS: Duration = Duration::from_secs(1);
+const CUT_WITHIN: Duration = Duration::from_secs(600);
+
+impl ControllerState {
+    fn present_head(&self, lasting_id: VolumeId) -> Result<VolumeId, AdminError> {
+        let name = self.volumes.name_of(lasting_id);
+        self.volumes.find(&name.ok_or_else(|| refusal!(VolumeChanged, "the volume has been deleted"))?)
+    }
+
+    pub(super) fn new_backup(
+        &mut self,
+        volume: VolumeId,
+        unix_seconds: u64,
+        is_scheduled: bool,
+    ) -> Result<Job, AdminError> {
+        let record = &self.volumes[self.present_head(volume)?].record;
+        record.check_is_finished()?;
+        let time =
+            humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + Duration::from_secs(unix_seconds));
+        let time = time.to_string().replace(['-', ':'], "");
+        Ok(Job::BackUp(Box::new(BackupJob {
+            volume,
+            kin: volume_name_of(record.origin.as_ref().unwrap_or(&record.info.name)).into(),
+            name: format!("{}@{time}-{:08x}", record.info.name, self.cx.rng.random::<u32>()),
+            unix_seconds,
+            is_scheduled,
+            cut: None,
+            is_begun: false,
+            base: None,
+            is_base: false,
+        })))
+    }
+
+    fn backup_job(&self, id: ShipmentId) -> &BackupJob {
+        self.shipping.records[&id].backup_job().expect("it is a backup")
+    }
+
+    fn backup_job_mut(&mut self, id: ShipmentId) -> &mut BackupJob {
+        let Job::BackUp(job) = &mut self.shipping.record_mut(id).job else { panic!("{id} is no backup") };
+        job
+    }
+
+    /// The leader calls as a command does, so every rule for taking a snapshot holds.
+    pub(super) fn cut_for_backups(&mut self, gate: Gate<11>) {
+        for (id, call) in std::mem::take(&mut self.shipping.cutting) {
+            self.ask_for_cut(gate, id, call);
+        }
+        for _ in 0..self.shipping.to_cut.len().min(MAX_CUTS - self.shipping.cutting.len()) {
+            let id = self.shipping.to_cut.pop_front().expect("they have been counted");
+            if self.cx.now < self.shipping.under_way[&id].not_before {
+                self.shipping.to_cut.push_back(id);
+                continue;
+            }
+            let &BackupJob { volume, unix_seconds, .. } = self.backup_job(id);
+            match self.present_head(volume) {
+                Ok(head) => {
+                    let (request, volume) = (self.cx.rng.random(), &self.volumes[head].record.info.name);
+                    let name = format!("{volume}@to-{}-{request:016x}", self.shipping.records[&id].target);
+                    let seen = Added::always(vec![Bearer::Volume(head)]);
+                    let call =
+                        CreateSnapshots { request, names: vec![name], together: false, unix_seconds, seen };
+                    self.ask_for_cut(gate, id, call);
+                }
+                Err(why) => self.end_shipment(id, Err(why)),
+            }
+        }
+    }
+
+    fn ask_for_cut(&mut self, gate: Gate<11>, id: ShipmentId, call: CreateSnapshots) {
+        use weir_wire::ErrorCode::{NoSuchVolume, VolumeChanged};
+        let now = self.cx.now;
+        let is_hopeless =
+            self.shipping.under_way[&id].setback.as_ref().is_some_and(|it| now - it.0 > CUT_WITHIN);
+        match self.create_snapshots_if(&call, Revisions::default(), now) {
+            Ok(Creation::Pending) => _ = self.shipping.cutting.insert(id, call),
+            Ok(Creation::Done) => self.note_cut(gate, id, &call.names[0]),
+            // After a rename or a rollback, the next try finds the volume again.
+            Err(why)
+                if !is_hopeless
+                    && (why.class.is_worth_retrying()
+                        || matches!(why.code, NoSuchVolume | VolumeChanged)) =>
+            {
+                self.shipping.note_setback(id, now, why.message, BETWEEN_CUTS);
+                self.shipping.to_cut.push_back(id);
+            }
+            Err(why) => self.end_shipment(id, Err(why)),
+        }
+    }
+
+    fn note_cut(&mut self, gate: Gate<11>, id: ShipmentId, name: &str) {
+        let snapshot = self.volumes.find_snapshot(name).expect("it has been listed in this step");
+        self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, true);
+        let (record, job) = (&self.volumes[snapshot].record, self.backup_job(id));
+        let identity = *record.identity.get().expect("a snapshot of version 11 has an identity");
+        let head = &self.volumes.named(volume_name_of(name)).expect("a snapshot has its volume").record.info;
+        let backup = Backup {
+            name: job.name.clone(),
+            place: Place { family: identity, identity },
+            unix_seconds: job.unix_seconds,
+            size_bytes: record.info.size_bytes,
+            policy: head.policy,
+            shared: head.shared,
+            tenant: head.tenant.clone(),
+        };
+        self.backup_job_mut(id).cut = Some(Cut { snapshot, backup });
+        self.save_shipment(id);
+        self.shipping.under_way.insert(id, Default::default());
+        self.shipping.to_lease.push_back(id);
+        self.tell_movers();
+    }
+
+    /// Chooses its base, unless that has been done. Returns false if a better one is on its way.
+    pub(super) fn begin_backup(&mut self, id: ShipmentId) -> bool {
+        let (job, target) = (self.backup_job(id), &self.shipping.records[&id].target);
+        if job.is_begun {
+            return true;
+        }
+        let others = self.shipping.records.values().filter(|it| it.target == *target);
+        let (mut best, mut is_kin_begun) = (None, false);
+        for (record, other) in others.filter_map(|it| Some((it, it.backup_job()?))) {
+            let (is_own, Some(cut)) = (other.volume == job.volume, &other.cut) else { continue };
+            if !is_own && other.kin != job.kin {
+                continue;
+            }
+            let is_running = other.is_begun && record.end.is_none();
+            if is_own && is_running {
+                return false;
+            }
+            is_kin_begun |= is_running;
+            // A template's own backup has the least that its clone lacks.
+            let rank = (is_own, volume_name_of(&other.name) == job.kin);
+            if other.is_base
+                && self.volumes.listed_snapshot(cut.snapshot).is_some()
+                && best.is_none_or(|(it, _)| rank > it)
+            {
+                best = Some((rank, cut));
+            }
+        }
+        if best.is_none() && is_kin_begun {
+            return false;
+        }
+        let (base, job) = (best.map(|(_, cut)| cut.clone()), self.backup_job_mut(id));
+        if let Some((base, own)) = base.as_ref().zip(job.cut.as_mut()) {
+            own.backup.place.family = base.backup.place.family;
+        }
+        (job.base, job.is_begun) = (base, true);
+        self.save_shipment(id);
+        true
+    }
+
+    pub(super) fn end_backup(&mut self, id: ShipmentId, began: Duration, outcome: Result<(), AdminError>) {
+        let record = &self.shipping.records[&id];
+        let (gate, target, job) = (record.gate, record.target.clone(), self.backup_job(id).clone());
+        if let Some(Cut { snapshot, backup }) = &job.cut {
+            self.volumes.hold_for_shipment(&mut self.cx, gate, *snapshot, false);
+            if outcome.is_ok() {
+                self.give_up_bases(&target, |other| other.volume == job.volume);
+                self.backup_job_mut(id).is_base = true;
+            } else if job.is_begun {
+                // This also stops a mover that is still at it from finishing it.
+                self.delete_backup(gate, &target, job.name.clone(), backup.place);
+            }
+        }
+        if job.is_scheduled {
+            self.note_scheduled_backup(id, &job, began, outcome);
+        }
+    }
+
+    pub(super) fn delete_backup(&mut self, gate: Gate<11>, target: &str, name: String, place: Place) {
+        let id = ShipmentId(self.cx.rng.random());
+        self.add_shipment(gate, id, target.into(), Job::Delete { name, place: Some(place) });
+    }
+
+    pub(super) fn give_up_bases(&mut self, target: &str, which: impl Fn(&BackupJob) -> bool) {
+        let bases = self.shipping.records.iter().filter(|(_, it)| {
+            it.backup_job().is_some_and(|job| job.is_base && which(job)) && it.target == target
+        });
+        for id in Vec::from_iter(bases.map(|(&id, _)| id)) {
+            self.backup_job_mut(id).is_base = false;
+            self.save_shipment(id);
+        }
+    }
+
+    /// Returns whether a shipment that has ended has no snapshot any more. One that is held or in use stays until it is not.
+    pub(super) fn drop_needless_snapshot(&mut self, id: ShipmentId) -> bool {
+        let Some(BackupJob { cut: Some(Cut { snapshot, .. }), is_base, .. }) =
+            self.shipping.records[&id].backup_job()
+        else {
+            return true;
+        };
+        let snapshot = *snapshot;
+        if self.volumes.listed_snapshot(snapshot).is_none() {
+            return true;
+        }
+        !is_base && self.trash.allowance() > 0 && self.delete_if_free(snapshot)
+    }
+
+    /// A snapshot turns overwrites into new blocks, so a backup that gets nowhere must not keep one while room runs out.
+    pub(super) fn check_may_stall(&self, id: ShipmentId) -> Result<(), AdminError> {
+        let has_snapshot = self.shipping.records[&id].backup_job().is_some_and(|job| job.cut.is_some());
+        match self.stall_of(id).filter(|_| has_snapshot && self.space.is_tight()) {
+            Some(why) => Err(refusal!(
+                NoSpace,
+                "it has been given up, because the cell needs the room of its snapshot: {why}"
+            )),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! The leader's part in backups. `journal/backups.md` has the design.
+//!
+//! The records say what is to be done, and how far it is. Who does it is not stored, since a bucket is safe from two movers that
+//! do the same shipment, and a volume from one whose attachment has ended. So a new leader just gives everything out again.
+
+mod backups;
+mod inquiries;
+mod leases;
+mod pace;
+mod reports;
+mod restores;
+mod schedules;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::Rng;
+use weir_commands::shipments::{Order, ShipmentId, ShipmentReport, StartShipment, Target, check_backup_name};
+use weir_commands::snapshots::CreateSnapshots;
+use weir_core::VolumeId;
+use weir_core::compat::Gate;
+use weir_host::Instant;
+use weir_host::bucket::Address;
+use weir_wire::{AdminError, refusal};
+
+use super::ControllerState;
+use crate::records::{BackupScheduleRecord, Job, Key, ShipmentRecord, ShippingRecords, TargetRecord};
+
+const MAX_TARGETS: usize = 64;
+/// A command is refused while this many have not ended.
+const MAX_UNDER_WAY: usize = 16_384;
+/// One that has ended can be looked at for this long.
+const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
+/// A tick visits this many shipments, and as many schedules.
+const VISITS_PER_TICK: usize = 64;
+/// A failover can make backups look younger by this much.
+const SAVE_CLOCK_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Shipping {
+    /// These two have the numbers in their records' keys.
+    targets: BTreeMap<String, (u64, Target)>,
+    schedules: BTreeMap<(VolumeId, String), (u64, BackupScheduleRecord)>,
+    records: BTreeMap<ShipmentId, ShipmentRecord>,
+    /// The shipments that have not ended. Each is in one of the next four too.
+    under_way: BTreeMap<ShipmentId, Progress>,
+    to_cut: VecDeque<ShipmentId>,
+    cutting: BTreeMap<ShipmentId, CreateSnapshots>,
+    to_lease: VecDeque<ShipmentId>,
+    leases: BTreeMap<u64, leases::Lease>,
+    /// When each was last heard from.
+    movers: BTreeMap<String, Instant>,
+    inquiries: BTreeMap<u64, inquiries::Inquiry>,
+    pace: pace::Pace,
+    next_shipment: ShipmentId,
+    next_schedule: (VolumeId, String),
+    /// This changes whenever a mover may have something new to do.
+    news: u64,
+}
+
+#[derive(Default)]
+struct Progress {
+    done_bytes: u64,
+    /// Since when it has been getting nowhere, and why.
+    setback: Option<(Instant, String)>,
+    not_before: Instant,
+}
+
+impl Shipping {
+    pub fn new(ShippingRecords { targets, shipments, schedules }: ShippingRecords) -> Self {
+        let mut shipping = Self {
+            targets: targets
+                .into_iter()
+                .map(|(key, it)| (it.target.name.clone(), (key, it.target)))
+                .collect(),
+            schedules: schedules
+                .into_iter()
+                .map(|(key, it)| ((it.volume, it.target.clone()), (key, it)))
+                .collect(),
+            ..Self::default()
+        };
+        shipments.into_iter().for_each(|(id, record)| shipping.insert(id, record));
+        shipping
+    }
+
+    fn insert(&mut self, id: ShipmentId, record: ShipmentRecord) {
+        if record.end.is_none() {
+            self.under_way.insert(id, Progress { done_bytes: record.saved_bytes, ..Progress::default() });
+            match &record.job {
+                Job::BackUp(job) if job.cut.is_none() => self.to_cut.push_back(id),
+                Job::Restore { .. } => self.to_lease.push_front(id),
+                _ => self.to_lease.push_back(id),
+            }
+        }
+        self.records.insert(id, record);
+    }
+
+    fn target(&self, name: &str) -> Result<&Target, AdminError> {
+        let unknown =
+            || refusal!(NoSuchTarget, "there is no backup target '{name}': see `weir backup target list`");
+        self.targets.get(name).map(|(_, target)| target).ok_or_else(unknown)
+    }
+
+    fn unended_to<'a>(&'a self, target: &'a str) -> impl Iterator<Item = &'a ShipmentRecord> {
+        self.under_way.keys().map(|id| &self.records[id]).filter(move |it| it.target == target)
+    }
+
+    fn record_mut(&mut self, id: ShipmentId) -> &mut ShipmentRecord {
+        self.records.get_mut(&id).expect("the shipment has a record")
+    }
+
+    fn note_setback(&mut self, id: ShipmentId, now: Instant, why: String, pause: Duration) {
+        let progress = self.under_way.get_mut(&id).expect("the shipment has not ended");
+        progress.setback = Some((progress.setback.take().map_or(now, |(since, _)| since), why));
+        progress.not_before = now + pause;
+    }
+}
+
+impl ControllerState {
+    fn gate_of_shipping(&self) -> Result<Gate<11>, AdminError> {
+        let gate = Gate::open(self.cell.cluster_version())?;
+        self.cell.check_store(self.cx.now).map(|()| gate)
+    }
+
+    pub fn add_target(&mut self, target: Target) -> Result<(), AdminError> {
+        let (gate, name) = (self.gate_of_shipping()?, target.name.clone());
+        target.check()?;
+        let is_same_place = |old: &Address| old.to_string() == target.address.to_string();
+        let key = match self.shipping.targets.get(&name) {
+            Some((key, old)) if old.key == target.key && is_same_place(&old.address) => *key,
+            Some(_) => return Err(refusal!(NameTaken, "target '{name}' exists, with another URL or key")),
+            None if self.shipping.targets.len() >= MAX_TARGETS => {
+                return Err(refusal!(LimitReached, "there are {MAX_TARGETS} targets already"));
+            }
+            None => self.cx.rng.random(),
+        };
+        self.cx.put(Key::Target(key), &TargetRecord { gate, target: target.clone() });
+        self.shipping.targets.insert(name, (key, target));
+        Ok(())
+    }
+
+    pub fn remove_target(&mut self, name: &str) -> Result<(), AdminError> {
+        self.gate_of_shipping()?;
+        let schedules = self.shipping.schedules.keys().filter(|(_, target)| target == name).count();
+        let shipments = self.shipping.unended_to(name).count();
+        if schedules + shipments > 0 {
+            return Err(refusal!(
+                TargetInUse,
+                "target '{name}' is in use (schedules: {schedules}, shipments: {shipments}): see `weir backup \
+                 schedules` and `weir backup shipments`"
+            ));
+        }
+        self.give_up_bases(name, |_| true);
+        if let Some((key, _)) = self.shipping.targets.remove(name) {
+            self.cx.delete(Key::Target(key));
+        }
+        Ok(())
+    }
+
+    /// The time of day only names a backup, and shows its age.
+    pub fn start_shipment(
+        &mut self,
+        call: StartShipment,
+        unix_seconds: u64,
+    ) -> Result<ShipmentReport, AdminError> {
+        let (gate, StartShipment { id, target, order, .. }) = (self.gate_of_shipping()?, call);
+        if self.shipping.records.contains_key(&id) {
+            return Ok(self.report_on_shipment(id));
+        }
+        self.shipping.target(&target)?;
+        if self.shipping.under_way.len() >= MAX_UNDER_WAY {
+            return Err(refusal!(LimitReached, "{MAX_UNDER_WAY} shipments are under way already"));
+        }
+        self.check_can_record(1)?;
+        let job = match order {
+            Order::BackUp(volume) => self.new_backup(volume, unix_seconds, false)?,
+            Order::Restore { backup, volume } => {
+                weir_commands::checks::check_names(std::slice::from_ref(&volume))?;
+                check_backup_name(&backup.name).map(|()| Job::Restore { backup, volume, id: None })?
+            }
+            Order::Verify(backup) => check_backup_name(&backup.name).map(|()| Job::Verify(backup))?,
+            Order::Delete { name, place } => {
+                check_backup_name(&name)?;
+                self.forget_backup(&target, &name);
+                Job::Delete { name, place }
+            }
+        };
+        self.add_shipment(gate, id, target, job);
+        Ok(self.report_on_shipment(id))
+    }
+
+    fn add_shipment(&mut self, gate: Gate<11>, id: ShipmentId, target: String, job: Job) {
+        let since = self.clock.read(self.cx.now);
+        self.shipping.insert(id, ShipmentRecord { gate, target, job, since, saved_bytes: 0, end: None });
+        self.save_shipment(id);
+        self.tell_movers();
+    }
+
+    fn save_shipment(&mut self, id: ShipmentId) {
+        self.cx.put(Key::Shipment(id), &self.shipping.records[&id]);
+    }
+
+    fn tell_movers(&mut self) {
+        self.shipping.news += 1;
+        self.cx.wake();
+    }
+
+    pub fn news_for_movers(&self) -> u64 {
+        self.shipping.news
+    }
+
+    pub fn cancel_shipment(&mut self, id: ShipmentId) -> Result<(), AdminError> {
+        self.gate_of_shipping()?;
+        if self.shipping.under_way.contains_key(&id) {
+            self.end_shipment(id, Err(refusal!(Failed, "it has been cancelled")));
+        }
+        Ok(())
+    }
+
+    fn end_shipment(&mut self, id: ShipmentId, outcome: Result<(), AdminError>) {
+        let Shipping { under_way, to_cut, cutting, to_lease, leases, .. } = &mut self.shipping;
+        under_way.remove(&id).expect("a shipment ends once");
+        [to_cut, to_lease].into_iter().for_each(|queue| queue.retain(|&it| it != id));
+        cutting.remove(&id);
+        leases.retain(|_, lease| lease.shipment != id);
+
+        let record = self.shipping.record_mut(id);
+        let began = std::mem::replace(&mut record.since, self.clock.read(self.cx.now));
+        let (backup, failure) = (record.backup_name(), outcome.as_ref().err().map(|why| &*why.message));
+        tracing::info!(shipment = %id, backup, failure, "a shipment has ended");
+        record.end = Some(outcome.clone());
+        match record.job {
+            Job::BackUp(_) => self.end_backup(id, began, outcome),
+            Job::Restore { id: Some(volume), .. } => self.end_restore(volume, outcome.is_ok()),
+            _ => {}
+        }
+        self.save_shipment(id);
+        self.tell_movers();
+    }
+
+    /// Call this after each tick.
+    pub fn follow_shipments(&mut self, unix_seconds: u64) {
+        let Some(gate) = self.gate_of_shipping().ok().filter(|_| self.takes_commands()) else { return };
+        self.watch_movers();
+        self.watch_inquiries();
+        if !self.shipping.schedules.is_empty() {
+            self.clock.save(&mut self.cx, SAVE_CLOCK_WITHIN);
+            self.follow_backup_schedules(gate, unix_seconds);
+        }
+        self.cut_for_backups(gate);
+        let next = self.shipping.records.range(self.shipping.next_shipment..).map(|(&id, _)| id);
+        let next = Vec::from_iter(next.take(VISITS_PER_TICK + 1));
+        self.shipping.next_shipment = next.get(VISITS_PER_TICK).copied().unwrap_or_default();
+        next.into_iter().take(VISITS_PER_TICK).for_each(|id| self.visit_shipment(id));
+    }
+
+    fn visit_shipment(&mut self, id: ShipmentId) {
+        let record = &self.shipping.records[&id];
+        let age = self.clock.read(self.cx.now).saturating_sub(record.since);
+        if record.end.is_none() {
+            if let Err(why) = self.check_can_restore(record, age).and_then(|()| self.check_may_stall(id)) {
+                self.end_shipment(id, Err(why));
+            }
+        } else if self.drop_needless_snapshot(id) && age >= REMEMBERED_FOR {
+            self.shipping.records.remove(&id);
+            self.cx.delete(Key::Shipment(id));
+        }
+    }
+}

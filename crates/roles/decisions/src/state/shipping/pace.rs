@@ -1,0 +1,61 @@
+//! How much of the cell's spindles shipments may use.
+//!
+//! With no guest and no repair they are not paced at all. Otherwise they start slowly, speed up for as long as guests feel
+//! nothing, and fall back when they do. They never stop, since a backup that is put off for ever is none.
+
+use std::time::Duration;
+
+use weir_host::Instant;
+
+use super::ControllerState;
+
+/// Gateways report each volume's use this often.
+const WINDOW: Duration = Duration::from_secs(1);
+const GUESTS_LINGER: Duration = Duration::from_secs(2);
+const LEAST_SHARE: f32 = 0.02;
+const FIRST_SHARE: f32 = 0.1;
+const MOST_SHARE: f32 = 0.5;
+const STEP_UP: f32 = 0.05;
+const STEP_DOWN: f32 = 0.5;
+/// This share of slow requests is half of what the goal for the 99th percentile allows.
+const HARMLESS_SLOW_SHARE: f32 = 0.005;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Pace {
+    share: Option<f32>,
+    next_review: Instant,
+}
+
+impl ControllerState {
+    pub(super) fn review_pace(&mut self) {
+        let (now, Pace { share, next_review }) = (self.cx.now, self.shipping.pace);
+        let has_guests = self.volumes.guests_seen_at.is_some_and(|at| now - at < GUESTS_LINGER);
+        let new = match share {
+            _ if self.shipping.under_way.is_empty() => None,
+            _ if self.repairs.is_repairing() => Some(LEAST_SHARE),
+            _ if !has_guests => None,
+            None => Some(FIRST_SHARE),
+            Some(_) if now < next_review => return,
+            Some(share) if self.are_guests_slow() => Some((share * STEP_DOWN).max(LEAST_SHARE)),
+            Some(share) => Some((share + STEP_UP).min(MOST_SHARE)),
+        };
+        self.shipping.pace = Pace { share: new, next_review: now + WINDOW };
+        if new != share {
+            self.tell_movers();
+        }
+    }
+
+    fn are_guests_slow(&self) -> bool {
+        let guests = self.volumes.listed_heads().filter(|it| it.record.is_for_guests());
+        let usages = guests.filter_map(|it| self.volumes.usage_of(self.cx.now, it.record.info.id));
+        // What a cap holds back is no fault of a shipment's.
+        let traffic = usages.filter(|it| it.capped_share == 0.0).flat_map(|it| [it.reads, it.writes]);
+        traffic.map(|it| it.ops_per_second * (it.slow_share - HARMLESS_SLOW_SHARE)).sum::<f32>() > 0.0
+    }
+
+    pub(super) fn spindles_for_shipments(&mut self) -> Option<f32> {
+        self.review_pace();
+        let spindles: usize = self.nodes.survivors(self.cx.now).map(|(_, node)| node.spindles()).sum();
+        Some(self.shipping.pace.share? * spindles.max(1) as f32)
+    }
+}

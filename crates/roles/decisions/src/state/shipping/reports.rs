@@ -1,0 +1,169 @@
+//! What commands and status are told of backups.
+
+use std::ops::Bound;
+use std::time::Duration;
+
+use weir_commands::shipments::{
+    BackupScheduleReport, BackupsReport, Kind, ListShipments, PER_PAGE, ShipmentId, ShipmentReport,
+    TargetReport,
+};
+use weir_commands::snapshots::volume_name_of;
+use weir_core::VolumeId;
+use weir_wire::{Warning, warning};
+
+use super::ControllerState;
+use crate::records::{BackupScheduleRecord, Job};
+
+const STALLED_AFTER: Duration = Duration::from_secs(300);
+/// A backup may take half of its interval, and at least this long.
+const LEAST_GRACE: Duration = Duration::from_secs(300);
+const NO_MOVER: &str = "no mover is running";
+
+impl ControllerState {
+    pub fn list_targets(&self) -> Vec<TargetReport> {
+        let all = self.shipping.targets.values();
+        all.map(|(_, it)| TargetReport { name: it.name.clone(), url: it.address.to_string() }).collect()
+    }
+
+    pub fn list_shipments(&self, ListShipments { from, most, .. }: ListShipments) -> Vec<ShipmentReport> {
+        let page = self.shipping.records.range(from..).take(PER_PAGE.min(most as usize));
+        page.map(|(&id, _)| self.report_on_shipment(id)).collect()
+    }
+
+    pub(super) fn report_on_shipment(&self, id: ShipmentId) -> ShipmentReport {
+        let (record, progress) = (&self.shipping.records[&id], self.shipping.under_way.get(&id));
+        let (kind, volume) = match &record.job {
+            Job::BackUp(job) => (Kind::Backup, Some(volume_name_of(&job.name).into())),
+            Job::Restore { volume, .. } => (Kind::Restore, Some(volume.clone())),
+            Job::Verify(_) => (Kind::Verification, None),
+            Job::Delete { .. } => (Kind::Deletion, None),
+        };
+        let setback = progress.and_then(|it| match self.shipping.movers.is_empty() {
+            true => Some(NO_MOVER.into()),
+            false => Some(it.setback.as_ref()?.1.clone()),
+        });
+        let total_bytes = record.total_bytes();
+        let done_bytes = match record.end {
+            Some(Ok(())) => total_bytes,
+            _ => progress.map_or(record.saved_bytes, |it| it.done_bytes).min(total_bytes),
+        };
+        ShipmentReport {
+            id,
+            kind,
+            backup: record.backup_name().into(),
+            target: record.target.clone(),
+            volume,
+            mover: self.shipping.leases.values().find(|it| it.shipment == id).map(|it| it.mover.clone()),
+            done_bytes,
+            total_bytes,
+            setback,
+            end: record.end.clone(),
+        }
+    }
+
+    /// Returns why a shipment has been getting nowhere, if that has gone on for long.
+    pub(super) fn stall_of(&self, id: ShipmentId) -> Option<&str> {
+        let (now, since) = (self.cx.now, self.shipping.records[&id].since);
+        let is_old = self.clock.read(now).saturating_sub(since).min(now - self.began) > STALLED_AFTER;
+        match &self.shipping.under_way[&id].setback {
+            Some((since, why)) => (now - *since > STALLED_AFTER).then_some(why),
+            None => (is_old && self.shipping.movers.is_empty()).then_some(NO_MOVER),
+        }
+    }
+
+    fn age_of(&self, schedule: &BackupScheduleRecord) -> Duration {
+        self.clock.read(self.cx.now).saturating_sub(schedule.fresh_at)
+    }
+
+    fn is_overdue(&self, schedule: &BackupScheduleRecord) -> bool {
+        let every = schedule.plan.every();
+        self.age_of(schedule) > every + LEAST_GRACE.max(every / 2)
+    }
+
+    /// A deleted volume's is left out.
+    fn report_on_backup_schedule(&self, it: &BackupScheduleRecord) -> Option<BackupScheduleReport> {
+        let setback =
+            it.last.filter(|id| self.shipping.under_way.contains_key(id)).and_then(|id| self.stall_of(id));
+        Some(BackupScheduleReport {
+            volume_id: it.volume,
+            volume: self.volumes.name_of(it.volume)?,
+            target: it.target.clone(),
+            plan: it.plan,
+            newest: it.kept.last().map(|(name, _)| name.clone()),
+            age_seconds: self.age_of(it).as_secs(),
+            is_overdue: self.is_overdue(it),
+            failure: setback.map(Into::into).or(it.failure.clone()),
+        })
+    }
+
+    pub fn list_backup_schedules(&self, after: (VolumeId, String)) -> Vec<BackupScheduleReport> {
+        let later = self.shipping.schedules.range((Bound::Excluded(after), Bound::Unbounded));
+        later.filter_map(|(_, (_, it))| self.report_on_backup_schedule(it)).take(PER_PAGE).collect()
+    }
+
+    /// Those of deleted volumes are left out.
+    fn live_backup_schedules(&self) -> impl Iterator<Item = &BackupScheduleRecord> {
+        let all = self.shipping.schedules.values().map(|(_, it)| it);
+        // Finding one that has been rolled back takes a look at all, so that is done only if it may have been deleted.
+        all.filter(|it| match self.volumes.get(it.volume) {
+            Some(volume) => volume.record.is_listed,
+            None => it.failure.is_none() || self.volumes.name_of(it.volume).is_some(),
+        })
+    }
+
+    pub(in crate::state) fn backups_report(&self) -> BackupsReport {
+        let (movers, shipments) = (self.shipping.movers.len() as u64, self.shipping.under_way.len() as u64);
+        self.live_backup_schedules().fold(
+            BackupsReport { movers, shipments, ..Default::default() },
+            |sum, it| {
+                let (overdue_schedules, oldest_seconds) =
+                    (self.is_overdue(it).into(), self.age_of(it).as_secs());
+                sum.plus(BackupsReport {
+                    schedules: 1,
+                    overdue_schedules,
+                    oldest_seconds,
+                    ..Default::default()
+                })
+            },
+        )
+    }
+
+    pub(in crate::state) fn backup_warnings(&self) -> Vec<Warning> {
+        let mut warnings = Vec::new();
+        let mut overdue = self.live_backup_schedules().filter(|it| self.is_overdue(it));
+        if let Some(it) = overdue.find_map(|it| self.report_on_backup_schedule(it)) {
+            let (why, minutes) = (it.failure.as_deref().unwrap_or("it is under way"), it.age_seconds / 60);
+            let warning = warning!(
+                BackupOverdue,
+                "Volume '{}' has had no backup to '{}' for {minutes} minutes: {why}. `weir backup schedules` lists those that are overdue, {} in all.",
+                it.volume,
+                it.target,
+                overdue.count() + 1
+            );
+            warnings.push(warning.volume(&it.volume));
+        }
+        let mut stalled = self.shipping.under_way.keys().filter_map(|&id| Some((id, self.stall_of(id)?)));
+        if let Some((id, why)) = stalled.next() {
+            warnings.push(warning!(
+                ShipmentStalled,
+                "The shipment of {} is getting nowhere: {why}. `weir backup shipments` lists those that are stalled, {} in all.",
+                self.shipping.records[&id].backup_name(),
+                stalled.count() + 1
+            ));
+        }
+        let is_being_restored = |volume| {
+            let mut jobs = self.shipping.under_way.keys().map(|id| &self.shipping.records[id].job);
+            jobs.any(|job| matches!(job, Job::Restore { id, .. } if *id == Some(volume)))
+        };
+        let mut unfinished =
+            self.volumes.listed_heads().map(|it| &it.record).filter(|it| it.is_unfinished.get().is_some());
+        if let Some(name) = unfinished.find(|it| !is_being_restored(it.info.id)).map(|it| &it.info.name) {
+            let warning = warning!(
+                RestoreFailed,
+                "The restore of volume '{name}' has failed, so it cannot be used. Delete it."
+            );
+            warnings.push(warning.volume(name));
+        }
+        warnings
+    }
+}

@@ -1,0 +1,111 @@
+//! Asks one cell's leader for work, again and again. Each answer lists all that the mover is to be doing.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::future::{Either, select};
+use weir_admin::Client;
+use weir_commands::shipments::{Assignment, ClaimShipments, Finding, Orders, Report};
+use weir_core::compat::Gate;
+use weir_host::{Signal, Task};
+use weir_wire::{AdminError, ErrorCode};
+
+use crate::copy::Progress;
+use crate::mover::{BETWEEN_TRIES, Mover, Result};
+use crate::pace::Pace;
+use crate::shipment;
+
+/// A task and what it has come to. Dropping it stops the task.
+struct Running<T> {
+    outcome: Rc<RefCell<Option<T>>>,
+    _task: Task,
+}
+
+#[derive(Default)]
+struct Desk {
+    shipments: BTreeMap<u64, (Rc<Progress>, Running<Result<()>>)>,
+    inquiries: BTreeMap<u64, Running<std::result::Result<Finding, AdminError>>>,
+    pace: Rc<Pace>,
+    /// Whether a task has ended since the last call was made.
+    has_news: Rc<(Cell<bool>, Signal)>,
+}
+
+pub async fn serve(mover: &Rc<Mover>, cell: &Client) -> Infallible {
+    let (mut desk, mut trouble, mut is_answered) = (Desk::default(), None, false);
+    loop {
+        let (call, has_news) = (desk.call(mover), desk.has_news.clone());
+        has_news.0.set(false);
+        let answer = match select(pin!(cell.ask(&call)), pin!(has_news.1.until(|| has_news.0.get()))).await {
+            Either::Left((answer, _)) => answer.flatten(),
+            Either::Right(_) => continue,
+        };
+        let was_answered = std::mem::replace(&mut is_answered, answer.is_ok());
+        mover.answering_cells.update(|count| count + usize::from(is_answered) - usize::from(was_answered));
+        let new_trouble: Option<ErrorCode> = answer.as_ref().err().map(|why| why.code);
+        if let (Err(why), true) = (&answer, std::mem::replace(&mut trouble, new_trouble) != new_trouble) {
+            tracing::warn!(%why, "a cell gives no work");
+        }
+        // Without a leader it cannot know whether guests need the spindles, or whether its work is still wanted.
+        desk.follow(mover, answer.unwrap_or_default());
+        if !is_answered {
+            mover.host.sleep(BETWEEN_TRIES).await;
+        }
+    }
+}
+
+impl Desk {
+    fn call(&self, mover: &Mover) -> ClaimShipments {
+        let reports = self.shipments.iter().map(|(&lease, (progress, running))| Report {
+            lease,
+            done_bytes: progress.done_bytes.get(),
+            saved_bytes: progress.saved_bytes.get(),
+            end: running.outcome.borrow().clone(),
+        });
+        ClaimShipments {
+            gate: Gate::early(),
+            name: mover.config.name.clone(),
+            gateway: mover.config.gateway.clone(),
+            reports: reports.collect(),
+            findings: self
+                .inquiries
+                .iter()
+                .map(|(&number, it)| (number, it.outcome.borrow().clone()))
+                .collect(),
+        }
+    }
+
+    fn follow(&mut self, mover: &Rc<Mover>, Orders { assignments, inquiries, spindles }: Orders) {
+        self.pace.set(spindles);
+        mover.shipments.update(|count| count + assignments.len() as u64 - self.shipments.len() as u64);
+        let (mut shipments, mut open) =
+            (std::mem::take(&mut self.shipments), std::mem::take(&mut self.inquiries));
+        for Assignment { lease, target, work } in assignments {
+            let running = shipments.remove(&lease).unwrap_or_else(|| {
+                let progress = Rc::<Progress>::default();
+                let work =
+                    shipment::carry_out(mover.clone(), self.pace.clone(), progress.clone(), target, work);
+                (progress, self.start(mover, work))
+            });
+            self.shipments.insert(lease, running);
+        }
+        for (number, target, selection) in inquiries {
+            let start = || self.start(mover, shipment::look_into(mover.clone(), target, selection));
+            let running = open.remove(&number).unwrap_or_else(start);
+            self.inquiries.insert(number, running);
+        }
+    }
+
+    fn start<T: 'static>(&self, mover: &Mover, work: impl Future<Output = T> + 'static) -> Running<T> {
+        let outcome = Rc::new(RefCell::new(None));
+        let (slot, has_news) = (outcome.clone(), self.has_news.clone());
+        let _task = mover.host.spawn_scoped(async move {
+            slot.replace(Some(work.await));
+            has_news.0.set(true);
+            has_news.1.raise();
+        });
+        Running { outcome, _task }
+    }
+}

@@ -1,0 +1,57 @@
+//! The mover, which copies snapshots to buckets and back. It stores nothing, so it may be killed at any time.
+//!
+//! It may touch controllers, one gateway as an NBD client, and buckets. It sees plain blocks and the keys of backups, but no node,
+//! slot or key of a volume.
+//!
+//! [`leases`] asks each cell for work, and [`shipment`] does one piece of it. That [copies](copy) from a source to a sink. Each is
+//! a [`volume`] or a backup in a [`vault`].
+
+mod copy;
+mod leases;
+mod mover;
+mod pace;
+pub mod section;
+mod shipment;
+pub mod vault;
+mod volume;
+
+use std::convert::Infallible;
+use std::rc::Rc;
+
+use futures::future::select_all;
+use tokio::sync::Semaphore;
+use weir_admin::Client;
+use weir_commands::health_report::{HealthReport, Monitor, RoleMetrics};
+use weir_host::Host;
+use weir_host::bucket::OpenBucket;
+
+pub use crate::mover::Config;
+use crate::mover::{BETWEEN_TRIES, Mover};
+
+/// All shipments together have this many sections in memory, each at most three times.
+const SECTIONS_IN_MEMORY: usize = 16;
+
+pub async fn run(host: Host, config: Config, open_bucket: OpenBucket, monitor: Monitor) -> Infallible {
+    let client = Client::at(&host, &config.cluster);
+    let cells = loop {
+        match client.cells().await {
+            Ok(cells) => break cells,
+            Err(why) => tracing::warn!(%why, "waiting for the cluster"),
+        }
+        host.sleep(BETWEEN_TRIES).await;
+    };
+    let (sections, (answering_cells, shipments, copied_bytes)) =
+        (Semaphore::new(SECTIONS_IN_MEMORY), Default::default());
+    let mover =
+        Rc::new(Mover { host, config, open_bucket, sections, answering_cells, shipments, copied_bytes });
+    let watched = mover.clone();
+    monitor.attach(move || HealthReport {
+        not_ready_reason: (watched.answering_cells.get() == 0)
+            .then(|| "no controller takes its calls".into()),
+        figures: RoleMetrics::Mover {
+            shipments: watched.shipments.get(),
+            copied_bytes: watched.copied_bytes.get(),
+        },
+    });
+    select_all(cells.into_iter().map(|cell| Box::pin(leases::serve(&mover, cell)))).await.0
+}

@@ -1,0 +1,35 @@
+//! What all of a mover's tasks share.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use weir_commands::shipments::Setback;
+use weir_host::Host;
+use weir_host::bucket::OpenBucket;
+
+pub const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+
+pub type Result<T> = std::result::Result<T, Setback>;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    /// The addresses of the only cell's controllers, or of the directory.
+    pub cluster: Vec<String>,
+    /// The name of the gateway that it uses, and where that serves NBD.
+    pub gateway: String,
+    pub nbd: String,
+}
+
+pub struct Mover {
+    pub host: Host,
+    pub config: Config,
+    pub open_bucket: OpenBucket,
+    pub sections: Semaphore,
+    /// How many cells have answered its last call.
+    pub answering_cells: Cell<usize>,
+    pub shipments: Cell<u64>,
+    /// The blocks that it has taken from any source.
+    pub copied_bytes: Cell<u64>,
+}

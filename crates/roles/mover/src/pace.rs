@@ -1,0 +1,67 @@
+//! Keeps a mover's requests within the share of a cell's spindles that its leader has given it.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use weir_host::{Host, Instant};
+
+/// What a request is taken to cost a spindle.
+const SEEK_SECONDS: f32 = 0.008;
+const BYTES_PER_SECOND: f32 = 150e6;
+/// Each read counts this much in the average of how quick reads are.
+const WEIGHT_OF_READ: f32 = 0.125;
+/// Time that has gone unused is made up for, this far back.
+const CATCH_UP: Duration = Duration::from_millis(20);
+/// A share is never so small that one request waits for longer.
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+pub enum Use {
+    /// One that is answered sooner than a spindle could has come from flash, and costs only its time.
+    Reading,
+    /// Flash answers it, and the spindles of all its copies pay later.
+    Writing { copies: u8 },
+}
+
+#[derive(Default)]
+pub struct Pace {
+    spindles: Cell<Option<f32>>,
+    /// The share of a spindle's time that recent reads have not needed.
+    discount: Cell<f32>,
+    /// Only the next request has a time, so a new share counts at once.
+    next: Mutex<Instant>,
+}
+
+impl Pace {
+    pub fn set(&self, spindles: Option<f32>) {
+        self.spindles.set(spindles);
+    }
+
+    /// Makes the `request` when its turn has come.
+    pub async fn run<T>(&self, host: &Host, kind: Use, bytes: u32, request: impl AsyncFnOnce() -> T) -> T {
+        let seconds = SEEK_SECONDS + bytes as f32 / BYTES_PER_SECOND;
+        self.admit(host, kind, seconds).await;
+        let (began, answer) = (host.now(), request().await);
+        if let Use::Reading = kind {
+            let discount = (1.0 - (host.now() - began).as_secs_f32() / seconds).max(0.0);
+            self.discount.update(|average| average + (discount - average) * WEIGHT_OF_READ);
+        }
+        answer
+    }
+
+    async fn admit(&self, host: &Host, kind: Use, seconds: f32) {
+        let mut next = self.next.lock().await;
+        let Some(spindles) = self.spindles.get() else { return };
+        if *next > host.now() {
+            host.sleep_until(*next).await;
+        }
+        let times = match kind {
+            Use::Reading => 1.0 - self.discount.get(),
+            Use::Writing { copies } => copies.into(),
+        };
+        let gap = Duration::try_from_secs_f32(seconds * times / spindles);
+        let earliest = Instant(host.now().0.saturating_sub(CATCH_UP.as_nanos() as u64));
+        *next = (*next).max(earliest) + gap.map_or(LONGEST_GAP, |gap| gap.min(LONGEST_GAP));
+    }
+}

@@ -1,0 +1,91 @@
+//! Carries out one shipment, or answers one inquiry. Each can be begun again at any point, by any mover.
+
+use std::rc::Rc;
+
+use weir_commands::shipments::{Backup, Base, Finding, Selection, Setback, Target, Work};
+use weir_wire::{AdminError, refusal};
+
+use crate::copy::{Nowhere, Progress, copy};
+use crate::mover::{Mover, Result};
+use crate::pace::{Pace, Use};
+use crate::section::SECTION_BYTES;
+use crate::vault::{Reader, Vault, Writer};
+use crate::volume::{Export, Snapshot};
+
+fn vault_of(mover: &Mover, target: &Target) -> Result<Vault> {
+    let bucket = (mover.open_bucket)(&target.address).map_err(|why| Setback::Passing(why.0))?;
+    Ok(Vault::new(&mover.host, bucket, target.key))
+}
+
+pub async fn carry_out(
+    mover: Rc<Mover>,
+    pace: Rc<Pace>,
+    progress: Rc<Progress>,
+    target: Target,
+    work: Work,
+) -> Result<()> {
+    let (mover, progress, vault) = (&*mover, &*progress, vault_of(&mover, &target)?);
+    vault.check_label().await?;
+    match work {
+        Work::BackUp { backup, export, base } => {
+            back_up(mover, &pace, progress, &vault, &backup, &export, base).await
+        }
+        Work::Restore { backup, export, copies, from_bytes } => {
+            let (source, sink) = (
+                Reader::open(&vault, &backup).await?,
+                Export::open(mover, &pace, &export, Use::Writing { copies }).await?,
+            );
+            copy(mover, &source, &sink, from_bytes..backup.size_bytes, progress).await
+        }
+        Work::Verify { backup, from_bytes } => {
+            copy(
+                mover,
+                &Reader::open(&vault, &backup).await?,
+                &Nowhere,
+                from_bytes..backup.size_bytes,
+                progress,
+            )
+            .await
+        }
+        Work::Delete { name, place } => vault.delete(&name, place).await,
+    }
+}
+
+async fn back_up(
+    mover: &Mover,
+    pace: &Pace,
+    progress: &Progress,
+    vault: &Vault,
+    backup: &Backup,
+    export: &str,
+    base: Option<Base>,
+) -> Result<()> {
+    if let Some(sink) = Writer::begin(vault, backup, base.as_ref().map(|it| &it.backup)).await? {
+        let base = base.as_ref().map(|it| (&*it.export, sink.inherited_sections()));
+        let source = Snapshot::open(mover, pace, export, backup.size_bytes, base).await?;
+        copy(mover, &source, &sink, sink.first_section() * SECTION_BYTES..backup.size_bytes, progress)
+            .await?;
+        sink.commit().await?;
+    }
+    vault.conclude(backup).await
+}
+
+pub async fn look_into(
+    mover: Rc<Mover>,
+    target: Target,
+    selection: Option<Selection>,
+) -> std::result::Result<Finding, AdminError> {
+    let look = async {
+        let vault = vault_of(&mover, &target)?;
+        match selection {
+            Some(selection) => vault.find(selection).await,
+            None => vault.prepare().await.map(|()| Finding::default()),
+        }
+    };
+    look.await.map_err(|setback| match setback {
+        Setback::Passing(why) => {
+            refusal!(BucketUnavailable, "mover {} cannot use {}: {why}", mover.config.name, target.address)
+        }
+        Setback::Final(why) => why,
+    })
+}

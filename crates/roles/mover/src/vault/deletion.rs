@@ -1,0 +1,112 @@
+//! Deletes a backup, and then the packs of its family that nobody needs. `weir_model::vault` checks the order of the steps.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_commands::shipments::{Place, Setback};
+use weir_commands::snapshots::volume_name_of;
+
+use super::catalogue::{ENTRIES, Entry, path_of_entry};
+use super::{
+    PACKS, PINS, PROGRESS, REQUESTS_AT_ONCE, TABLES, Table, Vault, ask, in_family, path_of, unless_damaged,
+};
+use crate::mover::Result;
+
+/// It changes before any table is removed.
+const STAMP: &str = "stamp";
+/// A deleted backup's name is kept for this long. No mover is paused for so long between two requests.
+const NAME_KEPT_SECONDS: u64 = 7 * 86_400;
+
+impl Vault {
+    /// Without a `place`, its entry is damaged, and only that is removed.
+    pub async fn delete(&self, name: &str, place: Option<Place>) -> Result<()> {
+        let is_another = matches!(unless_damaged(self.entry(name).await)?, Some(Entry::Live(it)) if Some(it.place) != place);
+        if !is_another {
+            ask(self.bucket.put(path_of_entry(name), Bytes::new())).await?;
+            self.forget_old_names(name).await?;
+        }
+        match place {
+            Some(place) => self.erase(place).await.map_err(|setback| match setback {
+                Setback::Final(why) => {
+                    Setback::Final(why.context("the backup is deleted, but its room is not freed"))
+                }
+                passing => passing,
+            }),
+            None => Ok(()),
+        }
+    }
+
+    /// It goes by the bucket's clock alone.
+    async fn forget_old_names(&self, name: &str) -> Result<()> {
+        let entries = ask(self.bucket.list(format!("{ENTRIES}/{}", volume_name_of(name)))).await?;
+        let now = entries.iter().find(|it| it.path == path_of_entry(name)).map_or(0, |it| it.unix_seconds);
+        let old = entries
+            .into_iter()
+            .filter(|it| it.bytes == 0 && now.saturating_sub(it.unix_seconds) > NAME_KEPT_SECONDS);
+        self.remove(old.map(|it| it.path)).await
+    }
+
+    async fn remove(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
+        stream::iter(paths)
+            .map(|path| ask(self.bucket.delete(path)))
+            .buffer_unordered(REQUESTS_AT_ONCE)
+            .try_collect()
+            .await
+    }
+
+    pub(super) async fn unpin(&self, place: Place) -> Result<()> {
+        self.remove([path_of(place, PROGRESS)]).await?;
+        self.remove([path_of(place, PINS)]).await
+    }
+
+    /// Removes all that a backup has for itself. Its name must lead elsewhere for good.
+    pub(super) async fn erase(&self, place: Place) -> Result<()> {
+        let stamp = format!("{:016x}{:016x}\n", self.host.random(), self.host.random());
+        ask(self.bucket.put(in_family(place, STAMP), stamp.into())).await?;
+        self.remove([path_of(place, TABLES)]).await?;
+        self.unpin(place).await?;
+        self.sweep(place).await
+    }
+
+    /// A list is not taken at one instant. A new backup can hide from it behind a base that is deleted meanwhile, but then the
+    /// stamp has changed.
+    async fn sweep(&self, place: Place) -> Result<()> {
+        let list = async |folder| {
+            Ok(ask(self.bucket.list(in_family(place, folder))).await?.into_iter().map(|it| it.path))
+        };
+        let stamp = || ask(self.bucket.get(in_family(place, STAMP)));
+        let (mut garbage, mut seen) = (BTreeSet::from_iter(list(PACKS).await?), BTreeSet::new());
+        while !garbage.is_empty() {
+            let before = stamp().await?;
+            // A backup that ends meanwhile writes its table before it removes its pin.
+            for folder in [PINS, TABLES] {
+                let paths = Vec::from_iter(list(folder).await?.filter(|path| !seen.contains(path)));
+                let read = async |path: String| Ok((self.needs_of(&path, folder == PINS).await?, path));
+                let mut needs = stream::iter(paths).map(&read).buffer_unordered(REQUESTS_AT_ONCE);
+                while let Some((table, path)) = needs.try_next().await? {
+                    let Some(table) = table else { continue };
+                    table.packs(place).for_each(|pack| _ = garbage.remove(&pack));
+                    if folder == PINS {
+                        let own = path.replace(PINS, PACKS) + "/";
+                        garbage.retain(|pack| !pack.starts_with(&own));
+                    }
+                    seen.insert(path);
+                }
+            }
+            if stamp().await? == before {
+                return self.remove(garbage).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes a pin whose backup has ended, which a mover that died or came late has left.
+    async fn needs_of(&self, path: &str, is_pin: bool) -> Result<Option<Table>> {
+        let Some(table) = self.get::<Table>(path).await? else { return Ok(None) };
+        if is_pin && !matches!(unless_damaged(self.entry(&table.backup).await)?, Some(Entry::Absent)) {
+            return self.remove([path.replace(PINS, PROGRESS), path.into()]).await.map(|()| None);
+        }
+        Ok(Some(table))
+    }
+}

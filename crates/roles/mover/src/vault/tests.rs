@@ -1,0 +1,103 @@
+//! Holds the bucket's format to the sample that each release has written.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use weir_commands::holds::SnapshotIdentity;
+use weir_commands::shipments::{Backup, BackupKey, Place, Selection};
+use weir_core::Policy;
+use weir_core::compat::VERSION;
+use weir_world::{SimBucket, World};
+
+use super::{Reader, Vault, Writer};
+use crate::copy::{Sink, Source};
+use crate::section::{BLOCK_BYTES, Blocks, Parcel, SECTION_BYTES};
+
+const FIRST_VERSION: u8 = 11;
+const KEY: BackupKey = BackupKey(*b"the key of the sample's backups.");
+
+fn backup(nth: u8) -> Backup {
+    Backup {
+        name: format!("web-1@2027010{nth}T030000Z-0000000{nth}"),
+        place: Place { family: SnapshotIdentity([1; 16]), identity: SnapshotIdentity([nth; 16]) },
+        unix_seconds: 1_798_772_400,
+        size_bytes: 2 * SECTION_BYTES + 512,
+        policy: Policy::with_usual_stripe(3).unwrap(),
+        shared: false,
+        tenant: Some("acme".into()),
+    }
+}
+
+/// The first has two frames in one pack. The second overwrites a block, trims one, and leaves a section as it is.
+fn changes(nth: u8) -> BTreeMap<u64, Parcel> {
+    let block = |number: u16| (number, format!("{nth}:{number:05} ").repeat(BLOCK_BYTES / 8).into());
+    match nth {
+        1 => [(0, (10..80).map(block).collect()), (2, [block(0)].into())].into(),
+        _ => [(0, [block(11), (12, Default::default()), block(4095)].into())].into(),
+    }
+}
+
+async fn write(vault: &Vault) {
+    vault.prepare().await.unwrap();
+    for (nth, base) in [(1, None), (2, Some(backup(1)))] {
+        let backup = backup(nth);
+        let writer = Writer::begin(vault, &backup, base.as_ref()).await.unwrap().unwrap();
+        for (section, parcel) in changes(nth) {
+            let (_, plan) = writer.plan(section, parcel.keys().copied().collect()).await.unwrap();
+            writer.write(section, plan, parcel).await.unwrap();
+        }
+        writer.commit().await.unwrap();
+        vault.conclude(&backup).await.unwrap();
+    }
+}
+
+fn files_below(folder: &Path) -> Vec<PathBuf> {
+    let entries =
+        std::fs::read_dir(folder).unwrap_or_else(|_| panic!("{folder:?} is missing: run `make samples`"));
+    entries
+        .map(|it| it.unwrap().path())
+        .flat_map(|it| if it.is_dir() { files_below(&it) } else { vec![it] })
+        .collect()
+}
+
+#[test]
+fn formats_match_their_samples() {
+    for version in FIRST_VERSION..=VERSION {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../../samples/{version}/bucket"));
+        let world = World::new(0);
+        let bucket = SimBucket::new(&world.host());
+        let vault = Vault::new(&world.host(), Rc::new(bucket.clone()), KEY);
+        // A sample that is there is never written again, since users have buckets like it.
+        if version == VERSION && !folder.exists() && std::env::var_os("WEIR_WRITE_SAMPLES").is_some() {
+            world.block_on(write(&vault));
+            for (path, object) in bucket.objects() {
+                std::fs::create_dir_all(folder.join(&path).parent().unwrap()).unwrap();
+                std::fs::write(folder.join(path), object).unwrap();
+            }
+        }
+        for file in files_below(&folder) {
+            bucket.tamper(
+                file.strip_prefix(&folder).unwrap().to_str().unwrap(),
+                Some(std::fs::read(&file).unwrap().into()),
+            );
+        }
+        let found = world.block_on(vault.find(Selection::Page { volume: None, after: None })).unwrap();
+        assert_eq!(found.backups, [backup(1), backup(2)]);
+        let mut expected = BTreeMap::<u64, Parcel>::new();
+        for (backup, nth) in found.backups.iter().zip(1..) {
+            changes(nth)
+                .into_iter()
+                .for_each(|(section, parcel)| expected.entry(section).or_default().extend(parcel));
+            let reader = world.block_on(Reader::open(&vault, backup)).unwrap();
+            for section in 0..3 {
+                let read = world.block_on(reader.read(section, &Blocks::ALL)).unwrap();
+                assert!(
+                    read == expected.get(&section).cloned().unwrap_or_default(),
+                    "section {section} of {}",
+                    backup.name
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! A new backup as a sink. It begins as its base, and gets one more layer in each section that has changed.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_commands::shipments::{Backup, Place, Setback};
+use weir_wire::refusal;
+
+use super::catalogue::{Entry, path_of_entry};
+use super::seal::Seal;
+use super::{
+    Layer, PACKS, PINS, PROGRESS, REQUESTS_AT_ONCE, Reader, TABLES, Table, Vault, ask, pack, path_of,
+    path_of_pack, unless_damaged,
+};
+use crate::copy::Sink;
+use crate::mover::Result;
+use crate::section::{BLOCK_BYTES, Blocks, Parcel, SECTION_BLOCKS, SECTION_BYTES};
+
+/// A restore reads at most this many packs for a section, with at most this many blocks in all.
+const MAX_LAYERS: usize = 8;
+const MAX_BLOCKS: usize = SECTION_BLOCKS as usize * 3 / 2;
+/// Each backup compares one in this many of the sections that it inherits with the snapshot, and the next backup the next ones.
+const AUDITED_EVERY: u64 = 32;
+
+pub struct Writer<'a> {
+    vault: &'a Vault,
+    backup: &'a Backup,
+    /// Its end is where this try has begun.
+    table: RefCell<Table>,
+    inherited_sections: u64,
+    /// The bucket lacks a pack of each of these inherited sections.
+    broken: BTreeSet<u64>,
+}
+
+/// The new layer has these blocks, and lies on so many of the inherited ones.
+pub struct Plan {
+    blocks: Blocks,
+    kept_layers: usize,
+    is_audited: bool,
+}
+
+impl Plan {
+    const AFRESH: Self = Self { blocks: Blocks::ALL, kept_layers: 0, is_audited: false };
+}
+
+impl<'a> Writer<'a> {
+    /// Goes on from any earlier try. Returns `None` if the backup's name has been taken, by itself or by its deletion.
+    pub async fn begin(vault: &'a Vault, backup: &'a Backup, base: Option<&Backup>) -> Result<Option<Self>> {
+        let Entry::Absent = vault.entry(&backup.name).await? else { return Ok(None) };
+        let Place { family, identity } = backup.place;
+        let empty =
+            Table { backup: backup.name.clone(), identity, generation: 0, end: 0, sections: BTreeMap::new() };
+        let base = base.filter(|it| it.place.family == family);
+        let pin = match base.map(async |base| (base, Reader::open(vault, base).await)) {
+            Some(opening) => match opening.await {
+                (base, Ok(reader)) => inheritance(reader.table, base, backup),
+                (_, Err(Setback::Final(why))) => {
+                    tracing::warn!(%why, "making a full backup, since its base cannot be used");
+                    empty.clone()
+                }
+                (_, Err(passing)) => return Err(passing),
+            },
+            None => empty.clone(),
+        };
+        let pin = match vault.create(&path_of(backup.place, PINS), &pin).await? {
+            true => Some(pin),
+            false => vault.get::<Table>(&path_of(backup.place, PINS)).await?,
+        };
+        let pin = pin.ok_or_else(|| Setback::Passing("another mover has just ended this backup".into()))?;
+        // A deletion that comes after this look sees the pin.
+        let mut table = match base.filter(|it| it.place.identity == pin.identity) {
+            Some(base) if unless_damaged(vault.has(base).await)? == Some(true) => pin,
+            _ => empty,
+        };
+        let inherited_sections = std::mem::take(&mut table.end);
+        table.identity = identity;
+        if let Some(done) =
+            unless_damaged(vault.get::<Table>(&path_of(backup.place, PROGRESS)).await)?.flatten()
+        {
+            let later = table.sections.split_off(&done.end);
+            table = Table { generation: table.generation, ..done };
+            table.sections.extend(later);
+        }
+        let broken = sections_with_missing_packs(vault, backup.place, &table).await?;
+        // What an earlier try has written may be gone too.
+        table.end = broken.first().map_or(table.end, |&section| section.min(table.end));
+        Ok(Some(Self { vault, backup, table: table.into(), inherited_sections, broken }))
+    }
+
+    pub fn first_section(&self) -> u64 {
+        self.table.borrow().end
+    }
+
+    /// It begins with the base's blocks in the sections below this one, and with zeros in the others.
+    pub fn inherited_sections(&self) -> u64 {
+        self.inherited_sections
+    }
+
+    /// All sections must have been written. If another mover has been quicker, its table stands.
+    pub async fn commit(self) -> Result<()> {
+        let table = Table { end: self.backup.size_bytes.div_ceil(SECTION_BYTES), ..self.table.into_inner() };
+        self.vault.check_label().await?;
+        self.vault.create(&path_of(self.backup.place, TABLES), &table).await?;
+        self.vault.create(&path_of_entry(&self.backup.name), self.backup).await.map(drop)
+    }
+
+    fn layers_of(&self, section: u64) -> Vec<Layer> {
+        self.table.borrow().layers_of(section).to_vec()
+    }
+
+    async fn read_layers(&self, section: u64, layers: &[Layer]) -> Result<Option<Parcel>> {
+        unless_damaged(self.vault.read_layers(self.backup.place, section, layers).await)
+    }
+
+    /// Where there is no room for another layer, the upper ones are merged, so that a clone goes on sharing its template's.
+    async fn plan_layer(&self, section: u64, mut blocks: Blocks) -> Result<Plan> {
+        let layers = self.layers_of(section);
+        let fits = |layers: &[Layer], blocks: &Blocks| {
+            layers.len() < MAX_LAYERS
+                && layers.iter().map(|it| usize::from(it.blocks)).sum::<usize>() + blocks.len() <= MAX_BLOCKS
+        };
+        if blocks.is_empty() || fits(&layers, &blocks) && blocks != Blocks::ALL {
+            return Ok(Plan { blocks, kept_layers: layers.len(), is_audited: false });
+        }
+        let Some((lowest, upper)) = layers.split_at_checked(1).filter(|_| blocks != Blocks::ALL) else {
+            return Ok(Plan::AFRESH);
+        };
+        let Some(upper) = self.read_layers(section, upper).await? else { return Ok(Plan::AFRESH) };
+        blocks.extend(upper.into_keys());
+        Ok(if fits(lowest, &blocks) {
+            Plan { blocks, kept_layers: 1, is_audited: false }
+        } else {
+            Plan::AFRESH
+        })
+    }
+
+    /// Returns whether the layers that are kept can be read, and agree with the whole section wherever they will show.
+    async fn audit(&self, section: u64, plan: &Plan, whole: &Parcel) -> Result<bool> {
+        let Some(kept) = self.read_layers(section, &self.layers_of(section)[..plan.kept_layers]).await?
+        else {
+            return Ok(false);
+        };
+        let differs =
+            |(block, data): &(&u16, &bytes::Bytes)| kept.get(block).map_or(&[][..], |it| it) != *data;
+        let missed = whole.iter().filter(|(block, _)| !plan.blocks.contains(**block)).find(differs);
+        if let Some((block, _)) = missed {
+            let name = &self.backup.name;
+            self.vault.host.report_bug(&format!(
+                "{name} differs from its base in block {block} of section {section}, which is not listed as changed"
+            ));
+        }
+        Ok(missed.is_none())
+    }
+}
+
+/// A section that one of the two has only a part of is not inherited, or what a rollback has cut off could come back.
+fn inheritance(mut table: Table, base: &Backup, backup: &Backup) -> Table {
+    if base.size_bytes != backup.size_bytes {
+        table.end = base.size_bytes.min(backup.size_bytes) / SECTION_BYTES;
+        table.sections.split_off(&table.end);
+    }
+    Table { backup: backup.name.clone(), generation: table.generation + 1, ..table }
+}
+
+/// A pack that somebody has removed or cut short would otherwise be missing from every later backup.
+async fn sections_with_missing_packs(vault: &Vault, place: Place, table: &Table) -> Result<BTreeSet<u64>> {
+    let creators = BTreeSet::from_iter(table.sections.values().flatten().map(|it| it.creator));
+    let list = |identity| ask(vault.bucket.list(path_of(Place { identity, ..place }, PACKS)));
+    let listed: Vec<_> =
+        stream::iter(creators).map(list).buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?;
+    let sizes = BTreeMap::from_iter(listed.into_iter().map(|it| (it.path, it.bytes)));
+    let is_there =
+        |section, layer: &Layer| sizes.get(&path_of_pack(place, section, layer)) == Some(&layer.bytes.into());
+    let broken =
+        table.sections.iter().filter(|(section, layers)| !layers.iter().all(|it| is_there(**section, it)));
+    Ok(broken.map(|(&section, _)| section).collect())
+}
+
+impl Sink for Writer<'_> {
+    type Plan = Plan;
+
+    async fn plan(&self, section: u64, changed: Blocks) -> Result<(Blocks, Plan)> {
+        if self.broken.contains(&section) {
+            tracing::warn!(
+                backup = self.backup.name,
+                section,
+                "storing a section afresh, since the bucket has lost a pack of it"
+            );
+            return Ok((Blocks::ALL, Plan::AFRESH));
+        }
+        let plan = self.plan_layer(section, changed).await?;
+        let is_its_turn = section.wrapping_add(self.table.borrow().generation).is_multiple_of(AUDITED_EVERY);
+        Ok(match is_its_turn && section < self.inherited_sections && plan.blocks != Blocks::ALL {
+            true => (Blocks::ALL, Plan { is_audited: true, ..plan }),
+            false => (plan.blocks.clone(), plan),
+        })
+    }
+
+    async fn write(&self, section: u64, mut plan: Plan, mut parcel: Parcel) -> Result<()> {
+        if plan.is_audited && !self.audit(section, &plan, &parcel).await? {
+            plan = Plan::AFRESH;
+        }
+        parcel
+            .retain(|&block, data| plan.blocks.contains(block) && (plan.kept_layers > 0 || !data.is_empty()));
+        let (Vault { host, bucket, key }, mut layers) = (self.vault, self.layers_of(section));
+        layers.truncate(plan.kept_layers);
+        if !parcel.is_empty() {
+            let (creator, blocks) = (self.backup.place.identity, parcel.len() as u16);
+            let layer = Layer { creator, serial: host.random(), bytes: 0, index_bytes: 0, blocks };
+            let path = path_of_pack(self.backup.place, section, &layer);
+            let seal = Seal::of(*key, &path);
+            let (pack, index_bytes) =
+                host.offload_if_large(parcel.len() * BLOCK_BYTES, move || pack::build(&seal, &parcel)).await;
+            layers.push(Layer { bytes: pack.len() as u32, index_bytes, ..layer });
+            ask(bucket.put(path, pack)).await?;
+        }
+        match layers.is_empty() {
+            true => self.table.borrow_mut().sections.remove(&section),
+            false => self.table.borrow_mut().sections.insert(section, layers),
+        };
+        Ok(())
+    }
+
+    async fn save(&self, end: u64) -> Result<()> {
+        let (path, mut done) =
+            (path_of(self.backup.place, PROGRESS), Table { end, ..self.table.borrow().clone() });
+        done.sections.split_off(&end);
+        ask(self.vault.bucket.put(path.clone(), self.vault.sealed(&path, &done))).await
+    }
+}
+
+impl Vault {
+    /// Clears away what a backup has needed only while it was written. Its name must have been taken.
+    pub async fn conclude(&self, backup: &Backup) -> Result<()> {
+        if self.has(backup).await? {
+            return self.unpin(backup.place).await;
+        }
+        self.erase(backup.place).await?;
+        Err(Setback::Final(refusal!(
+            NoSuchBackup,
+            "backup '{}' has been deleted while it was written",
+            backup.name
+        )))
+    }
+}

@@ -1,0 +1,186 @@
+//! A snapshot as a source, and a new volume as a sink. Both are reached over NBD.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+use weir_commands::shipments::Setback;
+use weir_host::Host;
+use weir_nbd::{Client, ClientError, Errno};
+use weir_wire::refusal;
+use weir_wire::types::writers::IN_BACKGROUND;
+
+use crate::copy::{Sink, Source};
+use crate::mover::{Mover, Result};
+use crate::pace::{Pace, Use};
+use crate::section::{BLOCK_BYTES, Blocks, Parcel, SECTION_BYTES, blocks_in};
+
+const BLOCKS_PER_REQUEST: u16 = 256;
+/// One export has this many bytes in flight, and this many requests.
+const BYTES_IN_FLIGHT: u32 = 16 << 20;
+const REQUESTS_IN_FLIGHT: u32 = 256;
+/// After this the shipment says that it is held up, and connects again.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(60);
+
+pub struct Export<'a> {
+    host: &'a Host,
+    pace: &'a Pace,
+    client: Client,
+    in_flight: Semaphore,
+    kind: Use,
+}
+
+async fn answer<T>(
+    host: &Host,
+    request: impl Future<Output = std::result::Result<T, ClientError>>,
+) -> Result<T> {
+    match host.timeout(ANSWERED_WITHIN, request).await {
+        Ok(Ok(answer)) => Ok(answer),
+        Ok(Err(why @ ClientError::Failed { errno: Errno::Io, .. })) => {
+            Err(Setback::Final(refusal!(Failed, "the cluster has lost some of the volume's data: {why}")))
+        }
+        Ok(Err(why @ ClientError::Failed { errno: Errno::NoSpace, .. })) => {
+            Err(Setback::Final(refusal!(NoSpace, "the cell has no room for the volume's data: {why}")))
+        }
+        Ok(Err(why)) => Err(Setback::Passing(format!("the gateway: {why}"))),
+        Err(_) => Err(Setback::Passing(format!("the gateway has given no answer in {ANSWERED_WITHIN:?}"))),
+    }
+}
+
+impl<'a> Export<'a> {
+    pub async fn open(mover: &'a Mover, pace: &'a Pace, export: &str, kind: Use) -> Result<Self> {
+        let client = answer(&mover.host, Client::connect(&mover.host, &mover.config.nbd, export)).await?;
+        Ok(Self {
+            host: &mover.host,
+            pace,
+            client,
+            in_flight: Semaphore::new(BYTES_IN_FLIGHT as usize),
+            kind,
+        })
+    }
+
+    fn bytes_of(&self, sections: Range<u64>) -> Range<u64> {
+        sections.start * SECTION_BYTES..self.client.size_bytes().min(sections.end * SECTION_BYTES)
+    }
+
+    /// Makes a request for each run of the blocks, many at once. The last block of a volume may be a part of one.
+    async fn for_runs<T, F>(
+        &self,
+        section: u64,
+        blocks: &Blocks,
+        request: impl Fn(Range<u16>, u64, u32) -> F,
+    ) -> Result<Vec<(Range<u16>, T)>>
+    where
+        F: Future<Output = std::result::Result<T, ClientError>>,
+    {
+        let send = async |run: Range<u16>| {
+            let [start, end] = [run.start, run.end]
+                .map(|block| section * SECTION_BYTES + u64::from(block) * BLOCK_BYTES as u64);
+            let bytes = (end.min(self.client.size_bytes()) - start) as u32;
+            let _room = self.in_flight.acquire_many(bytes.max(BYTES_IN_FLIGHT / REQUESTS_IN_FLIGHT)).await;
+            let send = async || answer(self.host, request(run.clone(), start, bytes)).await;
+            self.pace.run(self.host, self.kind, bytes, send).await.map(|answer| (run, answer))
+        };
+        stream::iter(blocks.runs(BLOCKS_PER_REQUEST))
+            .map(&send)
+            .buffer_unordered(REQUESTS_IN_FLIGHT as usize)
+            .try_collect()
+            .await
+    }
+}
+
+/// The volume is new, so it has zeros wherever nothing is written.
+impl Sink for Export<'_> {
+    type Plan = ();
+
+    async fn plan(&self, _: u64, changed: Blocks) -> Result<(Blocks, ())> {
+        Ok((changed, ()))
+    }
+
+    async fn write(&self, section: u64, (): (), parcel: Parcel) -> Result<()> {
+        let blocks = parcel.iter().filter(|(_, data)| !data.is_empty()).map(|(&block, _)| block).collect();
+        let write = |run: Range<u16>, offset, bytes: u32| {
+            let mut data = BytesMut::with_capacity(run.len() * BLOCK_BYTES);
+            parcel.range(run).for_each(|(_, block)| data.extend_from_slice(block));
+            self.client.write(offset, data.freeze().slice(..bytes as usize))
+        };
+        self.for_runs(section, &blocks, write).await.map(drop)
+    }
+
+    async fn save(&self, _: u64) -> Result<()> {
+        answer(self.host, self.client.flush()).await
+    }
+}
+
+pub struct Snapshot<'a> {
+    export: Export<'a>,
+    /// The comparison with the base, and how many sections the sink has from that.
+    base: Option<(Client, u64)>,
+}
+
+impl<'a> Snapshot<'a> {
+    pub async fn open(
+        mover: &'a Mover,
+        pace: &'a Pace,
+        name: &str,
+        size_bytes: u64,
+        base: Option<(&str, u64)>,
+    ) -> Result<Self> {
+        let (host, export) =
+            (&mover.host, Export::open(mover, pace, &[name, IN_BACKGROUND].concat(), Use::Reading).await?);
+        if export.client.size_bytes() != size_bytes {
+            return Err(Setback::Passing(format!(
+                "the gateway serves {name} with another size than the controller has"
+            )));
+        }
+        let base = match base {
+            Some((base, sections @ 1..)) => {
+                Some((answer(host, Client::comparing(host, &mover.config.nbd, name, base)).await?, sections))
+            }
+            _ => None,
+        };
+        Ok(Self { export, base })
+    }
+
+    async fn data_in(&self, sections: Range<u64>) -> Result<Vec<Range<u64>>> {
+        answer(self.export.host, self.export.client.unless_zeros(self.export.bytes_of(sections))).await
+    }
+}
+
+impl Source for Snapshot<'_> {
+    async fn changes(&self, sections: Range<u64>) -> Result<BTreeMap<u64, Blocks>> {
+        let border =
+            self.base.as_ref().map_or(0, |&(_, sections)| sections).clamp(sections.start, sections.end);
+        let (compared, mut ranges) =
+            (self.export.bytes_of(sections.start..border), self.data_in(border..sections.end).await?);
+        if let Some((base, _)) = &self.base {
+            match answer(self.export.host, base.changed(compared.clone())).await {
+                // What the base has lost must not stop every later backup.
+                Err(Setback::Final(_)) => ranges.push(compared),
+                changed => ranges.extend(changed?),
+            }
+        }
+        Ok(Blocks::by_section(ranges))
+    }
+
+    async fn read(&self, section: u64, blocks: &Blocks) -> Result<Parcel> {
+        let stored = Blocks::by_section(self.data_in(section..section + 1).await?)
+            .remove(&section)
+            .unwrap_or_default();
+        let mut parcel = Parcel::from_iter(blocks.iter().map(|block| (block, Bytes::new())));
+        let stored = blocks.iter().filter(|&block| stored.contains(block)).collect();
+        let read = |_, offset, bytes| self.export.client.read(offset, bytes);
+        for (run, mut data) in self.export.for_runs(section, &stored, read).await? {
+            if data.len() < run.len() * BLOCK_BYTES {
+                let mut padded = BytesMut::from(data);
+                padded.resize(run.len() * BLOCK_BYTES, 0);
+                data = padded.freeze();
+            }
+            parcel.extend(run.zip(blocks_in(&data)));
+        }
+        Ok(parcel)
+    }
+}
