@@ -46,6 +46,14 @@ fn clusters_of_several_cells_keep_every_promise() {
 }
 
 #[test]
+fn every_restored_volume_is_one_snapshot_of_its_source() {
+    for seed in drawn(0..12) {
+        let outcome = std::panic::catch_unwind(|| weir_sim::backups::run_with_backups(seed));
+        assert!(outcome.is_ok(), "replay with: {} --backups", replay_command(seed));
+    }
+}
+
+#[test]
 fn clusters_with_sectors_that_give_read_errors_keep_every_promise() {
     for seed in drawn(0..10) {
         let report = std::panic::catch_unwind(|| weir_sim::run_with_bad_sectors(seed));

@@ -2,6 +2,7 @@
 
 mod api;
 mod attachments;
+mod backups;
 mod bench;
 mod catalogue;
 mod cells;

@@ -1,6 +1,7 @@
 //! The HTTP API and the roles, as curl and QEMU see them.
 
 mod attachments;
+mod backups;
 mod faults;
 mod kept_snapshots;
 mod late_requests;

@@ -15,3 +15,5 @@ mod quotas;
 mod repeated_commands;
 mod schedules;
 mod slow_store;
+
+pub use desk::attaching;

@@ -1,0 +1,54 @@
+//! Guests beside a backup at full speed.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join;
+use rand::Rng;
+use weir_sim::Shape;
+use weir_sim::backups::Site;
+
+use super::{MIB, write};
+use crate::{MILLISECOND, SECOND, plain_client};
+
+/// Returns the times of a guest's requests while `is_over` says no, from the shortest to the longest.
+async fn times_of_guest(site: &Site, guest: &weir_nbd::Client, is_over: impl Fn() -> bool) -> Vec<Duration> {
+    let (host, mut times) = (site.client.host(), Vec::new());
+    while !is_over() {
+        let (offset, began) = (host.rng().random_range(0..256) * 4096, host.now());
+        match times.len() % 4 {
+            0 => guest.write(offset, vec![times.len() as u8 | 1; 4096].into()).await.unwrap(),
+            _ => drop(guest.read(offset, 4096).await.unwrap()),
+        }
+        times.push(host.now() - began);
+        host.sleep(2 * MILLISECOND).await;
+    }
+    times.sort();
+    times
+}
+
+#[test]
+fn a_guest_keeps_its_ten_milliseconds_beside_a_backup_and_a_restore() {
+    let site = Site::new(
+        0,
+        Shape { movers: 1, max_extent_slots: 1024, flash_bytes: 16 * MIB, ..Shape::of_mebibytes(&[256; 6]) },
+    );
+    let (cluster, host) = (&site.cluster, site.client.host());
+    let (disk, _) = (site.create("disk", 64 * MIB), site.create("guest", MIB));
+    (0..64).for_each(|nth| write(&site, &disk, nth * MIB, MIB));
+    let guest = plain_client(cluster, 0, "guest");
+    cluster.wait("a write", guest.write(0, vec![1; MIB as usize].into())).unwrap();
+    let warm_at = host.now() + 20 * SECOND;
+    cluster.wait("the guest", times_of_guest(&site, &guest, || host.now() > warm_at));
+
+    let is_over = Cell::new(false);
+    let shipments = async {
+        let name = site.back_up(&disk).await.name;
+        site.try_restore(&name, "restored").await.unwrap();
+        is_over.set(true);
+    };
+    let (times, ()) =
+        cluster.wait("the shipments", join(times_of_guest(&site, &guest, || is_over.get()), shipments));
+    let p99 = times[times.len() * 99 / 100];
+    assert!(times.len() > 300 && p99 < 10 * MILLISECOND, "the p99 of {} requests is {p99:?}", times.len());
+}
