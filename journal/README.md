@@ -17,6 +17,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 
 - [abandoned-writes](abandoned-writes.md): keeping a write that was given up on from landing late
 - [aged-main-job](aged-main-job.md): the main job at 80% full beside a backup, its scenario, and why it still fails at the whole rate
+- [backups](backups.md): the mover, the bucket's format, deleting without locks, and the pace of shipments
 - [block-map](block-map.md): a map too large for memory, kept in the volume's own log
 - [changed-blocks](changed-blocks.md): comparing two snapshots, for incremental backups
 - [cleaning-when-full](cleaning-when-full.md): many extents at once, long runs, and pacing the writers
@@ -48,7 +49,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy, and spreading a stream of writes
 - [one-writer](one-writer.md): one connection writes at a time, and attachments
 - [overload](overload.md): why lateness everywhere is not taken for failure
-- [shipping](shipping.md): identities, holds and schedules of snapshots, and the plan for the mover that ships them
+- [shipping](shipping.md): identities, holds and schedules of snapshots, and lists of their changes
 - [silent-cut](silent-cut.md): after a node was cut off, the hottest logs were sent to the smallest nodes
 - [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow
 - [snapshot-runs](snapshot-runs.md): what snapshots and clones cost on real processes

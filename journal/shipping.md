@@ -1,8 +1,8 @@
 # Shipping
-<!-- Volumes: identities, holds and schedules of snapshots, and the plan for the mover that ships them -->
+<!-- Volumes: identities, holds and schedules of snapshots, and lists of their changes -->
 
 Backups, mirrors and moves between cells all copy the difference between two snapshots to somewhere else. That needs four things before any byte moves:
-a way to know a base again, a way to keep it, a quick list of the changes, and a timetable. Those four are built. The mover is not, and its plan is at the end.
+a way to know a base again, a way to keep it, a quick list of the changes, and a timetable. This entry has those four, and [another](backups.md) the mover.
 
 ## Identities
 
@@ -29,7 +29,7 @@ A count of holds would not be safe to repeat, and could not say who is in the wa
 A hold is refused while a forced deletion is under way, so of the two exactly one succeeds. The passing snapshots of clones take no holds, since the leader deletes those by itself.
 
 The owner is a kind, `Operator` or `Tenant`, and not a certificate's name, since credentials are replaced. One name has one owner. Otherwise an operator's hold could "succeed" on a tenant's, which the tenant then releases.
-The backup role cannot place holds yet.
+The leader holds the snapshot of a backup that is under way, under a name that no command takes.
 
 ## Listing the changes
 
@@ -66,50 +66,11 @@ The listing, the mark and the next time are one step. What a failover catches ea
 A tick visits at most 32 volumes, and fewer once it has looked at 4,096 snapshots. It deletes at most one snapshot for each schedule, and no volume is visited while 32 cuts are under way.
 So a pass over 3,000 schedules takes at least 10 s. Volumes whose cuts hang each keep a place for 30 s, and 32 of them would slow all others.
 
-## The mover, which is still to be built
+## What mirrors and moves will add
 
-`weir mover` stores nothing. It asks a cell's leader for work under a lease, reads snapshots as an NBD client, and writes to a sink. Everything below is a plan.
+[Backups](backups.md) have the mover, its records and its calls. A mirror or a move adds a `Job`, a `Work` and a last step, and uses the volume as its sink.
 
-### Records
-
-| Where | What |
-|---|---|
-| `Key::Shipment(ShipmentId)`, from version 11 | The sources' lasting identifiers, the `Destination`, an epoch, the mover that has it, the `base` and `next` snapshot of each source with their identities, a cursor, the bytes shipped, and when the last whole round was asked for |
-| `Key::Destination(name)` | A bucket's URL or a remote cluster's addresses. Keys stay with the movers |
-| `HoldOwner::Shipment(Gate<11>, ShipmentId)` | The holds on `base` and `next`, placed and released in the step that changes the shipment's record. `Holds::release` must refuse it to operators too, who cancel the shipment instead. `HoldOwner::of` never gives it |
-| `Plan::ship_to: Added<11, Destination>` | In the step that lists a scheduled snapshot, `ask_for_scheduled` makes it the shipment's `next`, unless a round is under way. Retention then needs no change, since it skips what is held |
-| The receiving volume's record | The last whole identity, and the mover's attachment |
-
-A mirror's group needs one schedule for several volumes. Keep it on the shipment, and let `Timetable` make the call with `together`. A mirror's RPO may need intervals below `EVERY_SECONDS`.
-
-### Calls, from 2410 on
-
-| Call | From | Does |
-|---|---|---|
-| `StartShipment`, `CancelShipment`, `ListShipments` | Commands | They work while the other side is down |
-| `ClaimShipments` | A mover | A held call that renews its lease, and returns its shipments with their epochs and its rate |
-| `ReportProgress` | A mover | Moves the cursor, which is saved every few seconds, and only after the sink has flushed |
-| `FinishRound` | A mover | Makes `next` the base, and releases the old base. It is refused for an old epoch |
-| `CreateSnapshots::identity: Added<11, _>` | A mover | Commits a round at a receiver. Only this role may give an identity, and only through its own present attachment |
-
-### Files
-
-| File | Job |
-|---|---|
-| `testing/model/src/shipping/` | First. Sender, receiver and two movers, each killed at each step. A committed copy is exactly one snapshot, and a common base is always held |
-| `protocols/commands/src/shipments.rs` | The calls above |
-| `roles/decisions/src/records/shipments.rs`, `state/shipments.rs` | The records, leases, holds and pace. A stalled shipment gives up its base before guests are refused room |
-| `roles/mover/src/{lease,source,round,pace}.rs` | Claiming, reading changes and allocation, one resumable round, and the rate |
-| `roles/mover/src/sink/{mod,volume}.rs` | A trait with `last_identity`, `resize`, `write`, `trim`, `flush`, `verify` and `commit`, and the sink that is a volume. The bucket is a second one |
-| `logic/core/src/identity.rs` | `Role::Mover`. Gateways read for it as `Class::Background`, outside the volume's caps, and promote nothing to flash |
-| `protocols/nbd/src/client/` | Several contexts on one connection, spans as a stream, and the flag that says zeros |
-| `weir/src/roles/mover.rs`, `weir/src/local/`, `deploy/` | The process, the spec's key `movers`, its unit and its alerts |
-| `testing/sim/src/cluster/machine.rs` | `Machine::Mover`, which the nemesis kills |
-
-### Traps
-
-- Match a base by identity alone, and wait while a snapshot has none.
-- Trim the holes that have changed, and ship the size. A lost block is an error, and never zeros.
-- A round that is half applied is no state that ever existed. Promote and restore only snapshots.
-- Reading back cannot reveal a missed change, so compare a part of the whole each day.
-- Scattered changes ship at 3 MiB/s when each run is read in turn. Keep many reads in flight, and read in the order of the log.
+- A mirror's group needs one schedule for several volumes, cut with `together`. Its RPO may need intervals below `EVERY_SECONDS`.
+- The receiver commits a round by a snapshot with the sender's identity. Only a mover may give one, and only through its present attachment.
+- Match a base by identity alone. Trim the holes that have changed, and ship the size. A lost block is an error, and never zeros.
+- A round that is half applied is no state that ever existed. Promote only snapshots.

@@ -1,0 +1,69 @@
+# Backups
+<!-- Volumes: the mover, the bucket's format, deleting without locks, and the pace of shipments -->
+
+Backups were recipes with `qemu-img`. They had no checksum, schedule or catalogue, an untouched clone needed a full copy, and [one built on a broken file](bugs/backup-on-a-broken-one.md).
+[Shipping](shipping.md) has the identities, holds and lists of changes that came first. This entry has the mover and the bucket.
+
+## Who does what
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who reaches the bucket? | Only movers. A list or a look-up is passed to one by the leader, and is not stored | The command: it and every API server would need the keys and the mount. A port on the mover: one more server to secure |
+| Where are the keys? | In the target's record, sealed in the nodes' copies like other secrets | Files on each mover, as first planned: a mover is then no longer stateless, and one with an old file fails at night |
+| Are leases stored? | No. The bucket is safe from two movers, and a restored volume has the fence. A new leader gives everything out again | An epoch in the record. It would guard nothing, since a bucket cannot check it |
+| Who takes the snapshot? | The leader, as for a schedule, with the hold in the same step | The mover: it would need the right to take and delete snapshots |
+| Is the base held? | No. It is opened by its anchor, so it is that snapshot or none. If it is gone, the backup is a full one | A hold, as first planned: it would stop every deletion of a volume that has ever been backed up |
+| Who knows what to delete? | The schedule's record lists its own backups | A list of the bucket by name and time: a rename or a wrong clock would delete the wrong ones |
+
+`copy` is the one loop. A source lists changes and reads blocks, and a sink says which blocks it needs, writes them and saves. A backup, a restore and a verification differ only in those two.
+A mirror will need the volume's sink to trim, and a last step.
+
+## The format
+
+| Option | Why not |
+|---|---|
+| Chunks named by their hashes | Clones share only after all of each has been read. 50 MiB of scattered changes touched all 512 chunks of 2 MiB in an earlier trial |
+| An index object for each section, pointing into packs | Twice the objects, and a deletion must read every index to know what is needed |
+| **A table that names up to eight packs for each section** | Chosen. A deletion reads only tables, and an untouched clone is one table and one entry |
+
+When a section has eight packs, or half as many blocks again as it can hold, the upper ones are merged by reading those blocks from the snapshot. The lowest stays, so a clone goes on sharing its template's.
+A clone's first base is the last backup of its template, or else of any sibling. Clones that start together wait for the first. Any snapshot is a correct base, so this choice can cost only room.
+
+Reading a backup back cannot show a change that was never listed. So each backup compares every 32nd section of what it inherits with the snapshot, and the next backup the next ones. The same finds rot.
+It also lists the packs that it inherits, since one that is missing would otherwise be missing from every later backup.
+
+## Deleting without a lock
+
+A lock in a bucket needs an expiry, and so a clock and a limit on pauses. Counts of references cannot be changed together with the table. So a backup announces itself and then looks, and a deletion withdraws a name and then looks.
+The first design had only that, and was wrong twice:
+
+- **A list is not an instant.** A sweep passes the place of a new pin, the pin is written, its base is deleted by somebody else, and the sweep then misses the base too. The stamp shows that a table has gone meanwhile.
+  Naming tables by generation would do without it, but only where lists are ordered, and a folder's is not.
+- **A paused mover could bring a deleted backup back,** with its packs gone, and the next backup would build on it. An empty entry now keeps the name. It is removed after a week by the bucket's own clock, which is the one limit on a pause.
+
+`weir_model::vault` checks two movers beside two deletions, and finds each of six planted flaws. It was written after the design and the first code, and found nothing more.
+
+## A restore that is not whole
+
+A temporary name needs a rename at the end, which can fail, and which the mover would need the right to make. Marking the volume after its creation leaves an empty one if the command dies in between.
+So the shipment is recorded first, and the cell marks the volume in the step that creates it under the shipment's number. The mark goes once the mover's attachment has been fenced.
+
+## Pace
+
+A mover's reads are in the nodes' background class, and promote nothing to flash. A guest's read still waits for a seek that is under way, so the leader also gives movers a share of the spindles:
+a tenth at first, up to a half while guests feel nothing, a fiftieth at least and during repair, and no limit without guests.
+
+In the simulator a guest beside a backup and a restore had a p99 of 23.8 ms at first, with reads in the clients' class and a write charged as one copy. With both changed it is under 10 ms. They were not measured apart.
+
+## What remains
+
+- A deletion reads every table of its family. With thousands of clones of one template and a deletion for each backup, that grows with the square. It has not been measured.
+- Reads are in the order of addresses, not of the log. They count against the snapshot's caps, and are a client's reads if another gateway owns the snapshot. A restore's writes are a client's, held back only by the pace.
+- A mover that is killed while it writes to a folder leaves a partial file, whose name ends with `#1`. Nothing removes it. Packs that arrive after their family's last deletion stay too.
+- The keys of targets are not under the root key.
+- A volume's disks are not backed up at one instant, and there is no schedule for a whole tenant.
+- Backups by `qemu-img` remain in the recipes only as the way to feed a second site, until there are mirrors.
+
+## Replaced tests
+
+None. The package's test of watchdogs under 0.2.0 leaves the mover's unit out, as it does the API's, since that release has neither.
