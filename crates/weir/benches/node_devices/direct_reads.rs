@@ -1,4 +1,4 @@
-//! Random reads of 4 KiB that all go to the disk, by fio and through the node, in turn and at the same depth.
+//! Random reads that all go to the disk, by fio and through the node, in turn and at the same depth.
 //!
 //! A slot is 4,112 bytes, so it lies in two pages. fio is run both with single pages and with pairs of them.
 
@@ -28,6 +28,12 @@ pub struct Args {
     /// Reads in flight, over all connections
     #[arg(long, value_delimiter = ',', default_value = "16,64,256")]
     depths: Vec<usize>,
+    /// The length of each read through the node
+    #[arg(long, default_value_t = 1)]
+    slots: u32,
+    /// The cores that the node may use, as `taskset -c` takes them
+    #[arg(long)]
+    node_cores: Option<String>,
     /// Each has a thread of its own here
     #[arg(long, default_value_t = 4)]
     connections: usize,
@@ -59,6 +65,7 @@ impl Args {
             &self.node_flags,
         )
         .await?;
+        self.node_cores.iter().try_for_each(|cores| rig.confine_to(cores))?;
         let host = &host_for(host, authority.as_ref(), Role::Gateway)?;
         rig.fill(host, self.data.0).await?;
         // fio gets a file of its own, because it would read the holes of the node's without going to the disk.
@@ -89,7 +96,7 @@ impl Args {
     async fn read_through_node(&self, host: &Host, rig: &Rig, depth: usize) -> Result<u64> {
         let (each, time, pieces) = (depth / self.connections, Duration::from_secs(self.seconds), rig.pieces);
         let connections = (0..self.connections).map(async |_| {
-            let address = rig.address.clone();
+            let (address, slots) = (rig.address.clone(), self.slots);
             let thread =
                 host.start_thread("reader", move |host| Rc::new((host.clone(), Link::new(host, &address))))?;
             let reading = thread.call(move |state| async move {
@@ -98,7 +105,7 @@ impl Args {
                 let readers = (0..each).map(async |_| {
                     let (mut rng, mut reads) = (host.rng(), 0);
                     while host.now() < end {
-                        read_anywhere(link, pieces, 1, Class::Client, &mut rng).await?;
+                        read_anywhere(link, pieces, slots, Class::Client, &mut rng).await?;
                         reads += 1;
                     }
                     anyhow::Ok(reads)

@@ -101,6 +101,16 @@ impl Rig {
         Ok(Self { address, pieces: 0, node: Process(node), _controller: serving })
     }
 
+    pub fn confine_to(&self, cores: &str) -> Result<()> {
+        let mut taskset = Command::new("taskset");
+        taskset.args(["--all-tasks", "--cpu-list", "--pid", cores, &self.node.0.id().to_string()]);
+        ensure!(
+            taskset.output().context("cannot run taskset")?.status.success(),
+            "there are no cores {cores}"
+        );
+        Ok(())
+    }
+
     pub async fn fill(&mut self, host: &Host, bytes: u64) -> Result<()> {
         self.pieces = bytes / slot::bytes_of(PIECE_SLOTS);
         let link = Link::new(host, &self.address);
