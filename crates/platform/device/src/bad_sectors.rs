@@ -146,7 +146,12 @@ impl Device {
         }
     }
 
-    pub(crate) fn has_been_bad(&self, range: &Range<u64>) -> bool {
+    /// Whether a plain read of the range might wait for seconds on a bad sector.
+    pub(crate) fn is_suspect(&self, range: &Range<u64>) -> bool {
+        self.has_been_bad(range) || !self.dispatcher().health.searches.borrow().is_empty()
+    }
+
+    fn has_been_bad(&self, range: &Range<u64>) -> bool {
         let known = self.dispatcher().health.bad_sectors.borrow();
         !range.is_empty() && known.0.range(self.sectors_of(range)).next().is_some()
     }

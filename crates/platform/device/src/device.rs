@@ -6,18 +6,15 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use weir_host::device::{BlockDevice, Devices, Durability, PAGE_BYTES, covering};
+use weir_host::device::{BlockDevice, Devices, PAGE_BYTES};
 use weir_host::{Host, Task};
 use weir_wire::node::Class;
 
-use crate::dispatch::{DirectRequest, Dispatcher};
-use crate::job::Outcome;
+use crate::dispatch::Dispatcher;
 use crate::scheduler::{Op, SLICE_BYTES};
 use crate::stand_in::StandIn;
-use crate::{DeviceConfig, DeviceStats, ErrorCounts, InjectedFaults, Priority, Tier, watchdog};
-
-/// A longer durable write passes through the dispatcher, which lets the loop look at its sockets between such writes.
-const MAX_DIRECT_WRITE_BYTES: u64 = 160 << 10;
+use crate::waiter::{Outcome, Ticket, Waiter};
+use crate::{DeviceConfig, DeviceStats, ErrorCounts, InjectedFaults, Priority, watchdog};
 
 /// A cheap handle to a device.
 ///
@@ -98,38 +95,29 @@ impl Device {
         if wanted.is_empty() {
             return Ok(BytesMut::new());
         }
-        match self.try_read(who.class, offset, bytes) {
-            Some(read) => read.outcome().await,
-            // It is boxed so that the futures of all the reads that do not wait stay small.
-            None => Box::pin(self.read_queued(who, wanted)).await,
+        let mut op = Op::Read;
+        loop {
+            self.examined().await;
+            match self.0.dispatcher.request(op, who, wanted.clone(), Vec::new()).await {
+                Outcome::Done(bytes) => return Ok(bytes),
+                Outcome::Failed(error) => return Err(error),
+                Outcome::MergedReadFailed => op = Op::UnmergedRead,
+            }
+        }
+    }
+
+    /// Starts a read for which no task waits. It fails at any sign of trouble, and says nothing about the cause. The caller
+    /// then finds that out by [`Device::read_around_bad_sectors`].
+    pub fn start_read(&self, who: Priority, offset: u64, bytes: usize, ticket: Ticket) {
+        let is_plain = |range: &Range<u64>| !range.is_empty() && !self.must_wait() && !self.is_suspect(range);
+        if let Some(range) = self.range(offset, bytes as u64).ok().filter(is_plain) {
+            self.0.dispatcher.submit(Op::Read, who, range, Vec::new(), Waiter::Batch(ticket));
         }
     }
 
     /// Succeeds if the device answers reads, even though some of its sectors are bad.
     pub async fn probe(&self, class: Class) -> io::Result<()> {
         watchdog::probe(&self.0.dispatcher, class).await
-    }
-
-    /// Starts a read if it need not wait in any queue. [`DirectReads`](crate::DirectReads) waits for it.
-    pub fn try_read(&self, class: Class, offset: u64, bytes: usize) -> Option<DirectRequest> {
-        self.range(offset, bytes as u64).ok().filter(|_| !self.must_wait())?;
-        DirectRequest::try_issue(&self.0.dispatcher, Op::Read, class, bytes, |target| {
-            target.read(offset, bytes)
-        })
-    }
-
-    async fn read_queued(&self, who: Priority, wanted: Range<u64>) -> io::Result<BytesMut> {
-        let dispatcher = &self.0.dispatcher;
-        let sectors = covering(wanted.start, (wanted.end - wanted.start) as usize, dispatcher.sector_bytes);
-        let mut op = Op::Read;
-        loop {
-            self.examined().await;
-            match dispatcher.request(op, who, sectors.clone(), wanted.clone(), Vec::new()).await {
-                Outcome::Done(bytes) => return Ok(bytes),
-                Outcome::Failed(error) => return Err(error),
-                Outcome::MergedReadFailed => op = Op::UnmergedRead,
-            }
-        }
     }
 
     /// Writes whole pages, which are durable after the next [`Device::sync`]. The parts may have any lengths, but
@@ -143,29 +131,9 @@ impl Device {
         &self,
         who: impl Into<Priority>,
         offset: u64,
-        mut parts: Vec<Bytes>,
+        parts: Vec<Bytes>,
     ) -> io::Result<()> {
         let (who, bytes) = (who.into(), bytes_in(&parts));
-        if self.config().tier == Tier::Flash
-            && (1..=MAX_DIRECT_WRITE_BYTES).contains(&bytes)
-            && !self.must_wait()
-            && !self.is_label_due()
-            && !self.has_been_bad(&(offset..offset + bytes))
-        {
-            self.pages(offset, bytes)?;
-            let start =
-                |target: &StandIn| target.write(offset, std::mem::take(&mut parts), Durability::OnCompletion);
-            let dispatcher = &self.0.dispatcher;
-            if let Some(write) =
-                DirectRequest::try_issue(dispatcher, Op::DurableWrite, who.class, bytes as usize, start)
-            {
-                let outcome = write.outcome().await.map(drop);
-                if outcome.is_err() && self.failure().is_some() {
-                    dispatcher.health.failed_write.borrow_mut().get_or_insert(offset..offset + bytes);
-                }
-                return outcome;
-            }
-        }
         if bytes <= SLICE_BYTES {
             return self.change_pages(Op::DurableWrite, who, offset, bytes, parts).await;
         }
@@ -348,7 +316,7 @@ impl Device {
         if op != Op::Sync && self.is_label_due() {
             Box::pin(self.look_before_writing()).await?;
         }
-        match self.0.dispatcher.request(op, who, range, 0..0, parts).await {
+        match self.0.dispatcher.request(op, who, range, parts).await {
             Outcome::Done(_) => Ok(()),
             Outcome::Failed(error) => Err(error),
             Outcome::MergedReadFailed => {

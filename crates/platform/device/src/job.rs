@@ -5,23 +5,15 @@ use std::io;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use futures::channel::oneshot;
 use smallvec::{SmallVec, smallvec};
 use weir_host::device::{aligned_buffer, trim};
 
 use crate::scheduler::{Merge, Slice};
-
-pub enum Outcome {
-    /// The request succeeded. This holds the bytes of a read, and is empty for other requests.
-    Done(BytesMut),
-    Failed(io::Error),
-    /// A read was merged with others and failed. The fault may lie outside its own range.
-    MergedReadFailed,
-}
+use crate::waiter::{Outcome, Waiter};
 
 /// A transfer's buffers and waiters. Dropping it tells the waiters that the device has failed.
 pub struct Job {
-    waiters: SmallVec<[(Range<u64>, oneshot::Sender<Outcome>); 1]>,
+    waiters: SmallVec<[(Range<u64>, Waiter); 1]>,
     /// The part of a write that has not been issued.
     unwritten: VecDeque<Bytes>,
     /// The part of a read's buffer that has not been issued.
@@ -52,17 +44,14 @@ pub fn take_bytes(parts: &mut VecDeque<Bytes>, mut wanted: usize) -> Vec<Bytes> 
 impl Job {
     /// Makes a job with one waiter. `wanted` is the range whose bytes the waiter gets, which is empty unless
     /// it reads.
-    pub fn new(wanted: Range<u64>, data: Vec<Bytes>) -> (Self, oneshot::Receiver<Outcome>) {
-        let (done, outcome) = oneshot::channel();
-        let waiters = smallvec![(wanted, done)];
-        let job = Self {
-            waiters,
+    pub fn new(wanted: Range<u64>, data: Vec<Bytes>, waiter: Waiter) -> Self {
+        Self {
+            waiters: smallvec![(wanted, waiter)],
             unwritten: data.into(),
             buffer: BytesMut::new(),
             filled: SmallVec::new(),
             error: None,
-        };
-        (job, outcome)
+        }
     }
 
     /// Returns the buffer for one slice of a read. All slices fill parts of one buffer, so that they can be
@@ -99,9 +88,9 @@ impl Job {
         let mut all = BytesMut::new();
         self.filled.into_iter().for_each(|(_, part)| all.unsplit(part));
         let is_alone = self.waiters.len() == 1;
-        for (wanted, done) in self.waiters {
+        for (wanted, waiter) in self.waiters {
             let within = || (wanted.start - offset) as usize..(wanted.end - offset) as usize;
-            let _ = done.send(match self.error.take_if(|_| is_alone) {
+            waiter.tell(match self.error.take_if(|_| is_alone) {
                 Some(error) => Outcome::Failed(error),
                 None if self.error.is_some() => Outcome::MergedReadFailed,
                 None if wanted.is_empty() => Outcome::Done(BytesMut::new()),

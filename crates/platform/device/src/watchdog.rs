@@ -10,8 +10,8 @@ use weir_host::device::PAGE_BYTES;
 use weir_wire::node::Class;
 
 use crate::dispatch::{Dispatcher, Progress};
-use crate::job::Outcome;
 use crate::scheduler::Op;
+use crate::waiter::Outcome;
 
 const PERIOD: Duration = Duration::from_secs(5);
 /// A device has hung if it completes no read, or no write, for this many periods in which one is waiting.
@@ -66,7 +66,7 @@ pub async fn probe(device: &Dispatcher, class: Class) -> io::Result<()> {
     let mut outcome = Ok(());
     for number in (first..PROBES).chain(0..first) {
         let offset = device.size_bytes / page * number / PROBES * page;
-        match device.request(Op::UnmergedRead, class.into(), offset..offset + page, 0..0, Vec::new()).await {
+        match device.request(Op::UnmergedRead, class.into(), offset..offset + page, Vec::new()).await {
             Outcome::Failed(error) => outcome = Err(error),
             _ => {
                 device.health.answering_probe.set(number);

@@ -165,11 +165,10 @@ impl<C: Call> Responder<C> {
         self.0.connection.outbox.push(payload);
     }
 
-    /// The caller gets the parts as one payload.
-    pub fn reply_with_parts(self, reply: C::Reply, parts: Vec<Bytes>) {
-        let outbox = &self.0.connection.outbox;
+    /// Takes the parts, which the caller gets as one payload.
+    pub fn reply_with_parts(self, reply: C::Reply, parts: &mut [Bytes]) {
         self.send_head(&reply, parts.iter().map(Bytes::len).sum());
-        parts.into_iter().for_each(|part| outbox.push(part));
+        parts.iter_mut().for_each(|part| self.0.connection.outbox.push(std::mem::take(part)));
     }
 
     /// Passes the call on unless its caller's release does not fit the cluster. Such a caller is told why instead.

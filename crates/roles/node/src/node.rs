@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use weir_core::{DiskId, StoreId};
-use weir_device::{Device, DirectReads};
+use weir_device::Device;
 use weir_host::{Host, Instant};
 use weir_jobs::Jobs;
 use weir_rpc::Addressee;
@@ -16,7 +16,7 @@ use crate::cache::FlashCache;
 use crate::config::Config;
 use crate::disks::Disks;
 use crate::jobs::JobQueue;
-use crate::reads::DirectRead;
+use crate::reads::Reads;
 use crate::recorder_queue::RecorderQueue;
 use crate::store::Store;
 
@@ -27,7 +27,7 @@ pub struct Node {
     /// The store is replaced, under a new incarnation, when a disk turns up that it has not read.
     pub store: RefCell<Rc<Store>>,
     pub cache: Rc<FlashCache>,
-    pub direct_reads: DirectReads<DirectRead>,
+    pub reads: Rc<Reads>,
     pub jobs: Jobs,
     pub announced: RefCell<Announced>,
     /// Repairs have their own queue, because other jobs get less of the disks and may run for a long time.

@@ -4,22 +4,15 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::{Bytes, BytesMut};
-use futures::future::{join, join_all};
-use smallvec::SmallVec;
+use bytes::Bytes;
+use futures::future::join;
 use weir_cache::{Cache, Run};
-use weir_core::slot::{self, bytes_of};
-use weir_core::{Heat, PieceId};
-use weir_device::{DirectRequest, Priority};
+use weir_core::{Heat, PieceId, slot};
+use weir_device::Device;
 use weir_host::{Host, Signal};
-use weir_wire::node::Class;
 
 use super::layout::Layout;
-use crate::checking::first_damaged;
 use crate::store::{CacheRegion, Store};
-
-/// This bounds the memory of reads under way.
-const MAX_READING_SLOTS: u32 = 32 << 10;
 
 pub struct Shard {
     pub(super) host: Host,
@@ -36,7 +29,6 @@ pub struct Shard {
     pub(super) is_writing: Cell<bool>,
     /// It is about to be replaced by a smaller one, and begins no further write.
     pub(super) is_retired: Cell<bool>,
-    reading_slots: Cell<u32>,
 }
 
 impl Shard {
@@ -55,7 +47,6 @@ impl Shard {
             is_unsaved: Cell::new(false),
             is_writing: Cell::new(false),
             is_retired: Cell::new(false),
-            reading_slots: Cell::new(0),
         })
     }
 
@@ -79,61 +70,13 @@ impl Shard {
         self.cache.borrow_mut().forget(piece, slots)
     }
 
-    pub fn is_overloaded(&self) -> bool {
-        self.reading_slots.get() >= MAX_READING_SLOTS
-    }
-
-    /// Starts a client's read of `slots`, if `runs` have all of them in one place and the device has room for it.
-    pub fn try_read(&self, runs: &[Run], slots: Range<u32>) -> Option<DirectRequest> {
-        let (first, last) = (runs.first()?, runs.last()?);
-        let continues = |pair: &[Run]| {
-            pair[0].end() == pair[1].first && pair[0].address + pair[0].slots == pair[1].address
-        };
-        let has_all = first.first <= slots.start && slots.end <= last.end() && runs.windows(2).all(continues);
-        if !has_all || runs.iter().any(|run| run.is_filling) {
-            return None;
-        }
-        let offset = self.layout.slot_offset(first.address + (slots.start - first.first));
-        self.region.device.try_read(Class::Client, offset, bytes_of(slots.len() as u32) as usize)
+    /// Returns where the slot with this address lies.
+    pub fn locate(&self, address: u32) -> (&Device, u64) {
+        (&self.region.device, self.layout.slot_offset(address))
     }
 
     pub fn unmask(&self, piece: PieceId, first: u32, slots: &mut [u8]) {
         self.layout.toggle_mask(piece, first, slots);
-    }
-
-    /// Reads consecutive runs of one piece. If they cannot be read, or are not what the index says, it forgets them.
-    pub async fn read(&self, runs: &[Run], priority: Priority) -> Option<Bytes> {
-        let (first, last) = (runs.first()?, runs.last()?);
-        let count = last.end() - first.first;
-        self.reading_slots.update(|slots| slots + count);
-        let masked = self.read_masked(runs, priority).await;
-        self.reading_slots.update(|slots| slots - count);
-        if let Some(mut slots) = masked {
-            self.unmask(first.piece, first.first, &mut slots);
-            let slots = slots.freeze();
-            if first_damaged(&self.host, &slots).await.is_none() {
-                return Some(slots);
-            }
-        }
-        runs.iter().for_each(|run| self.cache.borrow_mut().forget_stale(*run));
-        None
-    }
-
-    async fn read_masked(&self, runs: &[Run], priority: Priority) -> Option<BytesMut> {
-        let read = |runs: &[Run]| {
-            let bytes = bytes_of(runs.iter().map(|run| run.slots).sum());
-            self.region.device.read(priority, self.layout.slot_offset(runs[0].address), bytes as usize)
-        };
-        let adjacent: SmallVec<[_; 2]> =
-            runs.chunk_by(|one, next| one.address + one.slots == next.address).collect();
-        if let [all] = adjacent[..] {
-            return read(all).await.ok();
-        }
-        let parts = Box::pin(join_all(adjacent.into_iter().map(read))).await;
-        let parts = parts.into_iter().collect::<Result<Vec<_>, _>>().ok()?;
-        let mut all = BytesMut::with_capacity(parts.iter().map(BytesMut::len).sum());
-        parts.iter().for_each(|part| all.extend_from_slice(part));
-        Some(all)
     }
 
     /// Queues `reserved` runs to be written from unmasked `slots`, which start at index `first`. If there are

@@ -7,19 +7,17 @@ use std::io;
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use smallvec::SmallVec;
 use weir_core::PieceId;
-use weir_core::slot::{MAX_STORED_SLOTS, SLOT_BYTES, bytes_of};
-use weir_device::{AtBadSector, DirectRequest, PAGE_BYTES, Priority, Tier};
-use weir_host::Host;
+use weir_core::slot::{self, MAX_STORED_SLOTS, SLOT_BYTES, bytes_of};
+use weir_device::{AtBadSector, Device, PAGE_BYTES, Priority, Tier};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 
-use super::Store;
 use super::disk::Disk;
-use crate::checking::first_damaged;
-use crate::format::{Address, Salt};
+use super::{Admitted, Store};
+use crate::format::Address;
 
 /// Slots that have been read from a device, with the salt removed.
 pub(super) struct Fetched {
@@ -35,6 +33,13 @@ pub(super) struct Part {
     pub disk: Option<Rc<Disk>>,
     offset: u64,
     bytes: usize,
+}
+
+impl Part {
+    fn quick_device(&self) -> Option<&Device> {
+        let disk = self.disk.as_ref().filter(|_| self.bytes.is_multiple_of(SLOT_BYTES))?;
+        disk.for_reading().ok().filter(|device| disk.tier == Tier::Flash || device.has_quick_reads())
+    }
 }
 
 pub(super) type Plan = SmallVec<[Part; 2]>;
@@ -58,12 +63,28 @@ impl Store {
         damaged.map_or(Ok(slots), |at| Err(NodeError::Damaged { at }))
     }
 
-    /// Starts a client's read, if the slots lie together on one device and that has room for it.
-    pub fn try_read(&self, piece: PieceId, slots: Range<u32>) -> Option<(DirectRequest, Salt)> {
-        let plan = self.plan(piece, slots).ok()?;
-        let [Part { disk: Some(disk), offset, bytes }] = &plan[..] else { return None };
-        let device = disk.for_reading().ok()?;
-        Some((device.try_read(Class::Client, *offset, *bytes)?, self.salt()))
+    /// Offers each stretch of the slots with its device and its offset there, if they all lie whole on devices that do not
+    /// seek. Otherwise it offers none, and returns false.
+    pub fn locate_on_quick_devices(
+        &self,
+        piece: PieceId,
+        slots: Range<u32>,
+        mut offer: impl FnMut(Range<u32>, &Device, u64),
+    ) -> bool {
+        let (mut first, plan) = (slots.start, self.plan(piece, slots).unwrap_or_default());
+        if plan.is_empty() || plan.iter().any(|part| part.quick_device().is_none()) {
+            return false;
+        }
+        for (part, device) in plan.iter().filter_map(|part| Some((part, part.quick_device()?))) {
+            let end = first + (part.bytes / SLOT_BYTES) as u32;
+            offer(std::mem::replace(&mut first, end)..end, device, part.offset);
+        }
+        true
+    }
+
+    /// Reads of flash are counted apart, so that a queue at the spindles does not shut them out.
+    pub fn admit_quick_read(&self, who: Priority, slots: u32) -> Result<Admitted, NodeError> {
+        self.admit(&self.pending_quick_reads, who, slots)
     }
 
     /// Answers a probe with a real read of flash, so that it waits as a client's would. A node without flash
@@ -89,7 +110,7 @@ impl Store {
         let (mut last_mismatch, mut has_failed) = (None, false);
         loop {
             let plan = self.plan(piece, wanted.clone())?;
-            let mut slots = match read_parts(&self.host, &plan, who, at_bad_sector).await {
+            let mut slots = match read_parts(&plan, who, at_bad_sector).await {
                 Ok(slots) => slots,
                 Err(_) if std::mem::replace(&mut has_failed, true) => return Err(NodeError::DiskFailed),
                 Err(error) => {
@@ -99,7 +120,7 @@ impl Store {
             };
             self.salt().toggle(piece, wanted.start, &mut slots);
             let slots = slots.freeze();
-            let Some(nth) = first_damaged(&self.host, &slots).await else {
+            let Some(nth) = slot::first_damaged(&slots) else {
                 return Ok(Fetched { slots, damaged: None });
             };
             let (index, (disk, offset)) = (wanted.start + nth as u32, place_of(&plan, nth * SLOT_BYTES));
@@ -177,12 +198,7 @@ fn place_of(plan: &Plan, mut position: usize) -> (Option<&Rc<Disk>>, u64) {
     unreachable!("the position is within the read")
 }
 
-async fn read_parts(
-    host: &Host,
-    plan: &Plan,
-    who: Priority,
-    at_bad_sector: AtBadSector,
-) -> io::Result<BytesMut> {
+async fn read_parts(plan: &Plan, who: Priority, at_bad_sector: AtBadSector) -> io::Result<BytesMut> {
     let read = async |part: &Part| match &part.disk {
         Some(disk) => {
             let read =
@@ -195,11 +211,5 @@ async fn read_parts(
         return read(only).await;
     }
     let parts = join_all(plan.iter().map(read)).await.into_iter().collect::<io::Result<Vec<_>>>()?;
-    let mut all = BytesMut::with_capacity(plan.iter().map(|part| part.bytes).sum());
-    let concatenated = host.offload_if_large(all.capacity(), move || {
-        parts.iter().for_each(|part| all.put_slice(part));
-        (all, parts)
-    });
-    // The parts come back, because memory is cheapest to free on the thread that allocated it.
-    Ok(concatenated.await.0)
+    Ok(Bytes::from(parts.concat()).into())
 }

@@ -313,17 +313,24 @@ fn an_open_piece_that_was_given_up_is_not_intact_and_is_reported_through_any_res
 
 #[test]
 fn an_open_piece_that_comes_back_with_its_spindle_is_not_intact() {
-    let mut rig = Rig::small(1);
-    let opened = give_up_open_pieces(&rig, 3);
-    rig.drives(SPINDLE)[0].revive();
-    command(&rig, SPINDLE, DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false }).unwrap();
-    for _ in 0..2 {
-        rig.world.run_for(10 * SECOND);
-        assert!(rig.piece_list().iter().any(|&(_, _, reserved_slots)| reserved_slots > 0));
-        assert!((1..=3).all(|piece| !rig.fence(piece, opened).unwrap().intact));
-        rig.process.lose_power();
-        rig.restart();
-    }
+    let pieces_back_with = |spindle: &str| {
+        let mut rig = Rig::small(1);
+        let opened = give_up_open_pieces(&rig, 3);
+        rig.drives(spindle)[0].revive();
+        command(&rig, spindle, DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false })
+            .unwrap();
+        [(); 2].map(|()| {
+            rig.world.run_for(10 * SECOND);
+            let back = rig.piece_list().iter().filter(|&&(_, _, reserved_slots)| reserved_slots > 0).count();
+            assert!((1..=3).all(|piece| !rig.fence(piece, opened).unwrap().intact));
+            rig.process.lose_power();
+            rig.restart();
+            back
+        })
+    };
+    // A piece stays lost if its record was due to be logged just when it was given up.
+    let back = [0, 1, 2].map(|nth| pieces_back_with(&format!("slow/spindle-{nth}")));
+    assert!(back.contains(&[1, 1]) && back.iter().all(|[first, second]| first == second), "{back:?}");
 }
 
 #[test]
