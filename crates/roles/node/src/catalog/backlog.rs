@@ -1,6 +1,9 @@
 //! Tracks the slots that are in the journal and not yet on a spindle, and chooses which pieces to destage
 //! next.
 //!
+//! Most logs are flushed and deleted while they are still here, and then cost the spindles
+//! nothing. So a slot stays until the journal needs its room or it has grown old.
+//!
 //! A destage costs one seek however little it moves. For a given journal size, the seeks are fewest when each
 //! piece is destaged at a size proportional to the square root of its write rate. Choosing the piece with the
 //! highest product of slots and age achieves that.
@@ -24,12 +27,12 @@ const HIGH_FILL: f32 = 0.68;
 /// which costs four tenths more seeks, and spares compaction seven tenths of its moves.
 const HIGH_FILL_AFTER_SHORTAGE: f32 = 0.38;
 const SHORTAGE_IS_RECENT_FOR: Duration = Duration::from_secs(30);
-/// Above this fill, a small piece that has been closed waits for its turn like any other, and shares a sync with them.
-const LOW_FILL: f32 = 0.5;
 /// A crowded cell's cleaners delete a log's extents within seconds. Busy spindles then destage only above this fill.
 const FILL_WHILE_AWAITING_CLEANERS: f32 = 0.85;
-/// A smaller journal does not hold a second of a busy node's writes.
-const LEAST_SLOTS_TO_AWAIT_CLEANERS: u32 = 4000;
+/// A smaller journal does not hold a second of a busy node's writes, so no flush would come in time.
+const LEAST_SLOTS_TO_AWAIT_FLUSHES: u32 = 4000;
+/// In such a journal, busy spindles take no piece below this fill. Above it a small piece waits for a round, and shares its sync.
+const LOW_FILL: f32 = 0.5;
 const CLEANING_IS_RECENT_FOR: Duration = Duration::from_secs(3);
 /// Above this fill, every spindle destages, and freeing space soon matters more than saving seeks later.
 const CRITICAL_FILL: f32 = 0.9;
@@ -47,15 +50,15 @@ const ROUND: RoundLimits = RoundLimits { pieces: 8, least_score_share: 0.25 };
 const CLOSED_AGE_FACTOR: f32 = 4.0;
 /// A piece with this many slots in the journal gains little by waiting for more.
 const READY_SLOTS: usize = 256;
+/// A piece that takes an eighth of the journal in this time would fill it before its log could be flushed.
+const OUTRUNS_FLUSHES_WITHIN: Duration = Duration::from_millis(250);
 /// The most slots that one destage of a piece takes.
 pub const MAX_STEP_SLOTS: u32 = 1024;
 /// A run of this many slots is read on its own, because copying it would cost more than a separate read.
 const LONG_RUN_SLOTS: usize = 32;
-/// A journal keeps this many slots for bursts and for slow pieces. Half of any more room is used to delay destaging,
-/// because slots that are deleted meanwhile never have to be written to a spindle.
-const ESSENTIAL_SLOTS: u32 = 1 << 18;
-/// How long a slot may stay in a journal for each [`ESSENTIAL_SLOTS`] of its size, even if there is room to spare.
+/// How long a slot may stay in a journal for each [`GIB_SLOTS`] of its size, even if there is room to spare.
 const MAX_AGE: Duration = Duration::from_secs(10);
+const GIB_SLOTS: u32 = 1 << 18;
 
 /// Which pieces are destaged along with the best one on their spindle, in a round that is meant to free space.
 struct RoundLimits {
@@ -72,10 +75,8 @@ struct Tail {
     first: u32,
     addresses: VecDeque<Address>,
     since: Instant,
-    is_ready: bool,
-    /// Whether recovery found this tail. Recovery may be waiting for its segments, however empty the journal
-    /// is.
-    is_recovered: bool,
+    /// Whether it is destaged however empty the journal is, step after step.
+    is_leaving: bool,
     may_grow: bool,
     /// While the tail is scheduled for destaging, this is the size that it had when it was scheduled.
     scheduled: Option<u32>,
@@ -104,14 +105,9 @@ pub struct Backlog {
     shortage_is_recent_until: Instant,
     urgent_cleaning_is_recent_until: Instant,
     next_look_for_spare_rounds: Instant,
-    /// The pieces that gain nothing by waiting for more slots, oldest first. Some may have been destaged or
-    /// deleted since.
-    ready: VecDeque<PieceId>,
+    /// The pieces that are leaving, and are ready for their next step. Some may have been deleted since.
+    leaving: Vec<PieceId>,
     due: Vec<(DeviceId, PieceId)>,
-    /// The pieces that have enough slots for a full destage in the write buffer. If they waited, those slots
-    /// would have to be read back from flash.
-    buffered_steps: Vec<PieceId>,
-    /// While this is so, pieces that are ready wait for more slots and share their syncs, unless the journal is half full.
     pub are_spindles_busy: bool,
     pub write_buffer: WriteBuffer,
 }
@@ -189,7 +185,7 @@ impl Backlog {
 
     /// Whether slots stay for as long as the journal can keep them, since they are likely to be deleted meanwhile.
     fn awaits_cleaners(&self, now: Instant) -> bool {
-        self.nominal_slots >= LEAST_SLOTS_TO_AWAIT_CLEANERS
+        self.nominal_slots >= LEAST_SLOTS_TO_AWAIT_FLUSHES
             && self.are_spindles_busy
             && now < self.urgent_cleaning_is_recent_until
     }
@@ -205,8 +201,7 @@ impl Backlog {
             first: index,
             addresses: VecDeque::new(),
             since: now,
-            is_ready: false,
-            is_recovered: false,
+            is_leaving: false,
             may_grow: true,
             scheduled: None,
         });
@@ -239,7 +234,6 @@ impl Backlog {
 
     pub fn unschedule(&mut self, piece: PieceId) {
         let Some(tail) = self.tails.get_mut(&piece) else { return };
-        tail.is_ready = false;
         if let Some(slots) = tail.scheduled.take() {
             self.scheduled_slots -= slots;
             let pieces = self.scheduled_pieces.get_mut(&tail.spindle).expect("this piece is counted");
@@ -250,54 +244,49 @@ impl Backlog {
         }
     }
 
-    /// Notes that a piece's tail has grown, or that it cannot grow any more.
+    /// Notes that a piece's tail has changed, or that it cannot grow any more.
     pub fn update_readiness(&mut self, piece: PieceId, may_grow: bool) {
+        let (is_busy, is_half_full) = (self.are_spindles_busy, self.has_more_waiting_than(LOW_FILL));
         let Some(tail) = self.tails.get_mut(&piece) else { return };
         tail.may_grow = may_grow;
-        if !tail.is_ready && (!may_grow || tail.addresses.len() >= READY_SLOTS) {
-            tail.is_ready = true;
-            self.ready.push_back(piece);
-        }
-        if tail.scheduled.is_none()
-            && tail.addresses.len() >= MAX_STEP_SLOTS as usize
-            && self.write_buffer.find(piece, tail.first..tail.first + 1).next().is_some()
-        {
-            self.buffered_steps.push(piece);
+        if tail.scheduled.is_none() {
+            let is_long = tail.addresses.len() >= READY_SLOTS;
+            let has_turn = if is_long { !is_busy || is_half_full } else { !is_busy && !is_half_full };
+            tail.is_leaving |= has_turn && self.nominal_slots < LEAST_SLOTS_TO_AWAIT_FLUSHES;
+            tail.is_leaving &= is_long || !may_grow;
+            self.leaving.extend(tail.is_leaving.then_some(piece));
         }
     }
 
-    /// Notes that recovery has found all of a piece's tail.
+    /// Notes that slots have been appended to a piece's tail.
+    pub fn grown(&mut self, piece: PieceId, may_grow: bool, now: Instant) {
+        let Some(tail) = self.tails.get_mut(&piece) else { return };
+        let eighths = tail.addresses.len() as u32 / (self.nominal_slots / 8).max(1);
+        tail.is_leaving |= now - tail.since < OUTRUNS_FLUSHES_WITHIN * eighths;
+        self.update_readiness(piece, may_grow);
+    }
+
+    /// Notes that recovery has found all of a piece's tail. Recovery may be waiting for its segments, however empty the journal is.
     pub fn recovered(&mut self, piece: PieceId) {
-        self.tails.get_mut(&piece).into_iter().for_each(|tail| tail.is_recovered = true);
+        self.tails.get_mut(&piece).into_iter().for_each(|tail| tail.is_leaving = true);
         self.update_readiness(piece, false);
     }
 
     pub fn max_age(&self) -> Duration {
-        MAX_AGE * (self.nominal_slots / ESSENTIAL_SLOTS).max(1)
+        MAX_AGE * (self.nominal_slots / GIB_SLOTS).max(1)
     }
 
-    pub fn schedule_older_than(&mut self, age: Duration, space: &Space, now: Instant) {
-        let old = self.tails.iter().filter(|(_, tail)| now - tail.since >= age);
-        for piece in old.map(|(&piece, _)| piece).collect::<Vec<_>>() {
-            self.schedule(piece, space);
+    pub fn let_go_older_than(&mut self, age: Duration, now: Instant) {
+        for (&piece, tail) in self.tails.iter_mut().filter(|(_, tail)| now - tail.since >= age) {
+            tail.is_leaving = true;
+            self.leaving.push(piece);
         }
     }
 
     /// Schedules what the journal's `fill` calls for, and returns all that has been scheduled since the last call.
     /// Each piece stays scheduled until [`Backlog::pop_destaged`] or [`Backlog::unschedule`].
     pub fn take_due(&mut self, fill: f32, space: &Space, now: Instant) -> Vec<(DeviceId, PieceId)> {
-        std::mem::take(&mut self.buffered_steps).into_iter().for_each(|piece| self.schedule(piece, space));
-        let delayed_slots = self.delayed_slots(now);
-        while (delayed_slots == 0 || self.slots > self.scheduled_slots + delayed_slots)
-            && let Some(piece) = self.ready.pop_front()
-        {
-            let goes_at_once = |tail: &Tail| tail.is_recovered || tail.addresses.len() >= READY_SLOTS;
-            if self.tails.get(&piece).is_some_and(goes_at_once) || !self.has_more_waiting_than(LOW_FILL) {
-                self.schedule(piece, space);
-            }
-        }
-        // A few stale entries are dropped each time, so that the queue cannot grow without bound.
-        while self.ready.pop_front_if(|piece| !self.tails.contains_key(piece)).is_some() {}
+        std::mem::take(&mut self.leaving).into_iter().for_each(|piece| self.schedule(piece, space));
         self.schedule_for_room(fill, space, now);
         if (self.next_look_for_spare_rounds..self.spare_rounds_until).contains(&now)
             && !self.awaits_cleaners(now)
@@ -310,13 +299,6 @@ impl Backlog {
             self.rested_at.insert(round[0].0, now + REST_PER_SEEK * (round.len() as u32 + 1));
         }
         std::mem::take(&mut self.due)
-    }
-
-    /// How many slots the journal gathers before it destages pieces that are ready.
-    fn delayed_slots(&self, now: Instant) -> u32 {
-        let fill = if self.awaits_cleaners(now) { FILL_WHILE_AWAITING_CLEANERS } else { LOW_FILL };
-        let for_busy_spindles = if self.are_spindles_busy { self.nominal_slots as f32 * fill } else { 0.0 };
-        (self.nominal_slots.saturating_sub(ESSENTIAL_SLOTS) / 2).max(for_busy_spindles as u32)
     }
 
     fn has_more_waiting_than(&self, fill: f32) -> bool {
@@ -401,25 +383,30 @@ mod tests {
     use super::*;
     use crate::format::{FlashGeometry, SpindleGeometry};
 
-    #[test]
-    fn a_piece_that_is_ready_waits_for_busy_spindles_until_the_journal_is_half_full_and_longer_for_cleaners()
-    {
+    /// Returns how many slots a piece has when it is first due, if it gets a hundred after each `pause`.
+    fn due_at(pause: Duration, awaits_cleaners: bool) -> Option<u32> {
         let (spindle, mut space) = (DeviceId(1), Space::default());
         space.add_spindle(spindle, SpindleGeometry::of(64 << 20).unwrap());
         space.set_access(spindle, Access::Full);
-        let is_due = |(are_spindles_busy, is_cleaning_urgent), slots| {
-            let mut backlog = Backlog { are_spindles_busy, ..Backlog::new(4000) };
-            if is_cleaning_urgent {
-                backlog.note_urgent_cleaning(Instant(0));
-            }
-            let first = Address::at(FlashGeometry::JOURNAL_OFFSET);
-            (0..slots)
-                .for_each(|index| backlog.add(PieceId(1), spindle, index, first.after(index), Instant(0)));
-            backlog.update_readiness(PieceId(1), true);
-            !backlog.take_due(slots as f32 / 4000.0, &space, Instant(0)).is_empty()
-        };
-        let due_at = |state| (300..4000).step_by(100).find(|&slots| is_due(state, slots));
-        assert_eq!([(false, true), (true, false), (true, true)].map(due_at), [300, 2100, 3500].map(Some));
+        let mut backlog = Backlog { are_spindles_busy: awaits_cleaners, ..Backlog::new(4000) };
+        let (first, mut now) = (Address::at(FlashGeometry::JOURNAL_OFFSET), Instant(0));
+        (100..4000).step_by(100).find(|&slots| {
+            now += pause;
+            backlog.note_urgent_cleaning(now);
+            (slots - 100..slots)
+                .for_each(|index| backlog.add(PieceId(1), spindle, index, first.after(index), now));
+            backlog.grown(PieceId(1), true, now);
+            !backlog.take_due(slots as f32 / 4000.0, &space, now).is_empty()
+        })
+    }
+
+    #[test]
+    fn a_piece_stays_until_the_journal_needs_room_and_longer_for_cleaners_unless_it_outruns_any_flush() {
+        let [steady, fast] = [100, 10].map(Duration::from_millis);
+        assert_eq!(
+            [due_at(steady, false), due_at(steady, true), due_at(fast, false)],
+            [2800, 3500, 500].map(Some)
+        );
     }
 
     #[test]

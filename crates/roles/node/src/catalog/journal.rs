@@ -115,7 +115,7 @@ impl Catalog {
             self.segments_mut().retain(id, first + nth, address.after(nth));
         }
         self.backlog.write_buffer.push(id, first, slot::slice(slots, 0, count));
-        self.backlog.update_readiness(id, may_grow);
+        self.backlog.grown(id, may_grow, now);
     }
 
     /// Notes that compaction has made a durable copy of a slot, unless the slot has left the journal meanwhile.

@@ -60,10 +60,7 @@ struct Gathered {
 
 impl Store {
     pub(super) fn destage_older_than(&self, age: Duration) {
-        {
-            let catalog = &mut *self.catalog.borrow_mut();
-            catalog.backlog.schedule_older_than(age, &catalog.space, self.host.now());
-        }
+        self.catalog.borrow_mut().backlog.let_go_older_than(age, self.host.now());
         self.dispatch_destages();
     }
 

@@ -49,3 +49,20 @@ fn three_copies_of_small_writes_take_under_five_times_their_size() {
 fn three_copies_of_mixed_writes_take_under_three_and_a_half_times_their_size() {
     assert!(3.0 * pages_for_each_slot(&[[1; 10].as_slice(), &[4; 7], &[16; 3]].concat()) < 3.5);
 }
+
+#[test]
+fn a_log_that_is_deleted_within_seconds_never_reaches_a_spindle_and_one_that_stays_does() {
+    let rig = Rig::new(1, config(256, 256 << 10, false));
+    let is_on_spindle =
+        |piece| rig.drives("slow").iter().any(|it| !it.find(needle(piece, 1199).as_bytes()).is_empty());
+    for first in (0..1200).step_by(40) {
+        (1..=2).for_each(|piece| rig.append(piece, 1200, first..first + 40).unwrap());
+        rig.world.run_for(SECOND / 20);
+    }
+    rig.seal_and_delete(&[(1, 1200), (2, 1200)], &[]);
+    rig.world.run_for(5 * SECOND);
+    rig.read(1, 100..1100).unwrap();
+    rig.seal_and_delete(&[], &[1]);
+    rig.world.run_for(10 * SECOND);
+    assert_eq!([1, 2].map(is_on_spindle), [false, true]);
+}
