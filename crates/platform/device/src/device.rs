@@ -14,7 +14,7 @@ use crate::dispatch::Dispatcher;
 use crate::scheduler::{Op, SLICE_BYTES};
 use crate::stand_in::StandIn;
 use crate::waiter::{Outcome, Ticket, Waiter};
-use crate::{DeviceConfig, DeviceStats, ErrorCounts, InjectedFaults, Priority, watchdog};
+use crate::{DeviceConfig, DeviceStats, ErrorCounts, InjectedFaults, Priority, Tier, watchdog};
 
 /// A cheap handle to a device.
 ///
@@ -134,7 +134,8 @@ impl Device {
         parts: Vec<Bytes>,
     ) -> io::Result<()> {
         let (who, bytes) = (who.into(), bytes_in(&parts));
-        if bytes <= SLICE_BYTES {
+        // Each slice pays for durability. On flash a second one still costs less than a sync after both.
+        if bytes <= if self.config().tier == Tier::Flash { 2 * SLICE_BYTES } else { SLICE_BYTES } {
             return self.change_pages(Op::DurableWrite, who, offset, bytes, parts).await;
         }
         let health = &self.0.dispatcher.health;

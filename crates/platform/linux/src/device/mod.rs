@@ -21,10 +21,10 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
 use tokio::sync::oneshot;
+use weir_host::Host;
 use weir_host::device::{
     BlockDevice, Completion, Devices, Durability, Transfer, aligned_buffer, covering, is_aligned,
 };
-use weir_host::{Host, MAX_INLINE_BYTES};
 
 use self::huge_pages::{ReadBuffers, WriteBuffers};
 use self::open::{Backing, OpenDevice};
@@ -32,6 +32,7 @@ use self::polling_threads::PollingThreads;
 use self::request::{Request, Wanted};
 use self::ring::{Ring, Submitter};
 use crate::crew::Lane;
+use crate::relief::most_inline_bytes;
 
 /// How requests reach the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,7 +122,7 @@ impl RealDevice {
         let device = &self.device;
         let is_long_write = || {
             matches!(request, Request::Write { .. })
-                && (request.remaining_bytes() >= MAX_INLINE_BYTES || self.writes.is_busy())
+                && (request.remaining_bytes() >= most_inline_bytes() || self.writes.is_busy())
         };
         let outcome = || {
             let buffers = self.read_buffers.clone();
