@@ -1,99 +1,138 @@
-//! Lends a node's connections to other threads, for as long as its own thread is short of time.
+//! Lends a node's connections to as many other threads as their load needs.
 //!
-//! Sockets and TLS take more of a small read's time than the store does, and they need none of its state. But a hand-over
+//! Sockets and TLS take more of a read's time than the store does, and they need none of its state. But a hand-over
 //! costs two wake-ups, so a node that is not busy keeps its connections, and starts no thread.
 
 mod pipe;
+mod staffing;
 mod stream;
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use weir_host::net::Stream;
+use weir_host::net::{Detached, Stream};
 use weir_host::{Host, Instant, Remote};
 
+use self::pipe::Pipe;
+use self::staffing::Usage;
 use self::stream::LendableStream;
 
 const WINDOW: Duration = Duration::from_millis(100);
-const LEND_ABOVE_BUSY_SHARE: f32 = 0.8;
-/// With fewer calls than this, something else is keeping the thread busy.
-const LEAST_CALLS_PER_SECOND: f32 = 30_000.0;
+/// A call costs a socket about as much as this many bytes.
+const CALL_BYTES: usize = 12 << 10;
 
 pub struct Connections {
     host: Host,
-    /// A thread that could not be started is not tried again.
-    threads: Vec<OnceCell<Option<Remote<Host>>>>,
+    most_threads: Cell<usize>,
+    threads: RefCell<Vec<Remote<Borrower>>>,
+    /// How many of the threads are in use. The others sleep.
+    borrowers: Cell<usize>,
     next_thread: Cell<usize>,
-    calls: Cell<u32>,
-    load: Cell<Load>,
+    /// The processor time of all borrowers in this window.
+    borrowed_nanos: Arc<AtomicU64>,
+    traffic_bytes: Cell<u64>,
+    /// When the window began, and this thread's processor time then.
+    window: Cell<(Instant, Duration)>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Load {
-    since: Instant,
-    busy_time: Duration,
-    /// While connections are lent, the calls a second that had kept the thread busy.
-    lent_at_rate: Option<f32>,
-}
-
-impl Load {
-    /// Connections come back by the rate of calls. The thread's own load says little once it has been relieved.
-    fn after(self, calls: u32, now: Instant, busy_time: Duration) -> Self {
-        let rate = calls as f32 / (now - self.since).as_secs_f32();
-        let is_busy = (busy_time - self.busy_time).div_duration_f32(now - self.since) > LEND_ABOVE_BUSY_SHARE;
-        let lent_at_rate = match self.lent_at_rate {
-            None => (is_busy && rate >= LEAST_CALLS_PER_SECOND).then_some(rate),
-            Some(earlier) => (rate >= earlier / 2.0).then_some(earlier),
-        };
-        Self { since: now, busy_time, lent_at_rate }
-    }
+struct Borrower {
+    host: Host,
+    borrowed_nanos: Arc<AtomicU64>,
+    /// When it last added to those, and its processor time then.
+    reported: Cell<(Instant, Duration)>,
 }
 
 impl Connections {
     pub fn new(host: &Host, most_threads: usize) -> Rc<Self> {
-        let (threads, (next_thread, calls, load)) = (vec![OnceCell::new(); most_threads], Default::default());
-        Rc::new(Self { host: host.clone(), threads, next_thread, calls, load })
+        let (threads, borrowers, next_thread, borrowed_nanos, traffic_bytes, window) = Default::default();
+        let (host, most_threads) = (host.clone(), Cell::new(most_threads));
+        Rc::new(Self {
+            host,
+            most_threads,
+            threads,
+            borrowers,
+            next_thread,
+            borrowed_nanos,
+            traffic_bytes,
+            window,
+        })
     }
 
     pub fn adopt(self: &Rc<Self>, stream: Rc<dyn Stream>) -> Rc<dyn Stream> {
-        if self.threads.is_empty() { stream } else { Rc::new(LendableStream::new(self.clone(), stream)) }
+        if self.most_threads.get() == 0 { stream } else { Rc::new(LendableStream::new(self.clone(), stream)) }
     }
 
     pub fn note_call(&self) {
-        self.calls.update(|calls| calls.saturating_add(1));
+        self.note_traffic(CALL_BYTES);
     }
 
-    fn should_be_lent(&self, now: Instant) -> bool {
-        if now - self.load.get().since >= WINDOW {
-            let mut load = self.load.get().after(self.calls.take(), now, self.host.busy_time());
-            if self.host.buggify() {
-                load.lent_at_rate = Some(f32::INFINITY);
-            }
-            self.load.set(load);
+    fn note_traffic(&self, bytes: usize) {
+        self.traffic_bytes.update(|traffic| traffic + bytes as u64);
+    }
+
+    /// Returns among how many threads the connections should be spread. Each moves anew when that changes.
+    fn borrowers(&self, now: Instant) -> usize {
+        let (began, busy_before) = self.window.get();
+        if now - began >= WINDOW {
+            let (busy, elapsed) = (self.host.busy_time(), now - began);
+            self.window.set((now, busy));
+            let usage = Usage {
+                own_share: busy.saturating_sub(busy_before).div_duration_f32(elapsed),
+                borrowers_share: Duration::from_nanos(self.borrowed_nanos.swap(0, Relaxed))
+                    .div_duration_f32(elapsed),
+                traffic: self.traffic_bytes.take() as f32 / elapsed.as_secs_f32(),
+                cores_are_short: self.host.cores_are_short(),
+            };
+            let most = self.most_threads.get();
+            self.employ(match self.host.buggify() {
+                true => self.host.random() as usize % (most + 1),
+                false => usage.borrowers_after(self.borrowers.get(), most),
+            });
         }
-        self.load.get().lent_at_rate.is_some()
+        self.borrowers.get()
     }
 
-    fn next_thread(&self) -> Option<&Remote<Host>> {
-        let nth = self.next_thread.replace((self.next_thread.get() + 1) % self.threads.len());
-        let start = || self.host.start_thread("connections", |host| Rc::new(host.clone())).ok();
-        self.threads[nth].get_or_init(start).as_ref()
+    fn employ(&self, wanted: usize) {
+        let mut threads = self.threads.borrow_mut();
+        while threads.len() < wanted.min(self.most_threads.get()) {
+            let borrowed_nanos = self.borrowed_nanos.clone();
+            let make = |host: &Host| {
+                Rc::new(Borrower { host: host.clone(), borrowed_nanos, reported: Cell::default() })
+            };
+            match self.host.start_thread("connections", make) {
+                Ok(thread) => threads.push(thread),
+                Err(_) => self.most_threads.set(threads.len()),
+            }
+        }
+        self.borrowers.set(wanted.min(threads.len()));
+    }
+
+    /// There must be a borrower.
+    fn lend(&self, stream: Detached) -> Pipe {
+        self.next_thread.update(|last| (last + 1) % self.borrowers.get());
+        let pipe = Pipe::default();
+        let lent = pipe.clone();
+        self.threads.borrow()[self.next_thread.get()].send(move |borrower| {
+            let borrower = borrower.clone();
+            borrower
+                .host
+                .clone()
+                .spawn(async move { lent.carry(&borrower.host, stream, || borrower.report()).await });
+        });
+        pipe
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn connections_are_lent_once_many_calls_keep_the_thread_busy_and_until_they_have_halved() {
-        let mut load = Load::default();
-        let is_lent_after = |(calls, share)| {
-            load = load.after(calls, load.since + WINDOW, load.busy_time + WINDOW.mul_f32(share));
-            load.lent_at_rate.is_some()
-        };
-        let phases = [(100, 1.0), (20_000, 0.7), (20_000, 0.9), (11_000, 0.2), (9000, 0.2)];
-        assert_eq!(phases.map(is_lent_after), [false, false, true, true, false]);
+impl Borrower {
+    fn report(&self) {
+        let (now, (then, busy_before)) = (self.host.recently(), self.reported.get());
+        if now - then >= WINDOW / 20 {
+            let busy = self.host.busy_time();
+            self.reported.set((now, busy));
+            self.borrowed_nanos.fetch_add(busy.saturating_sub(busy_before).as_nanos() as u64, Relaxed);
+        }
     }
 }

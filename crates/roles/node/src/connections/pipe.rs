@@ -106,12 +106,15 @@ impl Pipe {
         wake_after(state, wakers);
     }
 
-    /// The borrower's task.
-    pub async fn carry(self, host: Host, stream: Detached) {
+    /// The borrower's task, which calls `report` whenever it has work.
+    pub async fn carry(self, host: &Host, stream: Detached, report: impl Fn()) {
         let returned = async {
             let (stream, mut unwritten, mut buffer) = (stream.attach()?, Vec::new(), BytesMut::new());
             {
-                let moving = poll_fn(|cx| self.poll_move(cx, &*stream, &mut unwritten, &mut buffer));
+                let moving = poll_fn(|cx| {
+                    report();
+                    self.poll_move(cx, &*stream, &mut unwritten, &mut buffer)
+                });
                 let lingered = async {
                     poll_fn(|_| if self.state().is_closed { Poll::Ready(()) } else { Poll::Pending }).await;
                     host.sleep(LINGER).await;

@@ -27,6 +27,8 @@ pub struct LendableStream {
     /// A writer that waits in one place must try again in the next.
     blocked_writer: Cell<Option<Waker>>,
     kept_until: Cell<Instant>,
+    /// How many borrowers there were when it was lent.
+    lent_among: Cell<usize>,
     peer: Option<Identity>,
     origin: Option<IpAddr>,
 }
@@ -39,7 +41,7 @@ enum Place {
 
 impl LendableStream {
     pub fn new(connections: Rc<Connections>, stream: Rc<dyn Stream>) -> Self {
-        let (peer, origin, (unread, blocked_writer, kept_until)) =
+        let (peer, origin, (unread, blocked_writer, kept_until, lent_among)) =
             (stream.peer().cloned(), stream.origin(), Default::default());
         Self {
             connections,
@@ -47,19 +49,17 @@ impl LendableStream {
             unread,
             blocked_writer,
             kept_until,
+            lent_among,
             peer,
             origin,
         }
     }
 
     fn lend(&self) -> io::Result<()> {
-        let Some(thread) = self.connections.next_thread() else { return Ok(()) };
         let Place::Here(stream) = self.leave_place() else {
             unreachable!("only a stream that is here is lent")
         };
-        let (stream, pipe) = (stream.detach()?, Pipe::default());
-        self.place.replace(Place::Lent(pipe.clone()));
-        thread.send(move |host| host.spawn(pipe.carry((**host).clone(), stream)));
+        self.place.replace(Place::Lent(self.connections.lend(stream.detach()?)));
         Ok(())
     }
 
@@ -67,6 +67,13 @@ impl LendableStream {
         self.leave_place();
         self.place.replace(Place::Here(stream?.attach()?));
         Ok(())
+    }
+
+    fn counted(&self, moved: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        moved.map_ok(|bytes| {
+            self.connections.note_traffic(bytes);
+            bytes
+        })
     }
 
     fn leave_place(&self) -> Place {
@@ -85,16 +92,19 @@ impl LendableStream {
             into.unsplit(self.unread.take());
             return Poll::Ready(Ok(unread_bytes));
         }
-        let now = self.connections.host.now();
-        let should_be_lent = self.connections.should_be_lent(now) && now >= self.kept_until.get();
+        let now = self.connections.host.recently();
+        let borrowers = self.connections.borrowers(now);
+        let should_be_lent = borrowers > 0 && now >= self.kept_until.get();
         if should_be_lent && matches!(*self.place.borrow(), Place::Here(_)) {
+            self.lent_among.set(borrowers);
             self.lend()?;
         }
+        let wants_back = !should_be_lent || self.lent_among.get() != borrowers;
         loop {
             let returned = match &*self.place.borrow() {
                 Place::Here(stream) => return read(&**stream, cx, into),
                 Place::Lost => return Poll::Ready(Ok(0)),
-                Place::Lent(pipe) => match ready!(pipe.poll_read(cx, into, !should_be_lent)) {
+                Place::Lent(pipe) => match ready!(pipe.poll_read(cx, into, wants_back)) {
                     Either::Left(bytes) => return Poll::Ready(Ok(bytes)),
                     Either::Right(returned) => returned,
                 },
@@ -111,7 +121,7 @@ impl Stream for LendableStream {
         into: &mut BytesMut,
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>> {
-        self.read_with(cx, into, |stream, cx, into| stream.poll_read(cx, into, wanted_bytes))
+        self.counted(self.read_with(cx, into, |stream, cx, into| stream.poll_read(cx, into, wanted_bytes)))
     }
 
     fn poll_read_rest(
@@ -123,7 +133,9 @@ impl Stream for LendableStream {
         if missing_bytes > MAX_INLINE_BYTES {
             self.kept_until.set(self.connections.host.now() + KEPT_AFTER_LARGE_CALL);
         }
-        self.read_with(cx, into, |stream, cx, into| stream.poll_read_rest(cx, into, missing_bytes))
+        self.counted(
+            self.read_with(cx, into, |stream, cx, into| stream.poll_read_rest(cx, into, missing_bytes)),
+        )
     }
 
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
@@ -145,7 +157,7 @@ impl Stream for LendableStream {
         if written.is_pending() {
             self.blocked_writer.set(Some(cx.waker().clone()));
         }
-        written
+        self.counted(written)
     }
 
     /// A borrower checks this itself.

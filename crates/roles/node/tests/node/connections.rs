@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_core::{Heat, PieceId};
+use weir_node::Config;
 use weir_rpc::Link;
 use weir_wire::node::{Class, Read};
 
@@ -11,7 +12,8 @@ use crate::rig::*;
 #[test]
 fn calls_are_answered_rightly_while_their_connection_moves_between_threads() {
     for seed in 0..10 {
-        let mut rig = Rig::new(seed, config(256, 256 << 10, false));
+        let threads = 1 + seed as usize % 3;
+        let mut rig = Rig::new(seed, Config { connection_threads: threads, ..config(256, 256 << 10, false) });
         rig.put(1, 400).unwrap();
         // That has the node lend its connections, and take them back, every few tenths of a second.
         rig.world.adjust(|conditions| conditions.buggify_rate = 0.5);
@@ -35,7 +37,7 @@ fn calls_are_answered_rightly_while_their_connection_moves_between_threads() {
             }
         }
         (0..length / 500).for_each(|nth| rig.read(2, nth * 500..nth * 500 + 500).unwrap());
-        assert_eq!(rig.process.threads(), 2, "seed {seed}: no connection was lent");
+        assert_eq!(rig.process.threads(), 1 + threads, "seed {seed}: no connection was lent");
     }
 }
 
