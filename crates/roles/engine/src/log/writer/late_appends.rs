@@ -22,7 +22,7 @@ const MAX_DOUBLINGS: u32 = 5;
 const LOOK_AGAIN: Duration = Duration::from_millis(5);
 /// This thread may have been held up itself, so it reads its sockets once more before it blames a node.
 const SECOND_LOOK_AFTER: Duration = Duration::from_micros(200);
-/// A log that has this many open extents asks for no more on account of a copy that trails.
+/// A log that has this many extents with room asks for no more on account of a copy that trails.
 const MAX_EXTENTS_AHEAD: usize = 3;
 
 /// What has been done about the last copy of the oldest append.
@@ -123,8 +123,8 @@ impl Writer {
             Trailing::SeenOnce => {
                 node.watch();
                 node.suspect();
-                let may_ask = self.openings.may_add()
-                    && self.state.extents().len() + self.openings.len() < MAX_EXTENTS_AHEAD;
+                let ahead = self.state.extents().iter().filter(|extent| extent.room() > 0).count();
+                let may_ask = self.openings.may_add() && ahead + self.openings.len() < MAX_EXTENTS_AHEAD;
                 let replacement = self.with_demand(queue, now, |demand| demand.replacement(vec![node.id]));
                 if let Some(request) = replacement.filter(|_| may_ask) {
                     self.open(request);
