@@ -238,6 +238,11 @@ impl Extents {
                 break;
             }
         }
+        let open = described.iter().filter(|extent| matches!(extent.state, ExtentState::Open { .. }));
+        for orphan in open.filter(|_| kept_log == KeptLog::IsCorrected) {
+            // It would keep the rectangle from being replaced for good.
+            self.seal_unless_in_use(orphan.number).await;
+        }
         if self.changes.get() == changes {
             self.agree_with(rectangle, &described, kept_log);
             return Ok(());

@@ -58,7 +58,7 @@ pub struct Keeper {
     log: Rc<Log>,
     accounting: Rc<Accounting>,
     checkpointer: Rc<Checkpointer>,
-    replacer: Replacer,
+    pub replacer: Replacer,
     sweeper: Sweeper,
     flusher: Worker,
     merger: Worker,

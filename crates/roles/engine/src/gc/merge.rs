@@ -4,7 +4,7 @@
 //! reads only the slots that have something live.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -12,15 +12,16 @@ use futures::future::{join_all, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Geometry, Heat, Scheme};
-use weir_format::extent::{IndexPage, Key, Name, Place, Subject};
+use weir_format::extent::{ColdExtent, IndexPage, Key, Name, Place, Subject};
 use weir_format::protection::Revealed;
-use weir_format::runs::Cause;
+use weir_format::runs::{Cause, Rectangle};
 use weir_wire::node::{Class, MAX_CALL_SLOTS};
+use weir_wire::types::lost_slots::Harm;
 
 use super::packing::{Entry, plain_bytes};
 use super::replacing::{ENTRIES_PER_STEP, Job, Replacer, Stop, Survivors, step_length};
 use crate::cell::SharedCell;
-use crate::extents::ColdEntry;
+use crate::extents::{ColdEntry, Location};
 use crate::fetch::ReadOptions;
 use crate::map::{Liveness, PassedOver};
 use crate::scheduler;
@@ -48,9 +49,20 @@ struct Cursor {
 #[derive(Clone, Copy)]
 struct Survivor {
     name: Name,
-    place: Place,
+    /// There is none if the entry is lost for good.
+    place: Option<Place>,
     /// This is an index among the cursors.
     source: usize,
+}
+
+impl Survivor {
+    fn slots(self) -> Range<u32> {
+        self.place.map_or(0..0, Place::slots)
+    }
+
+    fn stored_bytes(self) -> u32 {
+        self.place.map_or(0, Place::stored_bytes)
+    }
 }
 
 /// Slots of one source that lie in a row in one piece.
@@ -97,7 +109,7 @@ impl Replacer {
         }
         let sources =
             Vec::from_iter(merge.cursors.iter().map(|it| (it.source.extent.id.number, it.source.rectangle)));
-        let sizes = survivors.iter().map(|it| (it.name.key, it.place.stored_bytes())).collect();
+        let sizes = survivors.iter().map(|it| (it.name.key, it.stored_bytes())).collect();
         let heat_of = async |it: &Cursor| match it.live_bytes {
             0 => Vec::new(),
             _ => self.extent_reader.heat_of_extent(it.source.extent.id.number).await,
@@ -105,6 +117,26 @@ impl Replacer {
         let heat = join_all(merge.cursors.iter().map(heat_of)).await;
         self.replace(job, Survivors { sources, sizes, end, asked }, merge.entries(&survivors, &heat)).await?;
         Ok(dead_bytes as f64 / BLOCK_BYTES as f64)
+    }
+
+    async fn may_need(&self, rectangle: Rectangle) -> Result<bool, Stop> {
+        let has_summary =
+            self.live_summary().summary.into_iter().any(|at| rectangle.contains(Name::summary(at)));
+        Ok(has_summary || self.map.may_refer_to(rectangle).await?)
+    }
+
+    /// Takes in what a survey has been told of the slots that nothing can bring back.
+    pub fn note_harms(&self, harms: &[Harm]) {
+        let hopeless = harms.iter().filter(|harm| !harm.has_hope && harm.extent.is_cold());
+        self.hopeless.replace(hopeless.map(|harm| (harm.extent, harm.slots.clone())).collect());
+    }
+
+    fn is_hopeless(&self, extent: ColdExtent, place: Place) -> bool {
+        self.hopeless.borrow().get(&extent.id.number).is_some_and(|lost| {
+            place.slots().any(|slot| {
+                lost.contains(slot) && extent.shape.twin_of(slot).is_none_or(|twin| lost.contains(twin))
+            })
+        })
     }
 }
 
@@ -129,7 +161,11 @@ impl Cursor {
                     next..end,
                 ))
             };
-            let (pages, unread) = replacer.read(extent.id.number, attempt).await?;
+            let (pages, unread) = match replacer.read(extent.id.number, attempt).await {
+                // An extent that has lost its index can still go, once all its blocks have been overwritten or given up.
+                Err(Stop::Failed) if !Box::pin(replacer.may_need(rectangle)).await? => (Vec::new(), 0..0),
+                read => read?,
+            };
             (self.pages, self.unread) = (pages.into(), Some(unread));
         }
         Ok(Some(self.entries[0].0))
@@ -147,7 +183,7 @@ impl Merge<'_> {
         let first_keys = self.cursors.iter().map(|it| it.source.rectangle.keys().start);
         let mut next =
             BinaryHeap::from_iter(first_keys.zip(0..).map(|(key, source)| Reverse((key, None, source))));
-        let summary = std::collections::BTreeSet::from_iter(replacer.live_summary().summary);
+        let summary = BTreeSet::from_iter(replacer.live_summary().summary);
         let most_bytes = replacer.output_bytes() * (PASS_BYTES / replacer.output_bytes()).max(1);
         let (mut survivors, mut live_bytes, mut dead_bytes) = (Vec::new(), 0, 0);
         let (mut step, passed_over) = (Vec::<Survivor>::new(), PassedOver::default());
@@ -158,21 +194,23 @@ impl Merge<'_> {
                 next.pop();
                 let cursor: &mut Cursor = &mut self.cursors[source];
                 let entry = born.and_then(|_| cursor.entries.pop_front());
-                step.extend(entry.map(|(name, place)| Survivor { name, place, source }));
+                let unless_lost =
+                    |place| Some(place).filter(|&it| !replacer.is_hopeless(cursor.source.extent, it));
+                step.extend(entry.map(|(name, place)| Survivor { name, place: unless_lost(place), source }));
                 next.extend(
                     cursor.peek(replacer).await?.map(|name| Reverse((name.key, Some(name.born), source))),
                 );
             }
             let verdicts = replacer.map.liveness_of(step.iter().map(|it| it.name), &passed_over).await?;
-            for (entry @ Survivor { name, place, source }, verdict) in step.drain(..).zip(verdicts) {
+            for (entry @ Survivor { name, source, .. }, verdict) in step.drain(..).zip(verdicts) {
                 let is_stale_summary =
                     matches!(name.key.subject(), Subject::Summary(_)) && !summary.contains(&name.born);
                 if verdict == Liveness::Live && !is_stale_summary {
-                    self.cursors[source].live_bytes += plain_bytes(name.key, place.stored_bytes() as usize);
-                    live_bytes += u64::from(place.stored_bytes());
+                    self.cursors[source].live_bytes += plain_bytes(name.key, entry.stored_bytes() as usize);
+                    live_bytes += u64::from(entry.stored_bytes());
                     survivors.push(entry);
                 } else {
-                    dead_bytes += u64::from(place.stored_bytes());
+                    dead_bytes += u64::from(entry.stored_bytes());
                 }
             }
             replacer.ownership.host.yield_now().await;
@@ -210,10 +248,16 @@ impl Merge<'_> {
     fn plan_reads(&self, survivors: &[Survivor]) -> Vec<Read> {
         // For each source this has its latest read, and the slot before which that must end.
         let (mut reads, mut latest) = (Vec::<Read>::new(), vec![None::<(usize, u32)>; self.cursors.len()]);
-        for &Survivor { place, source, .. } in survivors {
-            for slot in place.slots() {
+        for &survivor @ Survivor { source, .. } in survivors {
+            let number = self.cursors[source].source.extent.id.number;
+            let may_skip = |Range { start, end }| {
+                end <= start
+                    || (end - start < MOST_SKIPPED_SLOTS
+                        && !self.replacer.extents.has_lost(Location::new(number, start), end - start))
+            };
+            for slot in survivor.slots() {
                 match latest[source] {
-                    Some((nth, limit)) if slot < limit.min(reads[nth].slots.end + MOST_SKIPPED_SLOTS) => {
+                    Some((nth, limit)) if slot < limit && may_skip(reads[nth].slots.end..slot) => {
                         reads[nth].slots.end = slot + 1
                     }
                     _ => {
@@ -260,22 +304,21 @@ impl Merge<'_> {
         stream::try_unfold((survivors, reads, buffers), move |(left, mut reads, mut buffers)| async move {
             let (step, rest) = left.split_at(step_length(left, |it| it.name.key));
             let mut entries = Vec::with_capacity(step.len());
-            for &Survivor { name, place, source } in step {
+            for &survivor @ Survivor { name, place, source } in step {
                 let mut stored = [Bytes::new(), Bytes::new()];
-                for (slot, stored) in place.slots().zip(&mut stored) {
+                let bytes = place.map_or(0..0, Place::bytes);
+                for (slot, stored) in survivor.slots().zip(&mut stored) {
                     if !buffers[source].0.contains(&slot) {
                         buffers[source] = reads.try_next().await?.expect("each slot has a read");
                     }
                     let ((slots, read), start) = (&buffers[source], slot * BLOCK_BYTES as u32);
                     let within = |offset: u32| (offset.saturating_sub(start) as usize).min(BLOCK_BYTES);
-                    *stored = read
-                        .block(slot - slots.start)
-                        .slice(within(place.bytes().start)..within(place.bytes().end))
-                        .into();
+                    *stored =
+                        read.block(slot - slots.start).slice(within(bytes.start)..within(bytes.end)).into();
                 }
                 // An entry is on flash only if all its slots are. By the hottest, heat would spread with each merge.
                 let on_flash =
-                    place.slots().map(|slot| heat[source].get(slot as usize).copied()).min().flatten();
+                    survivor.slots().map(|slot| heat[source].get(slot as usize).copied()).min().flatten();
                 entries.push(Entry {
                     name,
                     heat: self.replacer.heat_of(name, on_flash.unwrap_or(Heat::COLD)),

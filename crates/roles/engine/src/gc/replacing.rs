@@ -16,11 +16,12 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use weir_core::compat::{Added, Gate};
 use weir_core::size::MIB;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
-use weir_core::{ExtentId, ExtentNumber, Heat, NodeId, Scheme};
+use weir_core::{ExtentId, ExtentNumber, Heat, NodeId, Root, Scheme};
 use weir_format::extent::{Key, Name, Packer, Subject};
 use weir_format::runs::{Order, Rectangle, Replacement};
 use weir_host::{Backoff, Instant};
 use weir_wire::control::runs::{DropOutput, OpenOutput, Replace};
+use weir_wire::types::lost_slots::LostSlots;
 use weir_wire::types::{Extent, ExtentState};
 
 use super::checkpoint::Moment;
@@ -59,6 +60,8 @@ pub struct Replacer {
     to_avoid: Cell<Option<NodeId>>,
     /// How often each of these sources has failed, and until when it is left out.
     held: RefCell<BTreeMap<ExtentNumber, (u32, Instant)>>,
+    /// The slots of cold extents that are lost for good.
+    pub(super) hopeless: RefCell<BTreeMap<ExtentNumber, LostSlots>>,
 }
 
 /// Why a flush or a merge has ended early.
@@ -128,6 +131,7 @@ impl Replacer {
             serial: Cell::new(0),
             to_avoid: Cell::new(None),
             held: RefCell::default(),
+            hopeless: RefCell::default(),
         }
     }
 
@@ -203,11 +207,11 @@ impl Replacer {
     }
 
     /// Returns the places of the summary that a version will go on needing.
-    pub(super) fn live_summary(&self) -> weir_core::Root {
+    pub(super) fn live_summary(&self) -> Root {
         let is_outdated = self.checkpointer.has_unsaved_records() || self.map.borrow().changed_pages() > 0;
         // The checkpoint that a head's output waits for then has a summary of its own.
         if is_outdated && !self.ownership.info.is_snapshot {
-            Default::default()
+            Root::default()
         } else {
             self.checkpointer.last_root()
         }

@@ -4,10 +4,11 @@
 
 use std::ops::Range;
 
-use weir_format::extent::{Name, Subject};
+use weir_format::extent::{Key, Name, Subject};
+use weir_format::runs::Rectangle;
 
 use super::page::FANOUT;
-use super::{BlockMap, Location, OutOfReach, PageKey, PagedMap, PassedOver};
+use super::{BlockMap, Location, OutOfReach, PageKey, PagedMap, PassedOver, leaves_of};
 use crate::error::IoError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,9 +69,60 @@ impl BlockMap {
             Err(_) => Liveness::Live,
         }
     }
+
+    /// Whether anything in a rectangle may be live under an index page, as far as the pages in memory can tell.
+    fn may_refer_to(&self, rectangle: Rectangle, index: u64, leaves: Range<u64>) -> bool {
+        let is_within = |key: Key, born: Option<Location>| {
+            born.is_some_and(|born| rectangle.contains(Name { key, born }))
+        };
+        let is_page_within =
+            |key: PageKey| self.stored_at(key).ok().is_none_or(|born| is_within(key.to_key(), born));
+        let is_block_within = |block| {
+            self.locate(block).ok().is_none_or(|born| is_within(Key::of(Subject::Block(block)), born))
+        };
+        let under = PageKey::Index(index).blocks();
+        !self.lost_pages_over(&under).is_empty()
+            || is_page_within(PageKey::Index(index))
+            || leaves_of(&under).map(PageKey::Leaf).any(is_page_within)
+            || leaves.flat_map(|leaf| PageKey::Leaf(leaf).blocks()).any(is_block_within)
+    }
 }
 
 impl PagedMap {
+    /// Whether any block or page in a cold extent's rectangle may be live. It goes by the map alone, and may read all of that.
+    pub async fn may_refer_to(&self, rectangle: Rectangle) -> Result<bool, IoError> {
+        let (passed_over, keys) = (PassedOver::default(), rectangle.keys());
+        if self
+            .borrow()
+            .summary
+            .deferred
+            .iter()
+            .any(|(&block, &born)| rectangle.contains(Name::block(block, born)))
+        {
+            return Ok(true);
+        }
+        // What a checkpoint has stored lies under these, and nothing else has been flushed.
+        let indexes = Vec::from_iter(self.borrow().summary.directory.pages().map(|(index, _)| index));
+        for index in indexes {
+            let blocks = PageKey::Index(index).blocks();
+            let [first, last] = [blocks.start, blocks.end - 1].map(|block| Key::of(Subject::Block(block)));
+            let has_blocks = keys.start <= last && first < keys.end;
+            let wanted = if has_blocks { blocks } else { blocks.start..blocks.start + 1 };
+            let _pins = self
+                .pin_what_is_left([wanted.clone()].into_iter(), &passed_over, OutOfReach::PassOver)
+                .await?;
+            if self.borrow().may_refer_to(
+                rectangle,
+                index,
+                if has_blocks { leaves_of(&wanted) } else { 0..0 },
+            ) {
+                return Ok(true);
+            }
+            self.ownership.host.yield_now().await;
+        }
+        self.check_sound().map(|()| false)
+    }
+
     /// Answers for each of the names, after reading the pages that it takes.
     pub async fn liveness_of(
         &self,

@@ -92,6 +92,7 @@ impl Volume {
             if self.ownership.phase() != Phase::Serving {
                 return Ok(());
             }
+            self.keeper.replacer.note_harms(&order.harms);
             let harms = order.harms.iter().map(|harm| (harm.extent, harm)).collect();
             let outcome = Surveyor { volume: &self, order: &order, harms }.run(&mut reading).await;
             self.survey_order.take();
