@@ -22,7 +22,7 @@ pub struct Holding {
     pub parent_bytes: u64,
     /// This is set if the map itself says of some blocks that they are lost.
     pub has_lost_blocks: Added<10, ()>,
-    /// About how many runs of consecutive slots the blocks lie in, going by the size of the map's pages.
+    /// About how many runs of consecutive slots the blocks lie in.
     pub runs: Added<10, u64>,
 }
 

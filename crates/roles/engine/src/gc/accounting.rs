@@ -5,17 +5,21 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
+use weir_core::compat::Added;
+use weir_core::size::MIB;
 use weir_core::{ExtentNumber, Location, Scheme};
 use weir_format::extent::Name;
 use weir_format::runs::{Kind, Rectangle, Source};
-use weir_wire::control::versions::Review;
+use weir_wire::control::versions::{Holding, Review};
 use weir_wire::control::{Garbage, Renew};
+use weir_wire::node::MAX_CALL_SLOTS;
+use weir_wire::types::Keeping;
 
 use super::estimates::Estimates;
 use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::extents::{ColdEntry, Entry, ExtentLayout, Extents, Stage};
-use crate::map::PagedMap;
+use crate::map::{PagedMap, Summary};
 use crate::ownership::Ownership;
 
 /// To free anything costs a checkpoint or an index of a few slots, so less garbage than this is left alone, and never reported.
@@ -23,6 +27,9 @@ const FLOOR_SLOTS: u32 = 16;
 /// The cell's allowance fills four fifths of its spare room, so this many times the allowance fills all of it.
 const OVERRUN: f64 = 1.25;
 const MOST_OVERRUN: f64 = 6.0;
+/// A stored leaf takes about this much if its blocks were written in one go, and this much more for each further stretch.
+const ORDERLY_LEAF_BYTES: u64 = 12;
+const STRETCH_BYTES: u64 = 6;
 
 pub struct Accounting {
     pub(super) ownership: Rc<Ownership>,
@@ -331,6 +338,23 @@ impl Accounting {
         is_long_enough
     }
 
+    /// Estimates, besides, in how many places a scan has to seek. The size of the map's pages shows how scattered the log is.
+    pub(super) fn holding(&self, summary: &Summary, keeping: Keeping) -> Holding {
+        let leaves = summary.stored_bytes().div_ceil(MIB);
+        let stretches =
+            leaves + summary.page_bytes().saturating_sub(leaves * ORDERLY_LEAF_BYTES) / STRETCH_BYTES;
+        let mut live_bytes = summary.usage.in_order();
+        let in_log: u64 = self.extents.all().entries().map(|entry| live_bytes(entry.number)).sum();
+        let in_log =
+            (stretches as f64 * (in_log as f64 / summary.stored_bytes().max(1) as f64).min(1.0)) as u64;
+        let cold = self
+            .extents
+            .cold_entries()
+            .into_iter()
+            .map(|it| it.extent.shape.slots().div_ceil(MAX_CALL_SLOTS));
+        Holding { runs: Added::always(in_log + cold.map(u64::from).sum::<u64>()), ..summary.holding(keeping) }
+    }
+
     /// Tells the controller what the version holds and could give back, going by the extents that it keeps now. A snapshot also
     /// has its dead extents deleted, which takes no room and waits for nothing.
     pub(super) async fn review(&self) -> Result<Garbage, IoError> {
@@ -339,7 +363,7 @@ impl Accounting {
         let delete = Vec::from_iter(dead.map(|it| it.number));
         self.extents.remove(&delete);
         let (garbage, holding) =
-            (self.measure().1.reclaimable(), self.map.borrow().summary().holding(limits.keeping()));
+            (self.measure().1.reclaimable(), self.holding(self.map.borrow().summary(), limits.keeping()));
         self.map.check_sound()?;
         self.ownership.change(&Review { volume: info.id, epoch: *epoch, delete, garbage, holding }).await?;
         Ok(garbage)

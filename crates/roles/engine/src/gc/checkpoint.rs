@@ -392,7 +392,8 @@ impl Checkpointer {
         let slots = Bytes::from(slots.repeat(times.into()));
         let delete = self.map.borrow_mut().unused_extents(&image, deletable);
         let mut delete = delete.map_err(|broken| self.ownership.close_as_broken(broken))?;
-        let (stored_bytes, holding) = (image.summary.stored_bytes(), image.summary.holding(keeping));
+        let (stored_bytes, holding) =
+            (image.summary.stored_bytes(), self.accounting.holding(&image.summary, keeping));
         let partial_bytes = image.partial_bytes();
         drop(image);
         let summary = self.append(slots, Heat::COLD, &mut to).await?;
@@ -417,7 +418,7 @@ impl Checkpointer {
     pub(super) fn reuse_last(&self, replay_from: Location) -> Commit {
         self.unfinished.update(|count| count + 1);
         let map = self.map.borrow();
-        let holding = map.summary().holding(self.ownership.limits.keeping());
+        let holding = self.accounting.holding(map.summary(), self.ownership.limits.keeping());
         self.commit_of(replay_from, Vec::new(), map.summary().stored_bytes(), holding)
     }
 

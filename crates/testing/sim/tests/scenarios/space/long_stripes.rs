@@ -1,4 +1,4 @@
-//! The stripes that a crowded cell's cleaners write, which are longer than its largest extent.
+//! Cold stripes, which are longer than the cell's largest extent.
 
 use std::rc::Rc;
 
@@ -20,6 +20,12 @@ fn only_copies() -> Policy {
 fn long_stripes(cluster: &Cluster) -> usize {
     let usual_bytes = slot::piece_bytes(EXTENT_SLOTS / 4);
     cluster.extents().iter().filter(|it| it.nodes.len() == 6 && it.piece_bytes > usual_bytes).count()
+}
+
+/// Returns how many blocks would take as much room in 4+2 as all that is stored.
+fn stored_blocks(cluster: &Cluster) -> f64 {
+    let raw_bytes: u64 = cluster.extents().iter().map(|it| it.piece_bytes * it.nodes.len() as u64).sum();
+    raw_bytes as f64 / 1.5 / slot::SLOT_BYTES as f64
 }
 
 /// Returns a volume that has long stripes, and the one that crowds its cell.
@@ -76,19 +82,18 @@ fn long_stripes_become_copies_after_two_losses_or_a_change_of_policy() {
 }
 
 #[test]
-fn long_stripes_are_cleaned_by_a_new_owner_once_the_cell_has_room_again() {
+fn long_stripes_are_merged_by_a_new_owner_once_the_cell_has_room_again() {
     let (cluster, volume, filler) = crowded();
     cluster.restart(Gateway(0));
     cluster.delete_volume(&filler);
     let guest = cluster.attach(&volume, 0);
     (0..BLOCKS).step_by(16).for_each(|first| guest.trim(first..first + 4));
-    // The garbage of the last one is within the allowance.
-    cluster.wait_until("their cleaning", || long_stripes(&cluster) <= 1);
+    cluster.wait_until("their merging", || stored_blocks(&cluster) < 1.1 * 0.75 * f64::from(BLOCKS));
     guest.verify(0..BLOCKS);
 }
 
 #[test]
-fn long_stripes_that_a_snapshot_keeps_are_squeezed() {
+fn long_stripes_that_a_snapshot_keeps_lose_their_garbage() {
     let (cluster, volume, filler) = crowded();
     let old = cluster.snapshot(&volume, "old");
     cluster.delete_volume(&filler);
@@ -97,6 +102,6 @@ fn long_stripes_that_a_snapshot_keeps_are_squeezed() {
     let _new = cluster.snapshot(&volume, "new");
     assert!(long_stripes(&cluster) > 0);
     cluster.delete_snapshot(&old);
-    cluster.wait_until("their squeezing", || long_stripes(&cluster) == 0);
+    cluster.wait_until("their merging", || stored_blocks(&cluster) < 1.25 * f64::from(BLOCKS));
     guest.verify(0..BLOCKS);
 }

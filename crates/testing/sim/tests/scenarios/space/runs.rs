@@ -250,6 +250,17 @@ fn all_machines_may_lose_power_at_any_step_of_a_flush_or_a_merge() {
 }
 
 #[test]
+fn a_guest_may_write_and_trim_at_any_step_of_a_flush_or_a_merge() {
+    interrupt_at_each_step(|cluster, volume, _| {
+        let guest = cluster.attach(volume, 0);
+        for first in (0..Scene::LIVE_BLOCKS).step_by(50) {
+            guest.write(first..first + 3);
+            guest.trim(first + 4..first + 6);
+        }
+    });
+}
+
+#[test]
 fn a_snapshot_may_be_taken_at_any_step_of_a_flush_or_a_merge() {
     interrupt_at_each_step(|cluster, volume, _| {
         let snapshot = cluster.snapshot(volume, "cut");
