@@ -12,7 +12,7 @@ use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
 use weir_format::runs::{Order, Rectangle};
 use weir_host::{Backoff, Instant, Outage, Signal};
-use weir_wire::control::Garbage;
+use weir_wire::control::{Garbage, Space};
 
 use super::accounting::{Kept, Totals};
 use super::due::{FAN_IN, MOST_RUNS, Outlook};
@@ -32,8 +32,6 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const REST_AFTER: Duration = Duration::from_secs(10);
 const REST_AFTER_UNDER_PRESSURE: Duration = Duration::from_millis(500);
 const ALLOWANCE_AT_REST: f64 = 0.08;
-/// With this much, a merge moves at most four slots to free one.
-const ALLOWANCE_OF_SNAPSHOTS: f64 = 0.25;
 /// However much room there is, a volume keeps no more garbage than its live data and what it writes in this long.
 /// More would save little merging, and leave more for a repair to copy.
 const KEEP_WRITES_FOR: Duration = Duration::from_secs(10);
@@ -65,6 +63,7 @@ pub struct Keeper {
     pub write_pace: WritePace,
     /// See [`Self::request_flush`].
     asked: RefCell<(Range<ExtentNumber>, ExtentNumber)>,
+    clear: Cell<Option<ExtentNumber>>,
     has_nothing_due: Cell<bool>,
     is_review_wanted: Cell<bool>,
     reviewed_garbage: Cell<Garbage>,
@@ -123,6 +122,7 @@ impl Keeper {
             merger: Worker::default(),
             write_pace: WritePace::default(),
             asked: RefCell::new((ExtentNumber(0)..ExtentNumber(0), ExtentNumber(0))),
+            clear: Cell::new(None),
             has_nothing_due: Cell::new(false),
             is_review_wanted: Cell::new(ownership.info.is_snapshot),
             reviewed_garbage: Cell::default(),
@@ -147,8 +147,15 @@ impl Keeper {
         self.wake();
     }
 
-    /// Makes these extents of the log due, and those that an earlier release has left below a number.
-    pub fn request_flush(&self, young: Range<ExtentNumber>, old_below: ExtentNumber) {
+    /// Makes these extents of the log due, and those that an earlier release has left below a number, and a cold one that is
+    /// in the clear.
+    pub fn request_flush(
+        &self,
+        young: Range<ExtentNumber>,
+        old_below: ExtentNumber,
+        clear: Option<ExtentNumber>,
+    ) {
+        self.clear.set(clear);
         self.asked.replace((young, old_below));
         self.has_nothing_due.set(false);
         self.wake();
@@ -296,7 +303,8 @@ impl Keeper {
         if host.buggify() {
             0.0
         } else if self.is_at_rest() {
-            let most = if info.is_snapshot { ALLOWANCE_OF_SNAPSHOTS } else { ALLOWANCE_AT_REST };
+            let most =
+                if info.is_snapshot { Space::MOST_ALLOWANCE_OF_SNAPSHOTS.into() } else { ALLOWANCE_AT_REST };
             self.share_of_allowance().min(most)
         } else {
             let recent_bytes = f64::from(self.log.slots_in(KEEP_WRITES_FOR)) * BLOCK_BYTES as f64;
@@ -417,6 +425,7 @@ impl Keeper {
             output_bytes: self.replacer.output_bytes(),
             asked: if is_eager { ExtentNumber(0)..self.log.applied().extent() } else { asked },
             old_below,
+            clear: self.clear.get(),
             is_snapshot: info.is_snapshot,
             short_below: space.short_extent_slots.get().copied().filter(|_| tidying == Tidying::Merge),
             fan_in: if is_eager { 3 } else { FAN_IN },
