@@ -213,6 +213,8 @@ impl Keeper {
                     if !job.is_flush || self.write_pace.is_over_its_share() {
                         self.write_pace.note_round(took, freed_slots);
                     }
+                    // No later checkpoint will tell the controller how the blocks lie now.
+                    self.is_review_wanted.update(|it| it || (job.is_flush && self.is_at_rest()));
                     let is_optional = job.urgency == Urgency::CanWait && self.is_at_rest();
                     took.min(LONGEST_STEP) * if is_optional { PAUSE_PER_OPTIONAL_STEP } else { 0 }
                 }

@@ -16,9 +16,18 @@ use crate::{MILLISECOND, SECOND, plain_client, replicated};
 const BLOCKS: u32 = 20 * 256;
 const VOLUME_BYTES: u64 = BLOCKS as u64 * BLOCK_BYTES as u64;
 
-/// The volume takes more than one call for each piece of a stripe, and little of it fits on flash.
-fn cluster_with_a_filled_volume() -> (Cluster, Rc<Volume>) {
-    let shape = Shape { max_extent_slots: 8192, encode_after: 20 * SECOND, ..Shape::of_mebibytes(&[256; 7]) };
+/// With so much flash, the log is flushed only once it has rested.
+const AMPLE_FLASH_BYTES: u64 = 512 << 20;
+const SCARCE_FLASH_BYTES: u64 = 4 << 20;
+
+/// The volume takes more than one call for each piece of a stripe.
+fn cluster_with_a_filled_volume(flash_bytes: u64) -> (Cluster, Rc<Volume>) {
+    let shape = Shape {
+        max_extent_slots: 8192,
+        flash_bytes,
+        encode_after: 20 * SECOND,
+        ..Shape::of_mebibytes(&[256; 7])
+    };
     let cluster = Cluster::new(1, shape);
     let volume = cluster.create_volume("disk", BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
     assert_eq!(cluster.attach(&volume, 0).fill(BLOCKS), BLOCKS);
@@ -50,7 +59,7 @@ fn first_scan(cluster: &Cluster, name: &str) -> Duration {
 
 #[test]
 fn a_scattered_volume_is_put_in_order_and_so_is_the_next_snapshot() {
-    let (cluster, volume) = cluster_with_a_filled_volume();
+    let (cluster, volume) = cluster_with_a_filled_volume(AMPLE_FLASH_BYTES);
     let guest = cluster.attach(&volume, 0);
     let monday = cluster.snapshot(&volume, "monday");
     scatter(&guest, 1);
@@ -67,8 +76,8 @@ fn a_scattered_volume_is_put_in_order_and_so_is_the_next_snapshot() {
 #[test]
 fn the_first_scan_of_a_scattered_snapshot_takes_little_longer_than_one_of_a_volume_that_was_written_in_order()
 {
-    let in_order = first_scan(&cluster_with_a_filled_volume().0, "disk");
-    let (cluster, volume) = cluster_with_a_filled_volume();
+    let in_order = first_scan(&cluster_with_a_filled_volume(SCARCE_FLASH_BYTES).0, "disk");
+    let (cluster, volume) = cluster_with_a_filled_volume(SCARCE_FLASH_BYTES);
     for (day, one_in) in [("monday", 8), ("tuesday", 4), ("wednesday", 2)] {
         scatter(&cluster.attach(&volume, 0), one_in);
         cluster.snapshot(&volume, day);
@@ -79,7 +88,7 @@ fn the_first_scan_of_a_scattered_snapshot_takes_little_longer_than_one_of_a_volu
 
 #[test]
 fn scattered_blocks_that_a_snapshot_keeps_are_stored_only_once() {
-    let (cluster, volume) = cluster_with_a_filled_volume();
+    let (cluster, volume) = cluster_with_a_filled_volume(AMPLE_FLASH_BYTES);
     cluster.snapshot(&volume, "monday");
     scatter(&cluster.attach(&volume, 0), 8);
     cluster.snapshot(&volume, "tuesday");
@@ -90,7 +99,7 @@ fn scattered_blocks_that_a_snapshot_keeps_are_stored_only_once() {
 
 #[test]
 fn a_new_owner_puts_in_order_what_the_last_has_left_scattered() {
-    let (cluster, volume) = cluster_with_a_filled_volume();
+    let (cluster, volume) = cluster_with_a_filled_volume(AMPLE_FLASH_BYTES);
     scatter(&cluster.attach(&volume, 0), 8);
     cluster.delete_snapshot(&cluster.snapshot(&volume, "for-its-checkpoint"));
     cluster.process(Gateway(0)).crash();

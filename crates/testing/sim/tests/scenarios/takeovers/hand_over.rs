@@ -12,7 +12,9 @@ use crate::{MILLISECOND, SECOND, replicated};
 
 /// Returns a volume whose owner has died. With no checkpoint, and a slow network, the replay takes many seconds.
 fn with_a_long_recovery() -> (Cluster, Rc<Volume>) {
-    let cluster = Cluster::new(1, Shape { gateways: 4, max_extent_slots: 4, ..Shape::roomy(6) });
+    // A journal that filled would have the log flushed, and that takes a checkpoint.
+    let shape = Shape { gateways: 4, max_extent_slots: 4, flash_bytes: 512 << 20, ..Shape::roomy(6) };
+    let cluster = Cluster::new(1, shape);
     let volume = replicated(&cluster, 2, 12_000);
     cluster.attach(&volume, 3).write(0..12_000);
     cluster.process(Gateway(3)).crash();
