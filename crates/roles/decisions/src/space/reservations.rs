@@ -40,7 +40,8 @@ impl SpaceAccounts {
             let level = self.level(copies);
             let room_bytes = level.free_bytes + self.sure_bytes(volumes) / u64::from(copies);
             !level.is_short()
-                && room_bytes.saturating_sub(level.new_data_floor_bytes()) >= raw_bytes / u64::from(copies)
+                && room_bytes.saturating_sub(level.new_data_floor_bytes())
+                    >= self.with_indexes(copies, raw_bytes) / u64::from(copies)
         };
         raw_bytes == 0 || volumes.copies_in_use().filter(|&copies| self.domains > copies.into()).all(has_room)
     }
@@ -64,8 +65,12 @@ impl SpaceAccounts {
 
     /// Returns the raw bytes that a byte takes once it is cold.
     pub fn cold_expansion(&self, policy: Policy) -> f64 {
+        self.cold_scheme(policy).expansion()
+    }
+
+    pub(super) fn cold_scheme(&self, policy: Policy) -> Scheme {
         let stripe = policy.stripe().filter(|_| !self.useless_stripes.contains_key(&policy));
-        stripe.map_or(Scheme::Copies(policy.copies()), Scheme::Stripe).expansion()
+        stripe.map_or(Scheme::Copies(policy.copies()), Scheme::Stripe)
     }
 
     pub fn reservations_warning(&self, volumes: &Volumes) -> Option<Warning> {

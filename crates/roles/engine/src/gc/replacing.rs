@@ -20,10 +20,12 @@ use weir_core::{ExtentId, ExtentNumber, Heat, NodeId, Root, Scheme};
 use weir_format::extent::{Key, Name, Packer, Subject};
 use weir_format::runs::{Order, Rectangle, Replacement};
 use weir_host::{Backoff, Instant};
+use weir_wire::control::Garbage;
 use weir_wire::control::runs::{DropOutput, OpenOutput, Replace};
 use weir_wire::types::lost_slots::LostSlots;
 use weir_wire::types::{Extent, ExtentState};
 
+use super::accounting::Kept;
 use super::checkpoint::Moment;
 use super::packing::{Entry, Packed, Packing};
 use super::pieces::{Part, Pieces, Unwritten};
@@ -178,20 +180,19 @@ impl Replacer {
         held_bytes: u64,
         live_bytes: u64,
     ) -> SemaphorePermit<'a> {
-        let part_bytes = u64::from(Part::full_slots(self.usual_scheme())) * BLOCK_BYTES as u64;
+        let part_bytes = u64::from(Part::full_slots(self.accounting.cold_scheme())) * BLOCK_BYTES as u64;
         let mebibytes =
             (held_bytes + 3 * live_bytes.min(part_bytes)).div_ceil(MIB).clamp(4, most_mebibytes.into());
         memory.acquire_many(mebibytes as u32).await.expect("the semaphore is never closed")
     }
 
-    fn usual_scheme(&self) -> Scheme {
-        let policy = self.ownership.limits.policy();
-        policy.stripe().map_or(Scheme::Copies(policy.copies()), Scheme::Stripe)
-    }
-
     pub(super) fn output_bytes(&self) -> u64 {
-        u64::from(self.ownership.cell.settings().max_output_slots(self.ownership.limits.policy()))
-            * BLOCK_BYTES as u64
+        let settings = self.ownership.cell.settings();
+        BLOCK_BYTES as u64
+            * u64::from(match self.accounting.cold_scheme() {
+                Scheme::Copies(_) => settings.max_piece_slots(),
+                Scheme::Stripe(_) => settings.max_output_slots(self.ownership.limits.policy()),
+            })
     }
 
     /// Returns the heat with which to write an entry. It keeps its place on flash, and a block gets one if the rest of its
@@ -276,7 +277,7 @@ impl Replacer {
     async fn open(&self, job: Job, rectangle: Rectangle, sizes: &[(Key, u32)]) -> Result<Opened, Stop> {
         let Ownership { host, cell, info, epoch, .. } = &*self.ownership;
         let first_key = &sizes[..sizes.partition_point(|it| it.0 == sizes[0].0)];
-        let mut least_slots = capacity_for(self.usual_scheme(), first_key);
+        let mut least_slots = capacity_for(self.accounting.cold_scheme(), first_key);
         for _ in 0..ATTEMPTS_TO_OPEN {
             self.check_kept(job)?;
             self.serial.update(|serial| serial + 1);
@@ -287,7 +288,7 @@ impl Replacer {
                 is_flush: job.is_flush,
                 serial: self.serial.get(),
                 rectangle,
-                slots: capacity_for(self.usual_scheme(), sizes).max(least_slots),
+                slots: capacity_for(self.accounting.cold_scheme(), sizes).max(least_slots),
                 least_slots,
                 avoid: self.to_avoid.take().into_iter().collect(),
                 garbage: self.extents.garbage(),
@@ -397,6 +398,13 @@ impl Replacer {
             Vec::from_iter(passed.iter().filter_map(|&(number, it)| Some((number, it.left_by(rectangle)?))));
         let gone =
             |number| passed.iter().any(|&(source, it)| source == number && it.left_by(rectangle).is_none());
+        let is_finished = rests.is_empty() && ahead.is_empty();
+        let is_settled = |kept: &Kept| kept.is_twice_stored && job.is_flush && is_finished;
+        let left = self.accounting.garbage_among(|kept| !gone(kept.number) && !is_settled(kept));
+        let slots =
+            output.as_ref().filter(|_| !is_finished).map_or(0, |(_, packed)| packed.contents.shape.slots());
+        let twice_stored_bytes =
+            (f64::from(slots) * self.accounting.cold_scheme().expansion()) as u64 * BLOCK_BYTES as u64;
         self.map.check_sound()?;
         let call = Replace {
             gate: job.gate,
@@ -407,9 +415,7 @@ impl Replacer {
                 sources: passed.iter().map(|&(number, _)| number).collect(),
             },
             output: output.as_ref().map(|(id, packed)| (*id, packed.contents)),
-            garbage: self
-                .accounting
-                .garbage_among(|kept| !(kept.source.rectangle.overlaps(rectangle) && gone(kept.number))),
+            garbage: Garbage(left.0 + twice_stored_bytes),
         };
         let extent = match self.ownership.change(&call).await? {
             Ok(extent) => extent,
