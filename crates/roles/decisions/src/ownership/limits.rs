@@ -213,6 +213,9 @@ impl Volumes {
         sessions: &mut Sessions,
         Activity { volume: id, revision, usage }: Activity,
     ) {
+        if self[id].record.is_for_guests() && usage.reads.ops_per_second + usage.writes.ops_per_second > 0.0 {
+            self.guests_seen_at = Some(cx.now);
+        }
         let volume = self.volume_mut(id);
         volume.usage = Some((cx.now, usage));
         if revision < volume.record.info.revision {
