@@ -93,6 +93,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 
 - [boot-storms](boot-storms.md): two hundred clones that read their template about once
 - [changing-policies](changing-policies.md): converting what is stored, shared extents too, and what will fit as stripes
+- [cleaning-at-version-10](cleaning-at-version-10.md): what frees garbage until an upgrade is finished, how a clone is flattened through its log, and what the tests of the conversion found
 - [codec](codec.md): the choice of a Reed-Solomon library
 - [jobs](jobs.md): which piece a job reads, and how it keeps out of clients' way
 - [lost-slots](lost-slots.md): one bad slot stopped the repair of its extent, and a lost page of the map could never be mended

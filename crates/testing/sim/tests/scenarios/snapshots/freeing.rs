@@ -138,7 +138,7 @@ fn a_clone_is_flattened_through_a_takeover_and_a_failover_while_it_is_written() 
 
 #[test]
 fn a_flatten_whose_room_is_lost_says_so_leaves_the_reserves_alone_and_goes_on_later() {
-    let cluster = Cluster::new(6, Shape::of_mebibytes(&[8; 6]));
+    let cluster = Cluster::new(6, Shape::of_mebibytes(&[9; 6]));
     let volume = replicated(&cluster, 2, BLOCKS);
     cluster.attach(&volume, 0).write(0..BLOCKS);
     let hog = cluster.create_volume("hog", BLOCKS * 3 / 2, Policy::new(2, None).unwrap(), false);

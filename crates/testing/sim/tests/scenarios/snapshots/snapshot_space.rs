@@ -19,7 +19,7 @@ fn raw_bytes(cluster: &Cluster) -> u64 {
 }
 
 fn small() -> Shape {
-    Shape { max_extent_slots: 32, ..Shape::of_mebibytes(&[16, 8, 8, 8, 8]) }
+    Shape { max_extent_slots: 32, ..Shape::of_mebibytes(&[22, 11, 11, 11, 11]) }
 }
 
 #[test]
@@ -68,8 +68,8 @@ fn clones_take_all_the_space_that_was_offered_though_each_write_copies_a_leaf() 
     let blocks = (0..256).flat_map(|place| (0..LEAVES).map(move |leaf| leaf * 256 + place));
     let writes = blocks.flat_map(|block| guests.iter().map(move |guest| guest.try_write(block..block + 1)));
     let taken = writes.take_while(|outcome| *outcome == Outcome::Done).count() as u64 * BLOCK;
-    // The offer leaves about 30 slots for garbage in each clone, and these have overwritten nothing.
-    let expected = offered + 30 * BLOCK * clones.len() as u64;
+    // The offer leaves about 30 slots for garbage in each clone, and these have overwritten nothing. An index takes 5.
+    let expected = offered + 25 * BLOCK * clones.len() as u64;
     assert!((expected..expected * 5 / 4).contains(&taken), "took {taken} of {offered}");
     cluster.check_headroom();
 }
