@@ -46,13 +46,35 @@ fn print_line(first: usize, before: &AgedSecond, seconds: &[AgedSecond]) {
     );
 }
 
+/// Prints what became of the reads in the seconds around the loss.
+fn print_loss(seconds: &[AgedSecond], loss_at: usize) {
+    println!("from the loss    slow reads, %  misses/s  decodes/s  promoted MB/s");
+    for (from, to) in [(-20, 0), (0, 1), (1, 5), (5, 20), (0, 20)] {
+        let [first, end] = [from, to].map(|offset| loss_at.saturating_add_signed(offset));
+        let Some([before, within @ ..]) = seconds.get(first.wrapping_sub(1)..end) else { continue };
+        let counted = seconds[end - 1].status.counters.since(before.status.counters);
+        let reads = within.iter().flat_map(|second| &second.reads);
+        let slow = reads.clone().filter(|took| took.as_secs_f64() * 1e3 > MOST_READ_P99_MS).count();
+        let each = |count: u64| count / within.len() as u64;
+        println!(
+            "{from:3} to {to:2} s {:18.2} {:9} {:10} {:14.1}",
+            100.0 * slow as f64 / reads.count() as f64,
+            each(counted.flash_misses),
+            each(counted.decoded_reads),
+            each(counted.promoted_bytes) as f64 / 1e6,
+        );
+    }
+}
+
 fn main() -> ExitCode {
-    let seconds = AgedTrial::parse().run();
+    let trial = AgedTrial::parse();
+    let seconds = trial.run();
     println!("       p99, ms                     MB/s                            MiB");
     println!("second     read     write writes/s written cleaned backup spindles garbage degraded  busy");
     for (nth, line) in seconds[1..].chunks(SECONDS_IN_A_LINE).enumerate() {
         print_line(nth * SECONDS_IN_A_LINE + 1, &seconds[nth * SECONDS_IN_A_LINE], line);
     }
+    print_loss(&seconds, trial.loss_at as usize);
     let measured = &seconds[seconds.len() * 3 / 5..];
     let ([read, longest_read], [write, longest_write]) =
         (tail_of(measured, |it| &it.reads), tail_of(measured, |it| &it.writes));

@@ -59,6 +59,9 @@ pub struct AgedTrial {
     /// The Zipf exponent between volumes
     #[arg(long, default_value_t = 0.6)]
     pub volume_skew: f64,
+    /// Makes requests larger and reads nearly half of each volume, once beforehand too. Gateways then cache nothing
+    #[arg(long)]
+    pub wide: bool,
     #[arg(long, default_value_t = 200)]
     pub seconds: u32,
     /// The second from which backups run. Until then the cell only ages
@@ -93,7 +96,7 @@ impl AgedTrial {
             flash_bytes: self.flash_mib * MIB,
             gateways: 1,
             map_cache_bytes: 64 * MIB,
-            read_cache_bytes: 16 * MIB,
+            read_cache_bytes: if self.wide { 0 } else { 16 * MIB },
             // This is what a controller would choose.
             max_extent_slots: (self.node_mib * MIB / 128 / weir_core::slot::SLOT_BYTES as u64) as u32,
             encode_after: 2 * SECOND,
@@ -116,11 +119,19 @@ impl AgedTrial {
         let seconds = Rc::new(RefCell::new(vec![Second::default(); self.seconds as usize]));
         let (load, done) =
             (Load { host: host.clone(), disks: disks.clone(), seconds: seconds.clone() }, is_done.clone());
+        let has_begun = Rc::new(Cell::new((!self.wide).then(|| host.now())));
+        let begun = has_begun.clone();
         host.spawn(async move {
-            load.run(self).await;
+            load.run(self, &begun).await;
             done.set(true);
         });
-        let (start, mut backup, mut samples) = (host.now(), Backup::default(), Vec::new());
+        let start = loop {
+            match has_begun.get() {
+                Some(start) => break start,
+                None => cluster.world.run_for(STEP),
+            }
+        };
+        let (mut backup, mut samples) = (Backup::default(), Vec::new());
         for second in 0..self.seconds {
             if second == self.loss_at {
                 cluster.process(Machine::Node(0)).crash();
