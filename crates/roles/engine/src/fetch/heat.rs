@@ -27,15 +27,19 @@ impl ExtentReader {
 
     /// Frees the flash that a dead block may have. In a cold extent it may share its slots, and those stay unless the blocks that
     /// have died just before it make up the rest.
-    pub fn invalidate_block(&self, dead: Name, listening: Listening) {
-        let Some(extent) = self.cold_home_of(dead) else { return self.invalidate(dead.born, listening) };
+    pub fn invalidate_block(&self, dead: Name, listening: Listening, heat: Heat) {
+        let invalidate = |at, listening| {
+            self.invalidate(at, listening);
+            self.invalidate_second_copy(at, heat);
+        };
+        let Some(extent) = self.cold_home_of(dead) else { return invalidate(dead.born, listening) };
         let Some(bytes) = self.known_place(extent, dead).map(Place::bytes) else { return };
         let (number, slot_bytes) = (extent.id.number, BLOCK_BYTES as u32);
         let before = self.dead_bytes.get().filter(|&(other, _, end)| (other, end) == (number, bytes.start));
         let start = before.map_or(bytes.start, |(_, start, _)| start);
         let slots = start.div_ceil(slot_bytes)..bytes.end / slot_bytes;
         self.dead_bytes.set(Some((number, start.max(slots.end * slot_bytes), bytes.end)));
-        slots.for_each(|slot| self.invalidate(Location::new(number, slot), listening.clone()));
+        slots.for_each(|slot| invalidate(Location::new(number, slot), listening.clone()));
     }
 
     /// Frees the flash that a dead slot may have. A template's slot is still live for the other clones.

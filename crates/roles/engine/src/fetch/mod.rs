@@ -2,7 +2,8 @@
 //!
 //! A healthy read touches only its [`preferred`] piece. At any trouble, [`degraded`] decides when to turn to that
 //! piece's [`peers`], or to the [`reconstruction_cache`] that one of them keeps. If those fail too, the caller
-//! [retries](retry). [`rewarming`] brings the hot slots of a node that is away to other nodes' flash. In a
+//! [retries](retry). The hottest slots have [`second_copies`] there already, and [`rewarming`] brings the other hot slots of a
+//! node that is away. In a
 //! [`squeezed`] extent, a slot's number is first translated to its place. Slots that are [`signed`] are checked last.
 //! With credentials, those that are not are [`compared`] among the pieces. A name that has left the log is looked up in a [`cold`]
 //! extent's index.
@@ -21,6 +22,7 @@ mod reconstruction_cache;
 mod recovery;
 mod retry;
 mod rewarming;
+mod second_copies;
 mod signed;
 mod squeezed;
 mod stalls;
@@ -44,9 +46,11 @@ use preferred::{PreferredPiece, preferred_piece};
 pub use retry::Retry;
 use rewarming::HotStretches;
 pub use rewarming::{AbsentPieces, Stretch, Wanted};
+pub use second_copies::deserves_second_copy;
 use squeezed::Numbering;
 use weir_core::slot::{Tag, are_intact};
 use weir_core::{BitmapShape, ExtentNumber, Geometry, Heat, Promotion, VolumeId};
+use weir_format::extent::{ColdExtent, IndexPage};
 use weir_format::protection::Revealed;
 use weir_host::{Host, Instant};
 use weir_rpc::{Call, LinkError, Pending};
@@ -191,6 +195,8 @@ pub struct ExtentReader {
     indexes: Rc<IndexCache>,
     /// The bytes of a cold extent that the latest overwrites in a row have left dead, less the slots that are wholly so.
     dead_bytes: Cell<Option<(ExtentNumber, u32, u32)>>,
+    /// The index pages of the outputs that this owner has committed since they were last taken.
+    new_pages: RefCell<Vec<(ColdExtent, Rc<IndexPage>)>>,
     /// The stretches of unreachable pieces that are being decoded, and whether for a client.
     decoding: SingleFlight<(Stretch, bool)>,
     hot_stretches: RefCell<HotStretches>,
@@ -210,6 +216,7 @@ impl ExtentReader {
             bitmaps,
             indexes,
             dead_bytes: Cell::new(None),
+            new_pages: RefCell::default(),
             decoding: SingleFlight::default(),
             hot_stretches: RefCell::default(),
             reported_false_slot_at: Cell::new(None),

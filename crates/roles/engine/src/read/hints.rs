@@ -72,6 +72,9 @@ impl Reader {
         let now = self.ownership.cell.latency.last_reading();
         let counted =
             self.locality.borrow_mut().count_read(&mut self.read_counts.borrow_mut(), creator, blocks, now);
+        if counted == Counted::Again {
+            self.note_doubled_counts(creator, blocks);
+        }
         if counted == Counted::First {
             let stretch = self.locality.borrow_mut().claim_stretch(blocks, now);
             stretch.into_iter().for_each(|stretch| self.prefetch_elsewhere(stretch, blocks.end - 1));
@@ -140,9 +143,10 @@ impl Reader {
     /// Frees the flash that a block's old version may have. If it is `rewritten`, the new version takes its place.
     pub fn invalidate(self: &Rc<Self>, block: u64, old: Location, is_rewritten: bool) {
         // If this gateway knows the block to be hot, it has said so with the write.
-        let may_be_hot = is_rewritten && self.heat_of(block) == Heat::UNREAD;
+        let heat = self.heat_of(block);
+        let may_be_hot = is_rewritten && heat == Heat::UNREAD;
         let listener = may_be_hot.then(|| (Rc::downgrade(self) as _, block));
-        self.extent_reader.invalidate_block(Name::block(block, old), listener);
+        self.extent_reader.invalidate_block(Name::block(block, old), listener, heat);
     }
 
     /// Makes the node that serves these blocks keep them on flash. The read waits behind clients, destaging and

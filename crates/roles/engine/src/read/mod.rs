@@ -10,6 +10,7 @@ mod harvest;
 mod hints;
 mod hot;
 mod rewarm;
+mod second_copies;
 mod spans;
 mod template;
 
@@ -25,6 +26,7 @@ pub use hints::Caching;
 pub use hot::ReadCache;
 use hot::ReadCacheShare;
 pub use rewarm::{rewarm, undo_rewarming};
+use second_copies::DueGranules;
 use smallvec::SmallVec;
 use spans::{Span, Spans};
 use template::StreamQuota;
@@ -96,6 +98,7 @@ pub struct Reader {
     locality: RefCell<Locality>,
     read_counts: Rc<RefCell<ReadCounts>>,
     hot: ReadCacheShare,
+    due: DueGranules,
     /// The reads under way that keep rewritten blocks on flash.
     warming_reads: Cell<u32>,
     blocks_ahead: AheadBudget,
@@ -123,6 +126,7 @@ impl Reader {
             locality: RefCell::default(),
             read_counts,
             hot,
+            due: DueGranules::default(),
             warming_reads: Cell::new(0),
             blocks_ahead,
         })

@@ -13,7 +13,7 @@ mod saved_index;
 mod shard;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -45,6 +45,8 @@ pub struct FlashCache {
     /// What each shard that has been retired for that leaves to its successor.
     left_credit: RefCell<BTreeMap<u64, u32>>,
     journaled: RefCell<JournaledHeat>,
+    /// Each pair is a piece of this node's, and another of the same stripe of which it may have slots.
+    ties: RefCell<BTreeSet<(PieceId, PieceId)>>,
     pub benefit: RefCell<Benefit>,
     bulk_budget: RefCell<BulkBudget>,
     pub hits: Cell<u64>,
@@ -63,6 +65,7 @@ impl FlashCache {
             lent_more: Signal::default(),
             left_credit: RefCell::default(),
             journaled: RefCell::default(),
+            ties: RefCell::default(),
             benefit: RefCell::default(),
             bulk_budget: RefCell::default(),
             hits: Cell::new(0),
@@ -188,6 +191,11 @@ impl FlashCache {
         listed
     }
 
+    /// Has the slots of an `other` node's piece freed together with this node's `own`. Nobody else says when their extent is gone.
+    pub fn tie(&self, other: PieceId, own: PieceId) {
+        self.ties.borrow_mut().insert((own, other));
+    }
+
     /// Makes a piece's slots the first to be evicted.
     pub fn demote(&self, piece: PieceId) {
         self.shard_for(piece).inspect(|shard| shard.cache.borrow_mut().demote(piece));
@@ -202,6 +210,9 @@ impl Observer for FlashCache {
 
     fn deleted(self: Rc<Self>, piece: PieceId) {
         self.journaled.borrow_mut().remove(piece);
-        self.invalidate(piece, 0..u32::MAX);
+        let of_piece = (piece, PieceId(0))..=(piece, PieceId(u64::MAX));
+        let tied =
+            Vec::from_iter(self.ties.borrow_mut().extract_if(of_piece, |_| true).map(|(_, other)| other));
+        tied.into_iter().chain([piece]).for_each(|piece| _ = self.invalidate(piece, 0..u32::MAX));
     }
 }
