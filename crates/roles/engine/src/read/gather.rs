@@ -22,7 +22,7 @@ use super::spans::{Span, Spans};
 use super::{Caching, Reader};
 use crate::blocks::Parts;
 use crate::cell::Node;
-use crate::fetch::{Failure, LATE_AFTER, PieceRead, ReadOptions};
+use crate::fetch::{Failed, Failure, LATE_AFTER, PieceRead, ReadOptions};
 use crate::stopwatch;
 
 /// A node answers a call only when it has read and checked all of it.
@@ -165,7 +165,7 @@ impl Reader {
         let retry = async |((wanted, read), start): ((&Wanted, &SpanRead), u32)| {
             let blocks = match self.retry_span(wanted, read, start, late.as_ref()).await {
                 Ok(slots) => self.blocks_in(&wanted.span, slots).await,
-                Err(failure) => Err(failure),
+                Err(failed) => Err(failed),
             };
             harvest.borrow_mut().note(&wanted.span, blocks)
         };
@@ -176,25 +176,25 @@ impl Reader {
     /// would add to the load of a busy disk.
     async fn retry_span(
         &self,
-        &Wanted { span: Span { first, slots, .. }, key, .. }: &Wanted,
+        &Wanted { span: ref span @ Span { first, slots, .. }, key, .. }: &Wanted,
         read: &SpanRead,
         start: u32,
         late: Option<&LateAnswer<'_>>,
-    ) -> Result<Revealed, Failure> {
+    ) -> Result<Revealed, Failed> {
         let (reader, cut_from) = (&self.extent_reader, |all: &Bytes| slot::slice(all, start, slots));
-        let numbers = first.slot()..first.slot() + slots;
-        let reveal = |stored| reader.reveal(first.extent(), key, numbers.clone(), stored, read.options.class);
+        let mut stored = None;
         if let Some(answer) = late.filter(|answer| answer.peek().is_none()) {
             let direct =
                 pin!(answer.clone().map(|all| all.as_ref().map(cut_from).ok_or(Failure::OutOfReach)));
-            if let Ok(stored) = reader.read_late(first, &read.piece_read, direct).await {
-                return reveal(stored).await;
-            }
+            stored = reader.read_late(first, &read.piece_read, direct).await.ok();
         }
-        match late.and_then(Shared::peek) {
-            Some(Some(all)) => reveal(cut_from(all)).await,
-            _ => reader.fetch(first, slots, read.options).await,
+        let numbers = first.slot()..first.slot() + slots;
+        if let Some(stored) = stored.or_else(|| late?.peek()?.as_ref().map(cut_from))
+            && let Ok(slots) = reader.reveal(first.extent(), key, numbers, stored, read.options.class).await
+        {
+            return Ok(slots);
         }
+        self.fetch_span(span, read.options).await
     }
 }
 

@@ -32,9 +32,9 @@ pub(super) struct Setback {
 pub(super) struct BrokenOff;
 
 impl Harvest {
-    pub fn note(&mut self, span: &Span, outcome: Result<Parts, Failure>) -> Result<(), BrokenOff> {
+    pub fn note(&mut self, span: &Span, outcome: Result<Parts, Failed>) -> Result<(), BrokenOff> {
         match (outcome, &span.holds) {
-            (Err(failure), _) => return self.fail(Failed { at: span.first, failure }),
+            (Err(failed), _) => return self.fail(failed),
             (Ok(parts), Holds::Cold { blocks, .. }) if span.blocks().count() > blocks.len() => {
                 let mut parts = parts.into_iter();
                 for row in blocks.chunk_by(|one, next| one.0 + 1 == next.0) {

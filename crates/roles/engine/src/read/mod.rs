@@ -28,7 +28,7 @@ use hot::ReadCacheShare;
 pub use rewarm::{rewarm, undo_rewarming};
 use second_copies::DueGranules;
 use smallvec::SmallVec;
-use spans::{Span, Spans};
+use spans::{Holds, Span, Spans};
 use template::StreamQuota;
 pub use template::TemplateReads;
 use weir_cache::volume::{Locality, ReadCounts, is_bulk};
@@ -41,7 +41,7 @@ use crate::blocks::{BLOCK, Parts, blocks_of};
 use crate::caller::Caller;
 use crate::error::IoError;
 use crate::extents::{Extents, Location};
-use crate::fetch::{ExtentReader, Failure, ReadOptions, Retry};
+use crate::fetch::{ExtentReader, Failed, Failure, ReadOptions, Retry};
 use crate::map::PagedMap;
 use crate::ownership::Ownership;
 use crate::stopwatch;
@@ -172,7 +172,7 @@ impl Reader {
     pub async fn try_read_block(&self, block: u64, location: Location, class: Class) -> Option<Plain> {
         let (run, options) = (Run { block, count: 1, location: Some(location) }, ReadOptions::plain(class));
         let span = self.spans_of(&[run], options, &RefCell::default()).await.pop()?;
-        let slots = self.extent_reader.fetch(span.first, span.slots, options).await.ok()?;
+        let slots = self.fetch_span(&span, options).await.ok()?;
         self.blocks_in(&span, slots).await.ok()?.pop()
     }
 
@@ -285,16 +285,27 @@ impl Reader {
         Ok(runs)
     }
 
-    async fn read_span(&self, span: &Span, caching: Caching) -> Result<Parts, Failure> {
-        let options = self.options_for(span, caching);
-        let slots = match self.extents.is_template(span.first.extent()) {
-            true => Box::pin(self.fetch_from_template(span.first, span.slots, options)).await,
-            false => self.extent_reader.fetch(span.first, span.slots, options).await,
-        };
-        self.blocks_in(span, slots?).await
+    async fn read_span(&self, span: &Span, caching: Caching) -> Result<Parts, Failed> {
+        let slots = self.fetch_span(span, self.options_for(span, caching)).await?;
+        self.blocks_in(span, slots).await
     }
 
-    async fn blocks_in(&self, span: &Span, slots: Revealed) -> Result<Parts, Failure> {
+    async fn fetch_span(&self, span: &Span, options: ReadOptions) -> Result<Revealed, Failed> {
+        let (first, end) = (span.first, span.first.slot() + span.slots);
+        let fetched = match span.holds {
+            // The last blocks may share their slot with a summary.
+            Holds::Cold { extent, .. } if extent.shape.twin_of(end - 1).is_some() => {
+                return Box::pin(self.extent_reader.fetch_cold(extent, first.slot()..end, options)).await;
+            }
+            _ if self.extents.is_template(first.extent()) => {
+                Box::pin(self.fetch_from_template(first, span.slots, options)).await
+            }
+            _ => self.extent_reader.fetch(first, span.slots, options).await,
+        };
+        fetched.map_err(|failure| Failed { at: first, failure })
+    }
+
+    async fn blocks_in(&self, span: &Span, slots: Revealed) -> Result<Parts, Failed> {
         let blocks = match span.decompressed_bytes() {
             0 => span.blocks_in(&slots),
             bytes => {
@@ -305,7 +316,7 @@ impl Reader {
         blocks.ok_or_else(|| {
             let (volume, blocks) = (&self.ownership.info.name, span.blocks());
             tracing::error!(volume, ?blocks, at = ?span.first, "a slot holds another block");
-            Failure::Damaged
+            Failed { at: span.first, failure: Failure::Damaged }
         })
     }
 }

@@ -93,8 +93,9 @@ impl Reader {
             .flat_map(move |(place, heat)| place.slots().map(move |slot| (Location::new(number, slot), heat)))
     }
 
+    /// A template's counts come from many clones that each read it once, and say little about the time after their boot.
     fn heat_if_hottest(&self, block: u64, born: Location) -> Option<Heat> {
         let heat = self.read_counts.borrow().heat_of(self.extent_reader.creator_of(born), block);
-        deserves_second_copy(heat).then_some(heat)
+        (deserves_second_copy(heat) && !self.extents.is_template(born.extent())).then_some(heat)
     }
 }

@@ -10,7 +10,7 @@ use weir_wire::types::lost_slots::Surveyed;
 use weir_wire::{Subject, WarningCode};
 use weir_world::Rot;
 
-use crate::{Cluster, Machine, Volume};
+use crate::{Cluster, Machine, Volume, noise};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
@@ -122,8 +122,13 @@ impl<'a> Ledger<'a> {
         pairs.any(|(block, (now, then))| blocks.contains(&block) && now.0 > then.0)
     }
 
+    /// A block fills a slot of a cold extent, or two fifths of one if the cluster has compressible data.
     pub fn contents(&self, block: u64) -> Vec<u8> {
-        let mut bytes = if self.blocks[block as usize].1 { Vec::new() } else { self.label(block) };
+        let random_bytes = if self.cluster.shape.has_compressible_data { 1600 } else { BLOCK_BYTES };
+        let mut bytes = match self.blocks[block as usize] {
+            (_, true) => Vec::new(),
+            _ => [&self.label(block), &noise(random_bytes)[..]].concat(),
+        };
         bytes.resize(BLOCK_BYTES, 0);
         bytes
     }

@@ -6,6 +6,11 @@ use weir_sim::{Cluster, Outcome, Shape};
 
 use crate::{MILLISECOND, SECOND, plain_client, replicated};
 
+/// Returns a mebibyte that does not compress.
+fn data_of(nth: u64) -> Vec<u8> {
+    weir_sim::noise(1 << 20).iter().map(|byte| byte ^ nth as u8).collect()
+}
+
 #[test]
 fn a_sweep_sees_what_was_written_after_it_was_read_ahead_of() {
     let cluster = Cluster::new(1, Shape::roomy(4));
@@ -28,7 +33,7 @@ fn a_sweep_of_spindles_is_read_ahead_of_and_no_piece_is_read_twice() {
     let shape = Shape { max_extent_slots: 16384, encode_after: SECOND, ..Shape::of_mebibytes(&[8192; 4]) };
     let (cluster, policy) = (Cluster::new(1, shape), Policy::new(2, Stripe::new(2, 1).ok()).unwrap());
     cluster.create_volume("disk", MEBIBYTES as u32 * 256, policy, false);
-    let (client, data_of) = (plain_client(&cluster, 0, "disk"), |nth| vec![nth as u8 + 1; 1 << 20]);
+    let client = plain_client(&cluster, 0, "disk");
     (0..MEBIBYTES)
         .for_each(|nth| cluster.wait("a write", client.write(nth << 20, data_of(nth).into())).unwrap());
     let read_from_spindles = |after| {
@@ -74,7 +79,7 @@ fn a_stream_of_writes_moves_from_node_to_node_and_passes_through_their_flash_onl
     let cluster =
         Cluster::new(1, Shape { max_extent_slots: 65_536, spindles: 6, flash_bytes: 1 << 30, ..sizes });
     replicated(&cluster, 3, MEBIBYTES as u32 * 256);
-    let (client, data_of) = (plain_client(&cluster, 0, "disk"), |nth| vec![nth as u8 | 1; 1 << 20]);
+    let client = plain_client(&cluster, 0, "disk");
     let write = async |nth: u64| client.write(nth << 20, data_of(nth).into()).await.unwrap();
     cluster.wait("a stream", stream::iter(0..MEBIBYTES).for_each_concurrent(16, write));
     let extents = cluster.extents();
