@@ -17,6 +17,7 @@ use weir_format::runs::Rectangle;
 use weir_wire::node::Class;
 use weir_wire::types::Extent;
 
+use super::degraded::STUCK_AFTER;
 use super::index_cache::{Interest, Listing, Load};
 use super::{ExtentReader, Failure, ReadOptions};
 use crate::extents::Location;
@@ -210,6 +211,26 @@ impl ExtentReader {
         let read = async { Ok::<_, Infallible>(read.await) };
         let Ok(outcome) = self.indexes.loading_pages.run(self.load_of(extent, slot, options), read).await;
         outcome
+    }
+
+    /// Returns the index page of a hot name, if it is due to be [warmed](Self::warm_index).
+    pub fn claim_index_warming(&self, name: Name) -> Option<(ColdExtent, u32)> {
+        let (extent, period) = (self.cold_home_of(name)?, self.ownership.cell.settings().heat_half_life);
+        Some((extent, self.indexes.claim_warming(extent.id, name, self.host().now(), period)?))
+    }
+
+    /// Has an index page kept on flash with its directory, for the volume's next owner. Their nodes cannot know that they are hot,
+    /// since this owner has them in memory.
+    pub async fn warm_index(&self, extent: ColdExtent, page: u32) -> Option<()> {
+        let directory = extent.shape.directory_slots();
+        let is_next = page + 1 == directory.start;
+        let rows = if is_next { [page..directory.end, 0..0] } else { [page..page + 1, directory] };
+        for slots in rows.into_iter().filter(|slots| !slots.is_empty()) {
+            let options = ReadOptions::map_page(Heat::HOTTEST, Class::Warming);
+            let read = self.fetch_from(extent, slots, 0, options);
+            self.host().timeout(STUCK_AFTER, read).await.ok()?.ok()?;
+        }
+        Some(())
     }
 
     /// Readers share a failure too, or else each would wait in turn for a node that is out of reach.

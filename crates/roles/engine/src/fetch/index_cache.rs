@@ -7,11 +7,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use weir_cache::volume::ReadCounts;
 use weir_core::{ExtentId, Heat, VolumeId};
 use weir_format::extent::{Directory, IndexPage, Name, Place, Subject};
+use weir_host::Instant;
 
 use super::Failed;
 use crate::single_flight::SingleFlight;
@@ -54,6 +56,8 @@ struct Cached {
     was_used: Cell<bool>,
     /// It takes time to look for hot blocks, and a page that only scans have used has none.
     may_be_hot: Cell<bool>,
+    /// When its node was last asked to keep it on flash.
+    warmed_at: Cell<Option<Instant>>,
 }
 
 impl Cached {
@@ -144,11 +148,27 @@ impl IndexCache {
         for (slot, page) in pages {
             let old = index.listings.remove(&slot).inspect(|old| self.count_out(old));
             let may_be_hot = interest == Interest::Lasting || old.is_some_and(|old| old.may_be_hot.get());
-            let new =
-                Cached { listing: Listing::Page(page), was_used: true.into(), may_be_hot: may_be_hot.into() };
+            let (listing, warmed_at) = (Listing::Page(page), Cell::default());
+            let new = Cached { listing, was_used: true.into(), may_be_hot: may_be_hot.into(), warmed_at };
             self.count_in(&new);
             index.listings.insert(slot, new);
         }
+    }
+
+    /// Returns the slot of the page for a name, unless that has been returned within the `period`.
+    pub(super) fn claim_warming(
+        &self,
+        extent: ExtentId,
+        name: Name,
+        now: Instant,
+        period: Duration,
+    ) -> Option<u32> {
+        let indexes = self.indexes.borrow();
+        let index = indexes.get(&extent)?;
+        let slot = index.directory.page_of(name).ok()?;
+        let warmed_at = &index.listings.get(&slot)?.warmed_at;
+        warmed_at.get().is_none_or(|at| now - at >= period).then(|| warmed_at.set(Some(now)))?;
+        Some(slot)
     }
 
     /// Drops all of an extent that has been replaced. Returns whether it may have had hot blocks.
@@ -172,7 +192,7 @@ impl IndexCache {
                     }
                     self.count_out(cached);
                     let Some(listing) = cached.excerpt(extent.volume, counts) else { return false };
-                    *cached = Cached { listing, was_used: true.into(), may_be_hot: true.into() };
+                    (cached.listing, cached.was_used) = (listing, true.into());
                     self.count_in(cached);
                     true
                 });

@@ -339,7 +339,7 @@ impl Volume {
     pub fn tick(self: &Rc<Self>) {
         self.ownership.recent_requests.decay(self.ownership.host.now());
         self.reader.expire_read_ahead();
-        self.reader.offer_second_copies();
+        self.reader.keep_up_flash();
         let superseded = self.map.borrow_mut().take_superseded();
         for (block, old) in superseded {
             self.accounting.note_dead(block, old);

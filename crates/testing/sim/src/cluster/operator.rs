@@ -133,9 +133,17 @@ impl Cluster {
         }
     }
 
-    /// Returns the nodes of the first extent there is, in layout order.
+    /// Returns the extent that has the first volume's oldest blocks. That is its first cold one once it has been flushed.
+    pub fn first_extent(&self) -> ExtentReport {
+        let mut extents = self.extents();
+        let cold =
+            extents.iter().position(|it| it.id.volume == extents[0].id.volume && it.id.number.is_cold());
+        extents.swap_remove(cold.unwrap_or(0))
+    }
+
+    /// Returns its nodes, in layout order.
     pub fn first_extent_nodes(&self) -> Vec<usize> {
-        self.extents()[0].nodes.iter().map(|name| Machine::number_in(name)).collect()
+        self.first_extent().nodes.iter().map(|name| Machine::number_in(name)).collect()
     }
 
     #[track_caller]

@@ -10,7 +10,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
 use weir_rpc as rpc;
 use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, Shape};
+use weir_sim::{Cluster, Shape, noise};
 use weir_wire::node::{Fenced, NodeCall};
 
 use crate::{SECOND, copies, plain_client};
@@ -23,8 +23,8 @@ const END: &[u8] = b"the end of a block";
 const UNNOTICED_CHANGE: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
 
 pub fn contents(block: u64) -> Vec<u8> {
-    let mut bytes = [MARK, &block.to_le_bytes()].concat();
-    bytes.resize(BLOCK_BYTES - END.len(), 7);
+    let mut bytes = [MARK, &block.to_le_bytes(), &noise(BLOCK_BYTES)].concat();
+    bytes.truncate(BLOCK_BYTES - END.len());
     bytes.extend(END);
     bytes
 }

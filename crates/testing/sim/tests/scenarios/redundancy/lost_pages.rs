@@ -27,7 +27,7 @@ fn settled(cluster: &Cluster) -> (Ledger<'_>, ExtentId) {
         disk.write(blocks);
         cluster.close_volumes();
     }
-    (disk, cluster.extents()[0].id)
+    (disk, cluster.first_extent().id)
 }
 
 /// Rots the slot that lies so many after the one with this block, wherever the node has that.
@@ -62,7 +62,7 @@ fn the_blocks_of_a_lost_leaf_are_written_and_trimmed_for_good_and_its_garbage_is
     disk.trim(10..20);
     cluster.wait_until("the garbage to be freed", || {
         disk.write(300..302);
-        cluster.extents()[0].id != extent && !warns_of_loss(&cluster)
+        cluster.first_extent().id != extent && !warns_of_loss(&cluster)
     });
     cluster.close_volumes();
     assert_eq!((disk.lost(), cluster.volumes()[0].stored_bytes), (vec![], 50 * 4096));
@@ -80,7 +80,7 @@ fn a_lost_leaf_that_returns_brings_back_only_the_blocks_that_have_not_been_chang
     cluster.ensure_running(Node(dead));
     cluster.wait_until("the warning to end", || !warns_of_loss(&cluster));
     assert_eq!(disk.lost(), NONE);
-    cluster.wait_until("the extent to be cleaned", || cluster.extents()[0].id != extent);
+    cluster.wait_until("the extent to be cleaned", || cluster.first_extent().id != extent);
     assert_eq!(disk.lost(), NONE);
 }
 
@@ -122,7 +122,8 @@ fn a_volume_with_a_lost_leaf_takes_snapshots_and_their_deletion_frees_its_extent
     cluster.world.run_for(100 * SECOND);
     assert_eq!((disk.lost(), old.lost()), (vec![], Vec::from_iter(10..256)));
     cluster.delete_snapshot(&after);
-    cluster.wait_until("the extent to go", || cluster.extents()[0].id != extent && !warns_of_loss(&cluster));
+    cluster
+        .wait_until("the extent to go", || cluster.first_extent().id != extent && !warns_of_loss(&cluster));
     assert_eq!(disk.lost(), NONE);
 }
 

@@ -8,6 +8,7 @@ use weir_sim::{Cluster, Ledger, Shape};
 use super::lost_slots::{NONE, shape};
 use super::lost_summaries::{BITMAP_TAG, SUMMARY_TAG, find_tags};
 use crate::SECOND;
+use crate::snapshots::squeezed_extents::squeeze_blocks;
 
 /// Returns a snapshot that has the first `kept` of the `written` blocks and ends in a hole, once all background work has ended.
 fn cold_snapshot(cluster: &Cluster, policy: Policy, written: u64, kept: u64) -> Ledger<'_> {
@@ -50,9 +51,11 @@ fn a_snapshot_opens_although_the_row_with_its_three_summaries_is_lost() {
 /// Under 4+2, the bitmap and its twin would begin the first and the third piece. The bad sector takes block 0 too.
 #[test]
 fn a_squeezed_extent_of_few_slots_keeps_one_of_its_bitmaps() {
-    let cluster = Cluster::new(1, shape(false));
+    let cluster = Cluster::before_upgrade(1, shape(false));
     let snapshot = cold_snapshot(&cluster, Policy::with_usual_stripe(3).unwrap(), 64, 3);
-    assert_ne!(cluster.status().counters.extents_squeezed, 0);
+    squeeze_blocks(&cluster, "disk@old", true, 64, |block| block < 3);
+    cluster.world.run_for(20 * SECOND);
+    cluster.close_volumes();
     let nodes = cluster.first_extent_nodes();
     lose_a_row(&cluster, [nodes[0], nodes[2], nodes[nodes.len() - 2]], &BITMAP_TAG);
     assert_eq!(snapshot.unreadable(), [0]);

@@ -14,6 +14,7 @@ use weir_wire::types::NodeState;
 use weir_wire::{ErrorCode, WarningCode};
 use weir_world::Drive;
 
+use crate::snapshots::squeezed_extents::squeeze_blocks;
 use crate::{SECOND, copies, give_up};
 
 pub const BLOCKS: u64 = 48;
@@ -291,7 +292,7 @@ fn status_names_the_lost_blocks_of_a_volume_and_a_snapshot_that_nobody_has_open(
 fn a_lost_slot_that_is_garbage_costs_nothing_and_does_not_stop_its_extent_from_being_cleaned() {
     for checks_jobs in [false, true] {
         let cluster = cell(checks_jobs);
-        let (mut disk, extent) = (settled(&cluster, copies(3)), cluster.extents()[0].id);
+        let (mut disk, extent) = (settled(&cluster, copies(3)), cluster.first_extent().id);
         let before = disk.clone();
         disk.write(0..1);
         cluster.close_volumes();
@@ -302,7 +303,7 @@ fn a_lost_slot_that_is_garbage_costs_nothing_and_does_not_stop_its_extent_from_b
         });
         cluster.close_volumes();
         disk.trim(2..BLOCKS);
-        cluster.wait_until("the extent to be cleaned", || cluster.extents()[0].id != extent);
+        cluster.wait_until("the extent to be cleaned", || cluster.first_extent().id != extent);
         assert_eq!(disk.lost(), NONE);
     }
 }
@@ -311,17 +312,17 @@ fn a_lost_slot_that_is_garbage_costs_nothing_and_does_not_stop_its_extent_from_b
 fn a_lost_block_keeps_its_extent_from_being_cleaned_only_while_it_may_come_back() {
     for returns in [true, false] {
         let cluster = cell(false);
-        let (mut disk, extent) = (settled(&cluster, copies(2)), cluster.extents()[0].id);
+        let (mut disk, extent) = (settled(&cluster, copies(2)), cluster.first_extent().id);
         let dead = damage(&cluster, &disk, copies(2))[0];
         disk.trim(2..BLOCKS);
         cluster.world.run_for(60 * SECOND);
-        assert_eq!((disk.lost(), cluster.extents()[0].id), (vec![0], extent));
+        assert_eq!((disk.lost(), cluster.first_extent().id), (vec![0], extent));
         if returns {
             cluster.ensure_running(Node(dead))
         } else {
             give_up(&cluster, dead)
         }
-        cluster.wait_until("the extent to be cleaned", || cluster.extents()[0].id != extent);
+        cluster.wait_until("the extent to be cleaned", || cluster.first_extent().id != extent);
         cluster.restart(Gateway(0));
         cluster.restart(Controller(0));
         cluster.world.run_for(SECOND);
@@ -349,7 +350,8 @@ fn a_write_to_a_part_of_a_lost_block_is_read_back_and_the_rest_stays_lost() {
 #[test]
 fn a_lost_slot_comes_back_after_its_extent_has_been_encoded_and_squeezed() {
     for checks_jobs in [false, true] {
-        let cluster = Cluster::new(1, Shape { checks_jobs, encode_after: 40 * SECOND, ..Shape::roomy(10) });
+        let cluster =
+            Cluster::before_upgrade(1, Shape { checks_jobs, encode_after: 40 * SECOND, ..Shape::roomy(10) });
         let policy = Policy::with_usual_stripe(2).unwrap();
         let volume = cluster.create_volume("disk", BLOCKS as u32, policy, false);
         let mut disk = Ledger::new(&cluster, "disk", BLOCKS);
@@ -361,9 +363,10 @@ fn a_lost_slot_comes_back_after_its_extent_has_been_encoded_and_squeezed() {
         cluster.close_volumes();
         let dead = damage(&cluster, &disk, policy)[0];
         cluster.wait_until("a stripe", || cluster.first_extent_nodes().len() == 5);
-        let bytes = cluster.extents()[0].piece_bytes;
+        let bytes = cluster.first_extent().piece_bytes;
         cluster.delete_snapshot(&first);
-        cluster.wait_until("a squeeze", || cluster.extents()[0].piece_bytes < bytes);
+        squeeze_blocks(&cluster, "disk@second", true, BLOCKS as u32, |slot| slot >= BLOCKS as u32 - 5);
+        cluster.wait_until("a squeeze", || cluster.first_extent().piece_bytes < bytes);
         assert_eq!(disk.lost(), [0]);
         cluster.ensure_running(Node(dead));
         cluster.wait_until("the block to return", || disk.unreadable().is_empty());
@@ -455,7 +458,7 @@ fn check_forged_mark_loses_no_block(seed: u64, forger: usize) -> Option<Finder> 
 }
 
 #[test]
-fn a_stripe_with_too_few_pieces_holds_up_no_drain_no_maintenance_and_no_squeeze() {
+fn a_stripe_with_too_few_pieces_holds_up_no_drain_no_maintenance_and_no_flush() {
     let cluster = cell(false);
     let mut disk = settled(&cluster, Policy::with_usual_stripe(2).unwrap());
     // This takes the map and the checkpoint out of the stripe.
@@ -480,7 +483,9 @@ fn a_stripe_with_too_few_pieces_holds_up_no_drain_no_maintenance_and_no_squeeze(
     guest.write(0..48);
     guest.trim(1..48);
     cluster.snapshot(&other, "sparse");
-    cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+    let id = cluster.volumes().iter().find(|it| it.info.name == "other").unwrap().info.id;
+    let is_flushed = || cluster.extents().iter().any(|it| it.id.volume == id && it.id.number.is_cold());
+    cluster.wait_until("a flush", is_flushed);
     let maintain =
         weir_commands::admin::MaintainNode { name: Node(nodes[3]).to_string(), period: 60 * SECOND };
     cluster.ask(&maintain).unwrap();
@@ -584,7 +589,8 @@ fn overwrite_lost_blocks_by_sectors(cluster: Cluster, is_full: bool) {
 #[test]
 fn a_lost_block_within_which_the_volume_ends_is_mended_by_an_overwrite_or_a_trim() {
     for byte in [7, 0] {
-        let cluster = cell(false);
+        // In a cold extent the short block would share its slot with the map and the summary.
+        let cluster = Cluster::new(1, Shape::roomy(10));
         let grow = |size_bytes| {
             cluster.ask(&GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() }).unwrap();
             cluster.world.run_for(2 * SECOND);

@@ -40,7 +40,7 @@ fn a_slot_that_returns_without_its_signature_stays_lost_until_an_operator_has_it
     let cluster = cell(true);
     let (disk, nodes) = with_a_lost_block(&cluster, copies(2));
     assert_eq!(sign_returned(&cluster), Err(ErrorCode::NoLossToAccept));
-    forge_at(&cluster, nodes[0], FIRST_BLOCK, BLOCK + 5);
+    forge_at(&cluster, nodes[0], FIRST_BLOCK, BLOCK + 8);
     for _ in 0..2 {
         cluster.world.run_for(100 * SECOND);
         assert_eq!(disk.lost(), [0]);

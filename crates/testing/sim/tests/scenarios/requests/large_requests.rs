@@ -82,7 +82,7 @@ fn a_stream_of_writes_moves_from_node_to_node_and_passes_through_their_flash_onl
     let client = plain_client(&cluster, 0, "disk");
     let write = async |nth: u64| client.write(nth << 20, data_of(nth).into()).await.unwrap();
     cluster.wait("a stream", stream::iter(0..MEBIBYTES).for_each_concurrent(16, write));
-    let extents = cluster.extents();
+    let extents = Vec::from_iter(cluster.extents().into_iter().filter(|it| !it.id.number.is_cold()));
     cluster.world.run_for(5 * SECOND);
     let flash = (0..7).flat_map(|node| cluster.disks_of(node)).filter(|disk| disk.path.contains("flash"));
     let read_back = flash.map(|disk| disk.read_bytes).sum::<u64>() >> 20;

@@ -10,7 +10,7 @@ use weir_core::Policy;
 use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::Machine::{Controller, Gateway};
-use weir_sim::{Cluster, Shape};
+use weir_sim::{Cluster, Shape, noise};
 
 use crate::{MILLISECOND, SECOND, plain_client, replicated};
 
@@ -18,7 +18,11 @@ const BLOCKS: u32 = 8192;
 const READ_BYTES: u32 = 32 << 20;
 
 fn contents(block: u32) -> Bytes {
-    block.to_le_bytes().repeat(BLOCK_BYTES / 4).into()
+    noise(BLOCK_BYTES)
+        .iter()
+        .zip(block.to_le_bytes().iter().cycle())
+        .map(|(noise, own)| noise ^ own)
+        .collect()
 }
 
 #[test]
@@ -73,7 +77,8 @@ fn the_longest_reads_of_a_scattered_volume_succeed_until_a_mebibyte_has_been_cle
 #[test]
 fn a_read_that_finds_one_extent_after_another_moved_reports_no_loss() {
     const BLOCKS: u32 = 2048;
-    let cluster = Cluster::new(1, Shape { gateways: 1, encode_after: 20 * SECOND, ..Shape::roomy(6) });
+    let cluster =
+        Cluster::before_upgrade(1, Shape { gateways: 1, encode_after: 20 * SECOND, ..Shape::roomy(6) });
     cluster.create_volume("disk", BLOCKS, Policy::with_usual_stripe(2).unwrap(), false);
     let client = plain_client(&cluster, 0, "disk");
     let data = Bytes::from(Vec::from_iter((0..BLOCKS).map(contents)).concat());

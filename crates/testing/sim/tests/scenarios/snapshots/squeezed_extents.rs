@@ -30,7 +30,7 @@ pub fn squeeze_blocks(
         let live = if has_twin { live.with_twin(Gate::ALWAYS) } else { live };
         if first_block < blocks {
             cluster.wait_until("a squeeze", || {
-                cluster.wait("a read", plain_client(cluster, 1, snapshot).read(0, 4096)).unwrap();
+                cluster.wait("a read", plain_client(cluster, 1, snapshot).status(0, 4096)).unwrap();
                 let call = Squeeze { volume, epoch: cluster.epoch_of(volume), extent, live: live.clone() };
                 matches!(cluster.ask(&call), Ok(Squeezed::Settled(_)))
             });
