@@ -1,15 +1,17 @@
 //! Finds out, and tells the nodes, which slots of a volume's extents belong on flash.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Geometry, Heat, NodeId, PieceId, Scheme};
-use weir_format::extent::{Name, Place};
-use weir_wire::node::ListHeat;
+use weir_format::extent::{ColdExtent, Name, Place};
+use weir_wire::node::{Class, ListHeat};
 
-use super::ExtentReader;
+use super::degraded::STUCK_AFTER;
 use super::preferred::preferred_piece;
+use super::{ExtentReader, ReadOptions};
 use crate::cell::Lane;
 use crate::cell::Listening;
 use crate::extents::Location;
@@ -26,20 +28,59 @@ impl ExtentReader {
     }
 
     /// Frees the flash that a dead block may have. In a cold extent it may share its slots, and those stay unless the blocks that
-    /// have died just before it make up the rest.
-    pub fn invalidate_block(&self, dead: Name, listening: Listening, heat: Heat) {
+    /// have died just before it make up the rest. Returns false if it is worth [looking for](Self::look_up_if_hot) first.
+    pub fn invalidate_block(&self, dead: Name, listening: Listening, heat: Heat) -> bool {
         let invalidate = |at, listening| {
             self.invalidate(at, listening);
             self.invalidate_second_copy(at, heat);
         };
-        let Some(extent) = self.cold_home_of(dead) else { return invalidate(dead.born, listening) };
-        let Some(bytes) = self.known_place(extent, dead).map(Place::bytes) else { return };
+        let Some(extent) = self.cold_home_of(dead) else {
+            invalidate(dead.born, listening);
+            return true;
+        };
+        let Some(bytes) = self.known_place(extent, dead).map(Place::bytes) else {
+            return self.index_on_flash(extent).is_some_and(|slots| slots.is_empty());
+        };
         let (number, slot_bytes) = (extent.id.number, BLOCK_BYTES as u32);
         let before = self.dead_bytes.get().filter(|&(other, _, end)| (other, end) == (number, bytes.start));
         let start = before.map_or(bytes.start, |(_, start, _)| start);
         let slots = start.div_ceil(slot_bytes)..bytes.end / slot_bytes;
         self.dead_bytes.set(Some((number, start.max(slots.end * slot_bytes), bytes.end)));
         slots.for_each(|slot| invalidate(Location::new(number, slot), listening.clone()));
+        true
+    }
+
+    /// Gets the index page for a name into memory if it is on flash, as that of a hot block is. No overwrite is worth a seek.
+    pub async fn look_up_if_hot(&self, name: Name) -> Option<()> {
+        let extent = self.cold_home_of(name)?;
+        let on_flash = match self.index_on_flash(extent) {
+            Some(known) => known,
+            None => {
+                let (heat, shape) = (self.heat_of_extent(extent.id.number).await, extent.shape);
+                let is_hot = |&slot: &u32| heat.get(slot as usize).is_some_and(|&heat| heat > Heat::UNREAD);
+                let slots = (shape.index_slots().start..shape.directory_slots().end).filter(is_hot);
+                let (slots, mut known) = (Rc::<[u32]>::from_iter(slots), self.indexes_on_flash.borrow_mut());
+                if known.len() > 2 * self.extents.all().len() {
+                    known.retain(|&number, _| self.extents.cold(number).is_some());
+                }
+                known.insert(extent.id.number, (self.host().now(), slots.clone()));
+                slots
+            }
+        };
+        let (options, has) =
+            (ReadOptions::plain(Class::Warming), |slot| on_flash.binary_search(&slot).is_ok());
+        let look_up = async {
+            extent.shape.directory_slots().all(has).then_some(())?;
+            has(self.directory(extent, options).await.ok()?.page_of(name).ok()?).then_some(())?;
+            self.look_up(extent, name, options).await.ok().map(drop)
+        };
+        self.host().timeout(STUCK_AFTER, look_up).await.ok()?
+    }
+
+    /// Returns the slots of an extent's index that are on flash, if its nodes have been asked lately.
+    fn index_on_flash(&self, extent: ColdExtent) -> Option<Rc<[u32]>> {
+        let (asked_at, slots) = self.indexes_on_flash.borrow().get(&extent.id.number)?.clone();
+        (self.host().now() - asked_at < self.ownership.cell.settings().heat_half_life).then_some(slots)
     }
 
     /// Frees the flash that a dead slot may have. A template's slot is still live for the other clones.

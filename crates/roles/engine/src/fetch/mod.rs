@@ -46,6 +46,7 @@ use preferred::{PreferredPiece, preferred_piece};
 pub use retry::Retry;
 use rewarming::HotStretches;
 pub use rewarming::{AbsentPieces, Stretch, Wanted};
+use rustc_hash::FxHashMap;
 pub use second_copies::deserves_second_copy;
 use squeezed::Numbering;
 use weir_core::slot::{Tag, are_intact};
@@ -195,6 +196,8 @@ pub struct ExtentReader {
     indexes: Rc<IndexCache>,
     /// The bytes of a cold extent that the latest overwrites in a row have left dead, less the slots that are wholly so.
     dead_bytes: Cell<Option<(ExtentNumber, u32, u32)>>,
+    /// When the nodes were asked about a cold extent, and which slots of its index they had on flash.
+    indexes_on_flash: RefCell<FxHashMap<ExtentNumber, (Instant, Rc<[u32]>)>>,
     /// The index pages of the outputs that this owner has committed since they were last taken.
     new_pages: RefCell<Vec<(ColdExtent, Rc<IndexPage>)>>,
     /// The stretches of unreachable pieces that are being decoded, and whether for a client.
@@ -216,6 +219,7 @@ impl ExtentReader {
             bitmaps,
             indexes,
             dead_bytes: Cell::new(None),
+            indexes_on_flash: RefCell::default(),
             new_pages: RefCell::default(),
             decoding: SingleFlight::default(),
             hot_stretches: RefCell::default(),

@@ -142,11 +142,17 @@ impl Reader {
 
     /// Frees the flash that a block's old version may have. If it is `rewritten`, the new version takes its place.
     pub fn invalidate(self: &Rc<Self>, block: u64, old: Location, is_rewritten: bool) {
+        if !self.try_invalidate(block, old, is_rewritten) {
+            self.due.note_unplaced(block, old, is_rewritten);
+        }
+    }
+
+    pub(super) fn try_invalidate(self: &Rc<Self>, block: u64, old: Location, is_rewritten: bool) -> bool {
         // If this gateway knows the block to be hot, it has said so with the write.
         let heat = self.heat_of(block);
         let may_be_hot = is_rewritten && heat == Heat::UNREAD;
         let listener = may_be_hot.then(|| (Rc::downgrade(self) as _, block));
-        self.extent_reader.invalidate_block(Name::block(block, old), listener, heat);
+        self.extent_reader.invalidate_block(Name::block(block, old), listener, heat)
     }
 
     /// Makes the node that serves these blocks keep them on flash. The read waits behind clients, destaging and

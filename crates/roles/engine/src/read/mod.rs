@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 use spans::{Holds, Span, Spans};
 use template::StreamQuota;
 pub use template::TemplateReads;
-use upkeep::DueGranules;
+use upkeep::Due;
 use weir_cache::volume::{Locality, ReadCounts, is_bulk};
 use weir_core::slot::BLOCK_BYTES;
 use weir_format::protection::{Plain, Revealed};
@@ -98,7 +98,7 @@ pub struct Reader {
     locality: RefCell<Locality>,
     read_counts: Rc<RefCell<ReadCounts>>,
     hot: ReadCacheShare,
-    due: DueGranules,
+    due: Due,
     /// The reads under way that keep rewritten blocks on flash.
     warming_reads: Cell<u32>,
     blocks_ahead: AheadBudget,
@@ -126,7 +126,7 @@ impl Reader {
             locality: RefCell::default(),
             read_counts,
             hot,
-            due: DueGranules::default(),
+            due: Due::default(),
             warming_reads: Cell::new(0),
             blocks_ahead,
         })

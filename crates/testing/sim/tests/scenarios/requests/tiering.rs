@@ -6,7 +6,7 @@ use weir_commands::admin::{MaintainNode, ResumeNode};
 use weir_core::Policy;
 use weir_sim::{Cluster, Machine, Shape, Volume};
 
-use crate::{MILLISECOND, SECOND, replicated};
+use crate::{MILLISECOND, SECOND, plain_client, replicated};
 
 fn caching(cluster: &Cluster) -> Vec<String> {
     let nodes = cluster.status().nodes.into_iter().filter(|node| node.load.cached_bytes > 0);
@@ -63,7 +63,7 @@ fn misses_of_hot_blocks(cluster: &Cluster, volume: &Rc<Volume>, gateway: usize) 
     let guest = cluster.attach(volume, gateway);
     // This waits for the volume to be opened, and for its map.
     guest.verify(4000..4001);
-    hot_blocks().for_each(|block| guest.verify(block + 100..block + 101));
+    cluster.wait("the map", plain_client(cluster, gateway, &volume.name).status(0, 4096 * 4096)).unwrap();
     let is_slow = |&block: &u32| {
         let started = cluster.world.elapsed();
         guest.verify(block..block + 1);
