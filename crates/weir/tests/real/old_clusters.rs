@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::Value;
-use weir_core::ExtentId;
+use weir_core::ExtentNumber;
 use weir_core::size::MIB;
 
 use crate::support::{Cluster, eventually, items, succeed};
@@ -125,8 +125,10 @@ fn what_the_first_three_releases_wrote_reads_the_same_once_it_has_been_converted
 fn assert_is_converted(cluster: &Cluster) {
     cluster.run("up --detach");
     finish_upgrade(cluster);
-    let is_cold =
-        |extent: &Value| serde_json::from_value::<ExtentId>(extent["id"].clone()).unwrap().number.is_cold();
+    let is_cold = |extent: &Value| {
+        let (_, number) = extent["id"].as_str().unwrap().rsplit_once('.').unwrap();
+        ExtentNumber(number.parse().unwrap()).is_cold()
+    };
     cluster.await_status("all extents are sorted runs", |status| {
         items(&cluster.json("extents")).iter().all(is_cold)
             && status["unsorted_bytes"] == 0

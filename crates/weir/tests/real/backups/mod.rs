@@ -6,6 +6,8 @@ mod s3;
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use weir_core::size::MIB;
 
 use self::s3::{ACCESS, S3};
@@ -128,7 +130,7 @@ fn a_schedule_makes_its_first_backup_at_once_and_the_folder_shows_nothing_of_the
     let cluster = start("", 4);
     add_folder(&cluster);
     cluster.run("volume create disk --size 1MiB --shared");
-    let secret = rand::random::<[u8; 32]>();
+    let secret = SmallRng::seed_from_u64(1).random::<[u8; 32]>();
     cluster.attach("g0", "disk", async |client| client.write(0, secret.to_vec().into()).await).unwrap();
     cluster.run("backup schedule disk --to vault --every 1d --keep 14");
     eventually("there is a backup", || cluster.json("backup schedules")[0]["newest"].is_string());
