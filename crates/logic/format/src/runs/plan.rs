@@ -55,6 +55,9 @@ pub struct Limits {
     pub allowed_garbage_bytes: u64,
     /// What a merge may write before any of its sources is freed.
     pub room_bytes: u64,
+    /// Room is so short that a flush or a merge that has begun may never end. It goes on only if the rest fits, and otherwise
+    /// its sources are taken a few at a time.
+    pub is_cramped: bool,
     /// The keeper is a snapshot, so no more flushes will come.
     pub is_frozen: bool,
 }
@@ -83,7 +86,9 @@ pub struct Order {
 /// The `sources` are all that the version keeps, in order of rectangle.
 pub fn next_flush(sources: &[Source], limits: &Limits) -> Option<Order> {
     let runs = runs_of(sources);
-    if let Some(order) = runs.iter().filter(|run| run.has_log() && !run.is_pinned()).find_map(Run::rest) {
+    if let Some(order) =
+        runs.iter().filter(|run| run.has_log() && !run.is_pinned()).find_map(|run| run.rest_of_flush(limits))
+    {
         return Some(order);
     }
     let is_due = |run: &Run| run.extents[0].kind == Kind::Log { is_due: true } && !run.is_pinned();
@@ -109,10 +114,12 @@ pub fn next_merge(sources: &[Source], limits: &Limits) -> Option<Order> {
     let goes_on =
         |run: &&Run| is_overrun || is_crowded || run.extents.iter().any(|it| it.kind == Kind::Fresh);
     let stretches = runs.split(|run| run.has_log() || run.is_pinned() || run.width() > 1);
-    (cold().filter(|run| !run.is_pinned()).filter(goes_on).find_map(Run::rest))
+    let unfinished = || cold().filter(|run| !run.is_pinned() && run.width() > 1);
+    (unfinished().filter(goes_on).filter(|run| run.can_end(limits)).find_map(Run::rest))
         .or_else(|| stretches.clone().find_map(|stretch| merge_fresh_runs(stretch, limits)))
         .or_else(|| bound_runs(stretches.clone(), limits))
         .or_else(|| is_overrun.then(|| free_garbage(stretches, limits))?)
+        .or_else(|| is_overrun.then(|| free_garbage_alone(unfinished(), limits))?)
 }
 
 /// Returns the merges that put short neighbours into one output of at most `most_bytes`, each with the bytes that it saves.
@@ -161,7 +168,8 @@ pub fn rewrite(sources: &[Source], limits: &Limits, extent: Rectangle) -> Option
         movable.find_map(|run| Some((run, run.extents.iter().position(|it| it.rectangle == extent)?)))?;
     match run.width() {
         1 => (run.extents[at].live_bytes <= limits.room_bytes).then(|| run.part_from(at, limits)),
-        _ => run.rest(),
+        _ if run.can_end(limits) => run.rest(),
+        _ => None,
     }
 }
 
@@ -205,6 +213,14 @@ fn free_garbage<'a>(stretches: impl Iterator<Item = &'a [Run<'a>]>, limits: &Lim
     } else {
         stretch[at].part_from(best, limits)
     })
+}
+
+/// Rewrites one extent of a merge that lacks the room to end. A source then gives back what has been copied of it.
+fn free_garbage_alone<'a>(runs: impl Iterator<Item = &'a Run<'a>>, limits: &Limits) -> Option<Order> {
+    let victims = runs.filter_map(|run| Some((run, run.best_extent(limits)?)));
+    let merit_of = |&(run, at): &(&Run, usize)| merit(&run.extents[at..=at]);
+    let (run, at) = victims.max_by(|one, other| merit_of(one).total_cmp(&merit_of(other)))?;
+    Some(run.alone(at))
 }
 
 fn older_than_fresh<'a>(stretch: &'a [Run<'a>]) -> &'a [Run<'a>] {
@@ -294,11 +310,52 @@ impl Run<'_> {
         self.extents.chunk_by(|one, next| one.rectangle.births() == next.rectangle.births()).count()
     }
 
+    /// Returns the sources that an unfinished flush or merge has yet to pass.
+    fn sources(&self) -> impl Iterator<Item = &Source> {
+        self.extents
+            .iter()
+            .filter(|it| it.rectangle.births() != self.births || matches!(it.kind, Kind::Log { .. }))
+    }
+
+    /// Whether there is room to pass the next extent of each source.
+    fn can_end(&self, limits: &Limits) -> bool {
+        let sources = Vec::from_iter(self.sources());
+        let runs = sources.chunk_by(|one, next| one.rectangle.births() == next.rectangle.births());
+        !limits.is_cramped || runs.map(|run| run[0].live_bytes).sum::<u64>() <= limits.room_bytes
+    }
+
+    /// Once some of the sources have been flushed by themselves, so are the others. A merge puts the parts together later.
+    fn rest_of_flush(&self, limits: &Limits) -> Option<Order> {
+        let is_log = |it: &&Source| matches!(it.kind, Kind::Log { .. });
+        if self.extents.len() == 1 || self.sources().all(|it| is_log(&it)) && self.can_end(limits) {
+            return self.rest();
+        }
+        let mut log = self.extents.iter().filter(is_log);
+        let (first, mut bytes) = (log.next()?, 0);
+        let goes_along = |it: &&Source| {
+            bytes += it.live_bytes;
+            it.rectangle.keys() == first.rectangle.keys() && first.live_bytes + bytes <= limits.flush_bytes
+        };
+        let births = first.rectangle.births().start
+            ..log.take_while(goes_along).last().unwrap_or(first).rectangle.births().end;
+        Some(Order {
+            rectangle: Rectangle::new(births, first.rectangle.keys())?,
+            is_fresh: true,
+            cause: Cause::Unfinished,
+        })
+    }
+
+    fn alone(&self, at: usize) -> Order {
+        Order {
+            rectangle: self.extents[at].rectangle,
+            is_fresh: self.extents[at].kind == Kind::Fresh,
+            cause: Cause::Garbage,
+        }
+    }
+
     /// Returns the order that goes on with an unfinished flush or merge.
     fn rest(&self) -> Option<Order> {
-        let is_output =
-            |it: &&Source| it.rectangle.births() == self.births && !matches!(it.kind, Kind::Log { .. });
-        let left = self.extents.iter().filter(|it| !is_output(it)).map(|it| it.rectangle.keys().start);
+        let left = self.sources().map(|it| it.rectangle.keys().start);
         let from = left.min().filter(|_| self.extents.len() > 1)?;
         let rectangle = Rectangle::new(self.births.clone(), from..Key::END)?;
         Some(Order { rectangle, is_fresh: self.is_fresh(), cause: Cause::Unfinished })

@@ -128,7 +128,6 @@ impl SpaceAccounts {
         self.count_promises(volumes);
         self.read_levels();
         self.watch_swellings(now, volumes);
-        self.watch_overhangs(now, volumes);
     }
 
     /// Reads the free bytes from the space map if it has changed. That takes a search.

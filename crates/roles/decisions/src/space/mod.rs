@@ -6,7 +6,6 @@
 //! - `indexes` keeps room for the indexes of cold extents.
 //! - `offers` works out the free space that is reported, and `sharing` whether there is room for a snapshot.
 //! - `placement` chooses the size and the nodes of a new extent, and `piece_ids` names its pieces.
-//! - `overhangs` keeps room for the flushes and merges that have begun.
 //! - `pending_frees` counts the space that nodes have yet to give back.
 //! - `refusals` ends the wait of clients for whom no extent can be placed.
 //! - `shared_trims` keeps room for trims of the blocks that snapshots hold.
@@ -27,7 +26,6 @@ mod level;
 mod moves;
 mod narrowing;
 mod offers;
-mod overhangs;
 mod pending_frees;
 mod piece_ids;
 mod placement;
@@ -112,7 +110,6 @@ pub struct SpaceAccounts {
     unheard_since: Option<Instant>,
     waiters: BTreeMap<VolumeId, turns::Waiter>,
     swellings: swelling::Swellings,
-    overhangs: overhangs::Overhangs,
     reserve_grant: Option<VolumeId>,
     /// When any volume last drew on the last reserve.
     reserve_drawn_at: Instant,
@@ -174,7 +171,6 @@ impl SpaceAccounts {
             waiters: BTreeMap::new(),
             levels: [Level::default(); 2],
             swellings: Default::default(),
-            overhangs: Default::default(),
             reserve_grant: None,
             reserve_drawn_at: Instant::default(),
             changed_bytes: 0,

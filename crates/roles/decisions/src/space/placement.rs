@@ -132,7 +132,6 @@ impl SpaceAccounts {
         let wish = Wish { open: &open, policy, least_slots };
         let mut placement = (self.find_placement(cx, nodes, volumes, allowed, &wish))
             .or_else(|| self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, &wish))?;
-        self.note_overhang(cx.now, policy, call, placement.slots, room_slots);
         self.note_placed(cx.now, policy, open.purpose, Grade::Gc);
         if let Scheme::Stripe(stripe) = &mut placement.scheme {
             *stripe = stripe.in_long_units(call.gate);
@@ -178,8 +177,7 @@ impl SpaceAccounts {
         let level = self.level(policy.copies());
         // While busy writers wait for the cleaners, a quiet one need not queue with them.
         let is_quiet = open.slots <= SMALL_WISH_SLOTS && open.waiting_slots <= QUIET_WAITING_SLOTS;
-        let floor_bytes = level.gc_bytes + self.overhang_bytes(policy.copies())
-            - if is_quiet { level.gc_bytes / 8 } else { 0 };
+        let floor_bytes = level.gc_bytes - if is_quiet { level.gc_bytes / 8 } else { 0 };
         let is_flattening =
             open.purpose == Purpose::CopyingOut && volumes[open.volume].record.info.is_flattening;
         match level.write_admission {

@@ -108,7 +108,6 @@ impl ControllerState {
 
         let creator = self.creator_if_kept(volume, rectangle).expect("there was no objection");
         let output = call.output.map(|(id, contents)| self.commit_output(&call, id, contents));
-        let is_flush = call.replacement.sources.first().is_some_and(|number| !number.is_cold());
         let (mut replaced, mut is_finished) = (Vec::new(), true);
         for (id, source) in sources.into_iter().filter(|(_, it)| it.overlaps(rectangle)) {
             match source.left_by(rectangle) {
@@ -127,7 +126,6 @@ impl ControllerState {
         // Its next number must stay above those of the sources.
         self.volumes.save_volume(&mut self.cx, volume);
         if is_finished {
-            self.space.end_overhang(volume, is_flush);
             self.space.end_reserve_grant(volume);
         }
         self.dispatch();

@@ -300,7 +300,7 @@ impl Accounting {
                     scheme: entry.scheme,
                     dead_bytes,
                     is_dead: false,
-                    is_twice_stored: *has_log,
+                    is_twice_stored: *has_log && cold.rectangle.births() == *births,
                 }
             },
         );

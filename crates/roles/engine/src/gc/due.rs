@@ -23,8 +23,12 @@ pub struct Outlook<'a> {
     /// Writers are waiting for room, or soon will be.
     pub is_room_short: bool,
     pub is_crowded: bool,
+    /// Room is short, or an output has found none.
+    pub is_cramped: bool,
     pub room_bytes: u64,
     pub output_bytes: u64,
+    /// The room that an output needs besides that of its entries.
+    pub index_bytes: u64,
     /// The controller has asked for this log to be flushed, and for what an earlier release has left below a number.
     pub asked: Range<ExtentNumber>,
     pub old_below: ExtentNumber,
@@ -42,16 +46,23 @@ impl Outlook<'_> {
         let plan = |is_due: &dyn Fn(&Kept) -> bool| runs::next_flush(&self.sources(is_due), &self.limits());
         // The log may have the garbage that the runs leave of the allowance, and at least half of that.
         let is_overrun = self.totals.in_log > self.allowed_beside(self.totals.in_runs) + self.totals.floor;
-        let least_share = (self.allowance / 4.0).max(LEAST_SHARE);
-        let is_sparse =
-            |it: &Kept| it.source.garbage_bytes as f64 >= least_share * it.source.live_bytes as f64;
+        let share_of = |it: &Kept| it.source.garbage_bytes as f64 / it.source.live_bytes.max(1) as f64;
+        // Where one flush takes only a few extents, they must be among the best.
+        let victims = self
+            .kept
+            .iter()
+            .filter(|it| self.is_cramped && it.is_log() && !it.is_dead && !it.source.is_pinned);
+        let least_share =
+            victims.map(|it| share_of(it) / 2.0).fold((self.allowance / 4.0).max(LEAST_SHARE), f64::max);
+        let is_sparse = |it: &Kept| share_of(it) >= least_share;
         let is_due = |it: &Kept| {
             (is_overrun && !it.is_dead && is_sparse(it)) || self.is_short(it) || it.number < self.old_below
         };
         // Journals fill while this waits.
         let asked =
             plan(&|it| self.asked.contains(&it.number)).map(|order| (order, Urgency::ClientsAreWaiting));
-        asked.or_else(|| Some((plan(&is_due)?, self.urgency())))
+        let own = || Some((plan(&is_due)?, self.urgency()));
+        if self.is_cramped && is_overrun { own().or(asked) } else { asked.or_else(own) }
     }
 
     pub fn next_merge(&self) -> Option<(Order, Urgency)> {
@@ -117,12 +128,15 @@ impl Outlook<'_> {
         let mut log = self.kept.iter().filter(|it| it.is_log() && !it.source.is_pinned);
         Limits {
             // A flush frees nothing before its last key.
-            flush_bytes: FLUSH_BYTES.min(self.room_bytes),
+            flush_bytes: FLUSH_BYTES.min(
+                self.room_bytes.saturating_sub(self.index_bytes * (1 + self.room_bytes / self.output_bytes)),
+            ),
             extent_bytes: self.output_bytes,
             fan_in: self.fan_in,
             most_runs: if is_tidying { self.most_runs.min(long_runs.len() + 1) } else { self.most_runs },
             allowed_garbage_bytes: (garbage_bytes as f64 * allowed / self.totals.in_runs.max(1.0)) as u64,
             room_bytes: self.room_bytes,
+            is_cramped: self.is_cramped,
             is_frozen: if is_tidying {
                 !log.any(|it| self.is_short(it))
             } else {

@@ -10,6 +10,7 @@ use futures::future::try_join3;
 use weir_core::ExtentNumber;
 use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
+use weir_format::extent::Packer;
 use weir_format::runs::{Order, Rectangle};
 use weir_host::{Backoff, Instant, Outage, Signal};
 use weir_wire::control::{Garbage, Space};
@@ -65,6 +66,8 @@ pub struct Keeper {
     asked: RefCell<(Range<ExtentNumber>, ExtentNumber)>,
     clear: Cell<Option<ExtentNumber>>,
     has_nothing_due: Cell<bool>,
+    /// The last flush or merge has ended for that reason.
+    has_found_no_room: Cell<bool>,
     is_review_wanted: Cell<bool>,
     reviewed_garbage: Cell<Garbage>,
     was_at_rest: Cell<bool>,
@@ -124,6 +127,7 @@ impl Keeper {
             asked: RefCell::new((ExtentNumber(0)..ExtentNumber(0), ExtentNumber(0))),
             clear: Cell::new(None),
             has_nothing_due: Cell::new(false),
+            has_found_no_room: Cell::new(false),
             is_review_wanted: Cell::new(ownership.info.is_snapshot),
             reviewed_garbage: Cell::default(),
             was_at_rest: Cell::new(false),
@@ -204,6 +208,7 @@ impl Keeper {
             if job.is_flush {
                 self.accounting.being_flushed.take();
             }
+            self.has_found_no_room.set(outcome == Err(Stop::NoRoom));
             let took = host.now() - began;
             failures = if outcome.is_ok() { 0 } else { failures + 1 };
             let pause = match outcome {
@@ -420,6 +425,8 @@ impl Keeper {
             totals,
             allowance,
             is_room_short: space.under_pressure,
+            is_cramped: space.under_pressure || self.has_found_no_room.get(),
+            index_bytes: Packer::capacity_for(self.accounting.cold_scheme(), 1, 0) * BLOCK_BYTES as u64,
             is_crowded: space.crowding() > 0.0,
             room_bytes: space.merge_room_bytes.get().copied().unwrap_or(0),
             output_bytes: self.replacer.output_bytes(),
