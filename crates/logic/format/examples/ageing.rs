@@ -263,6 +263,7 @@ fn main() {
             most_runs: setting("runs", 48.0) as usize,
             allowed_garbage_bytes: 0,
             room_bytes: in_blocks(setting("room-mb", 1e6)),
+            is_cramped: false,
             is_frozen: false,
         },
         // Garbage gets four fifths of what is free, and of the reserve for growth.

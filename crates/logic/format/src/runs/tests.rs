@@ -18,6 +18,7 @@ const LIMITS: Limits = Limits {
     most_runs: 3,
     allowed_garbage_bytes: 100,
     room_bytes: 10_000,
+    is_cramped: false,
     is_frozen: false,
 };
 const BLOCKS: u64 = 40;
@@ -97,6 +98,37 @@ fn of_a_long_run_only_the_extent_with_the_garbage_is_rewritten_and_a_dead_one_ne
         merge_of(&run, Limits { room_bytes: 0, ..LIMITS }),
         Some((Cause::Garbage, rectangle(1..9, 10..20)))
     );
+}
+
+#[test]
+fn without_room_to_end_a_flush_takes_its_sources_a_few_at_a_time_and_a_merge_one_by_one() {
+    let cramped = Limits { is_cramped: true, room_bytes: 250, ..LIMITS };
+    let mut unfinished = runs(Kind::Log { is_due: false }, &[(100, 0), (100, 0), (100, 40), (100, 90)]);
+    unfinished[0].kind = Kind::Fresh;
+    let rectangles = [
+        rectangle(1..4, 0..10),
+        rectangle(1..2, 10..BLOCKS),
+        rectangle(2..3, 10..BLOCKS),
+        rectangle(3..4, 10..BLOCKS),
+    ];
+    unfinished.iter_mut().zip(rectangles).for_each(|(extent, rectangle)| extent.rectangle = rectangle);
+    let flush = |sources: &[Source], limits| next_flush(sources, &limits).unwrap().rectangle;
+    assert_eq!(flush(&unfinished, LIMITS), rectangle(1..4, 10..BLOCKS));
+    assert_eq!(flush(&unfinished, cramped), rectangle(1..3, 10..BLOCKS));
+    unfinished[1].kind = Kind::Fresh;
+    assert_eq!(flush(&unfinished, LIMITS), rectangle(2..4, 10..BLOCKS));
+
+    unfinished.iter_mut().for_each(|extent| extent.kind = Kind::Fresh);
+    assert_eq!(merge_of(&unfinished, LIMITS), Some((Cause::Unfinished, rectangle(1..4, 10..BLOCKS))));
+    assert_eq!(merge_of(&unfinished, cramped), Some((Cause::Garbage, rectangle(3..4, 10..BLOCKS))));
+}
+
+#[test]
+fn short_neighbours_are_put_together_as_far_as_one_output_holds_them() {
+    let merged = runs(Kind::Merged, &[(30, 0), (30, 0), (30, 0), (30, 0), (900, 0), (30, 0)]);
+    let found =
+        Vec::from_iter(packings(&merged, 100, 5).into_iter().map(|(order, bytes)| (order.rectangle, bytes)));
+    assert_eq!(found, [(rectangle(1..4, 0..BLOCKS), 10)]);
 }
 
 #[test]
@@ -198,8 +230,12 @@ fn no_order_meets_an_objection_wherever_its_outputs_end_and_the_work_comes_to_re
             let first = rng.random_range(0..BLOCKS);
             table.write(birth, first..BLOCKS.min(first + rng.random_range(1..8)), rng.random());
             table.extents.values_mut().for_each(|(source, _)| source.is_pinned = rng.random_ratio(1, 20));
-            let limits =
-                Limits { room_bytes: rng.random_range(0..3000), is_frozen: rng.random_ratio(1, 9), ..LIMITS };
+            let limits = Limits {
+                room_bytes: rng.random_range(0..3000),
+                is_frozen: rng.random_ratio(1, 9),
+                is_cramped: rng.random_ratio(1, 3),
+                ..LIMITS
+            };
             for _ in 0..rng.random_range(0..3) {
                 // A flush and a merge may be under way at once.
                 let sources = table.sources();

@@ -101,8 +101,7 @@ impl SpaceAccounts {
 
     /// Chooses the size and the nodes of an output, out of the cleaners' reserve. Returns None if it must wait.
     ///
-    /// Sources are freed only once they have been passed. So an output gets all that its owner [may count on](Self::merge_room_slots),
-    /// if it can.
+    /// Sources are freed only once they have been passed. So where room is short, what fits one output gets all of it or waits.
     pub fn allocate_output(
         &mut self,
         cx: &mut Context,
@@ -112,7 +111,7 @@ impl SpaceAccounts {
         policy: Policy,
         (number, call): (ExtentNumber, &OpenOutput),
     ) -> Option<Extent> {
-        let (least_slots, room_slots) = (call.least_slots, self.merge_room_slots(volumes, policy));
+        let least_slots = call.least_slots;
         let slots = call.slots.min(self.settings.max_output_slots(policy)).max(least_slots);
         let open = Open {
             volume: call.volume,
@@ -120,7 +119,12 @@ impl SpaceAccounts {
             number,
             purpose: Purpose::Cleaning { cold: true },
             slots,
-            waiting_slots: room_slots.clamp(least_slots.into(), slots.into()) as u32,
+            waiting_slots: match call.slots == slots {
+                true => slots,
+                false => {
+                    self.merge_room_slots(volumes, policy).clamp(least_slots.into(), slots.into()) as u32
+                }
+            },
             avoid: call.avoid.clone(),
             lagging: Vec::new(),
             apart_from: Default::default(),
@@ -130,8 +134,12 @@ impl SpaceAccounts {
         };
         let allowed = self.allowed_slots(volumes, policy, Grade::Gc, &open)?;
         let wish = Wish { open: &open, policy, least_slots };
-        let mut placement = (self.find_placement(cx, nodes, volumes, allowed, &wish))
-            .or_else(|| self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, &wish))?;
+        let mut placement = self.find_placement(cx, nodes, volumes, allowed, &wish).or_else(|| {
+            let is_any_use = self.stands_still(cx.now, extents, policy.copies());
+            let wish =
+                Wish { least_slots: if is_any_use { least_slots } else { open.waiting_slots }, ..wish };
+            self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, &wish)
+        })?;
         self.note_placed(cx.now, policy, open.purpose, Grade::Gc);
         if let Scheme::Stripe(stripe) = &mut placement.scheme {
             *stripe = stripe.in_long_units(call.gate);
@@ -243,8 +251,9 @@ impl SpaceAccounts {
     ) -> Option<Placement> {
         let limits = self.common_limits(volumes, policy, open.purpose);
         // Only the holder of the last reserve can count on another extent for the rest of a victim.
-        let is_for_a_victim =
-            matches!(open.purpose, Purpose::Cleaning { .. }) && self.is_tight() && !self.is_broken(policy);
+        let is_for_a_victim = matches!(open.purpose, Purpose::Cleaning { .. })
+            && self.is_tight()
+            && (open.number.is_cold() || !self.is_broken(policy));
         let least_slots = if is_for_a_victim { open.waiting_slots } else { least_slots }.max(MIN_SLOTS);
         let smaller = (most_slots > least_slots).then_some(least_slots);
         [most_slots]
@@ -293,7 +302,7 @@ impl SpaceAccounts {
         nodes: &Membership,
         volumes: &Volumes,
         slots: u32,
-        wish @ &Wish { open, policy, least_slots }: &Wish,
+        wish @ &Wish { open, policy, .. }: &Wish,
         limits: &Limits,
     ) -> Option<Placement> {
         let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.is_tight())
@@ -319,7 +328,7 @@ impl SpaceAccounts {
             striped.filter(|it| copied.as_ref().is_none_or(|copied| room_after(copied) <= room_after(it)));
         // Only a stripe may be longer than the largest extent, since no piece may.
         let most_copied_slots = match open.number.is_cold() {
-            true => self.settings.max_piece_slots().max(least_slots),
+            true => self.settings.max_piece_slots(),
             false => self.settings.max_extent_slots,
         };
         if striped.is_none() && slots > most_copied_slots {

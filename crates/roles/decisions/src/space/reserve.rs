@@ -130,17 +130,15 @@ impl SpaceAccounts {
     pub(super) fn merge_room_slots(&self, volumes: &Volumes, policy: Policy) -> u64 {
         let level = self.level(policy.copies());
         let bytes = match level.bare_room_bytes.filter(|_| self.is_broken(policy)) {
-            Some(bare_bytes) => {
-                bare_bytes.saturating_sub(level.extent_bytes).midpoint(bare_bytes.min(level.extent_bytes))
-            }
+            Some(bare_bytes) => bare_bytes
+                .min(2 * level.extent_bytes)
+                .midpoint(bare_bytes)
+                .saturating_sub(level.bare_checkpoint_bytes()),
             None => {
                 let sure_bytes =
                     level.free_bytes.min(level.last_bytes()).saturating_sub(level.checkpoint_bytes());
                 sure_bytes
-                    + level
-                        .free_bytes
-                        .saturating_sub(level.last_bytes() + self.overhang_bytes(policy.copies()))
-                        / (volumes.heads() as u64 + 2)
+                    + level.reachable_bytes.saturating_sub(level.last_bytes()) / (volumes.heads() as u64 + 2)
             }
         };
         // Each piece takes a page besides its slots.
@@ -148,7 +146,7 @@ impl SpaceAccounts {
     }
 
     /// Returns how many slots of cold data fit into the room of one that is copied.
-    pub(super) fn stripe_factor(&self, policy: Policy) -> f64 {
+    fn stripe_factor(&self, policy: Policy) -> f64 {
         let stripe = policy
             .stripe()
             .filter(|_| !self.useless_stripes.contains_key(&policy) && !self.is_broken(policy));
