@@ -76,7 +76,9 @@ impl SpaceAccounts {
     pub fn reservations_warning(&self, volumes: &Volumes) -> Option<Warning> {
         let once_cold = |head: &Volume| {
             let policy = head.record.info.policy;
-            head.unused_reserved_bytes() as f64 * self.cold_expansion(policy) / f64::from(policy.copies())
+            self.with_indexes(policy.copies(), head.unused_reserved_bytes()) as f64
+                * self.cold_expansion(policy)
+                / f64::from(policy.copies())
         };
         let needed_bytes = volumes.listed_heads().map(once_cold).sum::<f64>() as u64;
         let lacking_bytes = |copies: u8| {

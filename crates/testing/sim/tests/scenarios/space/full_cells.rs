@@ -22,6 +22,8 @@ use crate::{SECOND, copies, plain_client};
 /// This is five times the longest wait that the promises allow before a refusal.
 const FOR_EVER: Duration = Duration::from_secs(300);
 const PLENTY_OF_BLOCKS: u32 = 32_768;
+/// The others cannot hold what this cell takes, although it keeps much room for reserves and indexes.
+const TWO_LARGE_NODES: [u64; 6] = [32, 32, 16, 16, 16, 16];
 
 /// Fills the cell through all volumes at once. Returns a guest of each, and how many blocks it has written.
 fn fill(cluster: &Cluster, volumes: usize, count: u8) -> Vec<(Guest<'_>, u32)> {
@@ -156,10 +158,11 @@ fn cleaning_does_not_open_extents_for_ever_for_a_victim_in_which_only_pages_are_
 }
 
 fn first_failure_of_trims_after_two_losses() -> Option<Option<Result<(), ClientError>>> {
-    let cluster = Cluster::new(1, shape(&[8, 8, 4, 4, 4, 4], 32));
+    let cluster = Cluster::new(1, shape(&TWO_LARGE_NODES, 32));
     let (_, blocks) = fill(&cluster, 1, 3).remove(0);
     (0..2).for_each(|node| cluster.destroy(node));
     cluster.world.run_for(60 * SECOND);
+    assert!(cluster.status().degraded_bytes > 0);
 
     let client = plain_client(&cluster, 0, "v0");
     let mut answers =
@@ -184,7 +187,7 @@ fn trims_go_on_when_the_repair_of_two_nodes_has_taken_all_the_room() {
 /// Every other block is trimmed, so that only cleaning can free anything.
 #[test]
 fn trims_make_the_room_that_the_repair_of_two_nodes_lacks() {
-    let shapes: [&[u64]; 3] = [&[8, 8, 4, 4, 4, 4], &[8; 5], &[24, 12, 6, 6, 6, 4, 4]];
+    let shapes: [&[u64]; 3] = [&TWO_LARGE_NODES, &[40; 5], &[72, 36, 18, 18, 18, 12, 12]];
     for (seed, sizes) in (0..).zip(shapes) {
         let cluster = Cluster::new(seed, shape(sizes, 32));
         let guests = fill(&cluster, 3, 3);
@@ -214,7 +217,7 @@ fn check_takes_every_other_trim(cluster: &Cluster, guests: &[(Guest<'_>, u32)]) 
 #[test]
 fn trims_go_on_when_two_nodes_are_lost_a_moment_apart() {
     for (seed, gap_ms) in (0..).zip([200, 1000, 2000, 3000, 4500, 7000]) {
-        let cluster = Cluster::new(seed, shape(&[16, 16, 8, 8, 8, 8], 32));
+        let cluster = Cluster::new(seed, shape(&[48, 48, 24, 24, 24, 24], 32));
         let guests = fill(&cluster, 3, 3);
         cluster.world.run_for(15 * SECOND);
         cluster.destroy(0);
@@ -228,7 +231,7 @@ fn trims_go_on_when_two_nodes_are_lost_a_moment_apart() {
 #[test]
 fn trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance() {
     for seed in 0..8 {
-        let cluster = Cluster::new(seed, shape(&[8, 8, 4, 4, 4, 4], 32));
+        let cluster = Cluster::new(seed, shape(&TWO_LARGE_NODES, 32));
         let guests = fill(&cluster, 3, 3);
         cluster.world.run_for(15 * SECOND);
         cluster.ask(&MaintainNode { name: Node(1).to_string(), period: 86_400 * SECOND }).unwrap();
@@ -249,7 +252,7 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance() {
 #[test]
 fn trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_not_yet_resumed() {
     for seed in 0..8 {
-        let cluster = Cluster::new(seed, shape(&[8, 8, 4, 4, 4, 4], 32));
+        let cluster = Cluster::new(seed, shape(&TWO_LARGE_NODES, 32));
         let guests = fill(&cluster, 3, 3);
         cluster.world.run_for(15 * SECOND);
         cluster.ask(&MaintainNode { name: Node(1).to_string(), period: 86_400 * SECOND }).unwrap();
@@ -267,7 +270,7 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_no
 #[test]
 fn trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cleaner_work() {
     for seed in 0..4 {
-        let cluster = Cluster::new(seed, shape(&[16, 16, 8, 8, 8, 8], 32));
+        let cluster = Cluster::new(seed, shape(&[48, 48, 24, 24, 24, 24], 32));
         let guests = fill(&cluster, 1, 2);
         cluster.world.run_for(15 * SECOND);
         cluster.ask(&MaintainNode { name: Node(1).to_string(), period: 86_400 * SECOND }).unwrap();
@@ -424,7 +427,7 @@ fn a_policy_whose_stripes_are_useless_does_not_stop_the_cleaning_of_another_s() 
 
 #[test]
 fn no_bound_is_stated_that_two_losses_leave_a_full_cell_no_room_to_keep() {
-    let cluster = Cluster::new(1, shape(&[8, 8, 4, 4, 4, 4], 32));
+    let cluster = Cluster::new(1, shape(&TWO_LARGE_NODES, 32));
     fill(&cluster, 1, 3);
     cluster.world.run_for(15 * SECOND);
     (0..2).for_each(|node| cluster.process(Node(node)).lose_power());
@@ -659,7 +662,7 @@ fn a_full_cell_takes_trims_of_the_blocks_that_a_rollback_has_shared_anew() {
 #[test]
 fn trims_of_shared_blocks_whose_room_has_been_lost_leave_a_full_cell_its_overwrites() {
     for is_at_once in [false, true] {
-        let cluster = Cluster::new(1, shape(&[32; 6], 32));
+        let cluster = Cluster::new(1, shape(&[40; 6], 32));
         let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 100);
         let neighbour = fill_with_another_volume(&cluster);
         cluster.destroy(0);
@@ -730,7 +733,7 @@ fn a_full_cell_takes_trims_of_shared_blocks_after_a_loss() {
 /// The loss leaves the headroom whole, and beside it only what overwrites need. A trim of a shared block frees nothing.
 #[test]
 fn trims_of_shared_blocks_give_way_to_overwrites_and_other_trims_when_a_loss_has_taken_their_room() {
-    let cluster = Cluster::new(1, shape(&[6, 32, 32, 32, 32, 32], 32));
+    let cluster = Cluster::new(1, shape(&[28, 32, 32, 32, 32, 32], 32));
     let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 3);
     let neighbour = fill_with_another_volume(&cluster);
     cluster.destroy(0);

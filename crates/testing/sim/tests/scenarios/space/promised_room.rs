@@ -34,7 +34,7 @@ fn give_third_copy(cluster: &Cluster, name: &str) -> Result<(), AdminError> {
 
 #[test]
 fn a_drain_leaves_the_room_for_overwrites() {
-    let cluster = cell(1, &[16, 16, 16, 16, 16, 16, 4]);
+    let cluster = cell(1, &[16, 16, 16, 16, 16, 16, 8]);
     fill_but_for(&cluster, 0);
     assert!(!cluster.drain(6));
 }
@@ -52,7 +52,7 @@ fn a_drain_leaves_reserved_room() {
 #[test]
 fn a_drain_leaves_the_room_of_a_conversion() {
     let cluster = cell(1, &[16; 6]);
-    cluster.attach(&cluster.create_volume("a", 5400, copies(2), false), 0).write(0..5400);
+    cluster.attach(&cluster.create_volume("a", 4600, copies(2), false), 0).write(0..4600);
     cluster.world.run_for(20 * SECOND);
     give_third_copy(&cluster, "a").unwrap();
     assert!(!cluster.drain(0));
@@ -218,7 +218,7 @@ fn a_drain_that_makes_stripes_useless_leaves_room_to_overwrite_them_as_copies() 
 
 #[test]
 fn a_flattening_that_was_accepted_ends_although_another_volume_fills_the_cell() {
-    let cluster = Cluster::new(1, Shape { max_extent_slots: 64, ..Shape::of_mebibytes(&[16; 6]) });
+    let cluster = Cluster::new(1, Shape { max_extent_slots: 64, ..Shape::of_mebibytes(&[20; 6]) });
     let template = cluster.create_volume("template", BLOCKS, copies(3), false);
     cluster.attach(&template, 0).write(0..BLOCKS);
     let clone = cluster.clone_snapshot(&cluster.snapshot(&template, "gold"), "clone");
