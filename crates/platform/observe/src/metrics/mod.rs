@@ -85,6 +85,14 @@ pub fn render(subject: &Subject, health_report: &HealthReport, expiries: &[Expir
         }
         RoleMetrics::Standby(_) => activity(&mut metrics, "controller", false),
         RoleMetrics::Directory { is_active } => activity(&mut metrics, "directory", *is_active),
+        RoleMetrics::Mover { shipments, copied_bytes } => {
+            metrics.gauge("mover_shipments", "Shipments that this mover is carrying out.", *shipments as f64);
+            metrics.counter(
+                "mover_copied_bytes",
+                "Bytes read from snapshots and backups, before compression.",
+                *copied_bytes,
+            );
+        }
     }
     metrics.into_text()
 }
@@ -144,6 +152,13 @@ fn node_load(metrics: &mut MetricSet, load: &NodeLoad) {
         "The share of the last seconds in which a tier was busy.",
         ["tier"],
         busy,
+    );
+    let causes = load.spindle_shares.get().into_iter().flat_map(|shares| shares.by_name());
+    metrics.gauges(
+        "node_spindle_busy_ratio",
+        "The share of the last seconds in which the spindles were busy, by cause.",
+        ["cause"],
+        causes.map(|(cause, share)| ([cause], share.into())),
     );
     metrics.gauge("node_cached_bytes", "Promoted data on flash.", load.cached_bytes as f64);
     metrics.gauge(
