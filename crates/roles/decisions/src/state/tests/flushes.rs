@@ -125,7 +125,7 @@ fn new_blocks_wait_for_the_flushes_that_will_make_room_so_a_cell_fills_as_stripe
             for extent in
                 Vec::from_iter(rig.cell.extents.values().filter(|it| due.contains(&it.number)).cloned())
             {
-                rig.merge_into(head, &[extent.clone()], slots(&extent).max(30), 0);
+                rig.merge_into(head, std::slice::from_ref(&extent), slots(&extent).max(30), 0);
             }
         }
         written += rig.fill(head);
