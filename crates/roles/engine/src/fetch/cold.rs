@@ -17,6 +17,7 @@ use weir_format::runs::Rectangle;
 use weir_wire::node::Class;
 use weir_wire::types::Extent;
 
+use super::degraded::STUCK_AFTER;
 use super::index_cache::{Interest, Listing, Load};
 use super::{ExtentReader, Failure, ReadOptions};
 use crate::extents::Location;
@@ -212,6 +213,26 @@ impl ExtentReader {
         outcome
     }
 
+    /// Returns the index page of a hot name, if it is due to be [warmed](Self::warm_index).
+    pub fn claim_index_warming(&self, name: Name) -> Option<(ColdExtent, u32)> {
+        let (extent, period) = (self.cold_home_of(name)?, self.ownership.cell.settings().heat_half_life);
+        Some((extent, self.indexes.claim_warming(extent.id, name, self.host().now(), period)?))
+    }
+
+    /// Has an index page kept on flash with its directory, for the volume's next owner. Their nodes cannot know that they are hot,
+    /// since this owner has them in memory.
+    pub async fn warm_index(&self, extent: ColdExtent, page: u32) -> Option<()> {
+        let directory = extent.shape.directory_slots();
+        let is_next = page + 1 == directory.start;
+        let rows = if is_next { [page..directory.end, 0..0] } else { [page..page + 1, directory] };
+        for slots in rows.into_iter().filter(|slots| !slots.is_empty()) {
+            let options = ReadOptions::map_page(Heat::HOTTEST, Class::Warming);
+            let read = self.fetch_from(extent, slots, 0, options);
+            self.host().timeout(STUCK_AFTER, read).await.ok()?.ok()?;
+        }
+        Some(())
+    }
+
     /// Readers share a failure too, or else each would wait in turn for a node that is out of reach.
     fn load_of(&self, extent: ColdExtent, slot: u32, options: ReadOptions) -> Load {
         let version = self.extents.all().entry(extent.id.number).map_or(u32::MAX, |entry| entry.version);
@@ -343,11 +364,16 @@ impl ExtentReader {
             let cost = pages.len() * BYTES_PER_PAGE_CHECKED;
             let index = self.host().offload_if_large(cost, move || decode_tail(extent, tail)).await;
             let (directory, decoded) = index.expect("a packer's index can be read");
-            let decoded = pages.zip(decoded.into_iter().map(Rc::new));
-            self.indexes.insert(id, &Rc::new(directory), decoded, Interest::Lasting);
+            let decoded = Vec::from_iter(decoded.into_iter().map(Rc::new));
+            self.new_pages.borrow_mut().extend(decoded.iter().map(|page| (extent, page.clone())));
+            self.indexes.insert(id, &Rc::new(directory), pages.zip(decoded), Interest::Lasting);
         }
         let gone = self.extents.take_in_replacement(rectangle, output.map(|(record, _)| record));
         gone.into_iter().for_each(|extent| _ = self.indexes.forget(extent));
+    }
+
+    pub fn take_new_pages(&self) -> Vec<(ColdExtent, Rc<IndexPage>)> {
+        self.new_pages.take()
     }
 
     /// Takes in another owner's commit. If a source has had hot blocks, the output's index is read before anybody waits for it.
