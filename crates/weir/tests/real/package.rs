@@ -153,11 +153,36 @@ fn a_machine_that_joins_as_a_server_of_the_api_serves_it_under_its_own_name() {
     root.run("weir ca bundle s1 api --ca ca; weir join s1.bundle");
     assert_eq!(root.enabled_units(), "api.service");
 
+    let request = "cd /root/acme; curl -sS --retry 60 --retry-delay 1 --retry-connrefused --resolve s1:7443:127.0.0.1 \
+        --cacert ca-cert.pem --cert client-cert.pem --key client-key.pem https://s1:7443/v1/volumes";
+    let answer = beside_service(&root, "api", request);
+    assert!(answer.contains("tenant 'acme' may not use the API"), "{answer}");
+}
+
+#[test]
+fn a_machine_that_joins_as_a_mover_runs_one_under_its_own_name() {
+    let root = Root::unpack();
+    root.run(&format!("apt-get install -y {}", root.build_package("0.1.0")));
+    root.write_settings();
+    let manual = include_str!("../../../../docs/guide/backups.md");
+    let setting = manual.lines().find(|line| line.starts_with("MOVER_FLAGS=")).unwrap();
+    root.run(&format!("echo '{setting}' >> cluster.env; weir ca create ca"));
+    root.run("weir ca bundle b1 mover --ca ca; weir join b1.bundle");
+    assert_eq!(root.enabled_units(), "mover.service");
+
+    let request = "curl -sS --retry 60 --retry-delay 1 --retry-connrefused http://127.0.0.1:7484/metrics";
+    let metrics = beside_service(&root, "mover", request);
+    assert!(metrics.contains(r#"role="mover",name="b1""#), "{metrics}");
+}
+
+/// Starts a service as its unit does, in a network of its own, and returns what `request` prints there.
+fn beside_service(root: &Root, service: &str, request: &str) -> String {
+    let script = format!(
+        r#"set -a; . /etc/weir/cluster.env; . /etc/weir/machine.env
+        chroot --userspec weir-{service} / sh -c "$(sed -n 's/^ExecStart=//p' /lib/systemd/system/weir-{service}.service)" 2>/tmp/log &
+        {request}"#
+    );
     // The root has no `ip`, so its network is made ready from outside.
-    let script = r#"set -a; . /etc/weir/cluster.env; . /etc/weir/machine.env
-        chroot --userspec weir-api / sh -c "$(sed -n 's/^ExecStart=//p' /lib/systemd/system/weir-api.service)" 2>/tmp/log &
-        cd /root/acme; curl -sS --retry 60 --retry-delay 1 --retry-connrefused --resolve s1:7443:127.0.0.1 \
-            --cacert ca-cert.pem --cert client-cert.pem --key client-key.pem https://s1:7443/v1/volumes"#;
     let mut command = Command::new("unshare");
     command.args([
         "--net",
@@ -167,9 +192,7 @@ fn a_machine_that_joins_as_a_server_of_the_api_serves_it_under_its_own_name() {
         "-ec",
         r#"ip link set lo up; exec chroot "$0" sh -ec "$1""#,
     ]);
-    let answer =
-        succeed(command.env_clear().env("PATH", "/usr/sbin:/usr/bin").arg(root.0.path()).arg(script));
-    assert!(answer.contains("tenant 'acme' may not use the API"), "{answer}");
+    succeed(command.env_clear().env("PATH", "/usr/sbin:/usr/bin").arg(root.0.path()).arg(script))
 }
 
 #[test]

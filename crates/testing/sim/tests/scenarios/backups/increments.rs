@@ -99,7 +99,7 @@ fn the_bucket_and_its_key_restore_into_any_cell_of_another_cluster() {
         .objects()
         .into_iter()
         .for_each(|(path, data)| cluster.bucket.tamper(&path, Some(data)));
-    assert_eq!(second.listed(), [made.name.clone()]);
+    assert_eq!(second.listed(), [made.name.as_str()]);
     let restore = Restore { cell: Some(CellId(1)), ..Site::restoring(&made.name, "there") };
     cluster
         .wait("a restore", second.ship(async |request| client.restore_backup(request, restore.clone()).await))

@@ -68,7 +68,7 @@ fn survive(blow: Blow, moment_at: impl Fn(u32) -> Moment) {
         let ((), in_deletion) = strike(&site, blow, moment, site.delete(&last));
         let ((), in_restore) = strike(&site, blow, moment, site.restore(&made, &volume));
         site.check_and_delete(&volume, &made);
-        assert_eq!(site.listed(), [made.name.clone()], "after step {step}");
+        assert_eq!(site.listed(), [made.name.as_str()], "after step {step}");
         last = made;
         if !(in_backup || in_deletion || in_restore) {
             assert!(step >= 8, "there were only {step} steps");
