@@ -58,7 +58,8 @@ pub fn create(name: &str) -> CreateVolumes {
         policy,
         shared: false,
         tenant: None,
-        cell: None, stays_uncompressed: Default::default(),
+        cell: None,
+        stays_uncompressed: Default::default(),
     }
 }
 

@@ -6,14 +6,16 @@ use libfuzzer_sys::fuzz_target;
 use weir_commands::shipments::{Backup, BackupKey};
 use weir_core::compat;
 use weir_fuzz::Splice;
+use weir_mover::section::{BLOCK_BYTES, Parcel, SECTION_BLOCKS};
 use weir_mover::vault::seal::Seal;
 use weir_mover::vault::{Table, pack};
-use weir_mover::section::{BLOCK_BYTES, Parcel, SECTION_BLOCKS};
 
 fuzz_target!(|input: (Vec<(u16, u8)>, Splice, bool, &[u8])| {
     let (blocks, splice, has_key, record) = input;
     let seal = Seal::of(BackupKey([0; 32]), "pack");
-    let block = |(number, byte): (u16, u8)| (number % SECTION_BLOCKS, vec![byte; BLOCK_BYTES * usize::from(byte > 0)].into());
+    let block = |(number, byte): (u16, u8)| {
+        (number % SECTION_BLOCKS, vec![byte; BLOCK_BYTES * usize::from(byte > 0)].into())
+    };
     let parcel = Parcel::from_iter(blocks.into_iter().take(200).map(block));
     let (whole, index_bytes) = pack::build(&seal, &parcel);
     if has_key {

@@ -52,3 +52,30 @@ fn a_guest_keeps_its_ten_milliseconds_beside_a_backup_and_a_restore() {
     let p99 = times[times.len() * 99 / 100];
     assert!(times.len() > 300 && p99 < 10 * MILLISECOND, "the p99 of {} requests is {p99:?}", times.len());
 }
+
+#[test]
+fn scattered_changes_are_backed_up_at_thirty_mebibytes_a_second_right_after_they_are_written() {
+    let nodes = Shape::of_mebibytes(&[1024; 8]);
+    let site = Site::new(
+        0,
+        Shape { movers: 1, spindles: 4, max_extent_slots: 2048, flash_bytes: 128 * MIB, ..nodes },
+    );
+    let (cluster, host) = (&site.cluster, site.client.host());
+    let disk = site.create("disk", 1024 * MIB);
+    super::back_up(&site, &disk);
+    let guest = plain_client(cluster, 0, "disk");
+    for _ in 0..300 {
+        let write = |_| guest.write(host.rng().random_range(0..1 << 16) << 14, vec![7; 12 << 10].into());
+        cluster
+            .wait(
+                "writes",
+                join(futures::future::try_join_all((0..16).map(write)), host.sleep(16 * MILLISECOND)),
+            )
+            .0
+            .unwrap();
+    }
+    let began = host.now();
+    super::back_up(&site, &disk);
+    let mib_per_second = 300.0 * 16.0 * 12.0 / 1024.0 / (host.now() - began).as_secs_f64();
+    assert!(mib_per_second >= 30.0, "{mib_per_second} MiB/s");
+}
