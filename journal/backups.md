@@ -54,6 +54,24 @@ A mover's reads are in the nodes' background class, and promote nothing to flash
 a tenth at first, up to a half while guests feel nothing, a fiftieth at least and during repair, and no limit without guests.
 
 In the simulator a guest beside a backup and a restore had a p99 of 23.8 ms at first, with reads in the clients' class and a write charged as one copy. With both changed it is under 10 ms. They were not measured apart.
+A read is charged as a seek, or as its own time if that is shorter, so that changes which are still on flash are not paced as if they were on spindles.
+
+## Speeds
+
+These are single runs on eight throttled nodes of four spindles. The real ones used a debug build on a machine with two to three times as much work as cores.
+
+| Work | Real processes | Simulated |
+|---|---|---|
+| A client fills a volume with 1 MiB writes | 115 to 195 MiB/s | 226 MiB/s |
+| A full backup, to memory | 400 MiB/s | 197 MiB/s |
+| A verification | 2.3 to 2.9 GiB/s | |
+| A restore | 120 to 187 MiB/s | 242 MiB/s |
+| Scattered changes, just after a guest has stopped | 14 to 23 MiB/s | 41 MiB/s |
+| The same, 4 s later, when they are not paced | 60 to 75 MiB/s | |
+
+The aims were 250 MiB/s for a restore and 30 MiB/s for scattered changes, and the real runs miss both. A restore is as fast as the cell takes any client's writes, and the mover uses a quarter of a core for it.
+What limits those writes is not known. Eight times the spindles or ten times the flash changed nothing, four volumes gained 16%, and no throttle gained 60%. A guest counts as present for up to 3 s after its last request.
+Data that compresses by half took 0.54 of its size, and an increment 0.48 of what had changed.
 
 ## What remains
 
