@@ -157,8 +157,7 @@ impl EventLoop {
         }
         let load = if pacer.is_quiet(elapsed) { Load::UNKNOWN } else { Load::recent(now) };
         pacer.decide(elapsed, load, now.0 < CROWDED_UNTIL.load(Ordering::Relaxed));
-        // A loop with a crowd needs no relief, because some of its volumes can move to another.
-        relief::review(if pacer.has_crowd() { 0.0 } else { worked.div_duration_f32(elapsed) }, load);
+        relief::review(worked.div_duration_f32(elapsed), pacer.has_crowd(), load);
     }
 
     /// Looks for new work after the turn that started at `began`, and returns when the next turn begins.

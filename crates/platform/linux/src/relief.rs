@@ -3,7 +3,7 @@
 //! One volume is served by one thread, which spends half of its time sending and waking the receivers. So a gateway's loop
 //! that is full has its [crew](crate::crew) do even its small sends, and receive and check all but short messages. That pays only if a hand-off needs no wake-up, so the
 //! crew must linger between jobs. Both happen only while the [`Load`] leaves cores spare. While cores are short, a loop
-//! keeps even large transfers to itself.
+//! that is not full keeps even large transfers to itself.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,6 +29,7 @@ static IS_A_GATEWAY: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static CORES_ARE_SHORT: Cell<bool> = const { Cell::new(false) };
+    static IS_FULL: Cell<bool> = const { Cell::new(false) };
     static IS_RELIEVED: Cell<bool> = const { Cell::new(false) };
     /// Each socket has at most one job in these.
     static SHORT_SENDS: Lane = Lane::default();
@@ -45,7 +46,7 @@ pub fn cores_are_short() -> bool {
 }
 
 pub fn most_inline_bytes() -> usize {
-    match (IS_RELIEVED.get(), cores_are_short()) {
+    match (IS_RELIEVED.get(), cores_are_short() && !IS_FULL.get()) {
         (true, _) => MAX_INLINE_BYTES_WHILE_RELIEVED,
         (false, true) => MAX_INLINE_BYTES_WHILE_CORES_ARE_SHORT,
         (false, false) => MAX_INLINE_BYTES,
@@ -76,10 +77,12 @@ pub fn relieve(is_relieved: bool) {
     crew::linger_for(if is_relieved { CREW_LINGERS_FOR } else { Duration::ZERO });
 }
 
-/// Decides on the relief of the calling loop. `working` is the share of its time in which it had work.
-pub fn review(working: f32, load: Load) {
+/// Decides for the calling loop. `working` is the share of its time in which it had work.
+pub fn review(working: f32, has_crowd: bool, load: Load) {
     CORES_ARE_SHORT.set(load.leaves_no_room_for_threads());
-    let was_relieved = IS_RELIEVED.get();
+    IS_FULL.set(working > FULL_ABOVE);
+    // A loop with a crowd needs no relief, because some of its volumes can move to another.
+    let (was_relieved, working) = (IS_RELIEVED.get(), if has_crowd { 0.0 } else { working });
     if IS_A_GATEWAY.load(Ordering::Relaxed) && deserves_relief(was_relieved, working, load) != was_relieved {
         relieve(!was_relieved);
     }
@@ -97,6 +100,15 @@ mod tests {
     fn only_a_full_loop_on_a_mostly_idle_machine_is_relieved() {
         assert!(deserves_relief(false, 0.95, Load(0.2)));
         assert!(!deserves_relief(false, 0.6, Load(0.2)) && !deserves_relief(false, 0.95, Load::UNKNOWN));
+    }
+
+    #[test]
+    fn only_a_loop_with_time_to_spare_keeps_large_transfers_and_only_while_cores_are_short() {
+        let keeps = |working, load| {
+            review(working, true, Load(load));
+            !is_large(2 * MAX_INLINE_BYTES)
+        };
+        assert_eq!([keeps(0.5, 0.9), keeps(0.95, 0.9), keeps(0.5, 0.3)], [true, false, false]);
     }
 
     #[test]
