@@ -91,7 +91,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_idle_time_of_this_processs_cores_counts() {
+    fn only_the_idle_time_of_our_own_cores_counts() {
         let table = "cpu  9 9 9 999 99 9\ncpu0 1 1 1 100 1 1\ncpu1 2 2 2 200 20 2\ncpu2 3 3 3 300 3 3\nintr 5 5 5 5 5\n";
         let mut cores = CpuSet::new();
         [1, 2].into_iter().for_each(|core| cores.set(core));

@@ -1,9 +1,9 @@
-//! Decides what a loop leaves to other threads. `journal/one-busy-volume.md` has the figures.
+//! Decides what a loop leaves to other threads. `journal/one-busy-volume.md` and `journal/turns.md` have the figures.
 //!
 //! One volume is served by one thread, which spends half of its time sending and waking the receivers. So a gateway's loop
-//! that is full has its [crew](crate::crew) do even its small sends, and receive and check all but short messages. That pays only if a hand-off needs no wake-up, so the
-//! crew must linger between jobs. Both happen only while the [`Load`] leaves cores spare. While cores are short, a loop
-//! that is not full keeps even large transfers to itself.
+//! that is full has its [crew](crate::crew) do all its sends, and receive and check all but short messages. The volume's map and
+//! order stay on the loop. That pays only if a hand-off needs no wake-up, so the crew must linger between jobs. Both happen only
+//! while the [`Load`] leaves cores spare. While cores are short, a loop that is not full keeps even large transfers to itself.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
