@@ -5,7 +5,7 @@ With every read served by a node over TCP, the main job took 90 µs an operation
 The plan was to do away with each request's task, timer and allocations. The profile said that those are a twentieth of a gateway, so we changed what decides the size of a batch instead.
 **A full machine now carries a fifth more. Real requests cost what they did, and the goals are missed.**
 
-**How we measured.** Unless a row says otherwise, it is from a quiet 32-core AMD EPYC VM without AVX-512, with Linux 6.18 and files on tmpfs. That VM is a quarter slower than the one that gave 90 µs.
+**How we measured.** Unless a row says otherwise, it is from a quiet 32-core AMD EPYC VM without AVX-512, with Linux 6.18 and files on tmpfs. There the main job began at 112 µs, and not at 90.
 The read cache was off, and the roles used TCP. *Peak* is the cluster and the load of `peak` for 2 or 3 s, without its failure. The loads on one volume and *mixed* are those of `peers/compare`, for 1 s.
 A temporary patch let a running cluster switch each setting. Three VMs were used, so compare only within a table. Equal windows differ by 5% at the peak, and by 15% on one volume.
 
@@ -37,10 +37,11 @@ The first two mislead in a VM, whose kernel queues a thread on a busy core rathe
 | Busy cores | What follows |
 |---|---|
 | Under 40% | A loop without a crowd polls while its messages are steady. A full one is relieved |
-| From 50% | A process with a crowd pauses, for up to 1.5 ms at 75% |
 | From 60% | Shards are split later, and a loop that is not full keeps transfers of up to 2 MiB to itself |
+| From 65% | A process with a crowd pauses, for up to 1.5 ms at 80% |
 
-**Half of the cores may be idle when pauses begin.** They are then near zero. Waiting for a full machine would make the load settle there, since pauses are what lowers it.
+**A third of the cores may be idle when pauses begin.** They are then near zero. Waiting for a full machine would make the load settle there, since pauses are what lowers it.
+They first began at 50% and were longest at 75%, and the tables below were made so. That saved 7% with a third of the cores idle, but took the median read from 1.0 to 2.4 ms.
 
 | Turns at the peak, 171,000 op/s | µs, gateways + nodes, twice | Reads over 10 ms |
 |---|---|---|

@@ -18,11 +18,12 @@ const TICKS_PER_SECOND: f32 = 100.0;
 const BETWEEN_READINGS: Duration = Duration::from_millis(200);
 /// Below this, cores may be spent to save time.
 const SPARE_BELOW: f32 = 0.4;
-/// From here on, time is spent to save cores. Where a core has two threads, none is wholly idle by now.
-const SHORT_FROM: f32 = 0.5;
 /// From here on, more threads would only take cores from each other.
 const CROWDED_FROM: f32 = 0.6;
-const FULL_FROM: f32 = 0.75;
+/// From here on, time is spent to save cores. Requests have begun to queue for them, and where a core has two threads, none is
+/// wholly idle.
+const SHORT_FROM: f32 = 0.65;
+const FULL_FROM: f32 = 0.8;
 
 static LOAD: AtomicU32 = AtomicU32::new(Load::UNKNOWN.0.to_bits());
 static NEXT_READING: AtomicU64 = AtomicU64::new(0);
@@ -34,7 +35,7 @@ pub struct Load(pub f32);
 
 impl Load {
     /// Cores are neither spare nor short.
-    pub const UNKNOWN: Self = Self(SHORT_FROM);
+    pub const UNKNOWN: Self = Self(0.5);
 
     /// Returns the recent load. Only asking keeps it up to date, so an idle process reads nothing.
     pub fn recent(now: Instant) -> Self {

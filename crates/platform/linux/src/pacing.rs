@@ -137,18 +137,19 @@ mod tests {
     }
 
     #[test]
-    fn nothing_waits_out_a_pause_while_half_of_the_cores_are_idle() {
+    fn nothing_waits_out_a_pause_while_many_cores_are_idle() {
         let rest = |load| rest_of(&serving(500, OFTEN, load), WORK * 3);
-        assert_eq!([IDLE, Load(0.5), Load::UNKNOWN].map(rest), [Rest::Wait; 3]);
+        assert_eq!([IDLE, Load(0.65), Load::UNKNOWN].map(rest), [Rest::Wait; 3]);
     }
 
     #[test]
     fn pauses_grow_with_the_shortage_until_they_gather_enough_or_reach_their_limit() {
         let rest = |gap, load| rest_of(&serving(500, gap, load), SELDOM);
+        let Rest::Pause(midway) = rest(OFTEN, Load(0.725)) else { panic!("it does not pause") };
+        assert!((midway + WORK).abs_diff(LONGEST_PERIOD / 2) < WORK);
         assert_eq!(
-            [rest(OFTEN, Load(0.625)), rest(OFTEN, FULL), rest(OFTEN / 10, FULL)],
-            [LONGEST_PERIOD / 2, LONGEST_PERIOD, OFTEN / 10 * ENOUGH_MESSAGES]
-                .map(|it| Rest::Pause(it - WORK))
+            [rest(OFTEN, FULL), rest(OFTEN / 10, FULL)],
+            [LONGEST_PERIOD, OFTEN / 10 * ENOUGH_MESSAGES].map(|it| Rest::Pause(it - WORK))
         );
     }
 
