@@ -86,6 +86,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [slack](slack.md): a budget for an operation, longer pauses that commits cut short, and why a backlog did not drain
 - [slow-reads](slow-reads.md): writes that held up reads, queues at spindles after a loss, and a pace that was misled
 - [small-requests](small-requests.md): the processor time of a 4 KiB request, and much that did not lessen it
+- [turns](turns.md): one measure of load for pauses, polling and relief, one send in a turn, code on huge pages, and why requests keep their tasks
 - [wake-ups](wake-ups.md): when a role's thread sleeps, and what waking it costs
 - [write-path](write-path.md): what a write costs a node, the spare page, and a journal full of a missing spindle's slots
 

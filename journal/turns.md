@@ -104,7 +104,7 @@ The p99 at a steady rate was 4 to 15 ms for both, since the other cluster was en
 
 ## The budget beside the floor
 
-FLOOR
+A skeleton with the same messages and no logic took 18 to 23 µs in gateways and 23 to 32 in nodes, on the faster VM. So 55 µs for the main job is the floor itself, and not a step on the way to it.
 
 ## What did not help, or was not built
 
