@@ -66,11 +66,12 @@ These are single runs on eight throttled nodes of four spindles. The real ones u
 | A full backup, to memory | 400 MiB/s | 197 MiB/s |
 | A verification | 2.3 to 2.9 GiB/s | |
 | A restore | 120 to 187 MiB/s | 242 MiB/s |
-| Scattered changes, just after a guest has stopped | 14 to 23 MiB/s | 41 MiB/s |
+| Scattered changes, just after a guest has stopped | 14 to 24 MiB/s | 41 MiB/s |
 | The same, 4 s later, when they are not paced | 60 to 75 MiB/s | |
 
 The aims were 250 MiB/s for a restore and 30 MiB/s for scattered changes, and the real runs miss both. A restore is as fast as the cell takes any client's writes, and the mover uses a quarter of a core for it.
-What limits those writes is not known. Eight times the spindles or ten times the flash changed nothing, four volumes gained 16%, and no throttle gained 60%. A guest counts as present for up to 3 s after its last request.
+Those seem to be bound by the journal's room, since a log's extent is destaged to one spindle at a time. In the simulator a client wrote 218 MiB/s, 573 with eight times the flash, and 384 with extents of 4 MiB in place of 16.
+More requests in flight gained nothing. With real processes, neither did more spindles or faster flash. A guest counts as present for up to 3 s after its last request.
 Data that compresses by half took 0.54 of its size, and an increment 0.48 of what had changed.
 
 ## What remains
