@@ -16,7 +16,7 @@ use weir_format::runs::Rectangle;
 use weir_wire::node::Class;
 
 use super::packing::{Entry, plain_bytes};
-use super::replacing::{Job, Replacer, Stop, Survivors, step_length};
+use super::replacing::{Gain, Job, Replacer, Stop, Survivors, step_length};
 use crate::cell::SharedCell;
 use crate::extents::Location;
 use crate::fetch::{Failed, ReadOptions, SLICE_SLOTS};
@@ -59,8 +59,8 @@ struct Found {
 }
 
 impl Replacer {
-    /// Returns how many slots have been freed. No checkpoint may delete the sources meanwhile.
-    pub(super) async fn flush(&self, job: Job) -> Result<f64, Stop> {
+    /// No checkpoint may delete the sources meanwhile.
+    pub(super) async fn flush(&self, job: Job) -> Result<Gain, Stop> {
         let (rectangle, births) = (job.order.rectangle, job.order.rectangle.births());
         let numbers = || {
             Vec::from_iter(
@@ -93,7 +93,7 @@ impl Replacer {
             (count > 0).then(|| Ok(entries.by_ref().take(count).collect()))
         });
         self.replace(job, survivors, stream::iter(steps)).await?;
-        Ok((slots - (live_bytes / BLOCK_BYTES as u64) as f64).max(0.0))
+        Ok(Gain { log_slots: slots, dead_slots: (slots - (live_bytes / BLOCK_BYTES as u64) as f64).max(0.0) })
     }
 
     fn live_bytes(&self, source: ExtentNumber) -> u64 {

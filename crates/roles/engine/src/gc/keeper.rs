@@ -17,7 +17,7 @@ use weir_wire::control::{Garbage, Space};
 
 use super::accounting::{Kept, Totals};
 use super::due::{FAN_IN, MOST_RUNS, Outlook};
-use super::replacing::{Job, Stop};
+use super::replacing::{Gain, Job, Stop};
 use super::sweeper::{Sweeper, Swept};
 use super::tidying::{self, Tidying};
 use super::{Accounting, Checkpointer, Replacer, WritePace};
@@ -208,15 +208,18 @@ impl Keeper {
             if job.is_flush {
                 self.accounting.being_flushed.take();
             }
-            self.has_found_no_room.set(outcome == Err(Stop::NoRoom));
+            self.has_found_no_room.set(matches!(outcome, Err(Stop::NoRoom)));
             let took = host.now() - began;
             failures = if outcome.is_ok() { 0 } else { failures + 1 };
             let pause = match outcome {
-                Ok(freed_slots) => {
+                Ok(Gain { log_slots, dead_slots }) => {
                     outage.note_success(host.now());
                     // Most flushes are not for the sake of garbage, and would only make freeing it seem slower.
                     if !job.is_flush || self.write_pace.is_over_its_share() {
-                        self.write_pace.note_round(took, freed_slots);
+                        self.write_pace.note_round(took, dead_slots);
+                    }
+                    if job.is_flush {
+                        self.write_pace.note_flush(took, log_slots);
                     }
                     // No later checkpoint will tell the controller how the blocks lie now.
                     self.is_review_wanted.update(|it| it || (job.is_flush && self.is_at_rest()));
@@ -483,6 +486,13 @@ impl Keeper {
         let overrun =
             |totals: Totals| if is_at_work { totals.overrun(self.share_of_allowance()) } else { 0.0 };
         self.write_pace.set_overrun(overrun(totals), overrun(left));
+        let expansion = self.accounting.cold_scheme().expansion();
+        let shrinks = |it: &&Kept| it.is_log() && !it.source.is_pinned && it.scheme.expansion() > expansion;
+        let bytes_of = |it: &Kept| (it.source.live_bytes + it.source.garbage_bytes) as f64;
+        let (waiting, under_way): (Vec<_>, Vec<_>) = kept.iter().filter(shrinks).partition(is_left);
+        let [waiting, under_way] = [waiting, under_way].map(|it| it.into_iter().map(bytes_of).sum::<f64>());
+        // A steady writer fills the next flush while the last is under way.
+        self.write_pace.set_backlog(if under_way > 0.0 { waiting / under_way - 1.0 } else { 0.0 });
     }
 
     async fn sweep(&self, allowance: f64) -> Result<Step, IoError> {

@@ -19,7 +19,7 @@ use weir_wire::node::{Class, MAX_CALL_SLOTS};
 use weir_wire::types::lost_slots::Harm;
 
 use super::packing::{Entry, plain_bytes};
-use super::replacing::{ENTRIES_PER_STEP, Job, Replacer, Stop, Survivors, step_length};
+use super::replacing::{ENTRIES_PER_STEP, Gain, Job, Replacer, Stop, Survivors, step_length};
 use crate::cell::SharedCell;
 use crate::extents::{ColdEntry, Location};
 use crate::fetch::ReadOptions;
@@ -78,8 +78,7 @@ struct Merge<'a> {
 }
 
 impl Replacer {
-    /// Returns how many slots of garbage it has left behind in the sources.
-    pub(super) async fn merge(&self, job: Job) -> Result<f64, Stop> {
+    pub(super) async fn merge(&self, job: Job) -> Result<Gain, Stop> {
         let sources = || {
             self.extents.cold_entries().into_iter().filter(|it| it.rectangle.overlaps(job.order.rectangle))
         };
@@ -105,7 +104,7 @@ impl Replacer {
         let (survivors, end, dead_bytes) = merge.find_survivors().await?;
         let asked = self.checkpointer.now();
         if !merge.is_worthwhile(end) && !survivors.is_empty() {
-            return Ok(0.0);
+            return Ok(Gain::default());
         }
         let sources =
             Vec::from_iter(merge.cursors.iter().map(|it| (it.source.extent.id.number, it.source.rectangle)));
@@ -116,7 +115,7 @@ impl Replacer {
         };
         let heat = join_all(merge.cursors.iter().map(heat_of)).await;
         self.replace(job, Survivors { sources, sizes, end, asked }, merge.entries(&survivors, &heat)).await?;
-        Ok(dead_bytes as f64 / BLOCK_BYTES as f64)
+        Ok(Gain { log_slots: 0.0, dead_slots: dead_bytes as f64 / BLOCK_BYTES as f64 })
     }
 
     async fn may_need(&self, rectangle: Rectangle) -> Result<bool, Stop> {

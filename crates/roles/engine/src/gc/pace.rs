@@ -1,11 +1,14 @@
-//! Slows the writes of a volume that makes garbage faster than its cleaner frees it. Nothing here does I/O.
+//! Slows the writes of a volume that takes room faster than its keeper gives it back. Nothing here does I/O.
 //!
 //! Otherwise that volume would write at full speed until the cell had no room, and then every volume would stop. A
 //! volume is slowed only as far as the cell is crowded *and* its own garbage is over its share. The measure is the time
-//! that its cleaner takes to free a slot, so the pace follows the hardware and the cost of cleaning.
+//! that its keeper takes to free a slot, so the pace follows the hardware and the cost of merging.
 //!
-//! More garbage makes cleaning cheaper. So a volume that keeps within its own part of the spare room is slowed only when
+//! More garbage makes merging cheaper. So a volume that keeps within its own part of the spare room is slowed only when
 //! the cell's room is nearly gone, and one that takes the room of others as soon as that is tight.
+//!
+//! The log's copies take more room than the stripes that they become. So in a crowded cell, a volume whose log is
+//! longer than two flushes is also held to the pace of its flushes.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -34,6 +37,10 @@ pub struct WritePace {
     overrun_left: Cell<f64>,
     /// The seconds that recent rounds took, and the slots that they freed.
     rounds: Cell<(f64, f64)>,
+    /// How many more flushes the log needs besides the one under way and the next, if they give back room.
+    backlog: Cell<f64>,
+    /// The seconds that recent flushes took, and the slots of log that they replaced.
+    flushes: Cell<(f64, f64)>,
     paid_until: Cell<Instant>,
 }
 
@@ -46,6 +53,15 @@ impl WritePace {
     pub(super) fn note_round(&self, took: Duration, freed_slots: f64) {
         self.rounds
             .update(|(seconds, slots)| (seconds * MEMORY + took.as_secs_f64(), slots * MEMORY + freed_slots));
+    }
+
+    pub(super) fn set_backlog(&self, flushes: f64) {
+        self.backlog.set(flushes);
+    }
+
+    pub(super) fn note_flush(&self, took: Duration, log_slots: f64) {
+        self.flushes
+            .update(|(seconds, slots)| (seconds * MEMORY + took.as_secs_f64(), slots * MEMORY + log_slots));
     }
 
     /// Nothing is freed until a checkpoint. In a full cell that waits for room, and takes longer than the round itself.
@@ -70,15 +86,24 @@ impl WritePace {
         for_the_last_room.max(for_other_volumes).clamp(0.0, 1.0)
     }
 
+    fn need_for_flushes(&self, crowding: f32) -> f64 {
+        self.backlog.get().min(2.0 * f64::from(crowding)).clamp(0.0, 1.0)
+    }
+
     pub fn is_needed(&self, crowding: f32) -> bool {
-        self.need(crowding) > 0.0
+        self.need(crowding).max(self.need_for_flushes(crowding)) > 0.0
     }
 
     /// Returns when a write of so many slots may begin, given the cell's `crowding`.
     pub fn take_turn(&self, slots: u64, crowding: f32, now: Instant) -> Instant {
-        let ((seconds, freed_slots), need) = (self.rounds.get(), self.need(crowding));
-        let seconds_per_slot = MOST_SLOWDOWN * seconds / freed_slots.max(1.0);
-        let cost = seconds_per_slot.min(MOST_SECONDS_PER_SLOT) * need * need * slots as f64;
+        let cost_of = |(seconds, done_slots): (f64, f64), need: f64| {
+            (MOST_SLOWDOWN * seconds / done_slots.max(1.0)).min(MOST_SECONDS_PER_SLOT)
+                * need
+                * need
+                * slots as f64
+        };
+        let cost = cost_of(self.rounds.get(), self.need(crowding))
+            .max(cost_of(self.flushes.get(), self.need_for_flushes(crowding)));
         let paid_until = self.paid_until.get().max(now);
         self.paid_until.set(paid_until + Duration::from_secs_f64(cost));
         now + (paid_until - now).saturating_sub(BURST)
@@ -114,6 +139,18 @@ mod tests {
     #[test]
     fn until_the_room_is_nearly_gone_only_a_writer_that_takes_the_room_of_others_is_slowed() {
         assert_eq!([2.0, 4.0, 6.0].map(|overrun| seconds_to_write(32, overrun, 0.5)), [0, 24, 96]);
+    }
+
+    #[test]
+    fn a_writer_whose_log_outgrows_its_flushes_is_held_to_their_pace_as_far_as_the_cell_is_crowded() {
+        let seconds_to_write = |(backlog, crowding)| {
+            let (pace, start) = (WritePace::default(), Instant(0));
+            pace.note_flush(Duration::from_secs(32), 100_000.0);
+            pace.set_backlog(backlog);
+            ((0..100_000).fold(start, |now, _| pace.take_turn(1, crowding, now)) - start).as_secs_f64().ceil()
+                as u64
+        };
+        assert_eq!([(9.0, 0.0), (0.0, 1.0), (9.0, 0.25), (9.0, 0.5)].map(seconds_to_write), [0, 0, 24, 96]);
     }
 
     #[test]

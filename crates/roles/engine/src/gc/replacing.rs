@@ -95,6 +95,13 @@ pub(super) struct Job {
     pub urgency: Urgency,
 }
 
+/// What a job has done away with.
+#[derive(Default)]
+pub(super) struct Gain {
+    pub log_slots: f64,
+    pub dead_slots: f64,
+}
+
 /// What the map has been found to need of some sources.
 pub(super) struct Survivors {
     pub sources: Vec<(ExtentNumber, Rectangle)>,

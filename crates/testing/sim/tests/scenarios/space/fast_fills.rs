@@ -1,6 +1,7 @@
 //! New blocks that fit only once older ones have been striped or moved.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::Policy;
@@ -42,4 +43,26 @@ fn a_fill_hurries_the_encoder_also_where_the_rest_of_the_room_is_reserved() {
     cluster.create_volume("reserved", blocks, crate::copies(3), false);
     reserve(&cluster, "reserved", blocks).unwrap();
     write_half_more_than_fits_as_copies(&cluster);
+}
+
+#[test]
+fn fills_that_outrun_their_flushes_are_slowed_and_never_stalled() {
+    const BLOCKS: u32 = 16_384;
+    let shape = Shape { max_extent_slots: 256, flash_bytes: 32 << 20, ..Shape::of_mebibytes(&[96; 8]) };
+    let (cluster, policy) = (Cluster::new(1, shape), Policy::with_usual_stripe(3).unwrap());
+    let guest = |nth: usize| {
+        cluster.attach(&cluster.create_volume(&format!("v{nth}"), BLOCKS, policy, false), nth % 2)
+    };
+    let (guests, host) = (Vec::from_iter((0..5).map(guest)), cluster.world.host());
+    let longest_wait = async |guest: &Guest<'_>| {
+        let mut longest = Duration::ZERO;
+        for first in (0..BLOCKS).step_by(64) {
+            let began = host.now();
+            assert_eq!(guest.begin_write(first..first + 64).await, Outcome::Done);
+            longest = longest.max(host.now() - began);
+        }
+        longest
+    };
+    let waits = cluster.world.block_on(join_all(guests.iter().map(longest_wait)));
+    assert!(waits.iter().all(|&wait| wait < SECOND), "{waits:?}");
 }
