@@ -259,6 +259,7 @@ fn main() {
         limits: Limits {
             flush_bytes: in_blocks(setting("flush-mb", 180.0)),
             extent_bytes: in_blocks(setting("extent-mb", 1070.0)),
+            short_bytes: in_blocks(setting("short-mb", 4.0)),
             fan_in: setting("fan-in", 128.0) as usize,
             most_runs: setting("runs", 48.0) as usize,
             allowed_garbage_bytes: 0,

@@ -48,6 +48,8 @@ pub struct Limits {
     pub flush_bytes: u64,
     /// What one output holds.
     pub extent_bytes: u64,
+    /// An output of this size costs more in seeks and round trips than in bytes, so any neighbours that fit go along.
+    pub short_bytes: u64,
     /// A merge reads this many runs at once, and fresh runs are merged when there are so many.
     pub fan_in: usize,
     /// A scan seeks in each run, so no more than this many are kept besides the fresh ones.
@@ -192,20 +194,26 @@ fn bound_runs<'a>(stretches: impl Iterator<Item = &'a [Run<'a>]> + Clone, limits
     Some(order_for(cheapest, Cause::ManyRuns))
 }
 
+/// The victim is the extent that is most worth rewriting. Whole runs are merged only if each is nearly as good as that.
 fn free_garbage<'a>(stretches: impl Iterator<Item = &'a [Run<'a>]>, limits: &Limits) -> Option<Order> {
     let places = stretches.flat_map(|stretch| (0..stretch.len()).map(move |at| (stretch, at)));
-    let victims = places.filter_map(|(stretch, at)| Some((stretch, at, stretch[at].best_extent(limits)?)));
-    let (stretch, at, best) =
-        victims.max_by(|one, other| one.0[one.1].merit.total_cmp(&other.0[other.1].merit))?;
-    let is_similar = |at: usize, to: usize| {
-        stretch.get(at).is_some_and(|run| run.merit > SIMILAR_MERIT * stretch[to].merit)
+    let victims = places.filter_map(|(stretch, at)| {
+        let best = stretch[at].best_extent(limits)?;
+        Some((merit(&stretch[at].extents[best..=best]), stretch, at, best))
+    });
+    let (best_merit, stretch, at, best) = victims.max_by(|one, other| one.0.total_cmp(&other.0))?;
+    let may_grow_to = |span: Range<usize>, added: usize| {
+        stretch.get(span).is_some_and(|runs| {
+            let is_similar = stretch[added].merit.min(stretch[at].merit) > SIMILAR_MERIT * best_merit;
+            let is_short = runs.iter().map(|run| run.live_bytes).sum::<u64>() <= limits.short_bytes;
+            (is_similar || is_short) && spans_from(runs, limits).count() == runs.len()
+        })
     };
-    let fits = |span: Range<usize>| spans_from(&stretch[span.clone()], limits).count() == span.len();
     let mut span = at..at + 1;
-    while is_similar(span.end, at) && fits(span.start..span.end + 1) {
+    while may_grow_to(span.start..span.end + 1, span.end) {
         span.end += 1;
     }
-    while span.start > 0 && is_similar(span.start - 1, at) && fits(span.start - 1..span.end) {
+    while span.start > 0 && may_grow_to(span.start - 1..span.end, span.start - 1) {
         span.start -= 1;
     }
     Some(if span.len() > 1 {
@@ -249,7 +257,9 @@ fn order_for(span: &[Run], cause: Cause) -> Order {
 
 /// Returns the room that is gained for each byte moved, weighted by how long it is likely to stay gained.
 fn merit(extents: &[Source]) -> f64 {
-    let weighted = extents.iter().map(|it| it.garbage_bytes as f64 * (it.age.as_secs_f64() + 1.0).sqrt());
+    // This is the power 3/4, by roots that every machine rounds alike.
+    let weight = |age: Duration| (age.as_secs_f64() + 1.0).sqrt() * (age.as_secs_f64() + 1.0).sqrt().sqrt();
+    let weighted = extents.iter().map(|it| it.garbage_bytes as f64 * weight(it.age));
     weighted.sum::<f64>() / (extents.iter().map(|it| it.live_bytes).sum::<u64>() + 1) as f64
 }
 

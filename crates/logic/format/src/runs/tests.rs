@@ -12,6 +12,7 @@ use super::*;
 use crate::extent::{Key, Name, Subject};
 
 const LIMITS: Limits = Limits {
+    short_bytes: 0,
     flush_bytes: 250,
     extent_bytes: 1000,
     fan_in: 4,
@@ -88,6 +89,17 @@ fn similar_neighbours_go_along_with_a_victim_as_far_as_there_is_room() {
         Some((Cause::Garbage, rectangle(2..3, 0..BLOCKS)))
     );
     assert_eq!(merge_of(&merged, Limits { room_bytes: 99, ..LIMITS }), None);
+}
+
+#[test]
+fn short_neighbours_go_along_with_a_victim_however_little_garbage_they_have() {
+    let (merged, limits) = (
+        runs(Kind::Merged, &[(100, 0), (10, 0), (10, 90), (10, 0)]),
+        Limits { allowed_garbage_bytes: 0, most_runs: 9, ..LIMITS },
+    );
+    let births_within = |short_bytes| merge_of(&merged, Limits { short_bytes, ..limits }).unwrap().1.births();
+    let count = |births: Range<ExtentNumber>| births.end.0 - births.start.0;
+    assert_eq!([0, 20, 100].map(births_within).map(count), [1, 2, 3]);
 }
 
 #[test]
@@ -233,6 +245,7 @@ fn no_order_meets_an_objection_wherever_its_outputs_end_and_the_work_comes_to_re
             let limits = Limits {
                 room_bytes: rng.random_range(0..3000),
                 is_frozen: rng.random_ratio(1, 9),
+                short_bytes: rng.random_range(0..500),
                 is_cramped: rng.random_ratio(1, 3),
                 ..LIMITS
             };

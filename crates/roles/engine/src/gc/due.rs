@@ -12,6 +12,8 @@ use crate::scheduler::Urgency;
 /// A merge has 4 MiB of buffer for each of so many runs. `journal/sorted-runs.md` has the figures for both limits.
 pub const FAN_IN: usize = 128;
 pub const MOST_RUNS: usize = 48;
+/// A spindle moves this much in the time of the seeks that a merge of two runs takes.
+const SHORT_BYTES: u64 = 4 << 20;
 /// This is the least share of an extent that is ever worth moving the rest for.
 const LEAST_SHARE: f64 = 0.015;
 /// All that the decisions depend on.
@@ -79,7 +81,8 @@ impl Outlook<'_> {
         };
         let order = match runs::next_merge(&sources, &limits) {
             Some(order) if order.cause != Cause::Garbage => order,
-            for_garbage => packing.or(for_garbage).or_else(encrypting)?,
+            for_garbage if self.is_room_short => packing.or(for_garbage)?,
+            for_garbage => for_garbage.or(packing).or_else(encrypting)?,
         };
         Some((order, self.urgency()))
     }
@@ -132,6 +135,8 @@ impl Outlook<'_> {
                 self.room_bytes.saturating_sub(self.index_bytes * (1 + self.room_bytes / self.output_bytes)),
             ),
             extent_bytes: self.output_bytes,
+            // Where room is short, each byte that is moved in vain holds up a writer.
+            short_bytes: if self.is_room_short { 0 } else { SHORT_BYTES.min(self.output_bytes / 2) },
             fan_in: self.fan_in,
             most_runs: if is_tidying { self.most_runs.min(long_runs.len() + 1) } else { self.most_runs },
             allowed_garbage_bytes: (garbage_bytes as f64 * allowed / self.totals.in_runs.max(1.0)) as u64,

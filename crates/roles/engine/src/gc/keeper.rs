@@ -453,6 +453,17 @@ impl Keeper {
             due.filter(|due| !must_wait(due))
         };
         let give = |worker: &Worker, (order, urgency), is_flush| {
+            let Outlook { room_bytes, is_room_short, .. } = outlook;
+            tracing::debug!(
+                volume = info.name,
+                ?order,
+                allowance,
+                room_bytes,
+                is_room_short,
+                crowding = space.crowding(),
+                ?totals,
+                "giving out a job"
+            );
             worker.job.set(Some(Job { gate, order, is_flush, urgency }));
             worker.given.raise();
         };
