@@ -196,6 +196,11 @@ impl<'a> Nemesis<'a> {
         if self.cluster.shape.after_blackout == AfterBlackout::Wait {
             let gone = self.harmed.iter().map(|&node| Machine::Node(node).to_string());
             let _operator = self.cluster.keep_going_on_without(gone.collect());
+            // That word reaches no log until the upgrade is finished.
+            if self.cluster.awaits_upgrade.get() {
+                self.cluster.forget_all(self.harmed.iter().copied());
+                return self.read_everything_back();
+            }
             self.read_everything_back();
         }
         self.cluster.forget_all(self.harmed.iter().copied());

@@ -22,6 +22,7 @@ use futures::channel::oneshot;
 pub use machine::Machine;
 pub use shape::Shape;
 use weir_controller::FailureDomain;
+use weir_core::compat::ClusterVersion;
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
 use weir_world::{DiskFaults, Drive, Drives, DrivesImage, Process, SimBucket, World};
@@ -46,6 +47,7 @@ pub struct Cluster {
     /// How many times each gateway has been started.
     gateway_runs: RefCell<BTreeMap<usize, u64>>,
     checks_jobs: Cell<bool>,
+    pub(crate) awaits_upgrade: Cell<bool>,
     failure_domain: Cell<Option<FailureDomain>>,
     guises: RefCell<guises::Guises>,
     /// The nodes' flags have this before each path.
@@ -94,6 +96,7 @@ impl Cluster {
             stop_buttons: RefCell::default(),
             gateway_runs: RefCell::default(),
             checks_jobs: shape.checks_jobs.into(),
+            awaits_upgrade: Cell::new(shape.first_version < ClusterVersion::OF_THIS_RELEASE),
             failure_domain: shape.failure_domain.into(),
             guises: RefCell::default(),
             prefix_in_flags: Cell::default(),

@@ -32,5 +32,6 @@ impl Cluster {
             self.ask_cell(cell, &call).expect("every process of the cell runs this release");
         }
         self.ask_front(&SwitchOn { version: VERSION, cell: None }).expect("every process runs this release");
+        self.awaits_upgrade.set(false);
     }
 }
