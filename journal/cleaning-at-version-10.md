@@ -45,6 +45,7 @@ The sweeper also reads whole victims, however few of their slots are live.
   then stores that under a signature, and deletes the honest copy. So reads in the background now wait for pieces that agree, as a refit does.
 - **A snapshot without an owner kept more garbage than one with.** Its owner had a limit of its own, and the controller went by the cell's allowance, which may be over 1.
   Both now use a fifth of the live bytes. With a quarter, the indexes took a snapshot past the 1.25 times that the manual states.
+- **Seeds that met their first faults at version 10 waited for ever after a blackout had destroyed a node.** That was the simulator's fault. `weir go-on` reaches no log before version 11, so its operator now forgets the node.
 
 ## Units and journals
 

@@ -65,7 +65,7 @@ and then for garbage. A run that is merged alone is rewritten an extent at a tim
 | No block crosses a unit | Units depend on the scheme, which conversions change, and on the final length | Blocks cross units. About one read in 256 then asks two nodes at once |
 | After 16 blocks that do not shrink, try one in 64 | It loses up to 5% on real files, and the same bytes could take more room when written again | A test of each block alone |
 | Merges need no room | A source is freed only once it has been passed, so 128 flushes are all freed at the end | The planner is told the room |
-| Delete the cleaner | A cell at version 10 cannot have cold extents, and must still free garbage until its upgrade is finished | It moves blocks through the log, as flattening does |
+| Delete the cleaner | A cell at version 10 cannot have cold extents, and must still free garbage until its upgrade is finished | A [small cleaner](cleaning-at-version-10.md) stays for that version, since a log cannot clean a full cell |
 
 ## The model
 

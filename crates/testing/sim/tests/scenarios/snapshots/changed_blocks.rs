@@ -110,3 +110,12 @@ fn scattered_changes_of_a_sparse_tebibyte_are_all_listed_by_a_gateway_with_no_pa
         println!("pages {pages}: {:?}", cluster.world.elapsed() - began);
     }
 }
+
+#[test]
+fn flushes_add_nothing_to_the_changes_between_two_snapshots() {
+    let cluster = Cluster::new(1, Shape { encode_after: SECOND, ..Shape::roomy(5) });
+    let expected = Ok(two_snapshots(&cluster));
+    cluster.wait_until("the flushes", || cluster.extents().iter().all(|it| it.id.number.is_cold()));
+    cluster.close_volumes();
+    assert_eq!(cluster.wait("a comparison", compare(&cluster, 1)), expected);
+}

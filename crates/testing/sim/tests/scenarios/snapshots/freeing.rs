@@ -181,3 +181,34 @@ fn a_rotation_of_snapshots_takes_little_more_than_the_blocks_that_it_refers_to()
     let figures = trial.run(1);
     assert!(figures.worst_space < 1.3, "{figures:?}");
 }
+
+/// The clone, its sibling and the head that is rolled back have the same names for different blocks.
+#[test]
+fn versions_that_branch_from_merged_runs_each_keep_their_own_blocks_as_their_ancestors_go() {
+    let cluster = Cluster::new(7, shape());
+    let (volume, [old, new]) = half_shared(&cluster, striped());
+    let [clone, sibling] = ["clone", "sibling"].map(|name| cluster.clone_snapshot(&new, name));
+    let check_from_cold = |heads: &[&Rc<Volume>]| {
+        cluster.wait_until("the flushes", || cluster.extents().iter().all(|it| it.id.number.is_cold()));
+        cluster.check_rectangles();
+        cluster.close_volumes();
+        heads.iter().for_each(|head| cluster.read_back(head, 1));
+    };
+    cluster.attach(&volume, 0).write(0..BLOCKS / 2);
+    cluster.roll_back_to(&new);
+    for head in [&volume, &clone, &sibling] {
+        let guest = cluster.attach(head, 0);
+        guest.write(0..BLOCKS * 3 / 4);
+        guest.write_part(BLOCKS - 1, 1);
+    }
+    cluster.delete_snapshot(&old);
+    cluster.wait_until("a merge", || merged(&cluster) > 0);
+    check_from_cold(&[&volume, &clone, &sibling]);
+    cluster.verify_snapshot(&new, 0);
+
+    cluster.flatten(&clone);
+    cluster.delete_snapshot(&new);
+    cluster.delete_volume(&volume);
+    cluster.wait_until("the space to come back", || used_blocks(&cluster) < u64::from(BLOCKS) * 15 / 4);
+    check_from_cold(&[&clone, &sibling]);
+}
