@@ -6,7 +6,7 @@ mod endless_waits;
 pub mod false_slots;
 mod lost_pages;
 mod lost_rows;
-mod lost_slots;
+pub mod lost_slots;
 mod lost_summaries;
 mod old_pieces;
 mod repair;

@@ -1,9 +1,11 @@
 //! Clients' requests of every size and shape, and what they bring to flash.
 
 mod batches;
+mod cold_reads;
 mod large_requests;
 mod long_reads;
 mod long_requests;
+mod second_copies;
 mod slow_requests;
 mod tiering;
 mod unaligned;

@@ -6,7 +6,7 @@ use weir_commands::admin::{MaintainNode, ResumeNode};
 use weir_core::Policy;
 use weir_sim::{Cluster, Machine, Shape, Volume};
 
-use crate::{MILLISECOND, SECOND, plain_client, replicated};
+use crate::{MILLISECOND, SECOND, replicated};
 
 fn caching(cluster: &Cluster) -> Vec<String> {
     let nodes = cluster.status().nodes.into_iter().filter(|node| node.load.cached_bytes > 0);
@@ -44,7 +44,9 @@ fn only_the_copy_beside_a_reader_is_promoted_wherever_the_reader_goes() {
 
 /// Returns a volume in stripes, more than twice as large as all of flash, of which a few blocks have been read.
 fn hot_stripe(seed: u64) -> (Cluster, Rc<Volume>) {
-    let shape = Shape { encode_after: SECOND, flash_bytes: 1 << 20, ..Shape::roomy(7) };
+    // With shorter extents their records and indexes would take much of the cache.
+    let shape =
+        Shape { encode_after: SECOND, flash_bytes: 1 << 20, max_extent_slots: 256, ..Shape::roomy(7) };
     let cluster = Cluster::new(seed, shape);
     let volume = cluster.create_volume("disk", 8192, Policy::with_usual_stripe(3).unwrap(), false);
     cluster.attach(&volume, 0).write(0..4096);
@@ -63,7 +65,7 @@ fn misses_of_hot_blocks(cluster: &Cluster, volume: &Rc<Volume>, gateway: usize) 
     let guest = cluster.attach(volume, gateway);
     // This waits for the volume to be opened, and for its map.
     guest.verify(4000..4001);
-    cluster.wait("the map", plain_client(cluster, gateway, &volume.name).status(0, 4096 * 4096)).unwrap();
+    hot_blocks().for_each(|block| guest.verify(block + 100..block + 101));
     let is_slow = |&block: &u32| {
         let started = cluster.world.elapsed();
         guest.verify(block..block + 1);
