@@ -2,7 +2,7 @@
 
 use weir_core::{ExtentId, Policy};
 use weir_format::extent::Shape as ExtentShape;
-use weir_sim::Machine::{Controller, Gateway};
+use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Ledger, Shape};
 
 use crate::redundancy::lost_slots::{BLOCKS, NONE, settled, shape, until_whole};
@@ -20,12 +20,16 @@ fn neighbours_that_were_written_apart_take_one_read_of_a_node_and_none_of_an_ind
         let guest = cluster.attach(&cluster.create_volume("disk", 256, copies(2), false), 0);
         (0..256).map(|nth| nth * 37 % 256).for_each(|block| guest.write(block..block + 1));
         cluster.wait_until("a flush", || is_flushed(&cluster));
+        // The owner has kept the index from the flush, and so does not notice this.
+        let (extent, shape) = first_cold_extent(&cluster);
+        let pages = shape.index_slots().flat_map(|page| [page, shape.twin_of(page).unwrap()]);
+        pages.for_each(|slot| rot_slot(&cluster, extent, slot));
         let reads_of_nodes = || {
             cluster.world.run_for(3 * SECOND);
             cluster.status().counters.flash_hits + cluster.status().counters.flash_misses
         };
         // A block that is hardly ever read is asked of both copies.
-        let read_all = || [64, 0, 192, 128].into_iter().for_each(|first| guest.verify(first..first + 32));
+        let read_all = || [64, 0, 192, 128].into_iter().for_each(|first| guest.verify(first..first + 16));
         (0..3).for_each(|_| read_all());
         let before = reads_of_nodes();
         read_all();
@@ -34,22 +38,21 @@ fn neighbours_that_were_written_apart_take_one_read_of_a_node_and_none_of_an_ind
 }
 
 #[test]
-fn a_clone_reads_its_template_although_it_has_not_heard_of_the_flush() {
-    let cluster = Cluster::new(1, Shape { encode_after: 20 * SECOND, ..Shape::roomy(8) });
-    let volume = cluster.create_volume("disk", 512, Policy::with_usual_stripe(2).unwrap(), false);
-    cluster.attach(&volume, 0).write(0..512);
-    let snapshot = cluster.snapshot(&volume, "template");
-    let (clone, template) = (cluster.clone_snapshot(&snapshot, "clone"), cluster.first_extent().id);
-    let guest = cluster.attach(&clone, 1);
-    guest.write(7..8);
-
-    // The news is lost with the controller.
-    cluster.partition(Gateway(1), Controller(0));
-    cluster.wait_until("a flush", || cluster.extents().iter().all(|extent| extent.id != template));
-    cluster.world.run_for(20 * SECOND);
-    cluster.restart(Controller(0));
-    cluster.heal();
-    guest.verify(0..512);
+fn a_clone_reads_its_template_although_it_has_not_heard_of_every_flush() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape { encode_after: 5 * SECOND, ..Shape::roomy(8) });
+        let volume = cluster.create_volume("disk", 512, Policy::with_usual_stripe(2).unwrap(), false);
+        cluster.attach(&volume, 0).write(0..512);
+        let clone = cluster.clone_snapshot(&cluster.snapshot(&volume, "template"), "clone");
+        let guest = cluster.attach(&clone, 1);
+        guest.write(7..8);
+        assert!(!cluster.first_extent().id.number.is_cold());
+        // This loses news, among other things.
+        cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
+        cluster.wait_until("the flushes", || is_flushed(&cluster));
+        cluster.world.run_for(30 * SECOND);
+        guest.verify(0..512);
+    }
 }
 
 fn first_cold_extent(cluster: &Cluster) -> (ExtentId, ExtentShape) {

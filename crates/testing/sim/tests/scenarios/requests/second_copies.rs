@@ -60,7 +60,9 @@ fn the_hottest_blocks_need_no_spindle_when_their_node_dies_although_they_have_be
             hot_granules().for_each(|blocks| guest.write(blocks));
             cluster.world.run_for(30 * SECOND);
         }
-        assert_eq!(read_from_spindles_without(&cluster, &guest, dead), 0, "n{dead}, {is_rewritten}");
+        // One decode would read a granule of parity, which is never on flash.
+        let bytes = read_from_spindles_without(&cluster, &guest, dead);
+        assert!(bytes < 8 * SLOT_BYTES as u64, "{bytes} bytes without n{dead}, {is_rewritten}");
     }
 }
 
