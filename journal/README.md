@@ -86,6 +86,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [slack](slack.md): a budget for an operation, longer pauses that commits cut short, and why a backlog did not drain
 - [slow-reads](slow-reads.md): writes that held up reads, queues at spindles after a loss, and a pace that was misled
 - [small-requests](small-requests.md): the processor time of a 4 KiB request, and much that did not lessen it
+- [turns](turns.md): one measure of load for pauses, polling and relief, one send in a turn, code on huge pages, and why requests keep their tasks
 - [wake-ups](wake-ups.md): when a role's thread sleeps, and what waking it costs
 - [write-path](write-path.md): what a write costs a node, the spare page, and a journal full of a missing spindle's slots
 
@@ -93,6 +94,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 
 - [boot-storms](boot-storms.md): two hundred clones that read their template about once
 - [changing-policies](changing-policies.md): converting what is stored, shared extents too, and what will fit as stripes
+- [cleaning-at-version-10](cleaning-at-version-10.md): what frees garbage until an upgrade is finished, how a clone is flattened through its log, and what the tests of the conversion found
 - [codec](codec.md): the choice of a Reed-Solomon library
 - [jobs](jobs.md): which piece a job reads, and how it keeps out of clients' way
 - [lost-slots](lost-slots.md): one bad slot stopped the repair of its extent, and a lost page of the map could never be mended
