@@ -13,6 +13,7 @@ The plan was to do both by appending blocks to the log again.
 - **The records count as overwrites.** The controller has kept room for them as copies, so they must go on where new blocks are refused. We first stopped them only
   when the cell was under pressure. That lets them take seven eighths of the room for overwrites after a loss, so the controller now says when the promised room is gone.
 - **A lock is waited for, for 100 ms.** Filling out takes a lock only if it is free, but a guest that keeps writing to one leaf would hold a flattening up for ever.
+- **The order counts garbage as room.** Garbage takes most of a busy cell's spare room, so a flattening of 512 KiB was refused in a cell that was a third full. Its test ignored the refusal, and we first looked for a hang.
 - **A checkpoint follows each extent's worth.** Until it hears of the progress, the controller keeps room for the same blocks twice.
 
 ## Version 10 does not
@@ -60,12 +61,11 @@ would come back from its upgrade with nothing on flash. A device in service gets
 | Test | Now |
 |---|---|
 | `a_head_copies_out_of_extents_that_it_hardly_uses_…` | Gone with copying out. A merge leaves no small extents behind |
-| `a_clone_is_flattened_while_its_guest_keeps_the_cleaner_busy` | Repeats its order under the same load. It had ignored a refusal, which came at a moment when garbage had all the free room |
 | `an_extent_is_squeezed_again_and_again_…`, `squeezing_is_finished_whenever_the_power_is_cut` | The same scenes and limits in `snapshots/freeing`, which count merges |
 | The tests of false and lost bitmaps, in `snapshots/squeezed_extents`, `lost_summaries` and `unsigned_data` | The same checks at version 10. The test asks for the squeeze, as a gateway of 0.3.1 did |
 | `lost_summaries` | Its cell does not flush for age, since it damages summaries in the log. The cold ones have tests of their own |
 | `a_squeeze_keeps_the_repeats_that_a_refit_has_added` | `a_flush_takes_a_summary_from_the_repeats_…` loses the same slots, and reads before and after a flush |
-| `unsigned_data` | Its gateways restart before the upgrade is finished, and so get their credentials. One without any could not reach a real controller |
+| `unsigned_data` | Its gateways restart before the upgrade is finished, and so get their credentials. One without any could not reach a real controller. The disputed extent is looked up by its identifier |
 | `deleting_each_snapshot_in_turn_frees_what_the_list_said` | Counts garbage as freed, as status does, and holds it to a fifth of what is used |
 | `what_the_first_two_releases_wrote_reads_the_same_once_it_has_been_refitted` | Waits until every extent is cold, and then adds a crash and a loss |
 | `on_a_full_cell_a_shared_block_cannot_be_overwritten_…`, `a_flatten_whose_room_is_lost_…` | Their nodes are larger by the room that is now kept for indexes. Each still asserts that the cell is full |

@@ -17,10 +17,28 @@ impl SpaceAccounts {
         copies: u8,
         suspects: Option<(&[NodeId], &Extents)>,
     ) -> u64 {
+        self.writable_bytes_after(0, backlog, volumes, copies, suspects)
+    }
+
+    /// A flattening can wait for garbage to be freed, which takes most of the spare room in a busy cell.
+    pub fn flattenable_bytes(&self, backlog: Backlog, volumes: &Volumes, copies: u8) -> u64 {
+        let freed_bytes = if self.level(copies).is_open() { volumes.garbage_bytes() } else { 0 };
+        self.writable_bytes_after(freed_bytes.min(self.sure_bytes(volumes)), backlog, volumes, copies, None)
+    }
+
+    fn writable_bytes_after(
+        &self,
+        freed_raw_bytes: u64,
+        backlog: Backlog,
+        volumes: &Volumes,
+        copies: u8,
+        suspects: Option<(&[NodeId], &Extents)>,
+    ) -> u64 {
         let shared_bytes = volumes.inherited_bytes();
         let writable = |copies: u8| {
             let mut level = *self.level(copies);
             level.conversion_bytes = backlog.conversion_bytes / u64::from(copies);
+            level.reachable_bytes += freed_raw_bytes / u64::from(copies);
             if let Some((suspects @ [_, ..], extents)) = suspects {
                 let after = self.level_without(volumes, copies, suspects);
                 level.unstriping_bytes = level.unstriping_bytes.max(after.unstriping_bytes);

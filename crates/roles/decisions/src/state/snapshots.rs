@@ -220,7 +220,11 @@ impl ControllerState {
         if info.is_flattening || self.versions.tree()[id].parent().is_none() {
             return Ok(());
         }
-        let (needed, free) = (holding.inherited_bytes, self.writable_bytes(info.policy.copies()));
+        let (needed, copies) = (holding.inherited_bytes, info.policy.copies());
+        let free = match self.takes_no_data(copies) {
+            true => 0,
+            false => self.space.flattenable_bytes(self.backlog(), &self.volumes, copies),
+        };
         if needed > free {
             return Err(refusal!(
                 NoSpace,

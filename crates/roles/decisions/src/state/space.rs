@@ -74,8 +74,12 @@ impl ControllerState {
         self.writable_bytes_without(&Vec::from_iter(suspects.map(|(id, _)| id)), copies)
     }
 
+    pub(super) fn takes_no_data(&self, copies: u8) -> bool {
+        self.space.has_given_up(self.cx.now, copies) || self.space.is_metadata_full
+    }
+
     pub(super) fn writable_bytes_without(&self, suspects: &[NodeId], copies: u8) -> u64 {
-        if self.space.has_given_up(self.cx.now, copies) || self.space.is_metadata_full {
+        if self.takes_no_data(copies) {
             return 0;
         }
         self.space.writable_bytes(self.backlog(), &self.volumes, copies, Some((suspects, &self.extents)))

@@ -190,7 +190,7 @@ fn a_scrub_says_that_it_has_left_out_unsigned_copies_if_no_gateway_runs() {
 fn two_unsigned_copies_that_disagree_are_both_kept_unsigned_and_status_names_their_volume() {
     for is_found_by_scrub in [true, false] {
         let cluster = written_unsigned(4, copies(2));
-        let nodes = cluster.first_extent_nodes();
+        let (disputed, nodes) = (cluster.first_extent(), cluster.first_extent_nodes());
         forge(&cluster, nodes[0]);
         if is_found_by_scrub {
             cluster.scrub();
@@ -201,7 +201,7 @@ fn two_unsigned_copies_that_disagree_are_both_kept_unsigned_and_status_names_the
         cluster.restart(Controller(0));
         cluster.world.run_for(60 * SECOND);
         assert!(warns(&cluster, ParityMismatchUnrepairable) && warns(&cluster, UnsignedData));
-        assert_eq!(cluster.first_extent_nodes(), nodes);
+        assert!(cluster.extents().iter().any(|it| (it.id, &it.nodes) == (disputed.id, &disputed.nodes)));
         cluster.process(Node(nodes[0])).crash();
         verify(&cluster, 0);
     }

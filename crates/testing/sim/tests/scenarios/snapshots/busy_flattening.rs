@@ -31,9 +31,8 @@ fn a_clone_is_flattened_while_its_guest_keeps_the_cleaner_busy() {
         }
     };
     overwrite(24);
+    order_flattening(&cluster, &clone);
     cluster.wait_until("the clone to be flat", || {
-        // The order is refused at a moment when garbage has all the free room.
-        order_flattening(&cluster, &clone);
         overwrite(48);
         cluster.report_on(&clone).inherited_bytes == 0
     });
