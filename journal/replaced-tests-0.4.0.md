@@ -29,3 +29,9 @@ It is model-made, and independent of the changes' authors. It compared each test
 | L8, L11 to L14 | `weak_sectors.rs`, `returning_disks.rs`, `fragile_data_counts_as_degraded…`, `returning_slots.rs`, and `a_node_that_denies_the_end_of_an_unsigned_log…` |
 | L15 to L17 | `real::uses`, `held_names.rs`, `goodbyes.rs`, and `no_backup_builds_on_one_that_was_cut_short` |
 | L18 to L20 | `unlabelled_nodes_that_join_at_one_address…`, `a_pause_of_the_leader_purges_no_deleted_volume`, and `a_node_that_no_block_can_reach_or_leave…` |
+
+## Scenes that depended on timing
+
+- Three scenarios of `look_alikes.rs` roll two of five nodes back, and need the third to have a copy of the write. That followed from their seed until the nodes' commits changed.
+  They now take the first seed in which the third node's disks hold the block, and assert what they did before. With both copies rolled back the older bytes are served, which the promises state.
+- `a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_first_copies` followed status when a node knew another store. It now does so too when a node knows a later state of that store.

@@ -71,12 +71,17 @@ fn a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_fir
         }
         erase_in_a_blackout(&cluster, &[]);
         cluster.world.run_for(15 * SECOND);
-        // A node may already know the erased store, and then status gives the way out.
-        if let Some(warning) = cluster.status().warning(WarningCode::WrongStore) {
-            let (_, advice) = warning.message.split_once("`weir metadata dismiss ").expect(&warning.message);
-            let name = advice.split('`').next().unwrap().into();
-            assert_eq!(cluster.ask(&DismissObjection { gate: Gate::ALWAYS, name }), Ok(true));
-            cluster.world.run_for(15 * SECOND);
+        // A node may already know the erased store, or a later state of it than the copies have. Status then gives the way out.
+        for (code, before, after) in [
+            (WarningCode::StoreRolledBack, " If ", ' '),
+            (WarningCode::WrongStore, "`weir metadata dismiss ", '`'),
+        ] {
+            if let Some(warning) = cluster.status().warning(code) {
+                let (_, advice) = warning.message.split_once(before).expect(&warning.message);
+                let name = advice.split(after).next().unwrap().into();
+                assert_eq!(cluster.ask(&DismissObjection { gate: Gate::ALWAYS, name }), Ok(true));
+                cluster.world.run_for(15 * SECOND);
+            }
         }
         cluster.create_volume("disk", 256, copies(3), false);
         write(&cluster, 0..1, OLD);

@@ -24,8 +24,12 @@ fn write(cluster: &Cluster, client: &Client, byte: u8) {
 
 /// Returns a cell of five nodes, and the client that has written its volume through the first gateway.
 fn written(controllers: usize, copies: u8) -> (Cluster, Client) {
+    written_in(1, controllers, copies)
+}
+
+fn written_in(seed: u64, controllers: usize, copies: u8) -> (Cluster, Client) {
     let cluster = Cluster::new(
-        1,
+        seed,
         Shape { controllers, rebuild_after: 3600 * SECOND, ..Shape::of_mebibytes(&[128; 5]) },
     );
     replicated(&cluster, copies, 256);
@@ -55,7 +59,16 @@ fn assert_reads_nothing_older(cluster: &Cluster, client: &Client) {
 /// Three of five nodes save a write. Two of those go back with the store in a blackout, and all is left stopped.
 /// Returns what the controllers remembered before the write too.
 fn two_of_five_gone_back(controllers: usize, copies: u8) -> (Cluster, BTreeMap<usize, Remembered>) {
-    let (cluster, client) = written(controllers, copies);
+    // If every copy of the write went back, that would be beyond the tolerance.
+    let third_has_the_write = |cluster: &Cluster| {
+        let mut disks = cluster.drives_of(2, "").into_iter().map(|it| it.read(0, it.size_bytes() as usize));
+        disks.any(|bytes| bytes.chunks(512).any(|sector| sector == [NEW; 512]))
+    };
+    let mut scenes = (1..10).map(|seed| go_back_after_a_write(written_in(seed, controllers, copies)));
+    scenes.find(|(cluster, _)| third_has_the_write(cluster)).expect("some placement uses the third node")
+}
+
+fn go_back_after_a_write((cluster, client): (Cluster, Client)) -> (Cluster, BTreeMap<usize, Remembered>) {
     cluster.slow_controllers_disks(SECOND / 10);
     (3..5).for_each(|node| cluster.process(Node(node)).lose_power());
     let (store, disks) = (cluster.stores[0].image(), [0, 1].map(|node| (node, cluster.image_of(node))));
