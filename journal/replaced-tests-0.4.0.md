@@ -34,4 +34,5 @@ It is model-made, and independent of the changes' authors. It compared each test
 
 - Three scenarios of `look_alikes.rs` roll two of five nodes back, and need the third to have a copy of the write. That followed from their seed until the nodes' commits changed.
   They now take the first seed in which the third node's disks hold the block, and assert what they did before. With both copies rolled back the older bytes are served, which the promises state.
-- `a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_first_copies` followed status when a node knew another store. It now does so too when a node knows a later state of that store.
+- `a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_first_copies` followed status when a node knew another store. It now does so too when a node knows a later state of that store,
+  and erases a node that has been dismissed. One seed needs all three steps, since its store is erased 0.11 s after the first start, before anything is saved by a quorum.

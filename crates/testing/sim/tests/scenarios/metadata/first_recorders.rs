@@ -83,6 +83,15 @@ fn a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_fir
                 cluster.world.run_for(15 * SECOND);
             }
         }
+        // A node that has been dismissed joins again with erased disks.
+        if cluster.status().warning(WarningCode::CallerTurnedAway).is_some() {
+            let members = cluster.status().nodes;
+            for node in (0..NODES).filter(|node| members.iter().all(|it| it.name != format!("n{node}"))) {
+                cluster.destroy(node);
+            }
+            cluster.heal();
+            cluster.world.run_for(15 * SECOND);
+        }
         cluster.create_volume("disk", 256, copies(3), false);
         write(&cluster, 0..1, OLD);
         assert_eq!(read(&cluster, 0), Some(OLD), "seed {seed}");
