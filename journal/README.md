@@ -104,7 +104,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [repair-dead-links](repair-dead-links.md): repair that goes around a dead link, and a bound that is kept or withdrawn
 - [repair-pace](repair-pace.md): pacing repair by what clients feel, and a bound of under six hours
 - [repair](repair.md): planning a rebuild so that no piece is stranded
-- [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and the plan for building it
+- [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and what building it changed
 - [space-accounting](space-accounting.md): who stops first when space runs out
 - [squeezing](squeezing.md): getting snapshots' space back, with the bitmap stored in the pieces that it describes
 - [when-data-is-cold](when-data-is-cold.md): when copies become a stripe

@@ -1,6 +1,8 @@
 # Putting a scattered volume back in order
 <!-- Volumes: putting a scattered volume back in order -->
 
+**Arranging has been replaced by [sorted runs](sorted-runs.md).** This entry describes it as it was in 0.3.1.
+
 After random overwrites, a scan paid a seek for every few blocks, and nothing ever mended that.
 The owner now rewrites scattered leaves in order of address, and finds their blocks through the map. We call that arranging.
 An aged volume that has rested reads as fast as a fresh one: 643 MiB/s, where it got 56.

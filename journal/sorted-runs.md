@@ -1,19 +1,22 @@
 # Sorted runs
-<!-- Space and redundancy: cold data in sorted, compressed runs under names that never change: the design, its model, and the plan for building it -->
+<!-- Space and redundancy: cold data in sorted, compressed runs under names that never change: the design, its model, and what building it changed -->
 
 In an old, full cell each byte that a guest writes costs the spindles 11, and a backup costs them 522 ms for each MiB. Cleaning, arranging, sorting,
 squeezing, copying out and encoding each rewrite data for a reason of their own, and none can sort what a snapshot keeps.
 
 So a location becomes a name that never changes, and cold blocks live in runs that are sorted by address. One operation, the merge, does all rewriting.
-In simulation at 85% full, writes then cost 45 ms for each MiB instead of 89, and a scan 17 instead of 522.
+In simulation at 85% full, writes then cost 43 ms for each MiB instead of 89, and a scan 24 instead of 522.
 
-**The format, the rules, the planner and the model exist. No role uses them yet.** [The plan](#the-plan) says what remains.
+The design was modelled before it was built. [Building it](#what-differed-from-the-plan) changed no rule of safety, and most of what it did change is about room.
 
-| What exists | Where |
+| Part | Where |
 |---|---|
 | A cold extent's bytes, and compression | `format/extent` |
 | Rectangles, a gateway's table, the controller's check, and the planner | `format/runs` |
 | The model, which calls those rules and the real tree of versions | `model/runs` |
+| Flushes, merges and the keeper's loop | `engine/gc`, `engine/map/liveness` |
+| Lookups | `engine/fetch/cold`, `engine/extents/rectangles` |
+| Outputs, and when logs are due | `decisions/state/outputs`, `decisions/background/flushes`, and the calls in `wire/control/runs` |
 | The figures below | `crates/logic/format/examples`: `ageing` and `packing` |
 
 ## The design
@@ -139,7 +142,7 @@ The first table is from an earlier simulator, which is not kept. It shared one a
 | Two levels, always merged whole | 36, 46, 70 | 15 |
 | **Runs** | **33, 42, 62** | **22** |
 
-`ageing` runs the real planner on a single volume, which is the harder case, for 200 days. The brackets have the earlier simulator's figures.
+`ageing` runs the real planner on a single volume, which is the harder case, for 200 days. This table is of the planner as it was designed, and [it has since been tuned](#choosing-what-to-merge). The brackets have the earlier simulator's figures.
 
 | Case, in 8+2 with units of 4 MiB | Written | Scanned |
 |---|---|---|
@@ -160,66 +163,14 @@ The first table is from an earlier simulator, which is not kept. It shared one a
   Taking no neighbours along cost 50 and 59, but scans rose from 24 to 31 and 33.
 - The merge of a day's flushes holds 4.7% of the volume twice, or 1.7% if it is given only 5 GB. The log must stay on flash, and flushes must be large: with 24 MB instead of 180, the earlier simulator gave 63.
 
-## Records and calls
-
-```rust
-enum Origin { Log, Cleaner, Cold(Gate<11>) }
-
-struct Extent {
-    // ...
-    /// What it still answers for. Without this, that is `Rectangle::of_log(number)`.
-    rectangle: Added<11, Rectangle>,
-    cold: Added<11, Cold>,
-}
-
-enum Cold {
-    /// The extent is open, and has the order's rectangle. It is no source, and is in no grant.
-    Writing { volume: VolumeId, epoch: Epoch, is_flush: bool, serial: u64 },
-    Committed(Contents),
-}
-
-/// `plain_bytes` is what the map counts for the entries: 4,096 for a block, and a page's own length.
-struct Contents { shape: Shape, plain_bytes: u64, lost_entries: u32, is_fresh: bool }
-
-/// The reply is `Opened`. `least_slots` is what the first key needs.
-struct OpenOutput { gate: Gate<11>, volume: VolumeId, epoch: Epoch, is_flush: bool, serial: u64, rectangle: Rectangle,
-                    slots: u32, least_slots: u32, avoid: Vec<NodeId>, garbage: Garbage }
-struct DropOutput { gate: Gate<11>, volume: VolumeId, epoch: Epoch, output: ExtentId }
-
-/// The reply is `Result<Option<Extent>, Objection>`, once the batch is saved.
-struct Replace { gate: Gate<11>, volume: VolumeId, epoch: Epoch, replacement: Replacement,
-                 output: Option<(ExtentId, Contents)>, garbage: Garbage }
-
-/// The reply is a page of the extents that the version sees there, in order of number.
-struct DescribeRectangle { gate: Gate<11>, volume: VolumeId, epoch: Epoch, rectangle: Rectangle, after: Option<ExtentNumber> }
-
-enum Notification { /* ... */
-    Replaced { gate: Gate<11>, creator: VolumeId, rectangle: Rectangle, output: Option<Extent> },
-    /// A node's journal is filling, or the log has rested. These extents are due.
-    Flush { gate: Gate<11>, volume: VolumeId, below: ExtentNumber },
-}
-```
-
-- The cell's record gains `next_cold_number: Added<11, ExtentNumber>`, which a restore raises by 2^32. `Open` refuses numbers from `FIRST_COLD_NUMBER` on.
-- A version has at most one open output for flushes and one for merges. The same `serial` gets the same extent, a higher one deletes the old, and a lower one is refused.
-  The controller deletes an open output when its epoch ends, when its version stops keeping it, and when it objects. `CommitCut` ignores open outputs.
-- `Replace` checks the epoch, that the output has the replacement's births and fits its capacity, and the objections. `Keeper::replay_from` is in the committed root.
-  A repeat is known by its sealed output. One without an output meets `OtherSources`, after which the owner always asks for the rectangle again.
-- A source that is still open is refused, as `StillOpen` does. A job on a source that is cut down goes on, so it must switch only the layout and keep the new rectangle.
-- `Replaced` goes to the keeper's readers as `SharedMoved` does, and the sources' pieces are freed as after a move. A gateway applies it to each volume for which
-  `rectangle.creator_in(lineage)` is the creator. A log extent leaves its table when nothing is left of it.
-- The controller indexes cold extents by anchor. **`keeper_of`, `within` and `skip_extents_below` must never see a cold number,** since a head's span has no end. Assert that, end `ExtentSpan::ids` at
-  `FIRST_COLD_NUMBER`, and go by the anchor in grants, `pass_extents`, freed spans, remains, policies and the `has_extents` of `branch`.
-- `weir-samples` needs examples of `Rectangle` and `Shape`, which check their values. The calls' own samples then make `samples/11/runs.txt` needless.
-
 ## How space is accounted
 
 **The summary's counts stay by birth,** so holdings and the end of a flattening work as today. It gains `folds: Added<11, Vec<Range<ExtentNumber>>>`. All births in a fold share the row of its first.
 A head folds the births of each run that it sees, once no other extent is left among them. Runs are never split, so the live bytes of any later run are a sum of rows, even in a snapshot's old summary.
 No extent within a fold is ever deleted by its count.
 
-**A run's garbage** is its stored bytes times the share of its `plain_bytes` that is not live. For a run of several extents, the planner needs that for each. Its owner counts them from the map
-once it is over its allowance, and then takes off each block that is overwritten. These counts are in memory, and only guide the planner.
+**A run's garbage** is its stored bytes times the share of its `plain_bytes` that is not live. For a run of several extents, the planner needs that for each. Its owner adds up what dies in each,
+and spreads the rest over those that it has not counted. A merge counts its sources before it reads their data, and gives up if it finds under half of what was expected. These estimates are in memory, and only guide the planner.
 
 **The allowance** is the cell's, in stored bytes. A version that has less garbage than its share leaves the rest to the others. Snapshots get shares like heads.
 
@@ -227,32 +178,76 @@ once it is over its allowance, and then takes off each block that is overwritten
 A flush frees three copies for one stripe, and a merge of one run needs one output. An extent's index, twin and gap take 4 slots at least, and up to four more for each data piece. So outputs under
 64 slots are copies, and those under 32 MiB are 4+2 at most. An overwrite that compresses worse takes free space, which changes the promise that a full cell takes every overwrite.
 
-## Traps for the builders
+## How a flush and a merge run
 
-- Ask the leaf and the deferred blocks at one instant. A block that moves from one to the other in between would look dead. Any earlier state of the map is safe, if the sources were sealed and in it by then.
-- The live summary is that of the last root that was stored. File it under the root's own names, even if it was read from a refit's repeats.
-- Under a lost page that may yet return, every version of every key is live, and so is the page.
-- A source is pinned while it has a live slot that cannot be read. Once that is lost for good, the survey names its blocks, and `push_lost` records them. One lost slot now takes several.
-- Check a flush against the counts, as `map/live_slots` checks a squeeze: it must have copied what is still counted in its sources, less the old places of deferred blocks.
-- The checkpoint that an output waits for must not delete its sources, or the output meets `OtherSources`.
-- A log that rests is ended, and a checkpoint whose replay begins in the next extent lets all of it be flushed. `Checkpointer::reuse_last` makes that.
-- [Entries of the nodes' tables run out too](bugs/resting-volumes-fill-the-tables.md). `gc/tidying` stays, and the keeper calls it at each rest. Its merge is then a flush of the short log
-  and a merge of the short runs, and the limits of 48 and 128 runs count only for runs that are worth their entries. The seeds of `--resting` check it.
-- A slot holds several blocks. So an overwrite must not evict it from flash, and an output's slot gets the heat of its hottest entry. `Packer::push` returns the place for that.
-- Decompressing takes up to 9 µs. Cache plain blocks, and decompress long reads on the pool.
-- No job may build a stripe for which `Shape::is_safe_in` fails. The keeper rewrites that extent instead, with an order for its own rectangle.
-- Extents of version 10 count as log, and are due one flush at a time when nothing else is. One of 1 GiB takes several outputs, so read its tags first.
+One keeper for each version takes the checkpoints, and gives out one flush and one merge at a time. Both first find the live names, so that they know how much room to ask for.
+The checkpoint that an output waits for is taken while the output is written.
 
-## The plan
+- **A flush** reads its sources a mebibyte at a time, sixteen at once, and compresses each slice on the pool. What it has found in a source must come to what the map counts there, or nothing is committed.
+- **A merge** goes through the indexes first. It then reads only the slots that have something live, up to a unit at a time and eight at once, in the order in which they are needed.
+- **A raw block is copied once,** from the buffer in which it arrived into the output's slot. The pool does that, and the cipher and the parity work on that buffer. The volume's thread only asks the map.
+- **Memory** is 768 MiB for all the flushes of a gateway's cell, and as much for its merges. They are apart so that a long merge holds up no journal.
+- **Heat.** An entry has the heat of its coldest slot, and an output's slot that of its hottest entry. With the hottest on both sides, heat would spread to the neighbours with each merge.
 
-The first commit adds the records and calls above to `wire`, with their samples. After that the four parts touch different files. Nothing writes a cold extent until 1, 2 and 3 have landed.
+In a profile of a gateway that did little but merge, with TLS and encryption, signatures took 10%, parity 7%, copies 6%, XTS 5%, TLS 5% and checksums 4%. No function of the keeper took 0.5%. It was a build for tests, on a loaded machine.
 
-| Part | New | Changed | Deleted |
-|---|---|---|---|
-| **1. The controller**, in `decisions` | `state/outputs.rs` for the four calls, and `background/flushes.rs`, which has resting and old logs adopted and flushed | `extents.rs`, `state/{extents,log,sessions}`, `ownership/log`, `versions/{clones,cuts,readers,deletion}`, `records/restore`, `space/{placement,reserve,garbage}`, `background/{fragility,conversion,salvage}`, and status with the progress of the conversion. `background/encoding` keeps only version 10 and cold copies | `background/squeezing`, `ownership/backups`, and the refits once conversion covers them. `Squeeze` is answered with `NotYet` |
-| **2. Reading**, in `engine` | `fetch/cold.rs` for the lookup and twins, `fetch/index_cache.rs` in the manner of `bitmap_cache`, and `read/places.rs` for hot blocks | `extents/{mod,table,descriptions}`, `fetch/{retry,heat,lost}`, `read/{mod,gather,ahead,hints,rewarm,template}`, `map/{paged,scan,neighbours,lost_reads}`, `volume/{read_summary,survey}`, and the gateway's `shard/notifications`, which only passes `Replaced` on. Tests make their extents with `Packer` | |
-| **3. Writing**, in `engine` | `gc/flush.rs`, `gc/merge.rs`, `gc/keeper.rs` for the one loop of heads and snapshots, and `map/liveness.rs` | `gc/{mod,output,checkpoint,accounting,pace,cutter}`, `map/{summary,invariants,recount}` for folds, and `scheduler/classes` | `gc/{cleaner,round,victims,arranging,scatter,sorting,zones,merging,page_victims,squeezer,squeeze_plan,cut_priority}`, `map/{references,page_counts,live_slots}` |
-| **4. Around them** | `volume/rewrite.rs`, which flattens, and cleans the sparsest extents while the cell is at version 10. A `Codec` with units of 4 MiB | `core/stripe`, `erasure`, `jobs` and `fetch/preferred` for that unit. The node's journal of 2.5% of flash, and its requests for flushes. The simulator's checkers and seeds, and the manual | `gc/copying_out` |
+These rules keep a flush from dropping what is needed, and the model does not have them.
 
-Part 4's `volume/rewrite.rs` must land before part 3 deletes the cleaner. `fetch/squeezed` and the `Build` job stay, since old extents are read and repaired until they are converted.
-Until an upgrade is finished, snapshots then free only whole extents, and cleaning needs room for copies. Test a full cell in that state early, because it is the plan's weakest point.
+| Rule | Why |
+|---|---|
+| While a checkpoint is under way, only log below the committed replay point is flushed | Its pages are in the log, perhaps in a sealed extent, before the map refers to them |
+| No checkpoint deletes the sources of the flush that is under way | The output would meet `OtherSources`, again and again in a hot volume |
+| A head's changed pages are not copied, and nor is its summary if the map has changed | The checkpoint that the output waits for replaces them. A snapshot's pages also change in memory, as deferred blocks are merged, but are never stored again |
+| Under a lost page that may return, every version of a block is live while its entry says lost | The page may name any of them. Once the block is overwritten they are dead, so they do not pile up |
+| A source with a live slot that cannot be read is left out, for up to 30 s at a time | Once a survey calls the slot hopeless, a merge records the entry as lost. An extent whose index is lost goes when the map has no name in its rectangle |
+
+## What differed from the plan
+
+| The plan | What happened | Now |
+|---|---|---|
+| The keeper knows when log is due | Only the controller sees all journals, and can pace the conversion of version 10 | It names the extents. The keeper adds only those with too much garbage |
+| Read the tags of a large old extent first | It would be a second way to read log, for a conversion that happens once | A flush keeps the lowest 256 MiB of keys, and the next reads the extent again |
+| Count each extent's garbage from the map | A merge's first pass is such a count | [Estimates](#how-space-is-accounted), which that pass corrects |
+| An order is good for one output | Where outputs are small, each would read all its sources' indexes again | One pass serves up to 256 MiB of outputs, which are still committed one by one |
+| The planner is told the room, so a flush can end | **Writers took that room meanwhile.** Five fills of a real cell each had half a flush written, which frees nothing, and all writes stopped. Keeping the room for them failed too, since a loss can take it | A flush or a merge that cannot end takes its sources a few at a time |
+| An index costs next to nothing | In cells with extents of 64 slots, a flush made 32 live slots into 36, and full cells refused overwrites | Free space leaves room for indexes, which is 17% there, 2.8% with 256 slots and 0.1% with 4,096. Short extents are put together |
+| Writers are paced by their garbage | A fill has none, and ran at full speed until its copies had taken the room | In a crowded cell, a log that is longer than two flushes also holds its writer to their pace. The longest wait of five simulated fills fell from 925 to 492 ms, and they took 7% longer |
+| The keeper rewrites an extent whose index would be unsafe in a new stripe | It is rare, and copies are always safe | The controller keeps such an extent as copies |
+
+The simulator's guests wrote one word over and over, which compresses to 1%. So no cell would have filled, and an entry would hardly ever have crossed a slot. They now write random bytes, or in most seeds a mixture.
+
+## Choosing what to merge
+
+The first run of the main job in an aged cell merged 1.6 bytes for each that guests wrote. We took that for a fault of the planner, and most of it is not. With a tenth of garbage and a Zipf exponent of 1,
+even a perfect separation of hot and cold blocks moves about 1.7, by a rough calculation. Only more room for garbage lowers it much.
+
+The rest came from judging a run by its average. A long, cold run was merged whole for the sake of a short neighbour, and that unfinished merge then went before better victims.
+These figures are from `ageing` without snapshots, over 70 to 120 days, as the bytes moved for each written and the milliseconds for each MiB scanned. The small volume has 512 MiB, flushes of 9 MiB and 10% garbage.
+
+| Rule | Small volume | 250 GB at 85% full |
+|---|---|---|
+| As designed: a run's average, weighted by the root of its age | 2.11 to 2.21, 14 | 2.28, 20 |
+| Weighted by its age to the power 3/4, or 1 | 2.20 or 2.11, 14 or 17 | 2.17 or 2.36, 21 or 19 |
+| Power 1, and neighbours need 0.9 of the victim's merit instead of 0.7, or 0.5 | 1.99 or 2.43, 34 or 13 | 2.27 or 2.32, 20 |
+| Power 3/4, and no neighbour that is eight times as long or short | 1.93, 17 | 2.37, 20 |
+| **Power 3/4, and a run is judged by its best extent** | **1.80, 19** | **1.84, 27** |
+
+Over 200 days, writes now cost 43 ms for each MiB with seven snapshots, 50 without and 57 if they are uniform. Scans cost 24, 28 and 25, where they cost 17, 21 and 19.
+
+A version writes one merge's output at a time, so many tiny merges starved a hot volume with their round trips. Neighbours now go along up to 4 MiB, unless room is short.
+In an overloaded simulated cell, both changes together cut the merged bytes by 17%, and the worst write p99 of ten seconds from 1.6 s to 0.6 s.
+
+## Replaced tests
+
+| Deleted | Its successor, and why that is as strict |
+|---|---|
+| The unit tests of `gc/{victims,merging,page_victims,squeeze_plan,scatter,zones}`, `map/live_slots`, the scheduler's duty cycle and the log's extents that were taken along | Their mechanisms are gone. `format/runs/tests` covers the planner, and `map/liveness` has its own |
+| `layout::writes_trims_snapshots_and_crashes_at_any_step_of_{arranging,sorting}_…`, with 6 and 9 moments | `space::runs` has eight faults, each at 25 steps of a flush and of a merge. It also checks that the garbage goes |
+| `layout::a_scattered_volume_is_put_in_order_…` counted the bytes that arranging moved | It keeps the layout that users see |
+| `layout::scattered_blocks_that_a_snapshot_keeps_are_not_copied` | `…_are_stored_only_once`. They are now moved, and the promise was that they take no more room |
+| `layout::a_new_owner_puts_in_order_what_a_scan_finds_scattered` | `…_what_the_last_has_left_scattered` has the same limit, and needs no scan |
+| `layout::only_a_volume_that_is_backed_up_has_its_own_blocks_sorted_…` | Every volume is sorted. `the_first_scan_of_a_scattered_snapshot_…` checks what that is for |
+| `layout::writes_that_need_a_checkpoint_do_not_wait_for_the_reads_of_arranging` | `…_of_a_flush`, with the same load and limit |
+| Two tests of `long_stripes` waited until the long stripes were gone | All cold stripes are long now, so they wait until the garbage is within 10% and 25% |
+
+The scene of `takeovers::hand_over` got more flash. It needs a log without a checkpoint, and a full journal now causes one.

@@ -1,6 +1,8 @@
 # Backups of nightly snapshots
 <!-- Volumes: making backups of nightly snapshots fast, without copying what they share -->
 
+**Sorting has been replaced by [sorted runs](sorted-runs.md).** This entry describes it as it was in 0.3.1.
+
 With a snapshot every night, nearly all of a volume's blocks are shared, and [arranging](layout.md) may not move those. So a full backup paid a seek for every old write.
 A volume that gets full backups now sorts each day's blocks by address before the snapshot freezes them. No shared block is copied.
 

@@ -1,6 +1,8 @@
 # Squeezing
 <!-- Space and redundancy: getting snapshots' space back, with the bitmap stored in the pieces that it describes -->
 
+**From version 11 on, [sorted runs](sorted-runs.md) replace squeezing.** Squeezed extents are still read and repaired until they have been converted.
+
 A snapshot's map is never rewritten, so its extents cannot be cleaned, and seven snapshots of a volume with Zipf writes took 8.7 times the space of their blocks.
 A sparse extent is now rewritten with only its live slots, behind a bitmap, so that no location changes. That brings it to 1.23 times.
 The bitmap is stored in the pieces and not in the extent's record, because at true size the bitmaps are tens of gigabytes.

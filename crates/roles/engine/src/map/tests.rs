@@ -3,6 +3,7 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
+use weir_format::extent::{Name, Subject};
 
 use super::*;
 
@@ -422,4 +423,63 @@ proptest! {
         prop_assert_eq!(folded.checkpoint_around(|_| {}).usage.extents().count(), 0, "usage has leaked");
         prop_assert_eq!(folded.map.check(), Ok(()));
     }
+}
+
+proptest! {
+    #[test]
+    fn the_next_checkpoint_needs_only_what_was_live_and_no_overwritten_block_is(
+        stored in changes(), unsaved in changes(), deferred in changes(), later in changes(),
+    ) {
+        let (mut backed, mut model, mut born) = (Backed::default(), BTreeMap::new(), Vec::new());
+        let mut write = |backed: &mut Backed, changes: Vec<(u64, bool)>, may_defer: bool| {
+            for (block, mapped) in changes {
+                let at = if may_defer { Some(backed.next_location()) } else { backed.set(block, mapped) };
+                at.filter(|_| may_defer).inspect(|&at| _ = backed.map.set_or_defer(block, at));
+                born.extend(at.map(|at| Name::block(block, at)));
+                model.insert(block, at);
+            }
+        };
+        write(&mut backed, stored, false);
+        backed.checkpoint_around(|_| {});
+        backed.forget();
+        write(&mut backed, unsaved, false);
+        write(&mut backed, deferred, true);
+
+        // A flush keeps only these.
+        let is_live = |map: &BlockMap, name| map.liveness(name, true) == Liveness::Live;
+        let live = BTreeSet::from_iter(born.iter().copied().filter(|&name| is_live(&backed.map, name)));
+        let page_name = |born, block: &[u8]| Name { key: page::unpack(block).unwrap()[0].key.to_key(), born };
+        backed.blocks.retain(|&born, block| is_live(&backed.map, page_name(born, block)));
+
+        for (block, mapped) in later {
+            backed.set(block, mapped);
+            model.remove(&block);
+        }
+        backed.map = BlockMap::new(backed.checkpoint_around(|_| {}));
+        for (&block, &at) in &model {
+            prop_assert_eq!(backed.locate(block), at);
+            prop_assert!(at.is_none_or(|at| live.contains(&Name::block(block, at))));
+        }
+        for name in born {
+            let Subject::Block(block) = name.key.subject() else { unreachable!() };
+            let is_current = backed.locate(block) == Some(name.born);
+            prop_assert_eq!(is_live(&backed.map, name), is_current);
+        }
+    }
+}
+
+#[test]
+fn under_a_lost_page_every_version_of_a_block_is_live_until_it_is_overwritten() {
+    let mut backed = Backed::default();
+    let versions = [0; 2].map(|_| Name::block(5, backed.set(5, true).unwrap()));
+    backed.checkpoint_around(|_| {});
+    backed.forget();
+    let missing = backed.map.locate(5).unwrap_err();
+    assert!(backed.map.put_placeholder(Gate::ALWAYS, missing, 1 << 16));
+    backed.map.install_lost_leaf(backed.map.locate(5).unwrap_err());
+    let liveness = |backed: &Backed| versions.map(|name| backed.map.liveness(name, true));
+    assert_eq!(liveness(&backed), [Liveness::Live; 2]);
+    backed.set(5, true);
+    assert_eq!(liveness(&backed), [Liveness::Superseded; 2]);
+    assert_eq!(backed.map.liveness(missing.name(), true), Liveness::Live);
 }
