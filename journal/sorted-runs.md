@@ -212,6 +212,7 @@ These rules keep a flush from dropping what is needed, and the model does not ha
 | The planner is told the room, so a flush can end | **Writers took that room meanwhile.** Five fills of a real cell each had half a flush written, which frees nothing, and all writes stopped. Keeping the room for them failed too, since a loss can take it | A flush or a merge that cannot end takes its sources a few at a time |
 | An index costs next to nothing | In cells with extents of 64 slots, a flush made 32 live slots into 36, and full cells refused overwrites | Free space leaves room for indexes, which is 17% there, 2.8% with 256 slots and 0.1% with 4,096. Short extents are put together |
 | Writers are paced by their garbage | A fill has none, and ran at full speed until its copies had taken the room | In a crowded cell, a log that is longer than two flushes also holds its writer to their pace. The longest wait of five simulated fills fell from 925 to 492 ms, and they took 7% longer |
+| The scheduler's duty cycle goes with the cleaner | Eight volumes flushed a few blocks each at the same moment, and a gateway with a narrow link carried a quarter less. Nodes had done the encoding that this replaces | Short flushes and merges that nothing waits for take turns |
 | The keeper rewrites an extent whose index would be unsafe in a new stripe | It is rare, and copies are always safe | The controller keeps such an extent as copies |
 
 The simulator's guests wrote one word over and over, which compresses to 1%. So no cell would have filled, and an entry would hardly ever have crossed a slot. They now write random bytes, or in most seeds a mixture.
@@ -241,7 +242,7 @@ In an overloaded simulated cell, both changes together cut the merged bytes by 1
 
 | Deleted | Its successor, and why that is as strict |
 |---|---|
-| The unit tests of `gc/{victims,merging,page_victims,squeeze_plan,scatter,zones}`, `map/live_slots`, the scheduler's duty cycle and the log's extents that were taken along | Their mechanisms are gone. `format/runs/tests` covers the planner, and `map/liveness` has its own |
+| The unit tests of `gc/{victims,merging,page_victims,squeeze_plan,scatter,zones}`, `map/live_slots` and the log's extents that were taken along | Their mechanisms are gone. `format/runs/tests` covers the planner, and `map/liveness` has its own |
 | `layout::writes_trims_snapshots_and_crashes_at_any_step_of_{arranging,sorting}_…`, with 6 and 9 moments | `space::runs` has eight faults, each at 25 steps of a flush and of a merge. It also checks that the garbage goes |
 | `layout::a_scattered_volume_is_put_in_order_…` counted the bytes that arranging moved | It keeps the layout that users see |
 | `layout::scattered_blocks_that_a_snapshot_keeps_are_not_copied` | `…_are_stored_only_once`. They are now moved, and the promise was that they take no more room |

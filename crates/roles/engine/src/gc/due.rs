@@ -60,11 +60,22 @@ impl Outlook<'_> {
         let is_due = |it: &Kept| {
             (is_overrun && !it.is_dead && is_sparse(it)) || self.is_short(it) || it.number < self.old_below
         };
-        // Journals fill while this waits.
-        let asked =
-            plan(&|it| self.asked.contains(&it.number)).map(|order| (order, Urgency::ClientsAreWaiting));
-        let own = || Some((plan(&is_due)?, self.urgency()));
-        if self.is_cramped && is_overrun { own().or(asked) } else { asked.or_else(own) }
+        // Journals fill while a long log waits. A short one has only rested.
+        let urgency_of =
+            |order| if self.is_brief(order) { self.urgency() } else { Urgency::ClientsAreWaiting };
+        let asked = plan(&|it| self.asked.contains(&it.number)).map(|order| (order, urgency_of(order)));
+        asked.or_else(|| Some((plan(&is_due)?, self.urgency())))
+    }
+
+    /// Whether an order has so little to read that it costs mostly seeks and round trips.
+    pub fn is_brief(&self, order: Order) -> bool {
+        let sources =
+            self.kept.iter().map(|it| it.source).filter(|it| it.rectangle.overlaps(order.rectangle));
+        sources.map(|it| it.live_bytes + it.garbage_bytes).sum::<u64>() < self.short_bytes()
+    }
+
+    fn short_bytes(&self) -> u64 {
+        SHORT_BYTES.min(self.output_bytes / 2)
     }
 
     pub fn next_merge(&self) -> Option<(Order, Urgency)> {
@@ -136,7 +147,7 @@ impl Outlook<'_> {
             ),
             extent_bytes: self.output_bytes,
             // Where room is short, each byte that is moved in vain holds up a writer.
-            short_bytes: if self.is_room_short { 0 } else { SHORT_BYTES.min(self.output_bytes / 2) },
+            short_bytes: if self.is_room_short { 0 } else { self.short_bytes() },
             fan_in: self.fan_in,
             most_runs: if is_tidying { self.most_runs.min(long_runs.len() + 1) } else { self.most_runs },
             allowed_garbage_bytes: (garbage_bytes as f64 * allowed / self.totals.in_runs.max(1.0)) as u64,

@@ -11,7 +11,7 @@ use weir_core::ExtentNumber;
 use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
 use weir_format::extent::Packer;
-use weir_format::runs::{Order, Rectangle};
+use weir_format::runs::{Cause, Order, Rectangle};
 use weir_host::{Backoff, Instant, Outage, Signal};
 use weir_wire::control::{Garbage, Space};
 
@@ -25,7 +25,7 @@ use crate::error::IoError;
 use crate::extents::Extents;
 use crate::log::Log;
 use crate::ownership::Ownership;
-use crate::scheduler::Urgency;
+use crate::scheduler::{Class, Urgency};
 
 /// Dead extents wait this long for others to be deleted with, unless their room is needed.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
@@ -201,10 +201,7 @@ impl Keeper {
         let (host, outage, mut failures) = (&self.ownership.host, Outage::default(), 0);
         loop {
             let (job, began) = (worker.given.until_some(|| worker.job.get()).await, host.now());
-            let outcome = match job.is_flush {
-                true => Box::pin(self.replacer.flush(job)).await,
-                false => Box::pin(self.replacer.merge(job)).await,
-            };
+            let outcome = self.carry_out(job).await;
             if job.is_flush {
                 self.accounting.being_flushed.take();
             }
@@ -242,6 +239,20 @@ impl Keeper {
             worker.job.take();
             self.has_nothing_due.set(false);
             self.wake();
+        }
+    }
+
+    async fn carry_out(&self, job: Job) -> Result<Gain, Stop> {
+        let scheduler = &self.replacer.scheduler;
+        let _turn = match job.is_compaction {
+            // Another volume has just taken the turn.
+            true if !scheduler.is_ready(Class::Compaction) => return Ok(Gain::default()),
+            true => Some(scheduler.admit(Class::Compaction, 1, Urgency::CanWait).await),
+            false => None,
+        };
+        match job.is_flush {
+            true => Box::pin(self.replacer.flush(job)).await,
+            false => Box::pin(self.replacer.merge(job)).await,
         }
     }
 
@@ -443,28 +454,27 @@ impl Keeper {
             fan_in: if is_eager { 3 } else { FAN_IN },
             most_runs: if is_eager { 2 } else { MOST_RUNS },
         };
+        let (scheduler, is_at_rest) = (&self.replacer.scheduler, self.is_at_rest());
+        let is_compaction = |&(order, urgency): &(Order, Urgency)| {
+            urgency == Urgency::CanWait
+                && !is_at_rest
+                && order.cause != Cause::Garbage
+                && outlook.is_brief(order)
+        };
         // In an overload a volume may seem to be at rest only because its clients are held up.
-        let must_wait = |&(_, urgency): &(Order, Urgency)| {
+        let must_wait = |due @ &(_, urgency): &(Order, Urgency)| {
+            let is_optional = urgency == Urgency::CanWait && (is_at_rest || is_compaction(due));
             cell.are_controllers_away()
-                || (urgency == Urgency::CanWait && self.is_at_rest() && cell.nodes.are_overloaded())
+                || (is_optional && cell.nodes.are_overloaded())
+                || (is_compaction(due) && !scheduler.is_ready(Class::Compaction))
         };
         let unless_put_off = |due: Option<(Order, Urgency)>| {
             self.is_putting_off.update(|it| it || !held.is_empty() || due.as_ref().is_some_and(must_wait));
             due.filter(|due| !must_wait(due))
         };
-        let give = |worker: &Worker, (order, urgency), is_flush| {
-            let Outlook { room_bytes, is_room_short, .. } = outlook;
-            tracing::debug!(
-                volume = info.name,
-                ?order,
-                allowance,
-                room_bytes,
-                is_room_short,
-                crowding = space.crowding(),
-                ?totals,
-                "giving out a job"
-            );
-            worker.job.set(Some(Job { gate, order, is_flush, urgency }));
+        let give = |worker: &Worker, due @ (order, urgency), is_flush| {
+            tracing::debug!(volume = info.name, ?order, allowance, ?totals, "giving out a job");
+            worker.job.set(Some(Job { gate, order, is_flush, urgency, is_compaction: is_compaction(&due) }));
             worker.given.raise();
         };
         if let Some(due) = unless_put_off(self.merger.is_idle().then(|| outlook.next_merge()).flatten()) {
@@ -474,11 +484,7 @@ impl Keeper {
             return false;
         };
         let is_ended = self.checkpointer.is_up_to_date() && !self.log.has_open_extents();
-        if !info.is_snapshot
-            && self.is_at_rest()
-            && !is_ended
-            && !self.is_in_this_rest(self.log_ended_at.get())
-        {
+        if !info.is_snapshot && is_at_rest && !is_ended && !self.is_in_this_rest(self.log_ended_at.get()) {
             self.log_ended_at.set(Some(host.now()));
             return true;
         }

@@ -93,6 +93,8 @@ pub(super) struct Job {
     pub order: Order,
     pub is_flush: bool,
     pub urgency: Urgency,
+    /// It takes [turns](crate::scheduler::Class::Compaction) with those of other volumes.
+    pub is_compaction: bool,
 }
 
 /// What a job has done away with.

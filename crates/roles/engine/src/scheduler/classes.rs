@@ -21,6 +21,10 @@ pub enum Class {
     ///
     /// Volumes that are written alike need merging at the same moment, and would double a busy thread's work.
     CleaningRead,
+    /// A short flush or merge that nothing waits for, in a volume that is in use.
+    ///
+    /// Many at once would fill the network, and make appends so late that logs moved, which leaves more short extents.
+    Compaction,
     /// Taking a snapshot of one volume, with its checkpoint.
     ///
     /// A schedule asks for thousands at the same moment, and their pages would fill the nodes' journals.
@@ -46,15 +50,22 @@ pub(super) enum Pacing {
     WhenBusy {
         per_unit: Duration,
     },
+    /// The class pauses for `times` as long as its last work took, so the pause grows with whatever is scarce. Work
+    /// that takes more than `longest`, or never ends, counts as having taken that long.
+    DutyCycle {
+        times: u32,
+        longest: Duration,
+    },
 }
 
 impl Class {
-    pub(super) const ALL: [Class; 6] = [
+    pub(super) const ALL: [Class; 7] = [
         Class::Recovery,
         Class::Metadata,
         Class::MapMerge,
         Class::FillOut,
         Class::CleaningRead,
+        Class::Compaction,
         Class::Snapshot,
     ];
 
@@ -76,6 +87,9 @@ impl Class {
                 Rule { pacing: Pacing::WhenBusy { per_unit: Duration::from_micros(100) }, ..free }
             }
             Class::Snapshot => Rule { capacity: 4, longest_wait: Some(Duration::from_secs(10)), ..free },
+            Class::Compaction => {
+                Rule { pacing: Pacing::DutyCycle { times: 4, longest: Duration::from_secs(2) }, ..free }
+            }
         }
     }
 }

@@ -51,7 +51,17 @@ struct Queue {
 /// The work counts as running until this is dropped.
 #[must_use]
 pub struct Permit<'a> {
+    host: &'a Host,
+    queue: &'a Queue,
+    started_at: Instant,
     _capacity: Option<SemaphorePermit<'a>>,
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        let now = self.host.now();
+        self.queue.pacer.borrow_mut().finish(now, now - self.started_at);
+    }
 }
 
 /// Counts a piece of work as preempting clients, however it ends.
@@ -123,7 +133,7 @@ impl Scheduler {
             Some(limit) => host.timeout(limit, acquire).await.ok().and_then(Result::ok),
             None => acquire.await.ok(),
         };
-        Permit { _capacity }
+        Permit { host, queue, started_at: host.now(), _capacity }
     }
 
     /// Holds back the work of a class that can wait. So that the class cannot be starved, this does nothing until
@@ -138,6 +148,11 @@ impl Scheduler {
     /// Admits work whose cost grows with the size of its volume.
     pub async fn admit_metadata(&self, volume_bytes: u64) -> Permit<'_> {
         self.admit(Class::Metadata, (volume_bytes >> 40) as u32, Urgency::CanWait).await
+    }
+
+    /// Whether the class's pacing would let work start now.
+    pub fn is_ready(&self, class: Class) -> bool {
+        self.queue(class).pacer.borrow().is_ready(self.host.now())
     }
 
     /// Runs `work`, and lets its class outrank clients meanwhile for as long as its rule allows.
