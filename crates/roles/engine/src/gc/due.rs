@@ -14,6 +14,7 @@ pub const FAN_IN: usize = 128;
 pub const MOST_RUNS: usize = 48;
 /// A spindle moves this much in the time of the seeks that a merge of two runs takes.
 const SHORT_BYTES: u64 = 4 << 20;
+const THIN_GARBAGE_PER_INDEX: f64 = 4.0;
 /// This is the least share of an extent that is ever worth moving the rest for.
 const LEAST_SHARE: f64 = 0.015;
 /// All that the decisions depend on.
@@ -92,7 +93,10 @@ impl Outlook<'_> {
         };
         let order = match runs::next_merge(&sources, &limits) {
             Some(order) if order.cause != Cause::Garbage => order,
-            for_garbage if self.is_room_short => packing.or(for_garbage)?,
+            // Thin garbage may free less than the index of its output takes.
+            for_garbage if in_runs < THIN_GARBAGE_PER_INDEX * in_indexes => {
+                packing.or(for_garbage).or_else(encrypting)?
+            }
             for_garbage => for_garbage.or(packing).or_else(encrypting)?,
         };
         Some((order, self.urgency()))
