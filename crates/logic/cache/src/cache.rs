@@ -145,13 +145,6 @@ impl Cache {
         self.admit(piece, &[slots], Candidate::FromUnreachableNode(heat))
     }
 
-    /// Decides what to keep of slots that another node has on flash too. No client reads them here, so this is also what renews
-    /// those that are kept already.
-    pub fn keep_second_copy(&mut self, piece: PieceId, slots: Range<u32>, heat: Heat) -> Reserved {
-        self.raise(piece, slots.clone(), &Promotion { is_repeat: true, ..Promotion::alone(heat) });
-        self.admit(piece, &[slots], Candidate::Carried(heat))
-    }
-
     /// Decides what to keep of slots that were hot before they were rewritten. They need only be hotter than what
     /// they evict.
     pub fn rewarm(&mut self, piece: PieceId, wanted: &Wanted, heat: Heat) -> Reserved {

@@ -62,7 +62,7 @@ impl Node {
 }
 
 /// Checks the call's bounds, and returns the range that its read asks for.
-fn validate(Rewarm { read, hot, source, .. }: &Rewarm) -> Result<Range<u32>, NodeError> {
+fn validate(Rewarm { read, hot, source }: &Rewarm) -> Result<Range<u32>, NodeError> {
     let wanted = read.at..read.at.checked_add(read.count).ok_or(NodeError::Invalid)?;
     let bounds = hot.iter().flat_map(|run| [run.slots.start, run.slots.end]);
     let (first, end) =
@@ -76,11 +76,7 @@ fn validate(Rewarm { read, hot, source, .. }: &Rewarm) -> Result<Range<u32>, Nod
 
 /// Makes room for the slots that the cache admits, and returns them. The room is not reserved while they are
 /// fetched, or readers would wait for this call, which may itself be waiting for them.
-fn admit(
-    cache: &mut Cache,
-    Rewarm { read, source, is_second_copy, .. }: &Rewarm,
-    hot: &[HotRun],
-) -> Vec<HotRun> {
+fn admit(cache: &mut Cache, Rewarm { read, source, .. }: &Rewarm, hot: &[HotRun]) -> Vec<HotRun> {
     let mut reserved = Vec::new();
     if let Some(promotion) = read.promotion.filter(|_| read.count > 0) {
         // Nothing is prefetched, because that would cost several spindles' time.
@@ -89,8 +85,8 @@ fn admit(
         let wanted = Wanted::new(&(read.at..read.at + read.count), &granules, &available);
         reserved.push((cache.promote(read.piece, &wanted, promotion.heat), promotion.heat));
     }
-    let take = if is_second_copy.get().is_some() { Cache::keep_second_copy } else { Cache::take_over };
-    reserved.extend(hot.iter().map(|run| (take(cache, read.piece, run.slots.clone(), run.heat), run.heat)));
+    reserved
+        .extend(hot.iter().map(|run| (cache.take_over(read.piece, run.slots.clone(), run.heat), run.heat)));
     let runs = reserved.into_iter().flat_map(|(runs, heat)| runs.into_iter().map(move |run| (run, heat)));
     let release = |(run, heat): (Run, _)| {
         cache.filled(run, false);

@@ -281,8 +281,6 @@ pub struct Rewarm {
     pub hot: Vec<HotRun>,
     /// The extent from which to copy or decode the slots.
     pub source: Source,
-    /// This is set if the other node is well. The slots then cost no seek, and need only be hotter than what they evict.
-    pub is_second_copy: Added<11, ()>,
 }
 
 impl Rewarm {

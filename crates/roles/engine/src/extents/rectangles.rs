@@ -224,7 +224,7 @@ impl Extents {
 
     pub(super) async fn ask_about(&self, rectangle: Rectangle, kept_log: KeptLog) -> Result<(), IoError> {
         let ownership = &self.ownership;
-        // A gateway may hear of the switch after a cold extent has been made, but then its table has had the extent's sources.
+        // The news of the switch comes with the next renewal, long before the sources of a first flush are freed.
         let Ok(gate) = Gate::open(ownership.cell.settings().cluster_version) else { return Ok(()) };
         let (volume, epoch, changes) = (ownership.info.id, ownership.epoch, self.changes.get());
         let mut described = Vec::<Extent>::new();

@@ -364,16 +364,11 @@ impl ExtentReader {
             let cost = pages.len() * BYTES_PER_PAGE_CHECKED;
             let index = self.host().offload_if_large(cost, move || decode_tail(extent, tail)).await;
             let (directory, decoded) = index.expect("a packer's index can be read");
-            let decoded = Vec::from_iter(decoded.into_iter().map(Rc::new));
-            self.new_pages.borrow_mut().extend(decoded.iter().map(|page| (extent, page.clone())));
-            self.indexes.insert(id, &Rc::new(directory), pages.zip(decoded), Interest::Lasting);
+            let decoded = pages.zip(decoded.into_iter().map(Rc::new));
+            self.indexes.insert(id, &Rc::new(directory), decoded, Interest::Lasting);
         }
         let gone = self.extents.take_in_replacement(rectangle, output.map(|(record, _)| record));
         gone.into_iter().for_each(|extent| _ = self.indexes.forget(extent));
-    }
-
-    pub fn take_new_pages(&self) -> Vec<(ColdExtent, Rc<IndexPage>)> {
-        self.new_pages.take()
     }
 
     /// Takes in another owner's commit. If a source has had hot blocks, the output's index is read before anybody waits for it.

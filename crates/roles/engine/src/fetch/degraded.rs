@@ -12,8 +12,7 @@ use weir_core::{Heat, Scheme};
 use weir_wire::node::Class;
 use weir_wire::types::slow::Stage;
 
-use super::reconstruction_cache::from_flash_of;
-use super::{ExtentReader, Failure, PieceRead, deserves_second_copy};
+use super::{ExtentReader, Failure, PieceRead};
 use crate::cell::Node;
 use crate::extents::{ExtentLayout, Location};
 use crate::stopwatch;
@@ -219,14 +218,7 @@ impl ExtentReader {
                 let have = self.run_until_enough(peers, stripe.data()).await?;
                 weir_erasure::rebuild_tags(stripe, &have, piece_read.index).map_err(|_| Failure::Damaged)
             }
-            Scheme::Stripe(stripe) => {
-                if piece_read.read.promotion.is_some_and(|promotion| deserves_second_copy(promotion.heat))
-                    && let Some(slots) = from_flash_of(&peers[0].node, piece_read).await
-                {
-                    return Ok(slots);
-                }
-                self.decode(stripe, piece_read.index, peers).await
-            }
+            Scheme::Stripe(stripe) => self.decode(stripe, piece_read.index, peers).await,
         }
     }
 }

@@ -29,13 +29,9 @@ impl ExtentReader {
 
     /// Frees the flash that a dead block may have. In a cold extent it may share its slots, and those stay unless the blocks that
     /// have died just before it make up the rest. Returns false if it is worth [looking for](Self::look_up_if_hot) first.
-    pub fn invalidate_block(&self, dead: Name, listening: Listening, heat: Heat) -> bool {
-        let invalidate = |at, listening| {
-            self.invalidate(at, listening);
-            self.invalidate_second_copy(at, heat);
-        };
+    pub fn invalidate_block(&self, dead: Name, listening: Listening) -> bool {
         let Some(extent) = self.cold_home_of(dead) else {
-            invalidate(dead.born, listening);
+            self.invalidate(dead.born, listening);
             return true;
         };
         let Some(bytes) = self.known_place(extent, dead).map(Place::bytes) else {
@@ -46,7 +42,7 @@ impl ExtentReader {
         let start = before.map_or(bytes.start, |(_, start, _)| start);
         let slots = start.div_ceil(slot_bytes)..bytes.end / slot_bytes;
         self.dead_bytes.set(Some((number, start.max(slots.end * slot_bytes), bytes.end)));
-        slots.for_each(|slot| invalidate(Location::new(number, slot), listening.clone()));
+        slots.for_each(|slot| self.invalidate(Location::new(number, slot), listening.clone()));
         true
     }
 

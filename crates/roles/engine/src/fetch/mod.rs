@@ -2,8 +2,7 @@
 //!
 //! A healthy read touches only its [`preferred`] piece. At any trouble, [`degraded`] decides when to turn to that
 //! piece's [`peers`], or to the [`reconstruction_cache`] that one of them keeps. If those fail too, the caller
-//! [retries](retry). The hottest slots have [`second_copies`] there already, and [`rewarming`] brings the other hot slots of a
-//! node that is away. In a
+//! [retries](retry). [`rewarming`] brings the hot slots of a node that is away to other nodes' flash. In a
 //! [`squeezed`] extent, a slot's number is first translated to its place. Slots that are [`signed`] are checked last.
 //! With credentials, those that are not are [`compared`] among the pieces. A name that has left the log is looked up in a [`cold`]
 //! extent's index.
@@ -22,7 +21,6 @@ mod reconstruction_cache;
 mod recovery;
 mod retry;
 mod rewarming;
-mod second_copies;
 mod signed;
 mod squeezed;
 mod stalls;
@@ -47,11 +45,9 @@ pub use retry::Retry;
 use rewarming::HotStretches;
 pub use rewarming::{AbsentPieces, Stretch, Wanted};
 use rustc_hash::FxHashMap;
-pub use second_copies::deserves_second_copy;
 use squeezed::Numbering;
 use weir_core::slot::{Tag, are_intact};
 use weir_core::{BitmapShape, ExtentNumber, Geometry, Heat, Promotion, VolumeId};
-use weir_format::extent::{ColdExtent, IndexPage};
 use weir_format::protection::Revealed;
 use weir_host::{Host, Instant};
 use weir_rpc::{Call, LinkError, Pending};
@@ -198,8 +194,6 @@ pub struct ExtentReader {
     dead_bytes: Cell<Option<(ExtentNumber, u32, u32)>>,
     /// When the nodes were asked about a cold extent, and which slots of its index they had on flash.
     indexes_on_flash: RefCell<FxHashMap<ExtentNumber, (Instant, Rc<[u32]>)>>,
-    /// The index pages of the outputs that this owner has committed since they were last taken.
-    new_pages: RefCell<Vec<(ColdExtent, Rc<IndexPage>)>>,
     /// The stretches of unreachable pieces that are being decoded, and whether for a client.
     decoding: SingleFlight<(Stretch, bool)>,
     hot_stretches: RefCell<HotStretches>,
@@ -220,7 +214,6 @@ impl ExtentReader {
             indexes,
             dead_bytes: Cell::new(None),
             indexes_on_flash: RefCell::default(),
-            new_pages: RefCell::default(),
             decoding: SingleFlight::default(),
             hot_stretches: RefCell::default(),
             reported_false_slot_at: Cell::new(None),

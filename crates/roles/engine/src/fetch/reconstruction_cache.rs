@@ -2,7 +2,6 @@
 //! slots and keeps them on its flash, so that each is decoded once and not for every read.
 
 use std::pin::pin;
-use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -12,14 +11,7 @@ use weir_wire::node::Class;
 
 use super::rewarming::Stretch;
 use super::{ExtentReader, Failure, PieceRead};
-use crate::cell::Node;
 use crate::extents::ExtentLayout;
-
-/// Asks a substitute for the slots of another node's piece, which it has on flash or not at all.
-pub(super) async fn from_flash_of(substitute: &Rc<Node>, piece_read: &PieceRead) -> Option<Bytes> {
-    let ask = PieceRead { node: substitute.clone(), ..piece_read.clone() };
-    substitute.while_responsive(ask.run()).await?.ok()
-}
 
 impl ExtentReader {
     /// Reads through the substitute, which is the first of the `peers`.
@@ -30,7 +22,8 @@ impl ExtentReader {
         peers: Vec<PieceRead>,
     ) -> Result<Bytes, Failure> {
         let (substitute, read) = (peers[0].node.clone(), piece_read.read);
-        let from_flash = || from_flash_of(&substitute, piece_read);
+        let ask = PieceRead { node: substitute.clone(), ..piece_read.clone() };
+        let from_flash = async || substitute.while_responsive(ask.run()).await?.ok();
         if let Some(slots) = from_flash().await {
             return Ok(slots);
         }

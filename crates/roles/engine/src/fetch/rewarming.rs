@@ -23,8 +23,8 @@ pub(super) const STRETCH_SLOTS: u32 = 256;
 /// An aligned range of a piece's slots, which one seek can read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stretch {
-    pub(super) piece: PieceId,
-    pub(super) number: u32,
+    piece: PieceId,
+    number: u32,
 }
 
 impl Stretch {
@@ -187,7 +187,7 @@ impl ExtentReader {
             let is_signed = self.is_signed(first.extent());
             let is_offered = |place| if is_signed { place == piece_read.index } else { place != usual.index };
             let source = self.source_of(&extent, is_offered);
-            drop(piece_read.node.call(&Rewarm { read, hot, source, is_second_copy: Added::default() }));
+            drop(piece_read.node.call(&Rewarm { read, hot, source }));
         }
     }
 
@@ -200,8 +200,7 @@ impl ExtentReader {
         source: Source,
     ) -> Option<Bytes> {
         let is_decoded = source.scheme.data_pieces() > 1 && source.pieces.contains(&(read.piece, None));
-        let call = Rewarm { read, hot, source, is_second_copy: Added::default() };
-        let (Ok(()), slots) = substitute.call(&call).await.ok()? else {
+        let (Ok(()), slots) = substitute.call(&Rewarm { read, hot, source }).await.ok()? else {
             return None;
         };
         self.ownership.cell.counters.borrow_mut().decoded_reads += u64::from(is_decoded);

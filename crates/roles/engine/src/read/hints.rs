@@ -149,10 +149,9 @@ impl Reader {
 
     pub(super) fn try_invalidate(self: &Rc<Self>, block: u64, old: Location, is_rewritten: bool) -> bool {
         // If this gateway knows the block to be hot, it has said so with the write.
-        let heat = self.heat_of(block);
-        let may_be_hot = is_rewritten && heat == Heat::UNREAD;
+        let may_be_hot = is_rewritten && self.heat_of(block) == Heat::UNREAD;
         let listener = may_be_hot.then(|| (Rc::downgrade(self) as _, block));
-        self.extent_reader.invalidate_block(Name::block(block, old), listener, heat)
+        self.extent_reader.invalidate_block(Name::block(block, old), listener)
     }
 
     /// Makes the node that serves these blocks keep them on flash. The read waits behind clients, destaging and

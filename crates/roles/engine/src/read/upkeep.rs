@@ -1,8 +1,7 @@
-//! Looks after the flash of a block whenever its count of reads doubles, and whenever it moves. Its index page is kept on flash too,
-//! and the hottest blocks are offered for a second copy. A block that has died is looked for here, if its index page is not in memory.
+//! Does for the nodes' flash what no request should wait for, since it takes the index of a cold extent.
 //!
-//! Nothing remembers what has been offered. Counts are halved in each half-life, so one that is steady doubles once in that time,
-//! which renews the copy. They go by address, and so outlast flushes and merges.
+//! A granule's index page is kept on flash whenever its count of reads doubles. Counts are halved in each half-life, so one that
+//! is steady doubles once in that time. A block that has died is looked for here, if its index page is not in memory.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -11,17 +10,16 @@ use std::rc::Rc;
 
 use futures::{StreamExt, stream};
 use weir_cache::volume::GRANULE_BLOCKS;
-use weir_core::{Heat, VolumeId};
-use weir_format::extent::{ColdExtent, IndexPage, Name, Subject};
+use weir_core::VolumeId;
+use weir_format::extent::Name;
 
 use super::Reader;
 use crate::extents::Location;
-use crate::fetch::deserves_second_copy;
 
 /// This bounds the memory of what waits for slow nodes. Leaving out the rest costs only time.
 const MAX_DUE: usize = 1 << 14;
-/// Clients' requests go first after this many granules, which take about 0.2 ms.
-const GRANULES_PER_STEP: usize = 32;
+/// Clients' requests go first after this many blocks, which take about 0.2 ms.
+const BLOCKS_PER_STEP: usize = 256;
 const WARMED_AT_ONCE: usize = 4;
 
 #[derive(Default)]
@@ -43,86 +41,49 @@ impl Due {
 impl Reader {
     /// Call this once a read of these blocks has been counted.
     pub(super) fn note_doubled_counts(&self, creator: VolumeId, blocks: &Range<u64>) {
-        let counts = self.read_counts.borrow();
+        let (counts, mut due) = (self.read_counts.borrow(), self.due.granules.borrow_mut());
         for granule in blocks.start / GRANULE_BLOCKS..blocks.end.div_ceil(GRANULE_BLOCKS) {
-            let heat = counts.heat_of(creator, granule * GRANULE_BLOCKS);
-            if heat.reads() > 1 && heat.reads().is_power_of_two() {
-                let mut due = self.due.granules.borrow_mut();
-                let has_room = due.len() < MAX_DUE;
-                due.extend(has_room.then_some(granule));
+            let reads = counts.heat_of(creator, granule * GRANULE_BLOCKS).reads();
+            if reads > 1 && reads.is_power_of_two() && due.len() < MAX_DUE {
+                due.insert(granule);
             }
         }
     }
 
     /// Begins to see to what has become due, unless the last round is still under way.
     pub fn keep_up_flash(self: &Rc<Self>) {
-        if self.due.is_under_way.get() {
-            return;
+        let is_idle = self.due.granules.borrow().is_empty() && self.due.unplaced.borrow().is_empty();
+        if !is_idle && !self.due.is_under_way.replace(true) {
+            let reader = self.clone();
+            self.ownership.host.spawn(async move {
+                reader.invalidate_unplaced().await;
+                reader.warm_indexes().await;
+                reader.due.is_under_way.set(false);
+            });
         }
-        let (granules, pages) = (self.due.granules.take(), self.extent_reader.take_new_pages());
-        let unplaced = self.due.unplaced.take();
-        if granules.is_empty() && pages.is_empty() && unplaced.is_empty() {
-            return;
+    }
+
+    async fn invalidate_unplaced(self: &Rc<Self>) {
+        for step in self.due.unplaced.take().chunks(BLOCKS_PER_STEP) {
+            for &(block, born, is_rewritten) in step {
+                if self.extent_reader.look_up_if_hot(Name::block(block, born)).await.is_some() {
+                    self.try_invalidate(block, born, is_rewritten);
+                }
+            }
+            self.ownership.host.yield_now().await;
         }
-        self.due.is_under_way.set(true);
-        let reader = self.clone();
-        self.ownership.host.spawn(async move {
-            let (host, mut slots, mut indexed) = (&reader.ownership.host, Vec::new(), Vec::new());
-            for step in Vec::from_iter(&granules).chunks(GRANULES_PER_STEP) {
-                for name in step.iter().flat_map(|&&granule| reader.names_in(granule)) {
-                    let heat = reader.heat_if_hottest(name);
-                    slots.extend(
-                        heat.into_iter()
-                            .flat_map(|heat| reader.extent_reader.slots_of(name).map(move |at| (at, heat))),
-                    );
-                    indexed.extend(reader.extent_reader.claim_index_warming(name));
-                }
-                host.yield_now().await;
-            }
-            for (extent, page) in pages {
-                slots.extend(reader.hottest_slots_in(extent, &page));
-                host.yield_now().await;
-            }
-            reader.extent_reader.offer_second_copies(slots).await;
-            let warm = async |(extent, page)| _ = reader.extent_reader.warm_index(extent, page).await;
-            stream::iter(indexed).for_each_concurrent(WARMED_AT_ONCE, warm).await;
-            for (nth, (block, born, is_rewritten)) in (1usize..).zip(unplaced) {
-                if reader.extent_reader.look_up_if_hot(Name::block(block, born)).await.is_some() {
-                    reader.try_invalidate(block, born, is_rewritten);
-                }
-                if nth.is_multiple_of(GRANULES_PER_STEP * GRANULE_BLOCKS as usize) {
-                    host.yield_now().await;
-                }
-            }
-            reader.due.is_under_way.set(false);
-        });
     }
 
-    fn names_in(&self, granule: u64) -> impl Iterator<Item = Name> {
-        let blocks = granule * GRANULE_BLOCKS..self.ownership.blocks().min((granule + 1) * GRANULE_BLOCKS);
-        blocks.filter_map(|block| Some(Name::block(block, self.map.borrow().recall(block).ok()??)))
-    }
-
-    fn hottest_slots_in(
-        &self,
-        extent: ColdExtent,
-        page: &IndexPage,
-    ) -> impl Iterator<Item = (Location, Heat)> {
-        let hottest = page.entries().filter_map(|(name, place)| {
-            let Subject::Block(block) = name.key.subject() else { return None };
-            let heat = self.heat_if_hottest(name)?;
-            let is_dead = self.map.borrow().recall(block).is_ok_and(|at| at != Some(name.born));
-            (!is_dead).then_some((place, heat))
-        });
-        let number = extent.id.number;
-        hottest
-            .flat_map(move |(place, heat)| place.slots().map(move |slot| (Location::new(number, slot), heat)))
-    }
-
-    /// A template's counts come from many clones that each read it once, and say little about the time after their boot.
-    fn heat_if_hottest(&self, Name { key, born }: Name) -> Option<Heat> {
-        let Subject::Block(block) = key.subject() else { return None };
-        let heat = self.read_counts.borrow().heat_of(self.extent_reader.creator_of(born), block);
-        (deserves_second_copy(heat) && !self.extents.is_template(born.extent())).then_some(heat)
+    async fn warm_indexes(&self) {
+        let firsts = self.due.granules.take().into_iter().map(|granule| granule * GRANULE_BLOCKS);
+        let blocks = firsts.flat_map(|first| first..self.ownership.blocks().min(first + GRANULE_BLOCKS));
+        let name_of = |&block: &u64| Some(Name::block(block, self.map.borrow().recall(block).ok()??));
+        let (reader, mut pages) = (&self.extent_reader, Vec::new());
+        for step in Vec::from_iter(blocks).chunks(BLOCKS_PER_STEP) {
+            pages.extend(step.iter().filter_map(name_of).filter_map(|name| reader.claim_index_warming(name)));
+            self.ownership.host.yield_now().await;
+        }
+        let warm = async |(extent, page)| _ = reader.warm_index(extent, page).await;
+        stream::iter(pages).for_each_concurrent(WARMED_AT_ONCE, warm).await;
     }
 }

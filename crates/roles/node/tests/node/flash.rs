@@ -129,12 +129,7 @@ fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
         flow: Flow { id: 1, ..Default::default() },
         promotion,
     };
-    let call = Rewarm {
-        read,
-        hot: vec![HotRun { slots: hot, heat: HOT }],
-        source,
-        is_second_copy: Default::default(),
-    };
+    let call = Rewarm { read, hot: vec![HotRun { slots: hot, heat: HOT }], source };
     rig.world.block_on(rig.link.call_with(&call, bytes::Bytes::new())).unwrap()
 }
 

@@ -5,7 +5,6 @@ mod cold_reads;
 mod large_requests;
 mod long_reads;
 mod long_requests;
-mod second_copies;
 mod slow_requests;
 mod tiering;
 mod unaligned;

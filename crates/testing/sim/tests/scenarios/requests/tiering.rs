@@ -5,6 +5,7 @@ use std::rc::Rc;
 use weir_commands::admin::{MaintainNode, ResumeNode};
 use weir_core::Policy;
 use weir_sim::{Cluster, Machine, Shape, Volume};
+use weir_wire::types::NodeState;
 
 use crate::{MILLISECOND, SECOND, replicated};
 
@@ -115,6 +116,19 @@ fn a_dead_nodes_hot_blocks_are_on_flash_again_before_anyone_reads_them() {
         cluster.world.run_for(3 * SECOND);
         assert_eq!(misses_of_hot_blocks(&cluster, &volume, 0), 0, "node {node}");
     }
+}
+
+#[test]
+fn what_substitutes_keep_for_a_dead_node_leaves_their_flash_with_its_extent() {
+    let (cluster, volume) = hot_stripe(1);
+    cluster.process(Machine::Node(cluster.first_extent_nodes()[0])).crash();
+    cluster.world.run_for(2 * SECOND);
+    assert_ne!(cluster.status().counters.decoded_reads, 0);
+    cluster.delete_volume(&volume);
+    cluster.wait_until("flash to be empty", || {
+        let nodes = cluster.status().nodes.into_iter();
+        nodes.filter(|node| node.state == NodeState::Up).all(|node| node.load.cached_bytes == 0)
+    });
 }
 
 /// A single read is forgotten when its count is halved, which may be a moment later. So no count is halved here.
