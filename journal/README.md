@@ -82,6 +82,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [peak-tail](peak-tail.md): slow reads and writes sorted by cause, a larger read cache, and scheduler settings that did not help
 - [peak](peak.md): why reads were slow at the main job's peak, and what each remedy gave
 - [rewarming](rewarming.md): bringing an absent node's hot blocks back to flash, and where slow reads come from
+- [second-flash-copy](second-flash-copy.md): a standing second flash copy of the hottest slots was built, spared no slow read after a loss, and was taken out
 - [single-disks](single-disks.md): what the cell does about a disk that dies, hangs or is drained
 - [slack](slack.md): a budget for an operation, longer pauses that commits cut short, and why a backlog did not drain
 - [slow-reads](slow-reads.md): writes that held up reads, queues at spindles after a loss, and a pace that was misled
@@ -96,6 +97,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [changing-policies](changing-policies.md): converting what is stored, shared extents too, and what will fit as stripes
 - [cleaning-at-version-10](cleaning-at-version-10.md): what frees garbage until an upgrade is finished, how a clone is flattened through its log, and what the tests of the conversion found
 - [codec](codec.md): the choice of a Reed-Solomon library
+- [cold-reads](cold-reads.md): how a name is found in a cold extent with one call to a node, and what the first design missed
 - [jobs](jobs.md): which piece a job reads, and how it keeps out of clients' way
 - [lost-slots](lost-slots.md): one bad slot stopped the repair of its extent, and a lost page of the map could never be mended
 - [narrowing](narrowing.md): turning stripes back into copies when too few failure domains are left

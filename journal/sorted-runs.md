@@ -123,7 +123,7 @@ An earlier measurement of a Debian root chose the codec: LZ4 gave 0.54, zstd 1 g
 Packing takes 0.3 to 0.8 µs a block. Checking an index page takes up to 36 µs, and a lookup in it then 0.5 to 1.3. It took up to 18 until the checked page got a bookmark for every 16th stretch.
 
 **A read takes one seek only if its index page is in memory or on flash.** A whole index is too large for a gateway, at 125 to 700 MB for 250 GB of small writes. So index pages go to flash as map pages do,
-and hot blocks need their places cached as [excerpts](wide-volumes.md) cache their locations. Without that, every hot read would cost two calls.
+and hot blocks need their places cached as [excerpts](wide-volumes.md) cache their locations. Without that, every hot read would cost two calls. [Reading cold extents](cold-reads.md) has what was built.
 
 ## What it costs the spindles
 
