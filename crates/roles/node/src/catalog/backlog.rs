@@ -12,13 +12,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use weir_core::PieceId;
 use weir_host::Instant;
 
 use super::space::{Access, Space};
-use super::write_buffer::{self, WriteBuffer};
+use super::write_buffer::WriteBuffer;
 use crate::format::{Address, DeviceId};
 
 /// Pieces are scheduled for destaging while more than this share of the journal is waiting. The rest absorbs
@@ -259,14 +258,11 @@ impl Backlog {
         }
     }
 
-    /// Notes that these salted slots have been added to a piece's tail, from the index `first` on.
-    pub fn grown(&mut self, piece: PieceId, first: u32, slots: Bytes, may_grow: bool, now: Instant) {
+    /// Notes that slots have been appended to a piece's tail.
+    pub fn grown(&mut self, piece: PieceId, may_grow: bool, now: Instant) {
         let Some(tail) = self.tails.get_mut(&piece) else { return };
         let eighths = tail.addresses.len() as u32 / (self.nominal_slots / 8).max(1);
         tail.is_leaving |= now - tail.since < OUTRUNS_FLUSHES_WITHIN * eighths;
-        if tail.is_leaving || self.nominal_slots <= 2 * write_buffer::MAX_SLOTS {
-            self.write_buffer.push(piece, first, slots);
-        }
         self.update_readiness(piece, may_grow);
     }
 
@@ -399,7 +395,7 @@ mod tests {
             backlog.note_urgent_cleaning(now);
             (slots - 100..slots)
                 .for_each(|index| backlog.add(PieceId(1), spindle, index, first.after(index), now));
-            backlog.grown(PieceId(1), slots, Bytes::new(), true, now);
+            backlog.grown(PieceId(1), true, now);
             !backlog.take_due(slots as f32 / 4000.0, &space, now).is_empty()
         })
     }

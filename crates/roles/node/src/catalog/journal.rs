@@ -114,7 +114,8 @@ impl Catalog {
             self.backlog.add(id, spindle, first + nth, address.after(nth), now);
             self.segments_mut().retain(id, first + nth, address.after(nth));
         }
-        self.backlog.grown(id, first, slot::slice(slots, 0, count), may_grow, now);
+        self.backlog.write_buffer.push(id, first, slot::slice(slots, 0, count));
+        self.backlog.grown(id, may_grow, now);
     }
 
     /// Notes that compaction has made a durable copy of a slot, unless the slot has left the journal meanwhile.

@@ -40,8 +40,6 @@ use weir_core::compat::Added;
 use weir_core::slot::{MAX_EXTENT_SLOTS, MAX_STORED_SLOTS};
 use weir_wire::node::{Append, CatchUp, Holding, NodeError, Put};
 
-pub use write_buffer::detached;
-
 use crate::format::{Change, DeviceId, Span};
 
 #[derive(Default)]

@@ -1,6 +1,5 @@
 //! Slots that stay in memory while they are in the journal, so that destaging and compaction need not read them back.
 //!
-//! It gets only slots that are likely to be destaged before it forgets them. The buffers of the others are used again at once.
 //! These are only second copies, and no client's read is served from them. Whatever is not here is read from the journal.
 
 use std::collections::VecDeque;
@@ -11,15 +10,9 @@ use rustc_hash::FxHashMap;
 use weir_core::PieceId;
 use weir_core::slot;
 
-/// This is about 64 MiB, which holds the pieces of a stream until their spindles have taken them.
-pub const MAX_SLOTS: u32 = 16_384;
-/// A shorter run may share its buffer with other messages, which it would keep in memory too.
-const MIN_UNCOPIED_SLOTS: u32 = 16;
-
-/// Returns slots that can be kept for long.
-pub fn detached(slots: Bytes) -> Bytes {
-    if slot::count(&slots) < MIN_UNCOPIED_SLOTS { Bytes::copy_from_slice(&slots) } else { slots }
-}
+/// This is about 64 MiB, which holds the pieces of a stream until their spindles have taken them. Large runs keep the
+/// buffers that they arrived in, and small ones are copied.
+const MAX_SLOTS: u32 = 16_384;
 
 /// Consecutive salted slots of a piece.
 struct BufferedRun {
@@ -48,7 +41,7 @@ impl WriteBuffer {
     pub fn push(&mut self, piece: PieceId, first: u32, slots: Bytes) {
         let (count, runs) = (slot::count(&slots), self.pieces.entry(piece).or_default());
         assert!(runs.back().is_none_or(|last| last.indices().end <= first), "runs are buffered in order");
-        runs.push_back(BufferedRun { first, slots: detached(slots), slots_before: self.taken_slots });
+        runs.push_back(BufferedRun { first, slots, slots_before: self.taken_slots });
         self.slots += count;
         self.taken_slots += u64::from(count);
         if self.slots > MAX_SLOTS {

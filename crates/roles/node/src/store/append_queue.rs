@@ -102,10 +102,6 @@ impl<T: Waiting> AppendQueue<T> {
         self.pieces.is_empty()
     }
 
-    pub fn calls(&self) -> u32 {
-        self.calls
-    }
-
     pub fn admits(&self, piece: Option<PieceId>) -> bool {
         let has_little = || self.pieces.get(&piece).is_none_or(|queue| queue.slots < LITTLE_SLOTS);
         self.slots < MAX_WAITING_SLOTS || (self.slots < 2 * MAX_WAITING_SLOTS && has_little())

@@ -36,8 +36,6 @@ use super::{Phase, Store};
 use crate::catalog::{EncodedFrame, JournalSlot};
 use crate::format::Landmark;
 
-const MAX_UNCOPIED_CALLS: u32 = 256;
-
 #[derive(Default)]
 pub struct Commits {
     /// This is held during a commit, and while the journal is being changed in any other way.
@@ -122,11 +120,6 @@ impl Commits {
 
     pub fn is_idle(&self) -> bool {
         self.appends.borrow().is_empty() && self.begun_count.get() == self.ended_count.get()
-    }
-
-    /// Whether so many calls wait that the buffers which they arrived in would add up.
-    pub fn is_backed_up(&self) -> bool {
-        self.appends.borrow().calls() > MAX_UNCOPIED_CALLS
     }
 
     pub fn admits(&self, piece: Option<PieceId>) -> bool {
