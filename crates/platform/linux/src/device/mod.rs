@@ -2,7 +2,7 @@
 //!
 //! Requests bypass the page cache. They go through the loop's io_uring if the kernel allows that, and to a pool of
 //! threads if it does not, so the loop never waits for a disk. A file in memory (tmpfs) has no disk to wait for, and
-//! its reads and small writes are done on the spot.
+//! its reads and small writes are done on the spot. A loop that is full hands the reads of any device to [`PollingThreads`].
 
 mod huge_pages;
 mod mounts;
@@ -134,6 +134,12 @@ impl RealDevice {
                 self.writes.push(move || _ = done.send(request.perform(&device.file)));
                 let written = async { written.await.map_err(io::Error::other)? };
                 Transfer::reading(Box::pin(written.map_ok(outcome())))
+            }
+            (Some(rings), Backing::Memory)
+                if matches!(request, Request::Read { .. })
+                    && let Some(ring) = rings.others.ring_for(self.nth) =>
+            {
+                ring.push(device.clone(), request)
             }
             (_, Backing::Memory) => {
                 Transfer::done(request.perform(&device.file).map(|it| it.into_bytes(&self.read_buffers)))

@@ -2,8 +2,8 @@
 //!
 //! Much of what a small direct read costs is spent in the kernel, on the thread that submits it. A ring with `SQPOLL`
 //! has a thread of its own for that, which takes requests from shared memory, so handing one over costs the loop
-//! nothing. But the thread spins while it is in use. So these rings are used only when the loop is mostly busy, and are
-//! left alone again once it could do their work itself. Their threads then sleep.
+//! nothing. But the thread spins while it is in use. So these rings are used only when the loop is mostly busy and cores are
+//! not short, and are left alone again once it could do their work itself. Their threads then sleep.
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
@@ -72,7 +72,8 @@ impl PollingThreads {
         let ring = &self.rings[nth.checked_rem(self.rings.len())?];
         self.load.update(|load| load.after(self.host.now(), || self.host.busy_time()));
         let start = || Ring::start(Submitter::PollingThread, &self.read_buffers).ok();
-        self.load.get().is_handing_over.then(|| ring.get_or_init(start).as_ref())?
+        (self.load.get().is_handing_over && !self.host.cores_are_short())
+            .then(|| ring.get_or_init(start).as_ref())?
     }
 }
 
