@@ -75,6 +75,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [flash-layout](flash-layout.md): packed slots on aligned devices, and an index that survives a crash
 - [flash-policy](flash-policy.md): what goes to flash, in what size, and who keeps the heat, tried on real traces
 - [flash-wear](flash-wear.md): gathering, unread writes in the cache, and destaging in place of compaction
+- [node-batches](node-batches.md): one path for all reads of flash, logs that stay in the journal, threads that follow the load, and why a node costs no less
 - [node-disk-layout](node-disk-layout.md): the store before that, with its table on flash
 - [node-fast-path](node-fast-path.md): reads without tasks, and lending connections to other threads
 - [node-store](node-store.md): whole pages, a journal that is compacted, and disks that fail alone

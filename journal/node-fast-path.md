@@ -3,6 +3,8 @@
 
 Weir's own code took 42 µs of an operation, against a skeleton's 7. On a node, each read had a task, an alarm and two boxed futures, and each few appends a commit of their own.
 
+[A later entry](node-batches.md) has replaced the path of reads, and the rule for lending.
+
 ## What changed
 
 | Before | Now |

@@ -328,7 +328,7 @@ fn an_open_piece_that_comes_back_with_its_spindle_is_not_intact() {
             back
         })
     };
-    // A piece stays lost if its record was due to be logged just when it was given up.
+    // A piece that has been given up need not come back, and which ones do depends on the seed.
     let back = [0, 1, 2].map(|nth| pieces_back_with(&format!("slow/spindle-{nth}")));
     assert!(back.contains(&[1, 1]) && back.iter().all(|[first, second]| first == second), "{back:?}");
 }
