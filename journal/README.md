@@ -83,7 +83,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [peak-tail](peak-tail.md): slow reads and writes sorted by cause, a larger read cache, and scheduler settings that did not help
 - [peak](peak.md): why reads were slow at the main job's peak, and what each remedy gave
 - [rewarming](rewarming.md): bringing an absent node's hot blocks back to flash, and where slow reads come from
-- [second-flash-copy](second-flash-copy.md): a standing second flash copy of the hottest slots was built, spared no slow read after a loss, and was taken out
+- [second-flash-copy](second-flash-copy.md): a standing second flash copy of the hottest slots was built, spared hardly a slow read after a loss, and was taken out
 - [single-disks](single-disks.md): what the cell does about a disk that dies, hangs or is drained
 - [slack](slack.md): a budget for an operation, longer pauses that commits cut short, and why a backlog did not drain
 - [slow-reads](slow-reads.md): writes that held up reads, queues at spindles after a loss, and a pace that was misled

@@ -62,7 +62,7 @@ On a quiet 32-core VM, two such clusters each lost a largest node twelve times, 
 | Readers of cool blocks decode in the background class | 3.1, 3.1, 3.9, 4.0 | 420 to 430 ms |
 
 **The goal that no volume stalls for 100 ms is missed.** In the first 400 ms readers ask for about 250 stretches, which is 1,100 seeks, and the spindles have time for about that many. So a quiet
-volume's one read can wait 200 to 500 ms. We thought that a second copy on flash would avoid it, but [it spared no slow read](second-flash-copy.md).
+volume's one read can wait 200 to 500 ms. We thought that a second copy on flash would avoid it, but [it spared hardly a slow read](second-flash-copy.md).
 
 ## The scenarios
 

@@ -1,5 +1,5 @@
 # A second copy on flash
-<!-- Nodes: a standing second flash copy of the hottest slots was built, spared no slow read after a loss, and was taken out -->
+<!-- Nodes: a standing second flash copy of the hottest slots was built, spared hardly a slow read after a loss, and was taken out -->
 
 When a node dies, each read of its stripes is decoded from four or eight spindles until the block is on a [substitute's flash](rewarming.md). In one run of version 10 a loss took
 slow reads from 0.65% to 9.8%. A calculation said that a standing second copy of the hottest 1% would leave only 0.22% of reads to be decoded, instead of 3%.
@@ -31,10 +31,10 @@ The variants were switched by changes of a line each, which are not kept. Those 
 | The same, and rewarming is never urgent | 0.66, 0.66 | 5.4, 3.0 | 1.11, 0.97 | 1.36, 1.21 | 3.6, 3.6 |
 | With second copies from 4 reads on | 0.68 | 2.4 | 0.98 | 1.18 | 5.1 |
 | Second copies and no rewarming | 0.66 | 5.6 | 1.77 | 1.62 | 3.6 |
-| **8+2, rewarming alone** | 0.55 | 2.3 | 0.79 | **0.88** | 2.2 |
-| 8+2, second copies, and rewarming is never urgent | 0.60 | 2.3 | 0.80 | 0.88 | 3.3 |
+| **8+2, rewarming alone** | 0.55, 0.69 | 2.3, 2.5 | 0.79, 0.69 | **0.88, 0.89** | 2.2, 2.6 |
+| 8+2, second copies, and rewarming is never urgent | 0.60, 0.74 | 2.3, 1.7 | 0.80, 0.74 | 0.88, 0.85 | 3.3, 4.0 |
 
-The copies did their work. In the first second the nodes had 300 to 570 misses instead of 575 to 710, and in 8+2 251 instead of 731. They cost up to two more misses a second before the loss, of 26.
+The copies did their work. In the first second the nodes had 300 to 570 misses instead of 575 to 710, and in 8+2 about 230 instead of 695. They cost up to two more misses a second before the loss, of 26.
 Between 13 and 18 stretches a second were decoded in the 20 s after it, either way, if rewarming was on.
 
 ## Why it gains nothing

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Geometry, Heat, NodeId, PieceId, Scheme};
 use weir_format::extent::{ColdExtent, Name, Place};
+use weir_host::Instant;
 use weir_wire::node::{Class, ListHeat};
 
 use super::degraded::STUCK_AFTER;
@@ -18,6 +19,9 @@ use crate::extents::Location;
 
 /// Heat only saves time, so it is not waited for long.
 const HEAT_AWAITED: Duration = Duration::from_millis(100);
+
+/// When the nodes were asked about a cold extent, and which slots of its index they had on flash.
+pub(super) type IndexOnFlash = (Instant, Rc<[u32]>);
 
 impl ExtentReader {
     /// Returns the piece that a slot is read from, its node, and the slot's index there.

@@ -38,6 +38,7 @@ use degraded::DegradedCause;
 pub use examination::{Examination, Verdict, examine};
 use futures::FutureExt;
 use futures::future::{Either, try_join_all};
+use heat::IndexOnFlash;
 pub use index_cache::{IndexCache, Interest, Listing};
 pub use lost::{Fate, PassedOver};
 use preferred::{PreferredPiece, preferred_piece};
@@ -192,8 +193,7 @@ pub struct ExtentReader {
     indexes: Rc<IndexCache>,
     /// The bytes of a cold extent that the latest overwrites in a row have left dead, less the slots that are wholly so.
     dead_bytes: Cell<Option<(ExtentNumber, u32, u32)>>,
-    /// When the nodes were asked about a cold extent, and which slots of its index they had on flash.
-    indexes_on_flash: RefCell<FxHashMap<ExtentNumber, (Instant, Rc<[u32]>)>>,
+    indexes_on_flash: RefCell<FxHashMap<ExtentNumber, IndexOnFlash>>,
     /// The stretches of unreachable pieces that are being decoded, and whether for a client.
     decoding: SingleFlight<(Stretch, bool)>,
     hot_stretches: RefCell<HotStretches>,
