@@ -301,8 +301,7 @@ fn check_takes_overwrites_of_blocks_at(stride_bytes: u64) {
     cluster.ask(&grow).unwrap();
     let (client, mut rng) = (plain_client(&cluster, 0, "thin"), cluster.world.host().rng());
     let are_taken = |places: &[u64], within| {
-        let writes =
-            places.iter().map(|place| client.write(place * stride_bytes, weir_sim::noise(4096).into()));
+        let writes = places.iter().map(|place| client.write(place * stride_bytes, weir_sim::noise(4096)));
         let answers = cluster.world.try_block_on(within, join_all(writes));
         answers.is_some_and(|answers| answers.iter().all(Result::is_ok))
     };
