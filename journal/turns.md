@@ -3,11 +3,11 @@
 
 With every read served by a node over TCP, the main job took 90 µs an operation and was not carried. The goal was 55, and half the time for real requests.
 The plan was to do away with each request's task, timer and allocations. The profile said that those are a twentieth of a gateway, so we changed what decides the size of a batch instead.
-**A full machine now carries a fifth more. Real requests cost what they did, and the goals are missed.**
+**The main job now costs 7% less at a rate that is carried, and 12% less in gateways. Real requests cost what they did, and the goals are missed.**
 
 **How we measured.** Unless a row says otherwise, it is from a quiet 32-core AMD EPYC VM without AVX-512, with Linux 6.18 and files on tmpfs. There the main job began at 112 µs, and not at 90.
 The read cache was off, and the roles used TCP. *Peak* is the cluster and the load of `peak` for 2 or 3 s, without its failure. The loads on one volume and *mixed* are those of `peers/compare`, for 1 s.
-A temporary patch let a running cluster switch each setting. Three VMs were used, so compare only within a table. Equal windows differ by 5% at the peak, and by 15% on one volume.
+A temporary patch let a running cluster switch each setting. Four VMs were used, so compare only within a table. Equal windows differ by 5% at the peak, and by 15% on one volume.
 
 ## Where a gateway's time is
 
@@ -41,7 +41,7 @@ The first two mislead in a VM, whose kernel queues a thread on a busy core rathe
 | From 65% | A process with a crowd pauses, for up to 1.5 ms at 80% |
 
 **A third of the cores may be idle when pauses begin.** They are then near zero. Waiting for a full machine would make the load settle there, since pauses are what lowers it.
-They first began at 50% and were longest at 75%, and the tables below were made so. That saved 7% with a third of the cores idle, but took the median read from 1.0 to 2.4 ms.
+They first began at 50% and were longest at 75%, and the tables below were made so. That saved 7% with a third of the cores idle, but took the median read from 1.0 to 2.4 ms. It is now 0.9 and 1.3.
 
 | Turns at the peak, 171,000 op/s | µs, gateways + nodes, twice | Reads over 10 ms |
 |---|---|---|
@@ -77,6 +77,7 @@ Pauses of 100 to 200 µs without a crowd gave 261,000 to 295,000, which is no ch
 | Code on huge pages (43ae4448) | 120 µs, in six windows side by side on a busy VM with Linux 7.3 | 109 µs. Nothing where the kernel refuses, as 6.18 did for a file on disk |
 | A relieved loop keeps only messages of up to 32 KiB (d03a7663) | Sequential reads: 1,936 and 2,459 MiB/s. Writes: 1,047 | 2,171 and 2,581. Writes: 1,097. With TLS there was no change |
 | Large transfers stay on the loop while cores are short (ad53eb1d) | Real sizes: 136 µs. Sequential reads: 3,044 µs for a MiB | 127 and 2,534, in one window each |
+| A full loop hands them off all the same | Real sizes, with the host taking cores: 276, 245 and 142 µs | 211, 193 and 209. With nothing that heeds a shortage, in nodes too, 310, 328 and 283 |
 | Spare buffers of up to 160 KiB, five allocations fewer for a gathered call, and 160 KiB in a batch of TLS | Each was 1 to 2% of a profile. None was timed by itself | |
 
 A miss in the table of translations costs 50 to 60 ns more on small pages than on huge ones, in a test that only chases pointers. The program is now linked with its segments 2 MiB apart, and a busy process asks for huge pages for its code.
@@ -88,7 +89,7 @@ All of a machine's processes share those, but each counts 30 MiB more as residen
 
 | | 14bbf5b8 | b2e40df3 | Goal |
 |---|---|---|---|
-| Peak, offered 300,000: op/s carried, and µs | 244,000; 112 | 292,000; **90** | 0.6 times the µs |
+| Peak, offered 300,000: op/s carried, and µs, in one window | 244,000; 112 | 292,000; **90** | 0.6 times the µs |
 | Peak at 171,000: µs of gateways + nodes | 60 + 77, 58 + 75 | 52 + 72, 52 + 73 | |
 | The real configuration on 8 cores, closed loop: µs | 310, 307, 320 | **310, 308, 298** | Half |
 | The same at 7,000 op/s: µs, and the median read in ms | 754; 1.0 | 698; **2.4** | |
@@ -102,9 +103,28 @@ All of a machine's processes share those, but each counts 30 MiB more as residen
 
 The p99 at a steady rate was 4 to 15 ms for both, since the other cluster was encoding. NVMe/TCP shares all of this path behind its parser, and was not timed. Nor was a real disk.
 
+A last run had all of this, and the nodes' changes of the same day, but no older build beside it. Its host was taking up to 1.4 cores.
+**`peak-from-nodes` failed as written,** with 216,000 op/s at 122 µs and no wrong answer. Without the failure it carried 235,000, so the 292,000 above did not repeat.
+The real configuration took 273, 291 and 335 µs. *Mixed* had only 152,000 op/s at 116 µs in its one window, and we do not know whether the host or a change is the cause.
+
 ## The budget beside the floor
 
-A skeleton with the same messages and no logic took 18 to 23 µs in gateways and 23 to 32 in nodes, on the faster VM. So 55 µs for the main job is the floor itself, and not a step on the way to it.
+This is a profile of that last run, offered 300,000 op/s.
+
+| µs for an operation | Gateways | Nodes |
+|---|---|---|
+| Sockets, with their copies | 18.5 | 11.7 |
+| Waking, sleeping and timers | 3.7 | 2.9 |
+| Files | | 8.2 |
+| Copies in user space, and checksums | 2.0 | 4.4 |
+| The roles' code | 16.6 | 22.3 |
+| The loop, tasks and RPC | 7.1 | 8.7 |
+| The allocator, page faults and the rest of the kernel | 1.4 | 4.5 |
+| Together, without the controller's 2.2 | 49 | 63 |
+| The first four rows, which any design with these messages has | 24 | 27 |
+| A skeleton with the same messages and no logic, on a faster VM, with turns 0.6 and 0.3 ms apart | 19 to 23 | 23 to 32 |
+
+So 55 µs is the floor itself on these machines. To reach it, Weir's own code would have to cost nothing, or there would have to be fewer messages.
 
 ## What did not help, or was not built
 
