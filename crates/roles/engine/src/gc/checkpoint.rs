@@ -86,6 +86,8 @@ pub struct Checkpointer {
     /// How many checkpoints have begun and not been committed. One that fails or is cancelled counts for good.
     unfinished: Cell<u32>,
     begun: Cell<u64>,
+    /// How many [events](crate::map::BlockMap::loss_events) the map had had when the last one began.
+    saved_loss_events: Cell<u64>,
     /// Where a replay of the latest commit begins, whether or not that has been answered.
     replay_from: Cell<Location>,
     /// How many checkpoints had begun when the last was committed, and where its replay begins.
@@ -126,6 +128,7 @@ impl Checkpointer {
             is_requested: Cell::new(false),
             unfinished: Cell::new(0),
             begun: Cell::new(0),
+            saved_loss_events: Cell::new(0),
             replay_from: Cell::new(Location::ORIGIN),
             committed: Cell::new((0, Location::ORIGIN)),
             unsaved_records: Cell::new(0),
@@ -366,6 +369,7 @@ impl Checkpointer {
     pub(super) fn begin(&self, replay_from: Location) -> Begun {
         self.unfinished.update(|count| count + 1);
         self.begun.update(|begun| begun + 1);
+        self.saved_loss_events.set(self.map.borrow().loss_events());
         if let Ok(gate) = Gate::open(self.ownership.cell.settings().cluster_version) {
             let runs = self.accounting.runs().into_iter().filter(|run| !run.has_log);
             runs.for_each(|run| self.map.borrow_mut().fold(gate, run.births));
@@ -410,7 +414,10 @@ impl Checkpointer {
 
     /// Whether the last checkpoint has all that the map has.
     pub fn is_up_to_date(&self) -> bool {
-        !self.has_unsaved_records() && !self.is_unfinished() && self.map.borrow().changed_pages() == 0
+        let map = self.map.borrow();
+        // A lost page may return, or be given up, without changing any other.
+        let is_unchanged = map.changed_pages() == 0 && map.loss_events() == self.saved_loss_events.get();
+        is_unchanged && !self.has_unsaved_records() && !self.is_unfinished()
     }
 
     /// Returns a commit of the last checkpoint's summary, which was [up to date](Self::is_up_to_date) at `replay_from`.

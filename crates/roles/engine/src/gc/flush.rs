@@ -115,6 +115,10 @@ impl Flush<'_> {
             .map(|(source, slice)| self.read(source, slice))
             .buffer_unordered(READS_AT_ONCE);
         let (mut all, mut bytes) = (Found::default(), 0);
+        // The simulator has no source that is too large.
+        let live_bytes: u64 = in_use.iter().map(|source| replacer.live_bytes(source.number)).sum();
+        let most_bytes =
+            if replacer.ownership.host.buggify() { FLUSH_BYTES.min(live_bytes / 2) } else { FLUSH_BYTES };
         while let Some(Found { mut entries, summary, counted_bytes }) = reads.try_next().await? {
             entries.retain(|entry| entry.name.key < end);
             bytes += memory_of(&entries);
@@ -123,12 +127,12 @@ impl Flush<'_> {
             counted_bytes
                 .into_iter()
                 .for_each(|(source, bytes)| *all.counted_bytes.entry(source).or_default() += bytes);
-            if bytes > FLUSH_BYTES + FLUSH_BYTES / 8 {
+            if bytes > most_bytes + most_bytes / 8 {
                 let entries = std::mem::take(&mut all.entries);
                 (all.entries, end) = replacer
                     .ownership
                     .host
-                    .offload_if_large(usize::MAX, move || keep_lowest(entries, end))
+                    .offload_if_large(usize::MAX, move || keep_lowest(entries, most_bytes, end))
                     .await;
                 bytes = memory_of(&all.entries);
             }
@@ -273,13 +277,13 @@ fn shrink(mut entries: Vec<Entry>, compresses: bool, slice_bytes: Option<usize>)
     entries
 }
 
-/// Keeps the entries with the lowest keys, up to [`FLUSH_BYTES`], and returns the key at which they then end.
-fn keep_lowest(mut entries: Vec<Entry>, end: Key) -> (Vec<Entry>, Key) {
+/// Keeps the entries with the lowest keys, up to so many bytes, and returns the key at which they then end.
+fn keep_lowest(mut entries: Vec<Entry>, most_bytes: u64, end: Key) -> (Vec<Entry>, Key) {
     entries.sort_unstable_by_key(|entry| entry.name);
     let mut bytes = 0;
     let is_too_much = |entry: &&Entry| {
         bytes += memory_of(std::slice::from_ref(entry));
-        bytes > FLUSH_BYTES && entry.name.key > entries[0].name.key
+        bytes > most_bytes && entry.name.key > entries[0].name.key
     };
     let end = entries.iter().find(is_too_much).map_or(end, |entry| entry.name.key);
     entries.retain(|entry| entry.name.key < end);

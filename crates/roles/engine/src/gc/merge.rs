@@ -183,7 +183,9 @@ impl Merge<'_> {
         let mut next =
             BinaryHeap::from_iter(first_keys.zip(0..).map(|(key, source)| Reverse((key, None, source))));
         let summary = BTreeSet::from_iter(replacer.live_summary().summary);
-        let most_bytes = replacer.output_bytes() * (PASS_BYTES / replacer.output_bytes()).max(1);
+        let outputs =
+            if replacer.ownership.host.buggify() { 1 } else { PASS_BYTES / replacer.output_bytes() };
+        let most_bytes = replacer.output_bytes() * outputs.max(1);
         let (mut survivors, mut live_bytes, mut dead_bytes) = (Vec::new(), 0, 0);
         let (mut step, passed_over) = (Vec::<Survivor>::new(), PassedOver::default());
         while !next.is_empty() && live_bytes < most_bytes && survivors.len() < MOST_ENTRIES {

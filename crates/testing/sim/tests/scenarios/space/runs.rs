@@ -269,3 +269,23 @@ fn a_snapshot_may_be_taken_at_any_step_of_a_flush_or_a_merge() {
         cluster.verify_snapshot(&snapshot, 1);
     });
 }
+
+#[test]
+fn flushes_and_merges_that_take_several_passes_over_their_sources_lose_nothing() {
+    const BLOCKS: u32 = 2048;
+    for seed in 0..3 {
+        let cluster = cluster_that_flushes(seed, seed > 0);
+        // Their limits are then those of one pass.
+        cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
+        let volume = cluster.create_volume("disk", BLOCKS, striped(), false);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..BLOCKS);
+        for stride in [24, 40] {
+            (0..BLOCKS - 8).step_by(stride).for_each(|first| guest.write(first..first + 8));
+            wait_until_flushed(&cluster);
+        }
+        cluster.world.run_for(10 * SECOND);
+        cluster.process(Gateway(0)).crash();
+        cluster.read_back(&volume, 1);
+    }
+}
