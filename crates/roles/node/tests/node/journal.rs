@@ -159,3 +159,28 @@ fn a_page_that_is_torn_while_it_is_written_again_loses_no_slot() {
         }
     }
 }
+
+/// Only the label's format tells a device that an earlier release has formatted from a new one.
+#[test]
+fn a_large_flash_device_keeps_the_journal_that_it_was_formatted_with() {
+    const FORMAT_AT: usize = 8;
+    let fill_with = |format: u8| {
+        let mut rig = Rig::new(1, config(256, 64 << 20, false));
+        rig.process.lose_power();
+        let mut label = rig.flash().read(0, 508);
+        assert_eq!(label[FORMAT_AT], 7);
+        label[FORMAT_AT] = format;
+        label.extend(weir_core::checksum(&label).to_le_bytes());
+        rig.flash().overwrite(0, &label.repeat(16));
+        rig.restart();
+        (0..16).for_each(|piece| rig.append(piece, 1024, 0..1024).unwrap());
+        let fill = (0..3).filter_map(|_| rig.next_heartbeat().load.journal_fill.get().copied()).last();
+        rig.process.lose_power();
+        rig.restart();
+        (0..16).for_each(|piece| rig.read(piece, 0..1024).unwrap());
+        assert_eq!(rig.flash().read(0, 508)[FORMAT_AT], format);
+        fill.unwrap()
+    };
+    let growth = fill_with(6) / fill_with(7);
+    assert!((1.3..1.5).contains(&growth), "a journal of 2.5% is {growth} times as long");
+}
