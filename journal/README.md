@@ -231,6 +231,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A node whose only flash had been drained vouched for nothing after a restart](bugs/drained-flash-vouches-for-nothing.md)
 - [A drain said that a node could be erased while it was still a recorder](bugs/drained-node-still-records.md)
 - [Two drains that never ended](bugs/drains-that-never-end.md)
+- [A clone listed blocks as changed that nobody had written](bugs/dropped-span-with-births.md)
 - [A trim got ENOSPC while nodes came and went](bugs/early-refusal.md)
 - [A shared volume gave EIO to Linux without native multipath](bugs/eio-without-multipath.md)
 - [A backup of a lost store replaced the last good one (M8)](bugs/empty-backup.md)

@@ -10,6 +10,7 @@ use weir_commands::admin::{ExtentReport, ListExtents};
 use weir_core::compat::Added;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Incarnation, Lineage, NodeId, Scheme, VolumeId, slot};
+use weir_format::extent::Key;
 use weir_format::runs::Rectangle;
 use weir_wire::node::log_end::SPARE;
 use weir_wire::types::{Extent, ExtentState};
@@ -182,6 +183,12 @@ impl Extents {
             lineage.spans_within(births.start..ExtentNumber::END).flat_map(|span| self.cold_within(span));
         log.map(|(&id, extent)| (id, extent.rectangle()))
             .chain(cold.filter(move |(_, it)| it.births().start < births.end))
+    }
+
+    /// Whether a version sees an extent with births in one of its spans. That may be a run whose anchor is in a later span.
+    pub fn has_births_in(&self, lineage: &Lineage, span: ExtentSpan) -> bool {
+        Rectangle::new(span.from..span.until, Key::FIRST..Key::END)
+            .is_none_or(|births| self.with_births(lineage, births).next().is_some())
     }
 
     /// Returns the records of the `most` extents with the lowest numbers, in that order.

@@ -212,17 +212,12 @@ impl VersionTree {
         self.insert(head, Version { parent: Some(snapshot), kept_from: cut, ..version });
     }
 
-    /// Adds a head that starts as the snapshot. Spans without extents are left out of its lineage, so that lineages do
-    /// not grow with every rollback for ever.
-    pub fn branch(
-        &mut self,
-        snapshot: VolumeId,
-        head: VolumeId,
-        has_extents: impl FnMut(ExtentSpan) -> bool,
-    ) {
+    /// Adds a head that starts as the snapshot. Spans in which no extent has births are left out of its lineage, so that
+    /// lineages do not grow with every rollback that leaves nothing behind.
+    pub fn branch(&mut self, snapshot: VolumeId, head: VolumeId, has_births: impl FnMut(ExtentSpan) -> bool) {
         let Version { kind, cut: kept_from, ref lineage, .. } = self[snapshot];
         assert_eq!(kind, VersionKind::Snapshot);
-        let lineage = lineage.filtered(has_extents).continued_by(head, kept_from);
+        let lineage = lineage.filtered(has_births).continued_by(head, kept_from);
         let (kind, parent, cut) = (VersionKind::Head, Some(snapshot), ExtentNumber::END);
         self.insert(head, Version { kind, parent, kept_from, cut, lineage });
     }

@@ -38,7 +38,8 @@ impl Versions {
         Branch { snapshot, info, request, named_by, first_id, origin, attachments_revision, is_in_doubt }: Branch,
     ) {
         let (id, tree) = (info.id, &mut self.tree);
-        tree.branch(snapshot, id, |span| extents.within(span).next().is_some());
+        let lineage = tree[snapshot].lineage().clone();
+        tree.branch(snapshot, id, |span| extents.has_births_in(&lineage, span));
         let (keeping, parent) = (tree.keeping(id), &volumes[snapshot].record);
         let info = VolumeInfo { is_snapshot: false, keeping, is_flattening: false, ..info };
         let mut record = parent.copied_as(info, request);

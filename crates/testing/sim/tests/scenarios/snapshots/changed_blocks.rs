@@ -119,3 +119,22 @@ fn flushes_add_nothing_to_the_changes_between_two_snapshots() {
     cluster.close_volumes();
     assert_eq!(cluster.wait("a comparison", compare(&cluster, 1)), expected);
 }
+
+#[test]
+fn a_run_that_joins_the_births_of_two_ancestors_adds_nothing_to_the_changes() {
+    let cluster = Cluster::new(1, Shape { encode_after: 10 * SECOND, ..Shape::roomy(5) });
+    let volume = replicated(&cluster, 3, 64);
+    let write = |blocks| cluster.attach(&volume, 0).write(blocks);
+    write(0..16);
+    let first = cluster.snapshot(&volume, "first");
+    cluster.roll_back_to(&first);
+    cluster.delete_snapshot(&first);
+    write(16..17);
+    let base = cluster.snapshot(&volume, "a");
+    cluster.wait_until("the flushes", || cluster.extents().iter().all(|it| it.id.number.is_cold()));
+    cluster.roll_back_to(&base);
+    write(3..4);
+    cluster.snapshot(&volume, "b");
+    let changed = 3 * 4096..4 * 4096;
+    assert_eq!(cluster.wait("a comparison", compare(&cluster, 1)), Ok(vec![changed]));
+}
