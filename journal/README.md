@@ -181,6 +181,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A backup from before the upgrade was believed while the copies could not be read](bugs/backup-from-before-the-upgrade.md)
 - [The guide's incremental backup built on a broken one](bugs/backup-on-a-broken-one.md)
 - [Two bad sectors on flash kept a node from starting (R9)](bugs/bad-sectors.md)
+- [A read returned its blocks in another order](bugs/blocks-out-of-order.md)
 - [A busy clone's flattening stood still](bugs/busy-flattening-stands-still.md)
 - [A change of a cap refilled its burst](bugs/cap-refills-burst.md)
 - [`10M` meant ten months](bugs/capital-m-meant-months.md)

@@ -79,6 +79,7 @@ impl Harvest {
 
     pub fn into_parts(mut self) -> Parts {
         self.sort();
+        assert!(self.read.is_sorted_by(|one, next| one.0.end <= next.0.start), "a block has been read twice");
         self.read.into_iter().flat_map(|(_, parts)| parts).collect()
     }
 

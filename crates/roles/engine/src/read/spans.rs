@@ -88,9 +88,11 @@ impl Span {
         }
     }
 
-    /// Adds later blocks of the same cold extent, if no slot lies between.
+    /// Adds blocks of the same cold extent, if they come after all its own and no slot lies between. The slots alone do not show
+    /// the order, since one may hold a hundred blocks.
     fn extend(&mut self, first: Location, more: &[(u64, Place)]) -> bool {
-        let is_next = (self.first..=self.first.plus(self.slots)).contains(&first);
+        let is_next =
+            self.blocks().end <= more[0].0 && (self.first..=self.first.plus(self.slots)).contains(&first);
         match &mut self.holds {
             Holds::Cold { blocks, .. } if is_next && blocks.len() + more.len() <= MAX_RUN_BLOCKS as usize => {
                 blocks.extend_from_slice(more);
@@ -104,6 +106,9 @@ impl Span {
     /// Makes the last check: each slot must say that it is the one that was wanted.
     pub fn blocks_in(&self, slots: &Revealed) -> Option<Parts> {
         match &self.holds {
+            Holds::Cold { blocks, .. } if !blocks.is_sorted_by(|one, next| one.0 < next.0) => {
+                panic!("the blocks of a span are out of order: {blocks:?}")
+            }
             &Holds::Log { creator, .. } => {
                 let is_right = |block, nth| slots.record(nth, creator) == Some(Record::Block(block));
                 let block_in = |(block, nth)| is_right(block, nth).then(|| slots.block(nth));

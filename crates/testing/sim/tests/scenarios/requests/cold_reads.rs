@@ -1,12 +1,14 @@
 //! A name is found in its cold extent with one call, whatever news or slots are lost, and is never taken for zeros.
 
+use std::ops::Range;
+
 use weir_core::{ExtentId, Policy};
 use weir_format::extent::Shape as ExtentShape;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Ledger, Shape};
 
 use crate::redundancy::lost_slots::{BLOCKS, NONE, settled, shape, until_whole};
-use crate::{SECOND, copies};
+use crate::{SECOND, copies, plain_client};
 
 fn is_flushed(cluster: &Cluster) -> bool {
     cluster.extents().iter().all(|extent| extent.id.number.is_cold())
@@ -113,4 +115,29 @@ fn a_lost_slot_takes_only_the_compressed_blocks_that_have_bytes_in_it() {
     cluster.first_extent_nodes().into_iter().for_each(|node| disk.rot(node, 20));
     let lost = disk.lost();
     assert!(lost.contains(&20) && (3..=4).contains(&lost.len()), "{lost:?}");
+}
+
+/// A slot holds a hundred of these blocks, and the gateway has room for the places of only the hot ones.
+#[test]
+fn blocks_that_share_a_slot_keep_their_order_when_only_some_of_their_places_are_in_memory() {
+    const GRANULES: u64 = 16;
+    let cluster = Cluster::new(1, Shape { map_cache_bytes: 6 << 10, max_extent_slots: 1024, ..shape(false) });
+    cluster.create_volume("disk", 8 * GRANULES as u32, copies(2), false);
+    let client = plain_client(&cluster, 0, "disk");
+    let contents = |granules: Range<u64>| {
+        Vec::from_iter((8 * granules.start..8 * granules.end).flat_map(|block| [block as u8 + 1; 4096]))
+    };
+    for nth in (0..GRANULES).rev() {
+        cluster.wait("a write", client.write(nth << 15, contents(nth..nth + 1).into())).unwrap();
+    }
+    cluster.wait_until("a flush", || is_flushed(&cluster));
+    let verify = |granules: Range<u64>| {
+        let read = client.read(granules.start << 15, ((granules.end - granules.start) << 15) as u32);
+        assert!(cluster.wait("a read", read).unwrap() == contents(granules.clone()), "{granules:?}");
+    };
+    for first in [1, 6] {
+        [first + 2, first, first + 2, first].into_iter().for_each(|nth| verify(nth..nth + 1));
+        cluster.world.run_for(2 * SECOND);
+        verify(first..first + 3);
+    }
 }
