@@ -70,3 +70,4 @@ would come back from its upgrade with nothing on flash. A device in service gets
 | `what_the_first_two_releases_wrote_reads_the_same_once_it_has_been_refitted` | Waits until every extent is cold, and then adds a crash and a loss |
 | `on_a_full_cell_a_shared_block_cannot_be_overwritten_…`, `a_flatten_whose_room_is_lost_…` | Their nodes are larger by the room that is now kept for indexes. Each still asserts that the cell is full |
 | `clones_take_all_the_space_that_was_offered_…` | Expects 25 slots beyond the offer for each clone, and not 30, since an index takes the rest |
+| The seeds' `wait_until_converted` | Lets a cleaner's plain copies rest while the run is younger than `encode_after`, as it does the log's. Seed 1016 `--upgraded` has an hour of rest, and was given 120 s. `the_logs_of_a_hidden_snapshot_and_of_a_deleted_volume_are_flushed` covers the versions that it had left |

@@ -43,12 +43,15 @@ impl Cluster {
     }
 
     /// Waits until no output is open, and nothing is left that an earlier release has cleaned, squeezed or encoded.
+    /// Plain copies rest for `encode_after` first, whoever wrote them.
     #[track_caller]
     pub fn wait_until_converted(&self) {
+        let may_rest = self.world.elapsed() < self.shape.encode_after;
+        let is_plain = |it: &Extent| it.squeezed_from.is_none() && it.layout.scheme().data_pieces() == 1;
         self.wait_until("all extents to be log or runs", || {
             self.stored_extents().iter().all(|(_, extent)| match extent.origin {
-                Origin::Log => extent.squeezed_from.is_none() && extent.layout.scheme().data_pieces() == 1,
-                Origin::Cleaner => false,
+                Origin::Log => is_plain(extent),
+                Origin::Cleaner => may_rest && is_plain(extent),
                 Origin::Cold(_) => matches!(extent.state, ExtentState::Sealed { .. }),
             })
         });

@@ -212,3 +212,18 @@ fn versions_that_branch_from_merged_runs_each_keep_their_own_blocks_as_their_anc
     cluster.wait_until("the space to come back", || used_blocks(&cluster) < u64::from(BLOCKS) * 15 / 4);
     check_from_cold(&[&clone, &sibling]);
 }
+
+#[test]
+fn the_logs_of_a_hidden_snapshot_and_of_a_deleted_volume_are_flushed() {
+    let cluster = Cluster::new(1, Shape { encode_after: 20 * SECOND, ..shape() });
+    let volume = cluster.create_volume("disk", BLOCKS, striped(), false);
+    cluster.attach(&volume, 0).write(0..64);
+    let template = cluster.snapshot(&volume, "template");
+    let clones = ["one", "two"].map(|name| cluster.clone_snapshot(&template, name));
+    cluster.delete_snapshot(&template);
+    cluster.attach(&volume, 0).write(0..64);
+    cluster.delete_volume(&volume);
+    assert!(cluster.extents().iter().all(|it| !it.id.number.is_cold()));
+    cluster.wait_until("the flushes", || cluster.extents().iter().all(|it| it.id.number.is_cold()));
+    clones.iter().for_each(|clone| _ = cluster.read_back(clone, 1));
+}
