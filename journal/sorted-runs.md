@@ -238,6 +238,13 @@ Over 200 days, writes now cost 43 ms for each MiB with seven snapshots, 50 witho
 A version writes one merge's output at a time, so many tiny merges starved a hot volume with their round trips. Neighbours now go along up to 4 MiB, unless room is short.
 In an overloaded simulated cell, both changes together cut the merged bytes by 17%, and the worst write p99 of ten seconds from 1.6 s to 0.6 s.
 
+## What is open
+
+- **Writers can still wait for seconds.** Five deep fills took a real cell of eight nodes of 768 MiB to its last room, on a loaded machine. The longest stall was 1.5 s in one run and 6.9 s in another, in which flushes found no room for 4 s.
+  A flush asks for room ten times before it is planned again, which is likely a part of that. That cell had room for 4.5% of garbage, and then merged 7.6 bytes for each written.
+- **One volume's merges go no faster than one output at a time,** each with its round trips and its sync.
+- A live slot that is lost and may yet return keeps its whole run from being merged.
+
 ## Replaced tests
 
 | Deleted | Its successor, and why that is as strict |
