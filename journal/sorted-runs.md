@@ -213,6 +213,7 @@ These rules keep a flush from dropping what is needed, and the model does not ha
 | An index costs next to nothing | In cells with extents of 64 slots, a flush made 32 live slots into 36, and full cells refused overwrites | Free space leaves room for indexes, which is 17% there, 2.8% with 256 slots and 0.1% with 4,096. Short extents are put together |
 | Writers are paced by their garbage | A fill has none, and ran at full speed until its copies had taken the room | In a crowded cell, a log that is longer than two flushes also holds its writer to their pace. The longest wait of five simulated fills fell from 925 to 492 ms, and they took 7% longer |
 | The scheduler's duty cycle goes with the cleaner | Eight volumes flushed a few blocks each at the same moment, and a gateway with a narrow link carried a quarter less. Nodes had done the encoding that this replaces | Short flushes and merges that nothing waits for take turns |
+| Background work needs no share of the gateway's network | The flushes of floods filled it, and quiet volumes' p99 rose to 110 ms | While a flood is held back, its flushes and merges count with its requests, and send short parts |
 | The keeper rewrites an extent whose index would be unsafe in a new stripe | It is rare, and copies are always safe | The controller keeps such an extent as copies |
 
 The simulator's guests wrote one word over and over, which compresses to 1%. So no cell would have filled, and an entry would hardly ever have crossed a slot. They now write random bytes, or in most seeds a mixture.

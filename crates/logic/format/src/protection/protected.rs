@@ -16,6 +16,11 @@ impl Protected {
         Self(stored)
     }
 
+    /// Returns some of the slots, which keep the buffer of all.
+    pub fn slice(&self, first: u32, count: u32) -> Self {
+        Self(slot::slice(&self.0, first, count))
+    }
+
     /// Returns each piece's share of slots that begin a row of a stripe. Of a single row, no data is copied but for padding.
     pub fn cut(self, stripe: Stripe) -> Vec<Self> {
         let cut_row = |Row { extent_slots: slots, .. }| {

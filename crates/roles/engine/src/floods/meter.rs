@@ -75,6 +75,10 @@ impl Meter {
         });
     }
 
+    pub fn count_background(&self, network_bytes: u64) {
+        self.period.update(|period| Period { network_bytes: period.network_bytes + network_bytes, ..period });
+    }
+
     pub(super) fn take_report(&self, heaviest_rate: f64, now: Instant) -> Report {
         let (period, elapsed) = (self.period.take(), now - self.since.replace(now));
         let seconds = elapsed.max(Duration::from_millis(1)).as_secs_f64();

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_core::slot::{BLOCK_BYTES, MAX_STORED_SLOTS};
+use weir_core::slot::{self, BLOCK_BYTES, MAX_STORED_SLOTS};
 use weir_core::{ExtentNumber, Heat, Root};
 use weir_format::extent::{Compressor, Key, Name, Subject};
 use weir_format::protection::Revealed;
@@ -163,6 +163,7 @@ impl Flush<'_> {
         let Replacer { ownership, extent_reader, map, scheduler, .. } = self.replacer;
         let _permit =
             scheduler.admit(scheduler::Class::CleaningRead, count.min(SLICE_SLOTS), self.job.urgency).await;
+        self.replacer.keep_to_flood_limit(slot::bytes_of(count.min(SLICE_SLOTS))).await;
         let attempt = async || {
             let read =
                 extent_reader.fetch_remaining(first, count, ReadOptions::plain(Class::Background)).await;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use weir_core::slot::BLOCK_BYTES;
+use weir_core::slot::{self, BLOCK_BYTES};
 use weir_core::{Geometry, Heat, Scheme};
 use weir_format::extent::{ColdExtent, IndexPage, Key, Name, Place, Subject};
 use weir_format::protection::Revealed;
@@ -286,6 +286,7 @@ impl Merge<'_> {
             (self.replacer, self.cursors[source].source.extent);
         let _permit =
             scheduler.admit(scheduler::Class::CleaningRead, slots.len() as u32, self.job.urgency).await;
+        self.replacer.keep_to_flood_limit(slot::bytes_of(slots.len() as u32)).await;
         let attempt = async || {
             extent_reader.fetch_cold(extent, slots.clone(), ReadOptions::plain(Class::Background)).await
         };

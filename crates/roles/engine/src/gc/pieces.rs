@@ -25,6 +25,29 @@ impl Part {
         scheme.data_pieces() as u32 * MAX_CALL_SLOTS
     }
 
+    /// Returns how many slots each piece gets.
+    pub fn piece_slots(&self) -> u32 {
+        slot::count(&self.units[0])
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.units.iter().map(|unit| unit.len() as u64).sum()
+    }
+
+    /// Cuts it into parts that give each piece at most so many slots.
+    pub fn split(self, most_slots: u32) -> Vec<Self> {
+        let part_from = |first: u32| {
+            let count = most_slots.min(self.piece_slots() - first);
+            let heat_of =
+                |heat: &Vec<Heat>| heat.iter().copied().skip(first as usize).take(count as usize).collect();
+            Self {
+                units: self.units.iter().map(|unit| unit.slice(first, count)).collect(),
+                heats: self.heats.iter().map(heat_of).collect(),
+            }
+        };
+        (0..self.piece_slots()).step_by(most_slots as usize).map(part_from).collect()
+    }
+
     /// Computes the parity, which takes too long for a volume's thread. The `heat` is that of each slot.
     pub fn of(scheme: Scheme, slots: Protected, heat: &[Heat]) -> Self {
         assert_eq!(slot::count(&slots) as usize, heat.len(), "each slot has its heat");
@@ -68,7 +91,7 @@ impl Pieces {
     /// Sends the next part at once. When the `last` has been answered, every piece is durable.
     pub fn put(&mut self, part: Part, last: bool) -> impl Future<Output = Result<(), Unwritten>> + use<> {
         let (capacity_slots, at, is_urgent) = (self.capacity_slots, self.sent_slots, self.is_urgent);
-        self.sent_slots += slot::count(&part.units[0]);
+        self.sent_slots += part.piece_slots();
         let nearest = self.pieces.iter().min_by_key(|(_, node)| node.rank()).map(|&(piece, _)| piece);
         let put = |((piece, node), (unit, heat)): (&(PieceId, Rc<Node>), _)| {
             // Only the copy that is read belongs on flash.

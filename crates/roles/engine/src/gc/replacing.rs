@@ -4,7 +4,7 @@
 //! and the controller deletes an output that was still open.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,6 +22,7 @@ use weir_format::runs::{Order, Rectangle, Replacement};
 use weir_host::{Backoff, Instant};
 use weir_wire::control::Garbage;
 use weir_wire::control::runs::{DropOutput, OpenOutput, Replace};
+use weir_wire::node::MAX_CALL_SLOTS;
 use weir_wire::types::lost_slots::LostSlots;
 use weir_wire::types::{Extent, ExtentState};
 
@@ -33,6 +34,7 @@ use super::{Accounting, Checkpointer};
 use crate::error::IoError;
 use crate::extents::Extents;
 use crate::fetch::{ExtentReader, Failed, Retry};
+use crate::floods::Meter;
 use crate::map::PagedMap;
 use crate::ownership::Ownership;
 use crate::read::Reader;
@@ -41,6 +43,8 @@ use crate::scheduler::{Scheduler, Urgency};
 /// Entries go to the pool this many at a time, and clients' requests go first after each such step.
 pub(super) const ENTRIES_PER_STEP: usize = 512;
 const STEPS_AHEAD: usize = 4;
+/// A whole part would hold up quiet volumes for as long as the network takes to carry it.
+const PIECE_SLOTS_IN_A_FLOOD: u32 = 32;
 const ATTEMPTS_PER_READ: u32 = 3;
 /// What has been read is kept while room is asked for so often.
 const ATTEMPTS_TO_OPEN: u32 = 10;
@@ -57,6 +61,7 @@ pub struct Replacer {
     pub(super) checkpointer: Rc<Checkpointer>,
     pub(super) accounting: Rc<Accounting>,
     pub(super) scheduler: Rc<Scheduler>,
+    meter: Rc<Meter>,
     serial: Cell<u64>,
     /// The node that has failed the last output.
     to_avoid: Cell<Option<NodeId>>,
@@ -127,6 +132,7 @@ impl Replacer {
         reader: Rc<Reader>,
         checkpointer: Rc<Checkpointer>,
         scheduler: Rc<Scheduler>,
+        meter: Rc<Meter>,
     ) -> Self {
         let accounting = checkpointer.accounting.clone();
         let Accounting { ownership, extents, map, .. } = &*accounting;
@@ -139,6 +145,7 @@ impl Replacer {
             checkpointer,
             accounting,
             scheduler,
+            meter,
             serial: Cell::new(0),
             to_avoid: Cell::new(None),
             held: RefCell::default(),
@@ -158,6 +165,15 @@ impl Replacer {
         let (failures, until) = held.entry(source).or_default();
         (*failures, *until) = (*failures + 1, self.ownership.host.now() + HOLD.after(*failures));
         Stop::Failed
+    }
+
+    /// What is moved for a [flood](crate::floods) passes through the same network as its requests, and counts with them.
+    pub(super) async fn keep_to_flood_limit(&self, bytes: u64) {
+        let host = &self.ownership.host;
+        if self.meter.is_limited() {
+            host.sleep_until(self.meter.take_turn(bytes, host.now())).await;
+            self.meter.count_background(bytes);
+        }
     }
 
     /// Tries a read a few times, and then holds its source.
@@ -341,23 +357,24 @@ impl Replacer {
         step: &mut Vec<Entry>,
         steps: &mut mpsc::Receiver<Result<Vec<Entry>, Stop>>,
     ) -> Result<(Packed, usize), Stop> {
-        let (host, mut count, mut in_flight) = (&self.ownership.host, 0, None);
+        let (host, mut count, mut in_flight) = (&self.ownership.host, 0, VecDeque::new());
         let unwritten = |Unwritten(node)| {
             self.to_avoid.set(Some(node));
             Stop::Failed
         };
         // The next part is sent before the last has been answered, so that no spindle has to come back for it.
         let mut send = async |parts: Vec<Part>, is_the_end: bool| {
+            let most_slots = if self.meter.is_limited() { PIECE_SLOTS_IN_A_FLOOD } else { MAX_CALL_SLOTS };
+            let parts = Vec::from_iter(parts.into_iter().flat_map(|part| part.split(most_slots)));
             for (parts_left, part) in (0..parts.len()).rev().zip(parts) {
-                let sent = pieces.put(part, is_the_end && parts_left == 0);
-                if let Some(earlier) = in_flight.replace(sent) {
-                    earlier.await.map_err(unwritten)?;
+                let last = is_the_end && parts_left == 0;
+                self.keep_to_flood_limit(part.bytes()).await;
+                in_flight.push_back((part.piece_slots(), pieces.put(part, last)));
+                while in_flight.iter().map(|it| it.0).sum::<u32>() > if last { 0 } else { MAX_CALL_SLOTS } {
+                    in_flight.pop_front().expect("some slots are in flight").1.await.map_err(unwritten)?;
                 }
             }
-            match in_flight.take_if(|_| is_the_end) {
-                Some(last) => last.await.map_err(unwritten),
-                None => Ok(()),
-            }
+            Ok::<_, Stop>(())
         };
         loop {
             if step.is_empty() {

@@ -143,7 +143,7 @@ pub struct Volume {
     has_surveyor: Cell<bool>,
     has_flattener: Cell<bool>,
     pub stats: IoStats,
-    pub meter: Meter,
+    pub meter: Rc<Meter>,
     used_at: Cell<Instant>,
     /// When the controller last asked to seal an extent that the policy does not allow.
     found_outdated_at: Cell<Option<Instant>>,
@@ -214,8 +214,14 @@ impl Volume {
             accounting.clone(),
             scheduler.clone(),
         ));
-        let replacer =
-            Replacer::new(extent_reader.clone(), reader.clone(), checkpointer.clone(), scheduler.clone());
+        let meter = Rc::new(Meter::new(host.now()));
+        let replacer = Replacer::new(
+            extent_reader.clone(),
+            reader.clone(),
+            checkpointer.clone(),
+            scheduler.clone(),
+            meter.clone(),
+        );
         Self {
             keeper: Keeper::new(log.clone(), replacer),
             cutter: Cutter::new(
@@ -236,7 +242,7 @@ impl Volume {
             has_surveyor: Cell::new(false),
             has_flattener: Cell::new(false),
             stats: IoStats::new(move |tally| shared.add_tally(id, &tally)),
-            meter: Meter::new(host.now()),
+            meter,
             used_at: host.now().into(),
             found_outdated_at: Cell::default(),
             request_count: Cell::new(0),

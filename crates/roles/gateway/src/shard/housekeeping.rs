@@ -68,7 +68,7 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
             cell.nodes.review_lateness(TICK);
             notice_returns(routes, cell);
         }
-        shard.flood_control.review(volumes.iter().map(|volume| &volume.meter), host.now());
+        shard.flood_control.review(volumes.iter().map(|volume| &*volume.meter), host.now());
         volumes.iter().for_each(|volume| volume.reader.pause_read_ahead(volume.meter.is_limited()));
         let traffic = Traffic::of(volumes.iter().map(|volume| volume.take_request_count()));
         host.note_streams(traffic.streams);
