@@ -131,6 +131,9 @@ fn blocks_that_share_a_slot_keep_their_order_when_only_some_of_their_places_are_
         cluster.wait("a write", client.write(nth << 15, contents(nth..nth + 1).into())).unwrap();
     }
     cluster.wait_until("a flush", || is_flushed(&cluster));
+    // This moves the map to another extent, so that reading its leaf does not bring the index page back.
+    cluster.wait("a write", client.write(0, contents(0..1).into())).unwrap();
+    cluster.wait_until("another flush", || is_flushed(&cluster));
     let verify = |granules: Range<u64>| {
         let read = client.read(granules.start << 15, ((granules.end - granules.start) << 15) as u32);
         assert!(cluster.wait("a read", read).unwrap() == contents(granules.clone()), "{granules:?}");
