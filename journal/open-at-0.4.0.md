@@ -6,7 +6,7 @@
 ## Seeds that fail at ee7f6f6c
 
 Of 1,515 new seeds of eight kinds, these 7 failed, and they fail in the same way at 14bbf5b8. No checker reported a lost write or a wrong byte. That is one in 216, where 0.3.1 had one in 850 on another mix of kinds.
-Their logs were read at 14bbf5b8, and neither the simulator nor the product was changed for them.
+Their logs were read at 14bbf5b8, and only one has led to a change.
 
 | Seed | Failure | What its log shows |
 |---|---|---|
@@ -15,7 +15,7 @@ Their logs were read at 14bbf5b8, and neither the simulator nor the product was 
 | `660100102` | g0 answered no write of v0 within 15 s of the last fault | The store's validation took 8 s, and then other writers took the volume from the trial three times |
 | `660500271 --nvme` | No read within 15 s of the last fault | A blackout destroyed a node. Status advised `weir go-on`, which the simulated operator gives only at the seed's end |
 | `660500125 --nvme` | A volume was not read back in 120 s | A blackout destroyed two of three recorders. Status advised `weir go-on`, but only `weir node forget` helps then, which another warning says |
-| `660300015 --commands` | No read within 15 s of the last fault | The store was lost while two of four nodes ran without their disks. Status asks for `weir metadata recover`, which the simulated operator does not give |
+| `660300015 --commands` | No read within 15 s of the last fault | The store was lost while two nodes waited for other disks, since an older store had turned theirs away. Its recovery waited for their copies. Seed 4 of `--bad-sectors` later showed the same, and a node now opens its disks again when no controller answers |
 | `660700119 --bad-sectors` | Blank disks were not added in 120 s | A node has a copy of another's flash, and is rightly turned away. The simulated operator does not erase it |
 
 ## The outside checks

@@ -219,6 +219,8 @@ impl Search {
         let (name, address) = (self.config.name.clone(), self.config.advertise.clone());
         let question = WhichDisks { gate: Gate::early(), name, address, found: applicant };
         let Ok(recorded) = self.host.timeout(ANSWERED_WITHIN, controllers.call(&question)).await else {
+            // The store that has turned these disks away may have been lost since, and its recovery waits for their copy.
+            self.tried.clear();
             return Ok(None);
         };
         match recorded {
