@@ -260,3 +260,5 @@ In an overloaded simulated cell, both changes together cut the merged bytes by 1
 | Two tests of `long_stripes` waited until the long stripes were gone | All cold stripes are long now, so they wait until the garbage is within 10% and 25% |
 
 The scene of `takeovers::hand_over` got more flash. It needs a log without a checkpoint, and a full journal now causes one.
+The spindle's half of `blank_disks::no_command_gives_up_last_copies_unasked` now waits for a flush, since a log stays on
+flash. Its assertions are the same.

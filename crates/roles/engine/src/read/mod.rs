@@ -102,6 +102,8 @@ pub struct Reader {
     /// The reads under way that keep rewritten blocks on flash.
     warming_reads: Cell<u32>,
     blocks_ahead: AheadBudget,
+    /// A moving average of the slots that are fetched for each block, which compression makes less than one.
+    slots_per_block: Cell<f32>,
 }
 
 impl Reader {
@@ -129,6 +131,7 @@ impl Reader {
             due: Due::default(),
             warming_reads: Cell::new(0),
             blocks_ahead,
+            slots_per_block: Cell::new(1.0),
         })
     }
 

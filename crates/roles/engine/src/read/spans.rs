@@ -23,6 +23,9 @@ use crate::fetch::{Failed, Listing, ReadOptions, unpack};
 use crate::stopwatch;
 
 const LOOKUPS_AT_ONCE: usize = 64;
+const SPANS_IN_MEAN: f32 = 16.0;
+/// However well a block compresses, it takes a thread's time, which the flood limit also guards.
+const LEAST_SLOTS_PER_BLOCK: f32 = 1.0 / 8.0;
 
 pub(super) type Spans = SmallVec<[Span; 1]>;
 
@@ -179,7 +182,16 @@ impl Reader {
                 matches!(&next.holds, Holds::Cold { blocks, .. } if last.extend(next.first, blocks))
             });
         }
+        for span in &spans {
+            let latest = (span.slots as f32 / span.block_count() as f32).min(1.0);
+            self.slots_per_block.update(|mean| mean + (latest - mean) / SPANS_IN_MEAN);
+        }
         spans
+    }
+
+    /// Estimates what nodes send for a read of so many bytes.
+    pub fn stored_bytes_of(&self, bytes: u64) -> u64 {
+        (bytes as f32 * self.slots_per_block.get().max(LEAST_SLOTS_PER_BLOCK)) as u64
     }
 
     /// Adds the spans of as much of a run as needs no read of an index, and returns the rest.

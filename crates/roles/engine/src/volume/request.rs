@@ -335,7 +335,10 @@ impl Volume {
     }
 
     fn network_bytes(&self, operation: Operation, bytes: u64) -> u64 {
-        bytes * if operation.writes() { self.ownership.limits.policy().copies().into() } else { 1 }
+        match operation.writes() {
+            true => bytes * u64::from(self.ownership.limits.policy().copies()),
+            false => self.reader.stored_bytes_of(bytes),
+        }
     }
 
     async fn wait_out_backpressure(

@@ -86,9 +86,15 @@ fn a_late_disk_is_used_again_however_late_and_whether_or_not_its_node_runs() {
 #[test]
 fn no_command_gives_up_last_copies_unasked() {
     for (path, tier) in FIRST_DISKS {
-        let (cluster, volume) = with_data(Cluster::new(1, shape(5, 1)), 2);
+        // Only what has been flushed is sure to lie on a spindle.
+        let is_flushed = tier == Tier::Slow;
+        let shape = if is_flushed { Shape { encode_after: SECOND, ..shape(5, 1) } } else { shape(5, 1) };
+        let (cluster, volume) = with_data(Cluster::new(1, shape), 2);
         cluster.attach(&volume, 0).write(0..16);
-        let newest = cluster.extents().pop().unwrap();
+        if is_flushed {
+            cluster.wait_until("a flush", || cluster.extents().iter().all(|it| it.id.number.is_cold()));
+        }
+        let newest = cluster.extents().into_iter().rfind(|it| it.id.number.is_cold() == is_flushed).unwrap();
         let [late, gone] = [0, 1].map(|copy| newest.nodes[copy][1..].parse().unwrap());
         cluster.process(Gateway(0)).lose_power();
         cluster.process(Node(gone)).lose_power();
