@@ -262,3 +262,10 @@ In an overloaded simulated cell, both changes together cut the merged bytes by 1
 The scene of `takeovers::hand_over` got more flash. It needs a log without a checkpoint, and a full journal now causes one.
 The spindle's half of `blank_disks::no_command_gives_up_last_copies_unasked` now waits for a flush, since a log stays on
 flash. Its assertions are the same.
+
+## The flood limit
+
+Flushes and merges first passed it by, and quiet volumes beside a full network had a p99 of 110 ms. They now take turns with
+the flood's requests, in small parts. That alone changed nothing. Reads were counted at their size before compression, one
+burst at the start set the limit's floor above the link's rate, and a flood whose writes waited for its flush was freed of
+the limit. All three are mended. Only the simulator has tested this.

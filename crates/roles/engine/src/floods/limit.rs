@@ -63,6 +63,7 @@ impl Sum for Report {
 pub struct RateLimit {
     in_force: Option<InForce>,
     heaviest_rate: f64,
+    last_total_rate: f64,
     stepped_at: Instant,
     left_alone_until: Instant,
 }
@@ -72,7 +73,6 @@ struct InForce {
     rate: f64,
     /// The most that the floods have moved together, since just before the limit began.
     best_total_rate: f64,
-    last_total_rate: f64,
     calm_steps: u32,
     /// The share of quiet requests that were delayed before the limit, and for how many steps it has failed to halve that.
     delayed_share_before: f64,
@@ -92,6 +92,17 @@ impl RateLimit {
                 self.left_alone_until = now + LEFT_ALONE_FOR;
             }
             (self.heaviest_rate, self.stepped_at) = (report.heaviest_rate, now);
+            self.last_total_rate = report.total_rate;
+            eprintln!(
+                "DBG {:?} floods {} total {:.0} heavy {:.0} quiet {}/{} limit {:?}",
+                now,
+                report.floods,
+                report.total_rate / 1e6,
+                report.heaviest_rate / 1e6,
+                report.delayed_requests,
+                report.quiet_requests,
+                self.in_force.map(|l| ((l.rate / 1e6) as u32, (l.best_total_rate / 1e6) as u32))
+            );
         }
         self.in_force.map(|limit| limit.rate)
     }
@@ -101,16 +112,14 @@ impl RateLimit {
         let is_congested = delayed_requests > (quiet_requests / QUIET_PER_DELAYED).max(1);
         let unlimited = InForce {
             rate: heaviest_rate,
-            best_total_rate: total_rate,
-            last_total_rate: total_rate,
+            best_total_rate: 0.0,
             calm_steps: 0,
             delayed_share_before: report.delayed_share(),
             useless_steps: 0,
         };
         let mut limit = self.in_force.or(is_congested.then_some(unlimited)).filter(|_| floods > 0)?;
         // Behind a long queue answers come in bursts, so one step may count far more than the path carries.
-        limit.best_total_rate = limit.best_total_rate.max(total_rate.min(limit.last_total_rate));
-        limit.last_total_rate = total_rate;
+        limit.best_total_rate = limit.best_total_rate.max(total_rate.min(self.last_total_rate));
         let was_congested = self.in_force.is_some() && limit.calm_steps == 0;
         limit.calm_steps = if is_congested { 0 } else { limit.calm_steps + 1 };
         let least_total_rate = LEAST_SHARE_KEPT * limit.best_total_rate;

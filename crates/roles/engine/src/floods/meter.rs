@@ -34,6 +34,7 @@ struct Period {
     byte_seconds: f64,
     timed_requests: u32,
     delayed_requests: u32,
+    has_background: bool,
 }
 
 impl Meter {
@@ -72,18 +73,25 @@ impl Meter {
             byte_seconds: period.byte_seconds + bytes as f64 * took.as_secs_f64(),
             timed_requests: period.timed_requests + u32::from(is_timed),
             delayed_requests: period.delayed_requests + u32::from(is_timed && was_delayed),
+            ..period
         });
     }
 
+    /// Counts what a flush or a merge has moved while the volume was limited.
     pub fn count_background(&self, network_bytes: u64) {
-        self.period.update(|period| Period { network_bytes: period.network_bytes + network_bytes, ..period });
+        self.period.update(|period| Period {
+            network_bytes: period.network_bytes + network_bytes,
+            has_background: true,
+            ..period
+        });
     }
 
     pub(super) fn take_report(&self, heaviest_rate: f64, now: Instant) -> Report {
         let (period, elapsed) = (self.period.take(), now - self.since.replace(now));
         let seconds = elapsed.max(Duration::from_millis(1)).as_secs_f64();
         let rate = period.network_bytes as f64 / seconds;
-        self.is_flood.set(period.byte_seconds / seconds >= FLOOD_BYTES_IN_FLIGHT);
+        // A flood's writes may wait for its flush for a whole period, and that must not free the flush of the limit.
+        self.is_flood.set(period.byte_seconds / seconds >= FLOOD_BYTES_IN_FLIGHT || period.has_background);
         match self.is_flood.get() {
             true => Report { floods: 1, total_rate: rate, heaviest_rate: rate, ..Report::default() },
             false if rate * FLOOD_PER_QUIET < heaviest_rate => Report {
