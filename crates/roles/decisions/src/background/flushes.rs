@@ -235,7 +235,13 @@ impl Rewrites {
             let is_pressed = is_hurried
                 || env.space.is_held_up_by_swelling(log.volume)
                 || log.young_slots() >= pressed_from_slots;
-            let last = log.young.iter().find(|it| is_pressed || it.number < due.young.end || age(it) >= rest);
+            let has_room = env.space.has_room_for_flushes(env.volumes[log.volume].record.info.policy);
+            let last = log
+                .young
+                .iter()
+                .find(|it| is_pressed || it.number < due.young.end || age(it) >= rest)
+                .filter(|_| has_room);
+            let is_withdrawn = !has_room && !due.young.is_empty();
             let first = log.young.last().filter(|_| last.is_some());
             due.young =
                 first.zip(last).map_or(none, |(first, last)| first.number..ExtentNumber(last.number.0 + 1));
@@ -286,8 +292,8 @@ impl Rewrites {
                     old_turns -= usize::from(next.is_some());
                 }
             }
-            due.told.take_if(|_| due.young.end > before.0 || due.old_below > before.1);
-            if due.first_young.or(due.first_old).is_some() || due.clear.is_some() {
+            due.told.take_if(|_| is_withdrawn || due.young.end > before.0 || due.old_below > before.1);
+            if due.first_young.or(due.first_old).is_some() || due.clear.is_some() || is_withdrawn {
                 self.flushes.due.insert(log.volume, due);
             }
         }

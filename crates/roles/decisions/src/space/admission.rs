@@ -110,9 +110,9 @@ impl SpaceAccounts {
             level.capacity_after_losses =
                 [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
         }
-        self.count_promises(volumes);
         self.note_change(u64::MAX);
         self.evaluate_stripes(volumes, versions);
+        self.count_promises(volumes);
     }
 
     pub fn watch_room(&mut self, now: Instant, volumes: &mut Volumes) {

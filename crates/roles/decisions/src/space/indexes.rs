@@ -14,8 +14,8 @@ use crate::ownership::{Volume, Volumes};
 const BORNE_BY_RESERVE: f64 = 0.013;
 
 impl SpaceAccounts {
-    /// Returns the most slots that indexes take for each slot of data in this scheme.
-    fn index_share(&self, policy: Policy, scheme: Scheme) -> f64 {
+    /// Returns the slots that the index of a full extent takes for each slot of data in this scheme.
+    fn least_index_share(&self, policy: Policy, scheme: Scheme) -> f64 {
         if !self.has_runs() {
             return 0.0;
         }
@@ -24,15 +24,20 @@ impl SpaceAccounts {
             Scheme::Stripe(_) => self.settings.max_output_slots(policy),
         };
         let data_slots = u64::from(capacity_slots).saturating_sub(Packer::capacity_for(scheme, 0, 0)).max(1);
-        let when_full = f64::from(Packer::usual_overhead_slots(scheme)) / data_slots as f64;
+        f64::from(Packer::usual_overhead_slots(scheme)) / data_slots as f64
+    }
+
+    /// Returns the share that room is kept for.
+    fn index_share(&self, policy: Policy, scheme: Scheme) -> f64 {
+        let when_full = self.least_index_share(policy, scheme);
         when_full.max(2.0 * when_full - BORNE_BY_RESERVE)
     }
 
     /// Returns the raw bytes that indexes may yet take for the data that is stored.
-    pub(super) fn index_bytes(&self, volumes: &Volumes) -> u64 {
+    pub(super) fn index_bytes(&self, volumes: &Volumes, cold_scheme: impl Fn(Policy) -> Scheme) -> u64 {
         let lacking_bytes = |(_, volume): (_, &Volume)| {
             let (policy, kept) = (volume.record.info.policy, volume.kept);
-            let scheme = self.cold_scheme(policy);
+            let scheme = cold_scheme(policy);
             let taken_slots = kept.cold_extents * u64::from(Packer::usual_overhead_slots(scheme));
             let data_slots = volume.live_slots().saturating_sub(taken_slots);
             let slots = data_slots as f64 * self.index_share(policy, scheme) - taken_slots as f64;
@@ -45,6 +50,11 @@ impl SpaceAccounts {
     pub(super) fn less_indexes(&self, copies: u8, bytes: u64) -> u64 {
         ((bytes / BLOCK_BYTES as u64) as f64 / (1.0 + self.index_share_of_copies(copies))) as u64
             * BLOCK_BYTES as u64
+    }
+
+    /// Returns the same for data that ends in `scheme`, as an estimate.
+    pub(super) fn less_indexes_in(&self, policy: Policy, scheme: Scheme, bytes: u64) -> u64 {
+        (bytes as f64 / (1.0 + self.least_index_share(policy, scheme))) as u64
     }
 
     /// Returns the room that some new data takes together with its indexes.

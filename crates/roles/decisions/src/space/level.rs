@@ -230,6 +230,16 @@ impl Level {
         (self.extent_bytes / 4).max(self.asked_checkpoint_bytes.min(self.extent_bytes * 3 / 4))
     }
 
+    /// Cleaning leaves some bare room to trims, since a victim may give its room back on other nodes than those that have run out.
+    pub(super) fn bare_cleaning_floor_bytes(&self) -> u64 {
+        self.bare_checkpoint_bytes() + self.extent_bytes / 4
+    }
+
+    /// Returns the bare room that it takes to clean a largest extent.
+    pub(super) fn bare_cleaning_bytes(&self) -> u64 {
+        self.bare_cleaning_floor_bytes() + self.extent_bytes
+    }
+
     pub(super) fn can_checkpoint(&self) -> bool {
         self.free_bytes >= self.asked_checkpoint_bytes
     }

@@ -42,6 +42,7 @@ impl SpaceAccounts {
             if let Some((suspects @ [_, ..], extents)) = suspects {
                 let after = self.level_without(volumes, copies, suspects);
                 level.unstriping_bytes = level.unstriping_bytes.max(after.unstriping_bytes);
+                level.index_bytes = level.index_bytes.max(after.index_bytes);
                 let left_bytes =
                     self.free_bytes_after_losing(volumes, extents, suspects, Scheme::Copies(copies));
                 level.reachable_bytes = level.reachable_bytes.min(left_bytes);
@@ -79,10 +80,12 @@ impl SpaceAccounts {
         let Some(scheme) = stripe.filter(is_useful).map(Scheme::Stripe) else { return promised_bytes };
         // New data arrives as copies, so it is their reserve that stays free.
         let kept_bytes = level.new_data_floor_bytes().saturating_mul(copies.into());
-        let gained_bytes = backlog.encoding_gain_bytes as f64 - kept_bytes as f64;
+        let gained_bytes =
+            (backlog.encoding_gain_bytes + self.sure_bytes(volumes)) as f64 - kept_bytes as f64;
         let room_bytes = self.map.free_bytes(scheme) as f64 + gained_bytes / scheme.expansion();
         let piece_slots = scheme.piece_slots(self.settings.max_extent_slots);
         let block_bytes = slot::slots_in(room_bytes as u64, piece_slots) * BLOCK_BYTES as u64;
-        less_block_maps(block_bytes).max(promised_bytes)
+        let policy = Policy::new(copies, stripe).expect("the stripe is that of a policy");
+        less_block_maps(self.less_indexes_in(policy, scheme, block_bytes)).max(promised_bytes)
     }
 }

@@ -14,6 +14,8 @@ use crate::extents::Extents;
 use crate::membership::Membership;
 use crate::ownership::Volumes;
 
+/// Work that is cut into shorter outputs may take more room for their indexes than it frees.
+const WORTHWHILE_OUTPUT_SLOTS: u32 = 48;
 /// Extents shrink with the room that is left, down to this. Only those in the last reserve are smaller.
 const MIN_SLOTS: u32 = 16;
 /// Out of the GC reserve, a checkpoint or trim gets the size that it asks for up to this, and otherwise [`MIN_SLOTS`].
@@ -113,6 +115,7 @@ impl SpaceAccounts {
     ) -> Option<Extent> {
         let least_slots = call.least_slots;
         let slots = call.slots.min(self.settings.max_output_slots(policy)).max(least_slots);
+        let worthwhile_slots = WORTHWHILE_OUTPUT_SLOTS.clamp(least_slots, slots);
         let open = Open {
             volume: call.volume,
             epoch: call.epoch,
@@ -122,7 +125,7 @@ impl SpaceAccounts {
             waiting_slots: match call.slots == slots {
                 true => slots,
                 false => {
-                    self.merge_room_slots(volumes, policy).clamp(least_slots.into(), slots.into()) as u32
+                    self.merge_room_slots(volumes, policy).clamp(worthwhile_slots.into(), slots.into()) as u32
                 }
             },
             avoid: call.avoid.clone(),
@@ -133,7 +136,7 @@ impl SpaceAccounts {
             garbage: call.garbage,
         };
         let allowed = self.allowed_slots(volumes, policy, Grade::Gc, &open)?;
-        let wish = Wish { open: &open, policy, least_slots };
+        let wish = Wish { open: &open, policy, least_slots: worthwhile_slots };
         let mut placement = self.find_placement(cx, nodes, volumes, allowed, &wish).or_else(|| {
             let is_any_use = self.stands_still(cx.now, extents, policy.copies());
             let wish =

@@ -1,7 +1,7 @@
 //! Adds up the room that volumes have been promised, from their records alone. It raises the [floors](super::level) of
 //! everything else that takes room or capacity.
 
-use weir_core::{NodeId, Policy};
+use weir_core::{NodeId, Policy, Scheme};
 use weir_placement::{NoGain, stripe_gain};
 
 use super::SpaceAccounts;
@@ -20,7 +20,7 @@ impl SpaceAccounts {
                 .saturating_add(with_indexes(head.flattening_bytes()).saturating_sub(unused_bytes));
         }
         let unstriping_bytes = unstriping_bytes(volumes, &self.map.domain_capacities());
-        let index_bytes = self.index_bytes(volumes);
+        let index_bytes = self.index_bytes(volumes, |policy| self.cold_scheme(policy));
         for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES.map(u64::from)) {
             level.reserved_bytes = reserved_bytes / copies;
             level.flattening_bytes = flattening_bytes / copies;
@@ -33,6 +33,11 @@ impl SpaceAccounts {
     pub(super) fn level_on(&self, volumes: &Volumes, copies: u8, capacities: &[u64]) -> Level {
         let mut level = *self.level(copies);
         level.unstriping_bytes = unstriping_bytes(volumes, capacities) / u64::from(copies);
+        let cold_scheme = |policy: Policy| {
+            let stripe = policy.stripe().filter(|&it| stripe_gain(capacities, it, policy.copies()).is_ok());
+            stripe.map_or(Scheme::Copies(policy.copies()), Scheme::Stripe)
+        };
+        level.index_bytes = self.index_bytes(volumes, cold_scheme) / u64::from(copies);
         level
     }
 

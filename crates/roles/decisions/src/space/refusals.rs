@@ -20,6 +20,8 @@ const TIMEOUT_WITHOUT_ROOM: Duration = Duration::from_secs(10);
 /// A round of cleaning that fills several of the largest extents frees nothing until its end. So each extent counts as
 /// progress, but only for this long after room last came back.
 const LONGEST_ROUND: Duration = Duration::from_secs(120);
+/// Where room is short after a loss, trims leave it to cleaning until that has made no progress for this long.
+const TRIMS_GIVE_WAY_FOR: Duration = Duration::from_secs(1);
 /// A log that waits asks many times a second, so after this long nobody is waiting.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
@@ -118,6 +120,11 @@ impl SpaceAccounts {
             && waits.any(|wait| {
                 wait.is_current(now) && wait.asked_at >= wait.progressed_at + TIMEOUT_WITHOUT_ROOM
             })
+    }
+
+    pub(super) fn have_trims_waited_in_vain(&self, now: Instant, policy: Policy) -> bool {
+        let [_, trims, _] = self.waits[Self::index_of(policy.copies())].0;
+        trims.is_some_and(|wait| wait.is_current(now) && now - wait.progressed_at >= TRIMS_GIVE_WAY_FOR)
     }
 
     /// Whether clients of volumes with so many copies have lately been refused for want of an extent.

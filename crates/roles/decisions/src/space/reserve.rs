@@ -55,6 +55,8 @@ impl SpaceAccounts {
         let is_for_clients = matches!(purpose, Purpose::Writes | Purpose::Growth | Purpose::CopyingOut);
         if is_for_clients || !self.is_broken(policy) || self.may_free_nothing(purpose) {
             Limits::above(Mode::KeepHeadroom, self.floors(volumes, Level::last_bytes))
+        } else if purpose == Purpose::Trims && self.has_garbage_to_merge(volumes) {
+            Limits::in_bare_room(self.level(policy.copies()).bare_cleaning_bytes())
         } else {
             Limits::in_bare_room(self.level(policy.copies()).extent_bytes)
         }
@@ -77,8 +79,12 @@ impl SpaceAccounts {
         {
             return SmallVec::new();
         }
+        // Trims go first only once that has freed nothing. Their pages stay, and could leave no room for any output.
+        let spares_cleaning =
+            self.has_garbage_to_merge(volumes) && !self.have_trims_waited_in_vain(now, policy);
+        let last_of_bare_room = || Self::last_of_bare_room(level, nodes, open.purpose, spares_cleaning);
         if self.is_broken(policy) {
-            return Self::last_of_bare_room(level, nodes, open.purpose).collect();
+            return last_of_bare_room().collect();
         }
         let victim_slots = match open.number.is_cold() {
             true => (f64::from(open.waiting_slots) / self.stripe_factor(policy)) as u32,
@@ -120,9 +126,20 @@ impl SpaceAccounts {
         };
         let within =
             Limits::above(Mode::KeepHeadroom, self.floors(volumes, |level| floor(&level.for_opening(open))));
-        let beyond =
-            Self::last_of_bare_room(level, nodes, open.purpose).filter(|_| level.has_lost_its_reserve(now));
+        let beyond = last_of_bare_room().filter(|_| level.has_lost_its_reserve(now));
         [within].into_iter().chain(beyond).collect()
+    }
+
+    /// A flush into copies adds an index, and the pieces that its log has lost. After a loss, trims and cleaning may need that room.
+    pub fn has_room_for_flushes(&self, policy: Policy) -> bool {
+        let level = self.level(policy.copies());
+        (level.fault_at.is_none() && !self.is_broken(policy))
+            || level.bare_room_bytes.is_some_and(|bytes| bytes >= level.growth_bytes)
+            || matches!(self.cold_scheme(policy), Scheme::Stripe(_))
+    }
+
+    fn has_garbage_to_merge(&self, volumes: &Volumes) -> bool {
+        self.has_runs() && volumes.garbage_bytes() > 0
     }
 
     /// Returns how many slots one flush or merge may write before it frees any. It can have the last reserve in its turn,
@@ -133,7 +150,7 @@ impl SpaceAccounts {
             Some(bare_bytes) => bare_bytes
                 .min(2 * level.extent_bytes)
                 .midpoint(bare_bytes)
-                .saturating_sub(level.bare_checkpoint_bytes()),
+                .saturating_sub(level.bare_cleaning_floor_bytes()),
             None => {
                 let sure_bytes =
                     level.free_bytes.min(level.last_bytes()).saturating_sub(level.checkpoint_bytes());
@@ -188,12 +205,13 @@ impl SpaceAccounts {
         level: &Level,
         nodes: &Membership,
         purpose: Purpose,
+        spares_cleaning: bool,
     ) -> impl Iterator<Item = Limits> {
         let floor_bytes = match purpose {
             Purpose::Gc => Some(0),
+            Purpose::Trims if spares_cleaning => Some(level.bare_cleaning_bytes()),
             Purpose::Trims => Some(level.bare_checkpoint_bytes()),
-            // A victim may give its room back on other nodes than those that have run out.
-            Purpose::Cleaning { .. } => Some(level.bare_checkpoint_bytes() + level.extent_bytes / 4),
+            Purpose::Cleaning { .. } => Some(level.bare_cleaning_floor_bytes()),
             Purpose::Writes | Purpose::Growth | Purpose::CopyingOut => None,
         };
         let in_maintenance =

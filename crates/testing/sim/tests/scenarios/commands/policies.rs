@@ -92,7 +92,7 @@ fn shared_extents_have_the_strongest_policy_of_those_who_share_them_for_as_long_
     cluster.delete_snapshot(&old);
     let [strong, weak] = ["strong", "weak"].map(|name| cluster.clone_snapshot(&gold, name));
     cluster.world.run_for(20 * SECOND);
-    assert!(cluster.status().counters.extents_squeezed > 0);
+    assert!(cluster.status().counters.cleaned_bytes > 0);
 
     change(&cluster, &strong, policy(3, "none")).unwrap();
     assert!(cluster.report_on(&strong).converting_bytes >= u64::from(BLOCKS) * BLOCK_BYTES as u64);
@@ -167,6 +167,10 @@ fn about_as_much_fits_as_status_expects_of_stripes_on_equal_and_unequal_nodes() 
         };
         let (at_first, mut taken) = (expected(0), 2048);
         guest.write(0..taken);
+        if node_mib.len() == 5 {
+            // Without stripes the figure is a promise, which does not count on the room of logs that have just been flushed.
+            cluster.world.run_for(20 * SECOND);
+        }
         let while_in_copies = expected(taken);
         for _ in 0..4 {
             while guest.try_write(taken..taken + 16) == Outcome::Done {

@@ -341,7 +341,7 @@ fn trying_an_older_backup_waits_for_a_missing_copy_of_a_log_and_does_not_cut_off
         let older = outdated_backup(&cluster);
         (1..4).for_each(|block| write(&cluster, block..block + 1, NEW));
         let later = back_up(&cluster);
-        let away = cluster.extents()[1].nodes[0][1..].parse().unwrap();
+        let away = cluster.extents()[0].nodes[0][1..].parse().unwrap();
 
         if restarts_nodes {
             cluster.black_out();

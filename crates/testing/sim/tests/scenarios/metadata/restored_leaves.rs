@@ -13,7 +13,7 @@ use crate::SECOND;
 /// The checkpoint has the leaf of the first blocks in the extent that held them. The log after it gives those blocks up,
 /// so that extent is gone by the time of the restore.
 fn restored_without_a_leaf(seed: u64, give_up: impl FnOnce(&Cluster)) -> Cluster {
-    let cluster = Cluster::new(seed, Shape::roomy(8));
+    let cluster = Cluster::new(seed, Shape { gateways: 1, ..Shape::roomy(8) });
     cluster.create_volume("disk", 1024, Policy::new(3, None).unwrap(), false);
     for blocks in [0..8, 512..560] {
         // Otherwise the blocks would wait in the summary for their leaf.
@@ -31,6 +31,8 @@ fn restored_without_a_leaf(seed: u64, give_up: impl FnOnce(&Cluster)) -> Cluster
         restart_gateway(&cluster);
         cluster.extents().iter().all(|extent| extent.id != first)
     });
+    // A gateway would flush the log for its garbage, and the checkpoint of the backup would go too.
+    cluster.process(Gateway(0)).crash();
     cluster.world.run_for(3 * SECOND);
     restore(&cluster, backup);
     cluster

@@ -27,8 +27,11 @@ pub fn connect(cluster: &Cluster) -> Client {
     cluster.wait("a handshake", Client::connect(&host, &address, "disk")).unwrap()
 }
 
+/// Writes blocks that begin with `byte` and do not compress.
 pub fn write(cluster: &Cluster, blocks: Range<u64>, byte: u8) {
-    let (client, data) = (connect(cluster), vec![byte; blocks.clone().count() * BLOCK_BYTES]);
+    let (client, mut data) =
+        (connect(cluster), weir_sim::noise(blocks.clone().count() * BLOCK_BYTES).to_vec());
+    data.chunks_mut(BLOCK_BYTES).for_each(|block| block[0] = byte);
     cluster.wait("a write", client.write(blocks.start * BLOCK_BYTES as u64, Bytes::from(data))).unwrap();
 }
 
@@ -38,7 +41,7 @@ pub fn read(cluster: &Cluster, block: u64) -> Option<u8> {
     Some(cluster.wait("a read", client.read(block * BLOCK_BYTES as u64, BLOCK_BYTES as u32)).ok()?[0])
 }
 
-/// The first 56 blocks are old. They and the checkpoint are in one extent, which nothing moves any more.
+/// The first 56 blocks are old. They are in one cold extent, which nothing moves any more.
 pub fn settled_volume(seed: u64) -> Cluster {
     let cluster = Cluster::new(seed, Shape { encode_after: ENCODE_AFTER, ..Shape::roomy(8) });
     cluster.create_volume("disk", 256, Policy::new(3, Some("4+2".parse().unwrap())).unwrap(), false);
@@ -69,7 +72,9 @@ pub fn restore_after_doing(cluster: &Cluster, restarts_nodes: bool, meanwhile: i
 
 /// Overwrites these blocks, and waits until all the extents that are newer than the first have been deleted.
 pub fn clean_away(cluster: &Cluster, blocks: Range<u64>) {
-    let doomed = Vec::from_iter(cluster.extents().into_iter().skip(1).map(|extent| extent.id));
+    let first = cluster.first_extent().id;
+    let doomed =
+        Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id).filter(|&id| id != first));
     cluster.wait_until("the extents to be cleaned", || {
         write(cluster, blocks.clone(), 0xc3);
         restart_gateway(cluster);

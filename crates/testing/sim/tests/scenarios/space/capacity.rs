@@ -87,8 +87,8 @@ fn a_full_cluster_rebuilds_its_largest_node_and_then_refuses_even_overwrites() {
     let shapes = [
         (&[24, 12, 4, 4, 4][..], 2),
         (&[24, 24, 6, 2, 2, 2, 2], 2),
-        (&[48, 8, 8, 8, 8], 2),
-        (&[8, 8, 4, 4, 4], 3),
+        (&[48, 12, 12, 12], 2),
+        (&[32, 32, 16, 16, 16], 3),
     ];
     for (sizes, count) in shapes {
         let (cluster, volume, blocks) = filled(small(sizes), copies(count));

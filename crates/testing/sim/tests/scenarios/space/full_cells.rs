@@ -252,7 +252,7 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance() {
 #[test]
 fn trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_not_yet_resumed() {
     for seed in 0..8 {
-        let cluster = Cluster::new(seed, shape(&TWO_LARGE_NODES, 32));
+        let cluster = Cluster::new(seed, shape(&[16, 16, 8, 8, 8, 8], 32));
         let guests = fill(&cluster, 3, 3);
         cluster.world.run_for(15 * SECOND);
         cluster.ask(&MaintainNode { name: Node(1).to_string(), period: 86_400 * SECOND }).unwrap();
@@ -661,8 +661,9 @@ fn a_full_cell_takes_trims_of_the_blocks_that_a_rollback_has_shared_anew() {
 
 #[test]
 fn trims_of_shared_blocks_whose_room_has_been_lost_leave_a_full_cell_its_overwrites() {
-    for is_at_once in [false, true] {
-        let cluster = Cluster::new(1, shape(&[40; 6], 32));
+    for (has_runs, is_at_once) in [(false, false), (false, true), (true, false), (true, true)] {
+        let start = if has_runs { Cluster::new } else { Cluster::before_upgrade };
+        let cluster = start(1, shape(&[36; 6], 32));
         let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 100);
         let neighbour = fill_with_another_volume(&cluster);
         cluster.destroy(0);
@@ -670,7 +671,8 @@ fn trims_of_shared_blocks_whose_room_has_been_lost_leave_a_full_cell_its_overwri
 
         let groups = clones.chunks(if is_at_once { clones.len() } else { 1 });
         let refused: usize = groups.map(|group| trim_all_at_once(&cluster, group)).sum();
-        assert!(refused > 0, "the cell was not short of room");
+        // With runs they may all find room.
+        assert!(refused > 0 || has_runs, "the cell was not short of room");
         cluster.world.run_for(60 * SECOND);
         assert!(!an_overwrite_fails(&cluster, &[(neighbour, 1000)], 1000));
         cluster.check_headroom();
@@ -733,7 +735,7 @@ fn a_full_cell_takes_trims_of_shared_blocks_after_a_loss() {
 /// The loss leaves the headroom whole, and beside it only what overwrites need. A trim of a shared block frees nothing.
 #[test]
 fn trims_of_shared_blocks_give_way_to_overwrites_and_other_trims_when_a_loss_has_taken_their_room() {
-    let cluster = Cluster::new(1, shape(&[28, 32, 32, 32, 32, 32], 32));
+    let cluster = Cluster::new(1, shape(&[13, 32, 32, 32, 32, 32], 32));
     let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 3);
     let neighbour = fill_with_another_volume(&cluster);
     cluster.destroy(0);

@@ -97,7 +97,7 @@ fn the_copy_of_the_metadata_leaves_a_full_cell_its_headroom() {
 
 #[test]
 fn new_blocks_are_refused_before_their_extents_fill_the_recorders() {
-    let shape = Shape { flash_bytes: MIB, max_extent_slots: 1, ..Shape::of_mebibytes(&[4; 40]) };
+    let shape = Shape { flash_bytes: MIB, max_extent_slots: 1, ..Shape::of_mebibytes(&[8; 40]) };
     let cluster = Cluster::new(1, Shape { throttle: false, ..shape });
     let volume = cluster.create_volume("v", 1 << 16, copies(2), false);
     let guest = cluster.attach(&volume, 0);

@@ -111,7 +111,7 @@ fn seven_nodes_keep_their_data_through_four_losses_in_turn() {
 
 #[test]
 fn room_that_is_offered_while_stripes_become_copies_is_accepted_and_leaves_them_theirs() {
-    for (sizes, blocks) in [([8; 7], 2400), ([12, 12, 12, 7, 7, 7, 7], 2000)] {
+    for (sizes, blocks) in [([8; 7], 1500), ([12, 12, 12, 7, 7, 7, 7], 1300)] {
         let shape = Shape { capacities: Shape::of_mebibytes(&sizes).capacities, ..shape(7, 8) };
         let (cluster, volume) = striped(shape, policy(3, "4+2"), blocks);
         let guest = cluster.attach(&volume, 0);
@@ -173,7 +173,7 @@ fn where_only_some_degraded_stripes_fit_as_copies_those_are_repaired_and_writes_
 #[test]
 fn a_narrower_stripe_is_accepted_where_copies_do_not_fit_and_lets_writes_go_on() {
     for (losses, stripe) in [(1, "3+2"), (2, "2+2")] {
-        let blocks = TOO_MANY_FOR_COPIES - 600 * (losses as u32 - 1);
+        let blocks = TOO_MANY_FOR_COPIES - 200 - 600 * (losses as u32 - 1);
         let (cluster, volume) = striped(shape(7, 8), policy(3, "4+2"), blocks);
         lose(&cluster, 0..losses);
         (0..losses).for_each(|node| cluster.destroy(node));
@@ -220,7 +220,10 @@ fn a_node_that_returns_ends_the_narrowing_and_nothing_is_encoded_again_while_it_
     }
     assert_eq!(cluster.status().counters.extents_encoded, encoded);
 
-    cluster.wait_until("all to be encoded again", || with_pieces(&cluster, 6) == stripes);
+    // One that is shorter than half a largest extent is not worth a stripe.
+    cluster.wait_until("all to be encoded again", || {
+        cluster.extents().iter().all(|it| it.nodes.len() == 6 || it.piece_bytes <= 16 * BLOCK_BYTES as u64)
+    });
     cluster.check_headroom();
     cluster.attach(&volume, 0).verify(0..8192);
 }
@@ -244,7 +247,7 @@ fn a_new_controller_goes_on_turning_stripes_into_copies_and_no_space_leaks() {
 }
 
 #[test]
-fn squeezed_stripes_of_a_snapshot_become_copies_and_read_the_same() {
+fn cleaned_stripes_of_a_snapshot_become_copies_and_read_the_same() {
     for checks_jobs in [false, true] {
         let shape = Shape { checks_jobs, max_extent_slots: 256, ..shape(7, 32) };
         let (cluster, volume) = striped(shape, policy(3, "4+2"), 1024);
@@ -253,7 +256,7 @@ fn squeezed_stripes_of_a_snapshot_become_copies_and_read_the_same() {
         let new = cluster.snapshot(&volume, "new");
         let clone = cluster.clone_snapshot(&new, "clone");
         cluster.delete_snapshot(&old);
-        cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+        cluster.wait_until("the garbage to go", || cluster.status().counters.cleaned_bytes > 0);
         cluster.world.run_for(20 * SECOND);
 
         (0..2).for_each(|node| cluster.destroy(node));

@@ -234,7 +234,7 @@ fn a_flattening_that_was_accepted_ends_although_another_volume_fills_the_cell() 
 
 #[test]
 fn a_clone_that_is_being_flattened_gets_a_third_copy_only_if_that_has_room_too() {
-    for (spare_blocks, refusal) in [(BLOCKS * 7 / 6, Some(ErrorCode::NoSpace)), (BLOCKS * 3 / 2, None)] {
+    for (spare_blocks, refusal) in [(BLOCKS * 13 / 12, Some(ErrorCode::NoSpace)), (BLOCKS * 3 / 2, None)] {
         let cluster = Cluster::new(1, Shape { max_extent_slots: 64, ..Shape::of_mebibytes(&[16; 6]) });
         let template = cluster.create_volume("template", BLOCKS, copies(2), false);
         cluster.attach(&template, 0).write(0..BLOCKS);
