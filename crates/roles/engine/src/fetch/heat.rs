@@ -7,6 +7,7 @@ use futures::future::join_all;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Geometry, Heat, NodeId, PieceId, Scheme};
 use weir_format::extent::{ColdExtent, Name, Place};
+use weir_host::Instant;
 use weir_wire::node::{Class, ListHeat};
 
 use super::degraded::STUCK_AFTER;
@@ -19,6 +20,9 @@ use crate::extents::Location;
 /// Heat only saves time, so it is not waited for long.
 const HEAT_AWAITED: Duration = Duration::from_millis(100);
 
+/// When the nodes were asked about a cold extent, and which slots of its index they had on flash.
+pub(super) type IndexOnFlash = (Instant, Rc<[u32]>);
+
 impl ExtentReader {
     /// Returns the piece that a slot is read from, its node, and the slot's index there.
     pub fn place_of(&self, at: Location) -> Option<((PieceId, NodeId), u32)> {
@@ -29,13 +33,9 @@ impl ExtentReader {
 
     /// Frees the flash that a dead block may have. In a cold extent it may share its slots, and those stay unless the blocks that
     /// have died just before it make up the rest. Returns false if it is worth [looking for](Self::look_up_if_hot) first.
-    pub fn invalidate_block(&self, dead: Name, listening: Listening, heat: Heat) -> bool {
-        let invalidate = |at, listening| {
-            self.invalidate(at, listening);
-            self.invalidate_second_copy(at, heat);
-        };
+    pub fn invalidate_block(&self, dead: Name, listening: Listening) -> bool {
         let Some(extent) = self.cold_home_of(dead) else {
-            invalidate(dead.born, listening);
+            self.invalidate(dead.born, listening);
             return true;
         };
         let Some(bytes) = self.known_place(extent, dead).map(Place::bytes) else {
@@ -46,7 +46,7 @@ impl ExtentReader {
         let start = before.map_or(bytes.start, |(_, start, _)| start);
         let slots = start.div_ceil(slot_bytes)..bytes.end / slot_bytes;
         self.dead_bytes.set(Some((number, start.max(slots.end * slot_bytes), bytes.end)));
-        slots.for_each(|slot| invalidate(Location::new(number, slot), listening.clone()));
+        slots.for_each(|slot| self.invalidate(Location::new(number, slot), listening.clone()));
         true
     }
 
