@@ -180,11 +180,11 @@ fn with_lost_blocks_among_sound_ones() -> (Cluster, usize) {
 #[test]
 fn copies_out_of_extents_that_a_lost_leaf_keeps_alive_do_not_fill_the_cell() {
     let (cluster, _) = with_lost_blocks_among_sound_ones();
-    let older = Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id));
+    let used = || cluster.extents().iter().map(|extent| extent.piece_bytes).sum::<u64>();
+    let before = used();
     (0..20).for_each(|nth| write(&cluster, sound(nth).start..sound(nth).start + 32, NEW));
     cluster.world.run_for(200 * SECOND);
-    let later = cluster.extents().into_iter().filter(|extent| !older.contains(&extent.id));
-    let taken: u64 = later.map(|extent| extent.piece_bytes).sum();
+    let taken = used().saturating_sub(before);
     assert!(taken < 24 * 32 * BLOCK_BYTES as u64, "{taken} bytes have been taken");
     (0..20).for_each(|nth| assert_eq!(read(&cluster, sound(nth).end - 1), Some(OLD)));
 }

@@ -1,0 +1,77 @@
+# Sorted runs in the controller
+<!-- Space and redundancy: how the controller keeps outputs, asks for flushes, and keeps a full cell's promises now that cold data has indexes and may compress -->
+
+[Sorted runs](sorted-runs.md) has the design. This entry has what building the controller's part decided, and what the scenarios of full cells found.
+
+## Outputs are deleted, never repaired
+
+Nothing refers to an open output. So when its writer loses the volume, a cut takes its births, the policy changes, or one of its nodes restarts or must be left, the controller
+deletes it and the owner writes another. An output that lacks a piece is not committed either, so that whole sources are never traded for it.
+The other way was to seal and repair outputs as logs are. That would save at most one extent of work for each fault, and need every state of a log a second time.
+
+## The controller says when a log is flushed
+
+Only it sees the journals, the clock of the cell, and the logs that have no owner. `background/flushes.rs` derives all that is due from the records, so a failover loses nothing.
+A `Flush` names two ranges. The young one is urgent. The old one holds what an earlier release has left, and grows at the pace of optional work. With a single bound,
+the first young extent would have made a whole volume of version 10 due at once.
+
+Squeezing and refits stay, for as long as a cell can be at version 10. The controller starts no squeeze at version 11.
+
+## Indexes take room
+
+A cold extent has about four slots of index however short it is, so a flush makes data that does not compress larger. Cells that had been filled to the brim then refused overwrites.
+
+| Change | Why |
+|---|---|
+| An output's piece may have 64 slots, however short the log's extents are, and the reserves follow | A flush of 32 live slots took 36 |
+| Free space keeps room for indexes: 17% with pieces of 64 slots, 2.8% with 256, 0.1% with 4,096 | Extents shrink to half before two fit in one, so it is twice a full extent's share, less 1.3% that the room for overwrites can bear |
+| Short cold extents count as garbage, and are merged | Otherwise nothing bounds the number of indexes |
+| No output is cut below 48 slots, unless the cell stands still | In the last reserve, merges were cut into outputs of 16 slots, a quarter of each being index. Trims then failed after two losses |
+| What an unfinished flush has copied counts as garbage | A flush frees nothing before its last key, so clients took the room that it needed to end |
+
+**What lost:** keeping room for each unfinished flush to end in. A loss, or a node in maintenance, takes that room whatever the accounts say. A flush or merge that lacks
+the room to end now narrows itself to one source instead, which needs no promise.
+
+## After losses that cannot be repaired
+
+Repair leaves two extents on each node for trims and cleaning. Two things used them up.
+
+- **Flushes that free nothing.** A flush into copies adds an index, and the pieces that its log has lost. Those took the bare room from 895 KB to 156 KB before the first trim.
+  While a fault has left less than the growth reserve, the controller now withdraws what it has asked for, unless stripes would gain.
+- **Trims.** Their floor lay below that of cleaning, and their pages stay. With 21 MB of garbage in one volume, 74 KB were left and no output fitted. While there is garbage,
+  trims now leave the room to clean one extent, until they have waited for a second in which cleaning has made no progress.
+
+### What is left
+
+A full cell that loses a large node while another is away for maintenance may fill its small nodes with repairs, and leave nothing for trims once that node is back.
+On `[16, 16, 8, 8, 8, 8]` MiB eight seeds pass. At one and a half times those sizes the first trim is refused, and at twice the sizes six extents stay degraded.
+Version 10 passes at twice the sizes. The cause is not known: planning the extents of the node in maintenance first changed nothing. At twice the sizes all is repaired once the node is resumed.
+
+## Data that compresses worse
+
+Free space is that of data which does not compress, so it stays true. But an overwrite may be larger than what it replaces, and no one can tell before the flush.
+The controller remembers what each volume stored when the cell became full. One that has swollen by more than 1 in 128 waits for its flushes once the cell is down to its promises,
+and is refused if they do not shrink it. Others go on, and so does a volume within its reservation.
+
+This is decided for a volume and not for a write, so a swollen volume is also refused overwrites that are no larger. The baseline is in memory, and a failover takes a new one.
+
+## Not built
+
+- Every output has the policy's stripe. Short ones do not get a narrower one.
+- A cold extent of copies whose twins would share a row of a stripe stays as copies, until a merge takes it.
+- `--compress off` leaves what is compressed as it is.
+- A cell that is full at version 10 has kept no room for indexes, and the check of a change of policy does not count them.
+
+## Replaced tests
+
+| Tests | What changed, and why it is as strict |
+|---|---|
+| In `weir-decisions`: `encoding`, `squeezing`, `histories`, two of `failure_domains`, three of `rogue_workers`, two of `snapshots`, and one each of `repair`, `reserve` and `space` | They are about logs that nodes encode or squeeze, so they run at version 10 with the same assertions. `flushes` and `outputs` have their successors |
+| The sample `runs.txt` of version 11, and its test | Its records and calls are among the other samples |
+| `space::{capacity, full_cells, promised_room, narrowing, metadata_room}` | Nodes and amounts are resized, since reserves are of 64 slots and room is kept for indexes. The scenes had stopped being full, or fitting. The sizes were found by trial, and the assertions are the same but for the next three rows |
+| `trims_of_shared_blocks_whose_room_has_been_lost_…` | It runs at both versions. Only at version 10 must a trim be refused, since no size made them lack room at 11. `trims_of_shared_blocks_give_way_…` has that refusal at 11 |
+| `a_node_that_returns_ends_the_narrowing_…` | It waited for the former number of stripes. Now every extent must be a stripe again, except one too short to be encoded |
+| `squeezed_stripes_of_a_snapshot_…`, now `cleaned_stripes_…`, and `shared_extents_have_the_strongest_policy_…` | They wait for the snapshot's garbage to be cleaned, and not squeezed |
+| `about_as_much_fits_as_status_expects_…` | The fleet without stripes rests before its second figure, which does not count on logs that have just been flushed. The bounds are the same |
+| The scenarios of restores | Their blocks do not compress, and they name extents anew, since cold ones sort last. `restored_leaves` stops its gateway before that can flush the backup's checkpoint away |
+| `copies_out_of_extents_that_a_lost_leaf_keeps_alive_…` | It bounds the growth of all extents, and not the size of the new ones. The two were the same while the old ones could not be replaced |
