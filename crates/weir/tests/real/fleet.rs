@@ -72,13 +72,15 @@ fn a_scrub_finds_damage_and_has_it_repaired() {
     let cluster = Cluster::start(&spec("encode_after = \"1s\"", &[64; 3]));
     cluster.store("resting", 16, "--copies 2 --stripe none");
     let rot = || {
-        // Every block of the volume has this in it, and nothing else does.
-        let mark = &pattern("resting", 0..8)[4..];
+        // Each mebibyte of the volume begins with one of these, and nothing else has them.
+        let marks = Vec::from_iter((0..16).map(|mib| pattern("resting", mib << 20..(mib << 20) + 8)));
         let mut flipped = 0;
         for entry in fs::read_dir(cluster.directory("n0").join("slow")).unwrap() {
             let path = entry.unwrap().path();
-            if let Some(at) = fs::read(&path).unwrap().windows(4).position(|bytes| bytes == mark) {
-                File::options().write(true).open(path).unwrap().write_all_at(&[!mark[0]], at as u64).unwrap();
+            let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
+            // A flushed log has left its bytes behind, so the first place need not be the one that counts.
+            for at in marks.iter().flat_map(|mark| memchr::memmem::find_iter(&bytes, mark)) {
+                file.write_all_at(&[!bytes[at]], at as u64).unwrap();
                 flipped += 1;
             }
         }
@@ -86,7 +88,8 @@ fn a_scrub_finds_damage_and_has_it_repaired() {
     };
     cluster.await_status("n0's journal is on its slow tier", |status| {
         let written = status["counters"]["slow_written_bytes"].as_u64().unwrap();
-        written >= 32 << 20 && node(status, "n0")["load"]["undestaged_bytes"] == 0
+        let flushed = status["counters"]["flushed_bytes"].as_u64().unwrap();
+        written >= 32 << 20 && flushed >= 16 << 20 && node(status, "n0")["load"]["undestaged_bytes"] == 0
     });
     assert!(rot() > 0);
 

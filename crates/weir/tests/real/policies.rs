@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use weir_core::size::MIB;
 
-use crate::support::{Cluster, Load, items, refuse, spec};
+use crate::support::{Cluster, Load, items, pattern, refuse, spec};
 
 /// Returns the numbers of pieces that a volume's own extents have.
 fn widths(cluster: &Cluster, volume: &str) -> BTreeSet<usize> {
@@ -72,10 +72,11 @@ fn what_status_says_will_fit_as_stripes_is_close_to_what_a_fill_gets() {
     assert!(cluster.run("status").contains("given time for cold data to be striped"));
     cluster.run("volume create big --size 1GiB");
     let (mut taken, mut taken_before) = (0, None);
+    let noise = pattern("big", 0..MIB);
     // A write is refused while its room is still in copies, so the fill goes on until a pause has gained nothing.
     while taken_before.replace(taken) != Some(taken) {
         let fill = async |client: &weir_nbd::Client| {
-            while client.write(taken * MIB, vec![1; MIB as usize].into()).await.is_ok() {
+            while client.write(taken * MIB, noise.clone().into()).await.is_ok() {
                 taken += 1;
             }
             Ok(())

@@ -5,32 +5,48 @@
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{Policy, Scheme};
 use weir_format::extent::Packer;
+use weir_wire::control::Settings;
 
 use super::SpaceAccounts;
+use super::settings::blank_settings;
 use crate::ownership::{Volume, Volumes};
 
 /// Extents shrink as their garbage is freed, and are put together again once two fit in one. The room for overwrites can
 /// bear this share of the data in further indexes.
 const BORNE_BY_RESERVE: f64 = 0.013;
 
+/// Returns the slots that the index of a full extent takes for each slot of data in this scheme.
+fn share_when_full(settings: &Settings, policy: Policy, scheme: Scheme) -> f64 {
+    let capacity_slots = match scheme {
+        Scheme::Copies(_) => settings.max_piece_slots(),
+        Scheme::Stripe(_) => settings.max_output_slots(policy),
+    };
+    let data_slots = u64::from(capacity_slots).saturating_sub(Packer::capacity_for(scheme, 0, 0)).max(1);
+    f64::from(Packer::usual_overhead_slots(scheme)) / data_slots as f64
+}
+
+/// Returns the share that room is kept for.
+fn kept_share(when_full: f64) -> f64 {
+    when_full.max(2.0 * when_full - BORNE_BY_RESERVE)
+}
+
+fn less_share(bytes: u64, share: f64) -> u64 {
+    ((bytes / BLOCK_BYTES as u64) as f64 / (1.0 + share)) as u64 * BLOCK_BYTES as u64
+}
+
+/// Returns how much of some room a cell with such extents would offer for data that ends in `scheme`.
+pub fn planned_less_indexes(max_extent_slots: u32, policy: Policy, scheme: Scheme, bytes: u64) -> u64 {
+    let when_full = share_when_full(&blank_settings(max_extent_slots), policy, scheme);
+    less_share(bytes, if matches!(scheme, Scheme::Copies(_)) { kept_share(when_full) } else { when_full })
+}
+
 impl SpaceAccounts {
-    /// Returns the slots that the index of a full extent takes for each slot of data in this scheme.
     fn least_index_share(&self, policy: Policy, scheme: Scheme) -> f64 {
-        if !self.has_runs() {
-            return 0.0;
-        }
-        let capacity_slots = match scheme {
-            Scheme::Copies(_) => self.settings.max_piece_slots(),
-            Scheme::Stripe(_) => self.settings.max_output_slots(policy),
-        };
-        let data_slots = u64::from(capacity_slots).saturating_sub(Packer::capacity_for(scheme, 0, 0)).max(1);
-        f64::from(Packer::usual_overhead_slots(scheme)) / data_slots as f64
+        if self.has_runs() { share_when_full(&self.settings, policy, scheme) } else { 0.0 }
     }
 
-    /// Returns the share that room is kept for.
     fn index_share(&self, policy: Policy, scheme: Scheme) -> f64 {
-        let when_full = self.least_index_share(policy, scheme);
-        when_full.max(2.0 * when_full - BORNE_BY_RESERVE)
+        kept_share(self.least_index_share(policy, scheme))
     }
 
     /// Returns the raw bytes that indexes may yet take for the data that is stored.
@@ -48,8 +64,7 @@ impl SpaceAccounts {
 
     /// Returns how much of some room for new data is left once its indexes have had theirs.
     pub(super) fn less_indexes(&self, copies: u8, bytes: u64) -> u64 {
-        ((bytes / BLOCK_BYTES as u64) as f64 / (1.0 + self.index_share_of_copies(copies))) as u64
-            * BLOCK_BYTES as u64
+        less_share(bytes, self.index_share_of_copies(copies))
     }
 
     /// Returns the same for data that ends in `scheme`, as an estimate.

@@ -42,7 +42,6 @@ mod turns;
 mod withdrawals;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 pub use admission::{Backlog, Growth};
 pub use conversions::Conversion;
@@ -50,6 +49,7 @@ pub use credit::{Cover, LEAST_CREDIT_BYTES};
 use drain_trial::LongTrial;
 pub use drain_trial::{BeforeDrain, DrainOutcome};
 use garbage::GarbagePlan;
+pub use indexes::planned_less_indexes;
 use level::Level;
 pub use moves::{Move, planned_node};
 use pending_frees::PendingFrees;
@@ -153,14 +153,7 @@ impl SpaceAccounts {
                 useless_stripes: Default::default(),
                 crowding: Default::default(),
             },
-            settings: Settings {
-                cluster_version: ClusterVersion::default(),
-                encode_after: Duration::ZERO,
-                heat_half_life: Duration::ZERO,
-                max_extent_slots: 1,
-                rebuild_after: Default::default(),
-                after_blackout: Default::default(),
-            },
+            settings: settings::blank_settings(1),
             domains: 0,
             deficit_bytes: 0,
             pending_free_bytes: 0,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::compat::Added;
+use weir_core::compat::{Added, ClusterVersion};
 use weir_wire::control::Settings;
 
 use crate::cell_info::CellInfo;
@@ -12,6 +12,18 @@ use crate::membership::Membership;
 /// Heat halves in the time that it takes to fill a node's flash at this rate.
 const HEAT_TURNOVER_BYTES_PER_SECOND: u64 = 2_000_000;
 const HEAT_HALF_LIFE_SECONDS: (u64, u64) = (60, 24 * 3600);
+
+/// Returns settings in which only the length of extents means anything.
+pub(super) fn blank_settings(max_extent_slots: u32) -> Settings {
+    Settings {
+        cluster_version: ClusterVersion::default(),
+        encode_after: Duration::ZERO,
+        heat_half_life: Duration::ZERO,
+        max_extent_slots,
+        rebuild_after: Default::default(),
+        after_blackout: Default::default(),
+    }
+}
 
 pub(super) fn derive_settings(
     cx: &Context,

@@ -5,29 +5,35 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use weir_admin::Client;
 use weir_commands::status::NodeReport;
+use weir_core::compat::Gate;
 use weir_core::spindle::usable_on_equal_spindles;
 use weir_core::{NodeId, Policy, Scheme};
+use weir_decisions::space::planned_less_indexes;
 use weir_placement::{Availability, NodeSpec, Nodes, SpaceMap};
 use weir_wire::types::NodeState;
 
 use super::Node;
 
-/// Each extent's nodes, by position, and the size of its pieces.
-pub struct Contents(Vec<(Nodes, u64)>);
+pub struct Contents {
+    /// Each extent's nodes, by position, and the size of its pieces.
+    extents: Vec<(Nodes, u64)>,
+    /// Whether the cell has sorted runs, whose indexes take room.
+    has_runs: bool,
+}
 
 pub(super) async fn read(client: &Client, cell: Option<usize>) -> Result<(Vec<Node>, Contents)> {
     let cells = client.cells().await?;
     let chosen = cell.or((cells.len() == 1).then_some(0)).and_then(|cell| cells.get(cell));
     let cell = chosen.with_context(|| format!("which cell? Give --cell, from 0 to {}", cells.len() - 1))?;
     // The extents are listed first, so that the nodes include any that has joined meanwhile.
-    let (extents, reports) = (cell.list_extents().await?, cell.status().await?.nodes);
+    let (extents, status) = (cell.list_extents().await?, cell.status().await?);
+    let (reports, has_runs) = (status.nodes, Gate::<11>::open(status.upgrade.cluster_version).is_ok());
 
     let positions: BTreeMap<&String, NodeId> =
         reports.iter().map(|node| &node.name).zip((0..).map(NodeId)).collect();
     let homes = |names: &[String]| names.iter().filter_map(|name| positions.get(name).copied()).collect();
-    let contents =
-        Contents(extents.iter().map(|extent| (homes(&extent.nodes), extent.piece_bytes)).collect());
-    Ok((reports.iter().map(describe).collect(), contents))
+    let extents = extents.iter().map(|extent| (homes(&extent.nodes), extent.piece_bytes)).collect();
+    Ok((reports.iter().map(describe).collect(), Contents { extents, has_runs }))
 }
 
 fn describe(node: &NodeReport) -> Node {
@@ -55,7 +61,9 @@ impl Contents {
                 },
             );
         }
-        self.0.iter().for_each(|(homes, piece_bytes)| space_map.add(homes.iter().copied(), *piece_bytes));
+        self.extents
+            .iter()
+            .for_each(|(homes, piece_bytes)| space_map.add(homes.iter().copied(), *piece_bytes));
         space_map.set_largest_piece(space_map.reserves().largest_extent_bytes());
 
         let mut refusal = None;
@@ -67,8 +75,15 @@ impl Contents {
             space_map.set_availability(id, Availability::Gone);
         }
         space_map.rebuild_everything();
+        let extent_slots = space_map.reserves().largest_extent_slots();
         let free = |copies: u8| {
-            (copies.to_string(), space_map.breakdown(Scheme::Copies(copies)).with_block_maps().usable_bytes)
+            let scheme = Scheme::Copies(copies);
+            let bytes = space_map.breakdown(scheme).with_block_maps().usable_bytes;
+            let policy = Policy::new(copies, None).ok().filter(|_| self.has_runs);
+            (
+                copies.to_string(),
+                policy.map_or(bytes, |it| planned_less_indexes(extent_slots, it, scheme, bytes)),
+            )
         };
         (Policy::COPIES.map(free).into(), refusal)
     }

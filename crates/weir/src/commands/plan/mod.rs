@@ -9,7 +9,10 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use weir_admin::Client;
 use weir_core::size::{Size, usual_spindles};
-use weir_placement::{Availability, NodeSpec, Plan, RepairModel};
+use weir_core::slot::{self, MAX_EXTENT_SLOTS};
+use weir_core::{Policy, Scheme};
+use weir_decisions::space::planned_less_indexes;
+use weir_placement::{Availability, NodeSpec, Plan, RepairModel, SchemePlan};
 
 use crate::terminal::Output;
 
@@ -81,7 +84,7 @@ impl Args {
             retired.iter().for_each(|&index| specs[index].availability = Availability::Gone);
             let (free_bytes, refused_because) = contents.as_ref().map(|held| held.on(nodes, retired)).unzip();
             Forecast {
-                plan: Plan::new(&specs, &RepairModel::default()),
+                plan: with_indexes(Plan::new(&specs, &RepairModel::default())),
                 free_bytes,
                 refused_because: refused_because.flatten(),
             }
@@ -93,6 +96,22 @@ impl Args {
         }
         output.show(&report, || render::render(&report))
     }
+}
+
+/// Counts what the indexes of cold extents will take as reserve.
+fn with_indexes(mut plan: Plan) -> Plan {
+    let extent_slots = slot::slots_in(plan.largest_extent_bytes, MAX_EXTENT_SLOTS) as u32;
+    for policy in Policy::COPIES.into_iter().filter_map(|copies| Policy::with_usual_stripe(copies).ok()) {
+        for scheme in [Scheme::Copies(policy.copies())].into_iter().chain(policy.stripe().map(Scheme::Stripe))
+        {
+            let Some(SchemePlan { space, .. }) = plan.schemes.get_mut(&scheme.to_string()) else { continue };
+            let usable_bytes = planned_less_indexes(extent_slots, policy, scheme, space.usable_bytes);
+            space.reserve_bytes += space.usable_bytes.saturating_sub(usable_bytes);
+            space.usable_bytes = usable_bytes;
+            plan.usable_bytes.insert(scheme.to_string(), usable_bytes);
+        }
+    }
+    plan
 }
 
 impl Group {

@@ -19,7 +19,9 @@ fn all_changes(user: &User, volume: &Value) -> Vec<String> {
         "rename" => format!(r#"{{"name": "other", "lasting_id": {}}}"#, volume["lasting_id"]),
         "rollback" => format!(r#"{{"snapshot": "disk", "volume_id": {}}}"#, volume["id"]),
         "{key}" => r#"{"gateways": ["g0"]}"#.into(),
-        "{schedule}" => r#"{"every_seconds": 60, "keep": 1}"#.into(),
+        "{request}" if path.contains("/restores/") => r#"{"target": "disk", "backup": "disk@disk"}"#.into(),
+        "{request}" if path.ends_with("/backups/{request}") => r#"{"target": "disk"}"#.into(),
+        "{schedule}" | "{target}" => r#"{"every_seconds": 60, "keep": 1}"#.into(),
         _ => "{}".to_owned(),
     };
     let (document, mut changes) = (user.get("openapi.json"), Vec::new());

@@ -73,8 +73,10 @@ pub fn credentials_in(directory: &Path) -> Credentials {
     Credentials { authorities, revocations: None, certificate, key }
 }
 
-/// No two words are alike, in one volume or in two.
+/// No two words are alike, in one volume or in two. They do not compress, so that they take the room that a test counts on.
 pub fn pattern(volume: &str, bytes: Range<u64>) -> Vec<u8> {
     let salt = u64::from(weir_core::checksum(volume.as_bytes())) << 32;
-    bytes.step_by(8).flat_map(|offset| (salt ^ offset).to_le_bytes()).collect()
+    // Each round can be undone, so different words stay different.
+    let mix = |word: u64| (word ^ word >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    bytes.step_by(8).flat_map(|offset| mix(mix(mix(salt ^ offset))).to_le_bytes()).collect()
 }
