@@ -36,3 +36,17 @@ It is model-made, and independent of the changes' authors. It compared each test
   They now take the first seed in which the third node's disks hold the block, and assert what they did before. With both copies rolled back the older bytes are served, which the promises state.
 - `a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_first_copies` followed status when a node knew another store. It now does so too when a node knows a later state of that store,
   and erases a node that has been dismissed. One seed needs all three steps, since its store is erased 0.11 s after the first start, before anything is saved by a quorum.
+
+## Real processes with sorted runs
+
+These changes are listed by their author, and are not part of the review above. No assertion or limit has changed.
+
+| Test | Why it failed | Now |
+|---|---|---|
+| All that use `pattern`, such as `a_policy_that_is_weak_or_has_no_room…` and `the_same_command_follows_a_job…` | The data compressed, so a full cell had room. The second found nothing degraded after killing a node, probably since a flush had left that node nothing | It is noise, and still no two words are alike |
+| `what_status_says_will_fit_as_stripes…` | It wrote ones, so the whole volume fitted | It writes noise |
+| `a_scrub_finds_damage_and_has_it_repaired` | It changed one byte in each file, at the first match, which can be in a log that has been flushed | It waits for the flush, and damages each of 16 blocks wherever the node has it |
+| `a_hot_block_is_on_the_flash_nearest_its_reader…` | It notes the block's nodes once, and a flush was due after a second | The block stays in its log. So no real test follows the reader of a cold block |
+| `no_change_is_made_without_a_tag…` | It had no valid bodies for the routes of backups and compression | It has them |
+
+`a_plan_is_what_an_empty_cluster_of_those_nodes_offers` is unchanged. It found that `weir plan` promised 2.8% too much for small nodes, since it kept no room for indexes. The plan now calls the controller's rule.

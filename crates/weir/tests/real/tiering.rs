@@ -18,7 +18,8 @@ fn labelled() -> Cluster {
     let beside = (0..4).map(|i| format!("[[gateways]]\n{}", on(i)));
     let nearby = (0..4).map(|i| format!("[[gateways]]\nmachine = \"host{i}\"\nrack = \"r{i}\"\n"));
     let tables: String = nodes.chain(beside).chain(nearby).chain(["[[gateways]]\n".into()]).collect();
-    Cluster::start(&spec(&format!("encode_after = \"1s\"\n{tables}"), &[]))
+    // A flush would move the block to other nodes.
+    Cluster::start(&spec(&format!("encode_after = \"1h\"\n{tables}"), &[]))
 }
 
 fn caching(status: &Value) -> BTreeSet<&'static str> {
