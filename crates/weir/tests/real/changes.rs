@@ -180,13 +180,23 @@ fn every_process_restarts_in_turn_with_no_error_at_the_clients() {
     cluster.verify("g1", "resting");
 }
 
-#[test]
-fn a_restart_waits_for_redundancy_and_when_called_off_leaves_nothing_down() {
-    let cluster = Cluster::start(&spec("rebuild_after = \"1h\"", &[64; 8]));
-    cluster.store("resting", 16, "--copies 2");
-    let untouched = cluster.pid("c0");
+fn degraded_without_n0(nodes: usize, policy_flags: &str) -> Cluster {
+    let cluster = Cluster::start(&spec("rebuild_after = \"1h\"\nencode_after = \"100ms\"", &vec![64; nodes]));
+    cluster.store("resting", 16, policy_flags);
+    // A later flush would move the data to the other nodes, and leave nothing degraded.
+    cluster.await_status("the data is flushed, and n0 has some", |status| {
+        status["counters"]["flushed_bytes"].as_u64() >= Some(16 * MIB)
+            && node(status, "n0")["used_bytes"].as_u64() > Some(MIB / 2)
+    });
     cluster.kill(&["n0"]);
     cluster.await_status("n0 is missed", |status| status["degraded_bytes"] != 0);
+    cluster
+}
+
+#[test]
+fn a_restart_waits_for_redundancy_and_when_called_off_leaves_nothing_down() {
+    let cluster = degraded_without_n0(8, "--copies 2");
+    let untouched = cluster.pid("c0");
     assert!(refuse(&mut cluster.command("restart --give-up-after 1s")).contains("lacks its full redundancy"));
     assert_eq!(cluster.pid("c0"), untouched);
 
@@ -215,10 +225,7 @@ fn a_restart_waits_for_redundancy_and_when_called_off_leaves_nothing_down() {
 
 /// n0 is down, so the restart of n1 and g0 has to wait. Returns once it has said so.
 fn with_a_restart_that_waits() -> (Cluster, Child) {
-    let cluster = Cluster::start(&spec("rebuild_after = \"1h\"", &[64; 4]));
-    cluster.store("resting", 16, "");
-    cluster.kill(&["n0"]);
-    cluster.await_status("n0 is missed", |status| status["degraded_bytes"] != 0);
+    let cluster = degraded_without_n0(4, "");
     let command = cluster.command("restart n1 g0").stderr(Stdio::piped()).process_group(0).spawn().unwrap();
     eventually("the job reports", || {
         fs::read_to_string(cluster.path("cluster/logs/restart.log"))
