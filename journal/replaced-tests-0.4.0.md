@@ -45,7 +45,7 @@ These changes are listed by their author, and are not part of the review above. 
 |---|---|---|
 | All that use `pattern`, such as `a_policy_that_is_weak_or_has_no_room…` | The data compressed, so a full cell had room | It is noise, and still no two words are alike |
 | Those of `changes.rs` in which a restart waits for redundancy | Now and then nothing was degraded after the kill, probably since a flush had just moved all the data to the other nodes | The data is flushed first, and the node must have some of it |
-| `capacity_counts_what_a_snapshot_keeps…` | Its 64 MiB of sevens take less once they are flushed | Its volume is not compressed |
+| `capacity_counts_what_a_snapshot_keeps…` | Its 64 MiB of sevens take less once they are flushed | Its volume is not compressed. That found that a cluster of several cells refused to create such a volume, since the directory was asked for the version. The cells are now asked |
 | `what_status_says_will_fit_as_stripes…` | It wrote ones, so the whole volume fitted | It writes noise |
 | `a_scrub_finds_damage_and_has_it_repaired` | It changed one byte in each file, at the first match, which can be in a log that has been flushed | It waits for the flush, and damages each of 16 blocks wherever the node has it |
 | `a_hot_block_is_on_the_flash_nearest_its_reader…` | It notes the block's nodes once, and a flush was due after a second | The block stays in its log. So no real test follows the reader of a cold block |

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use weir_commands::snapshots::CloneSnapshot;
 use weir_commands::volumes::CreateVolumes;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, Policy, VolumeId};
 
 use crate::sighting::seen;
@@ -49,7 +49,7 @@ impl Client {
         let (request, stays_uncompressed) = match compresses {
             true => (request.number("create", settings), Added::default()),
             false => {
-                let gate = self.gate_of_version_11().await?;
+                let gate = self.gate_of_cells_for(cell).await?;
                 (request.number("create uncompressed", settings), Added::new(gate, ()))
             }
         };
@@ -57,6 +57,18 @@ impl Client {
             CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell, stays_uncompressed };
         self.order(&call).await?;
         Ok(Created { created: call.names })
+    }
+
+    /// Fails until each cell that may get the volumes has switched version 11 on. The directory cannot tell.
+    async fn gate_of_cells_for(&self, wanted: Option<CellId>) -> Result<Gate<11>> {
+        let cells = self.cells().await?;
+        if let Some(cell) = wanted.and_then(|cell| cells.get(usize::from(cell.0))) {
+            return cell.gate_of_version_11().await;
+        }
+        for cell in &cells[1..] {
+            cell.gate_of_version_11().await?;
+        }
+        cells[0].gate_of_version_11().await
     }
 
     /// Creates all of the clones, or none.

@@ -220,6 +220,7 @@ fn capacity_counts_what_a_snapshot_keeps_and_shows_the_cell_that_fills_first() {
     let user = User::new(&cluster, "platform", "cloud");
     user.create("idle", r#", "cell": 0"#);
     user.create("full", r#", "cell": 1, "compress": false"#);
+    user.create("anywhere", r#", "compress": false"#);
     assert!(user.can("full", "write -P 7 0 64M"));
     user.expect(201, "PUT volumes/full/snapshots/nightly");
     crate::support::eventually("the data counts as used", || {
