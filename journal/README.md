@@ -109,6 +109,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [repair](repair.md): planning a rebuild so that no piece is stranded
 - [runs-in-the-controller](runs-in-the-controller.md): how the controller keeps outputs, asks for flushes, and keeps a full cell's promises now that cold data has indexes and may compress
 - [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and the plan for building it
+- [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and what building it changed
 - [space-accounting](space-accounting.md): who stops first when space runs out
 - [squeezing](squeezing.md): getting snapshots' space back, with the bitmap stored in the pieces that it describes
 - [when-data-is-cold](when-data-is-cold.md): when copies become a stripe
@@ -182,6 +183,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A backup from before the upgrade was believed while the copies could not be read](bugs/backup-from-before-the-upgrade.md)
 - [The guide's incremental backup built on a broken one](bugs/backup-on-a-broken-one.md)
 - [Two bad sectors on flash kept a node from starting (R9)](bugs/bad-sectors.md)
+- [A read returned its blocks in another order](bugs/blocks-out-of-order.md)
 - [A busy clone's flattening stood still](bugs/busy-flattening-stands-still.md)
 - [A change of a cap refilled its burst](bugs/cap-refills-burst.md)
 - [`10M` meant ten months](bugs/capital-m-meant-months.md)
@@ -232,6 +234,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A node whose only flash had been drained vouched for nothing after a restart](bugs/drained-flash-vouches-for-nothing.md)
 - [A drain said that a node could be erased while it was still a recorder](bugs/drained-node-still-records.md)
 - [Two drains that never ended](bugs/drains-that-never-end.md)
+- [A clone listed blocks as changed that nobody had written](bugs/dropped-span-with-births.md)
 - [A trim got ENOSPC while nodes came and went](bugs/early-refusal.md)
 - [A shared volume gave EIO to Linux without native multipath](bugs/eio-without-multipath.md)
 - [A backup of a lost store replaced the last good one (M8)](bugs/empty-backup.md)

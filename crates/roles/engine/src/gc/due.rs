@@ -12,6 +12,9 @@ use crate::scheduler::Urgency;
 /// A merge has 4 MiB of buffer for each of so many runs. `journal/sorted-runs.md` has the figures for both limits.
 pub const FAN_IN: usize = 128;
 pub const MOST_RUNS: usize = 48;
+/// A spindle moves this much in the time of the seeks that a merge of two runs takes.
+const SHORT_BYTES: u64 = 4 << 20;
+const THIN_GARBAGE_PER_INDEX: f64 = 4.0;
 /// This is the least share of an extent that is ever worth moving the rest for.
 const LEAST_SHARE: f64 = 0.015;
 /// All that the decisions depend on.
@@ -58,11 +61,22 @@ impl Outlook<'_> {
         let is_due = |it: &Kept| {
             (is_overrun && !it.is_dead && is_sparse(it)) || self.is_short(it) || it.number < self.old_below
         };
-        // Journals fill while this waits.
-        let asked =
-            plan(&|it| self.asked.contains(&it.number)).map(|order| (order, Urgency::ClientsAreWaiting));
-        let own = || Some((plan(&is_due)?, self.urgency()));
-        if self.is_cramped && is_overrun { own().or(asked) } else { asked.or_else(own) }
+        // Journals fill while a long log waits. A short one has only rested.
+        let urgency_of =
+            |order| if self.is_brief(order) { self.urgency() } else { Urgency::ClientsAreWaiting };
+        let asked = plan(&|it| self.asked.contains(&it.number)).map(|order| (order, urgency_of(order)));
+        asked.or_else(|| Some((plan(&is_due)?, self.urgency())))
+    }
+
+    /// Whether an order has so little to read that it costs mostly seeks and round trips.
+    pub fn is_brief(&self, order: Order) -> bool {
+        let sources =
+            self.kept.iter().map(|it| it.source).filter(|it| it.rectangle.overlaps(order.rectangle));
+        sources.map(|it| it.live_bytes + it.garbage_bytes).sum::<u64>() < self.short_bytes()
+    }
+
+    fn short_bytes(&self) -> u64 {
+        SHORT_BYTES.min(self.output_bytes / 2)
     }
 
     pub fn next_merge(&self) -> Option<(Order, Urgency)> {
@@ -79,7 +93,11 @@ impl Outlook<'_> {
         };
         let order = match runs::next_merge(&sources, &limits) {
             Some(order) if order.cause != Cause::Garbage => order,
-            for_garbage => packing.or(for_garbage).or_else(encrypting)?,
+            // Thin garbage may free less than the index of its output takes.
+            for_garbage if in_runs < THIN_GARBAGE_PER_INDEX * in_indexes => {
+                packing.or(for_garbage).or_else(encrypting)?
+            }
+            for_garbage => for_garbage.or(packing).or_else(encrypting)?,
         };
         Some((order, self.urgency()))
     }
@@ -132,6 +150,8 @@ impl Outlook<'_> {
                 self.room_bytes.saturating_sub(self.index_bytes * (1 + self.room_bytes / self.output_bytes)),
             ),
             extent_bytes: self.output_bytes,
+            // Where room is short, each byte that is moved in vain holds up a writer.
+            short_bytes: if self.is_room_short { 0 } else { self.short_bytes() },
             fan_in: self.fan_in,
             most_runs: if is_tidying { self.most_runs.min(long_runs.len() + 1) } else { self.most_runs },
             allowed_garbage_bytes: (garbage_bytes as f64 * allowed / self.totals.in_runs.max(1.0)) as u64,
