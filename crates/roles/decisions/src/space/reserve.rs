@@ -120,6 +120,7 @@ impl SpaceAccounts {
             Purpose::Trims if level.is_short() || !self.is_room_on_its_way(volumes, extents) => {
                 Level::checkpoint_bytes
             }
+            Purpose::Trims if level.has_lost_its_reserve(now) && !spares_cleaning => Level::checkpoint_bytes,
             Purpose::Trims | Purpose::Writes | Purpose::Growth | Purpose::CopyingOut => {
                 return SmallVec::new();
             }
@@ -146,12 +147,14 @@ impl SpaceAccounts {
     /// so merges that began together cannot hold each other up for good. Beyond that it gets a share of the rest.
     pub(super) fn merge_room_slots(&self, volumes: &Volumes, policy: Policy) -> u64 {
         let level = self.level(policy.copies());
-        let bytes = match level.bare_room_bytes.filter(|_| self.is_broken(policy)) {
-            Some(bare_bytes) => bare_bytes
-                .min(2 * level.extent_bytes)
-                .midpoint(bare_bytes)
-                .saturating_sub(level.bare_cleaning_floor_bytes()),
-            None => {
+        let above_floor = |bare_bytes: u64| bare_bytes.saturating_sub(level.bare_cleaning_floor_bytes());
+        let bytes = match level.bare_room_bytes {
+            Some(bytes) if self.is_broken(policy) => {
+                above_floor(bytes.min(2 * level.extent_bytes).midpoint(bytes))
+            }
+            // Only merges can bring back the reserve, and they may use bare room for that.
+            Some(bytes) if level.fault_at.is_some() => above_floor(bytes.min(2 * level.extent_bytes)),
+            _ => {
                 let sure_bytes =
                     level.free_bytes.min(level.last_bytes()).saturating_sub(level.checkpoint_bytes());
                 sure_bytes

@@ -734,7 +734,15 @@ fn a_full_cell_takes_trims_of_shared_blocks_after_a_loss() {
 /// The loss leaves the headroom whole, and beside it only what overwrites need. A trim of a shared block frees nothing.
 #[test]
 fn trims_of_shared_blocks_give_way_to_overwrites_and_other_trims_when_a_loss_has_taken_their_room() {
-    let cluster = Cluster::new(1, shape(&[13, 32, 32, 32, 32, 32], 32));
+    // How much spare room a full cell has depends on its indexes, so this takes the least loss that leaves none.
+    assert!((24..32).any(|halves| shared_trims_give_way_after_losing(halves << 19)), "no trim was refused");
+}
+
+/// Returns false if the loss has left room for all of them.
+fn shared_trims_give_way_after_losing(lost_bytes: u64) -> bool {
+    let mut shape = shape(&[32; 6], 32);
+    shape.capacities[0] = lost_bytes;
+    let cluster = Cluster::new(1, shape);
     let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 3);
     let neighbour = fill_with_another_volume(&cluster);
     cluster.destroy(0);
@@ -744,11 +752,8 @@ fn trims_of_shared_blocks_give_way_to_overwrites_and_other_trims_when_a_loss_has
         let trim = |block: u32| outcome_of(&cluster, client.trim(u64::from(block) * 4096, 4096));
         (0..TEMPLATE_BLOCKS).map(trim).find(|answer| *answer != Some(Ok(())))
     };
-    let refusal = clones.iter().find_map(refusal_in);
-    assert!(
-        matches!(refusal, Some(Some(Err(ClientError::Failed { errno: Errno::NoSpace, .. })))),
-        "{refusal:?}"
-    );
+    let Some(refusal) = clones.iter().find_map(refusal_in) else { return false };
+    assert!(matches!(refusal, Some(Err(ClientError::Failed { errno: Errno::NoSpace, .. }))), "{refusal:?}");
 
     neighbour.write(0..16);
     neighbour.trim(16..4000);
@@ -756,6 +761,7 @@ fn trims_of_shared_blocks_give_way_to_overwrites_and_other_trims_when_a_loss_has
     cluster.check_headroom();
     cluster.world.run_for(60 * SECOND);
     check_takes_trims(&cluster, &clones, 7);
+    true
 }
 
 #[test]

@@ -141,6 +141,8 @@ impl Rig {
 
     pub fn open_as(&mut self, call: Open) -> Option<(Extent, Grade)> {
         let opened = self.cell.open(call).unwrap();
+        // A tick would do this, and the rig can fill a whole cell between two.
+        self.cell.space.count_promises(&self.cell.volumes);
         self.flush();
         let Opened::Extent { extent, grade, .. } = opened else { return None };
         let slots = extent.layout.scheme().piece_slots(slots(&extent));
