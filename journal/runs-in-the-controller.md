@@ -9,6 +9,9 @@ Nothing refers to an open output. So when its writer loses the volume, a cut tak
 deletes it and the owner writes another. An output that lacks a piece is not committed either, so that whole sources are never traded for it.
 The other way was to seal and repair outputs as logs are. That would save at most one extent of work for each fault, and need every state of a log a second time.
 
+A cold extent's number says nothing of its place in the tree of versions. So the table of extents has a second order, by an *anchor* among its births, and grants,
+deletions, clones and rollbacks find cold extents by the spans that they use for logs.
+
 ## The controller says when a log is flushed
 
 Only it sees the journals, the clock of the cell, and the logs that have no owner. `background/flushes.rs` derives all that is due from the records, so a failover loses nothing.
@@ -32,6 +35,9 @@ A cold extent has about four slots of index however short it is, so a flush make
 **What lost:** keeping room for each unfinished flush to end in. A loss, or a node in maintenance, takes that room whatever the accounts say. A flush or merge that lacks
 the room to end now narrows itself to one source instead, which needs no promise.
 
+Five fast fills still stalled for 2.4 s when all their flushes ran out of room together. A flush asked for a second before it narrowed, and now asks three times: 1.7 s.
+Then its held-up clients seemed to rest, so it waited a second for their log to end. The rest of a flush no longer does, and no write waits for a second.
+
 ## After losses that cannot be repaired
 
 Repair leaves two extents on each node for trims and cleaning. Two things used them up.
@@ -41,7 +47,12 @@ Repair leaves two extents on each node for trims and cleaning. Two things used t
 - **Trims.** Their floor lay below that of cleaning, and their pages stay. With 21 MB of garbage in one volume, 74 KB were left and no output fitted. While there is garbage,
   trims now leave the room to clean one extent, until they have waited for a second in which cleaning has made no progress.
 
+When trims had just restored the headroom, merges were limited to the few free bytes above it, so none was planned and trims waited for them in vain. Until the last reserve
+is back, both may use bare room.
+
 ### What is left
+
+`cleaning_on_a_small_full_cell_…` has twice failed, most recently in seed 81 of its 120. That seed passed after other changes had shifted its timing, and the cause was not found.
 
 A full cell that loses a large node while another is away for maintenance may fill its small nodes with repairs, and leave nothing for trims once that node is back.
 On `[16, 16, 8, 8, 8, 8]` MiB eight seeds pass. At one and a half times those sizes the first trim is refused, and at twice the sizes six extents stay degraded.
@@ -67,9 +78,11 @@ This is decided for a volume and not for a write, so a swollen volume is also re
 | Tests | What changed, and why it is as strict |
 |---|---|
 | In `weir-decisions`: `encoding`, `squeezing`, `histories`, two of `failure_domains`, three of `rogue_workers`, two of `snapshots`, and one each of `repair`, `reserve` and `space` | They are about logs that nodes encode or squeeze, so they run at version 10 with the same assertions. `flushes` and `outputs` have their successors |
+| The rig of `weir-decisions` | It counts promises after each opening, as a tick would. No assertion has changed |
 | The sample `runs.txt` of version 11, and its test | Its records and calls are among the other samples |
-| `space::{capacity, full_cells, promised_room, narrowing, metadata_room}` | Nodes and amounts are resized, since reserves are of 64 slots and room is kept for indexes. The scenes had stopped being full, or fitting. The sizes were found by trial, and the assertions are the same but for the next three rows |
+| `space::{capacity, full_cells, promised_room, narrowing, metadata_room}` | Nodes and amounts are resized, since reserves are of 64 slots and room is kept for indexes. The scenes had stopped being full, or fitting. The sizes were found by trial, and the assertions are the same but for the next rows |
 | `trims_of_shared_blocks_whose_room_has_been_lost_…` | It runs at both versions. Only at version 10 must a trim be refused, since no size made them lack room at 11. `trims_of_shared_blocks_give_way_…` has that refusal at 11 |
+| `trims_of_shared_blocks_give_way_…` | It tries losses from 12 MiB up until a trim is refused, and fails if none is. The window is about 1 MiB wide, and moves with the indexes |
 | `a_node_that_returns_ends_the_narrowing_…` | It waited for the former number of stripes. Now every extent must be a stripe again, except one too short to be encoded |
 | `squeezed_stripes_of_a_snapshot_…`, now `cleaned_stripes_…`, and `shared_extents_have_the_strongest_policy_…` | They wait for the snapshot's garbage to be cleaned, and not squeezed |
 | `about_as_much_fits_as_status_expects_…` | The fleet without stripes rests before its second figure, which does not count on logs that have just been flushed. The bounds are the same |

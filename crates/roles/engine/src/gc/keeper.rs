@@ -484,7 +484,14 @@ impl Keeper {
             return false;
         };
         let is_ended = self.checkpointer.is_up_to_date() && !self.log.has_open_extents();
-        if !info.is_snapshot && is_at_rest && !is_ended && !self.is_in_this_rest(self.log_ended_at.get()) {
+        // Clients that wait for the rest of a flush only seem to rest.
+        let is_new = due.0.cause != Cause::Unfinished;
+        if !info.is_snapshot
+            && is_new
+            && is_at_rest
+            && !is_ended
+            && !self.is_in_this_rest(self.log_ended_at.get())
+        {
             self.log_ended_at.set(Some(host.now()));
             return true;
         }

@@ -44,6 +44,7 @@ const STEPS_AHEAD: usize = 4;
 const ATTEMPTS_PER_READ: u32 = 3;
 /// What has been read is kept while room is asked for so often.
 const ATTEMPTS_TO_OPEN: u32 = 10;
+const ATTEMPTS_BEFORE_NARROWING: u32 = 3;
 const BETWEEN_OPENINGS: Duration = Duration::from_millis(100);
 /// A source that cannot be read is left out for this long, so that the others have their turn.
 const HOLD: Backoff = Backoff { first: Duration::from_millis(500), longest: Duration::from_secs(30) };
@@ -287,7 +288,7 @@ impl Replacer {
         let Ownership { host, cell, info, epoch, .. } = &*self.ownership;
         let first_key = &sizes[..sizes.partition_point(|it| it.0 == sizes[0].0)];
         let mut least_slots = capacity_for(self.accounting.cold_scheme(), first_key);
-        for _ in 0..ATTEMPTS_TO_OPEN {
+        for attempt in 1..=ATTEMPTS_TO_OPEN {
             self.check_kept(job)?;
             self.serial.update(|serial| serial + 1);
             let call = OpenOutput {
@@ -302,7 +303,20 @@ impl Replacer {
                 avoid: self.to_avoid.take().into_iter().collect(),
                 garbage: self.extents.garbage(),
             };
+            let wanted_bytes = u64::from(call.slots) * BLOCK_BYTES as u64;
             let Some(extent) = self.extents.open_output(call).await? else {
+                // Clients are waiting, and a narrower flush can end.
+                let space = cell.space();
+                let is_too_long = space.merge_room_bytes.get().is_some_and(|&bytes| bytes < wanted_bytes);
+                let is_wide = rectangle.births().end.0 - rectangle.births().start.0 > 1;
+                if job.is_flush
+                    && is_wide
+                    && is_too_long
+                    && space.under_pressure
+                    && attempt >= ATTEMPTS_BEFORE_NARROWING
+                {
+                    break;
+                }
                 host.sleep(BETWEEN_OPENINGS).await;
                 continue;
             };
