@@ -36,3 +36,5 @@ It is model-made, and independent of the changes' authors. It compared each test
   They now take the first seed in which the third node's disks hold the block, and assert what they did before. With both copies rolled back the older bytes are served, which the promises state.
 - `a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_first_copies` followed status when a node knew another store. It now does so too when a node knows a later state of that store,
   and erases a node that has been dismissed. One seed needs all three steps, since its store is erased 0.11 s after the first start, before anything is saved by a quorum.
+- `a_takeover_that_interrupts_another_…` counted its steps from a read. The reader's gateway now knows the old owner and tries it for 200 ms, so it was killed before it had claimed the volume.
+  The steps now count from its claim, with the same assertions. The test still loses data if a recovery cuts off what the checkpoint needs.

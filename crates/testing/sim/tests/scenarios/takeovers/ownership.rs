@@ -400,6 +400,9 @@ fn a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs
         cluster.keep_from_node(2, homes[0]);
         cluster.world.run_for(LEASE + LEASE_MARGIN + 200 * MILLISECOND);
         drop(reader.begin_read(0..1));
+        // The reader's gateway may try the old owner first.
+        let has_claimed = |_| cluster.report_on(&volume).owner.as_deref() == Some("g1");
+        assert!((0..1000).any(has_claimed), "the first successor has not claimed the volume");
         // The silent copy is given 100 ms, and then a probe.
         cluster.world.run_for((100 + step) * MILLISECOND);
         cluster.process(Gateway(1)).lose_power();
