@@ -15,6 +15,10 @@ pub const MOST_RUNS: usize = 48;
 /// A spindle moves this much in the time of the seeks that a merge of two runs takes.
 const SHORT_BYTES: u64 = 4 << 20;
 const THIN_GARBAGE_PER_INDEX: f64 = 4.0;
+/// In a crowded cell a flush has no more outputs than this, unless it is short anyway. Longer ones would queue for the gateway's
+/// memory, while writers wait for their room and spindles are idle.
+const OUTPUTS_PER_FLUSH: u64 = 2;
+const SHORT_FLUSH_BYTES: u64 = 16 << 20;
 /// This is the least share of an extent that is ever worth moving the rest for.
 const LEAST_SHARE: f64 = 0.015;
 /// All that the decisions depend on.
@@ -144,9 +148,14 @@ impl Outlook<'_> {
         long_runs.dedup();
         let is_tidying = self.short_below.is_some();
         let mut log = self.kept.iter().filter(|it| it.is_log() && !it.source.is_pinned);
+        // A flush frees nothing before its last key, and writes one output at a time.
+        let most_flush_bytes = if self.is_crowded {
+            (OUTPUTS_PER_FLUSH * self.output_bytes).max(SHORT_FLUSH_BYTES)
+        } else {
+            u64::MAX
+        };
         Limits {
-            // A flush frees nothing before its last key.
-            flush_bytes: FLUSH_BYTES.min(
+            flush_bytes: FLUSH_BYTES.min(most_flush_bytes).min(
                 self.room_bytes.saturating_sub(self.index_bytes * (1 + self.room_bytes / self.output_bytes)),
             ),
             extent_bytes: self.output_bytes,
