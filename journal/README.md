@@ -456,6 +456,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [After scattered trims, a takeover took up to 20 s (G5)](bugs/trims-slow-a-takeover.md)
 - [Trims of shared blocks took the room of every overwrite (P20)](bugs/trims-take-room-of-overwrites.md)
 - [Trying an older backup deleted what a later one needed (P49)](bugs/trying-a-backup.md)
+- [A node that an old store had turned away never offered its disks again](bugs/turned-away-by-an-old-store.md)
 - [Two commands at once ended as neither order would](bugs/two-commands-at-once.md)
 - [By default, both copies could lie on one machine](bugs/two-copies-on-one-machine.md)
 - [One disk was used as two (L12)](bugs/two-paths.md)

@@ -219,8 +219,10 @@ impl Search {
         let (name, address) = (self.config.name.clone(), self.config.advertise.clone());
         let question = WhichDisks { gate: Gate::early(), name, address, found: applicant };
         let Ok(recorded) = self.host.timeout(ANSWERED_WITHIN, controllers.call(&question)).await else {
-            // The store that has turned these disks away may have been lost since, and its recovery waits for their copy.
-            self.tried.clear();
+            // The store that turned them away may have been lost since, and its recovery may wait for their copy.
+            if found.only_identity() != self.unused {
+                self.tried.clear();
+            }
             return Ok(None);
         };
         match recorded {

@@ -538,3 +538,16 @@ fn a_node_waits_for_a_slow_spindle_that_it_cannot_start_without() {
     rig.world.run_for(600 * SECOND);
     assert_eq!(state_of(&rig, SPINDLE), DiskState::Active);
 }
+
+/// The recovery of the store may wait for the node's copy of the metadata.
+#[test]
+fn disks_that_an_old_store_has_turned_away_are_offered_again_once_that_is_erased() {
+    let rig = Rig::small(1);
+    rig.record_disks();
+    let identity = rig.next_heartbeat().disk;
+    rig.controller.recorded.borrow_mut().as_mut().unwrap().identity.0 += 1;
+    rig.world.run_for(10 * SECOND);
+    rig.controller.is_erased.set(true);
+    rig.controller.recorded.take();
+    assert_eq!(rig.next_heartbeat().disk, identity);
+}

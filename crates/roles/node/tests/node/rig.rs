@@ -67,6 +67,8 @@ pub struct Controller {
     pub last_heartbeat: RefCell<Option<Heartbeat>>,
     /// What it answers a node that asks which disks are its own.
     pub recorded: RefCell<Option<RecordedDisks>>,
+    /// It then cannot tell which disks are the node's.
+    pub is_erased: Cell<bool>,
     pub holds_back: Cell<bool>,
     pub cluster_version: Cell<ClusterVersion>,
     /// How far its store has come beyond the first revision.
@@ -103,7 +105,12 @@ impl Rig {
         let (host, heard) = (world.host(), controller.clone());
         host.spawn(rpc::serve(host.clone(), host.listen("test:1").unwrap(), move |call, _| {
             if let ControlCall::WhichDisks(_, responder) = call {
-                return responder.reply(Ok(heard.recorded.borrow().clone()));
+                let recorded = heard.recorded.borrow().clone();
+                return responder.reply(if heard.is_erased.get() {
+                    Err(weir_wire::types::NotActive)
+                } else {
+                    Ok(recorded)
+                });
             }
             let ControlCall::Heartbeat(heartbeat, responder) = call else { return };
             if heard.recorded.borrow().as_ref().is_some_and(|it| it.identity != heartbeat.disk) {
