@@ -307,6 +307,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Disks that came late turned writes into zeros (L3)](bugs/late-disks.md)
 - [After a takeover, a volume's first write waited behind the others' backlogs](bugs/late-first-write.md)
 - [A restored backup dropped writes on credit because nodes called a moment late](bugs/late-holders-of-a-backup.md)
+- [Late news that nothing was live could make a merge drop live blocks](bugs/late-news-of-nothing.md)
 - [A purge that had been called off destroyed a kept volume](bugs/late-purge.md)
 - [Late spindles made a volume wait for a dead node (R8)](bugs/late-spindles.md)
 - [A late request without guards undid later ones](bugs/late-unguarded-requests.md)
@@ -411,6 +412,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The directory denied a name that a restored cell listed](bugs/restored-name-denied.md)
 - [A restored cell brings back old names (M7)](bugs/restored-names.md)
 - [After a restore, snapshots hid writes beyond their size (P6)](bugs/restored-size.md)
+- [A snapshot's merge could drop a lost page of its map that had returned](bugs/returned-page-of-a-snapshot.md)
 - [A disk that came back empty counted as whole](bugs/returning-disks.md)
 - [A detach with `if_unused` took the disk of a guest that was coming back](bugs/returning-guest-is-detached.md)
 - [A rollback, or a setting that was put back, let a late request through](bugs/revisions-that-stood-still.md)

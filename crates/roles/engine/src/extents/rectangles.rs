@@ -86,9 +86,19 @@ impl Rectangles {
         self.tiling.iter().filter(move |(_, known)| known.overlaps(rectangle))
     }
 
-    /// An output is opened after its sources have been committed, so of two that overlap, the higher number is the newer.
-    fn has_newer_than(&self, entry: &ColdEntry) -> bool {
-        self.cold_over(entry.rectangle).any(|(number, _)| number > entry.extent.id.number)
+    /// Whether a commit must be passed over. It would cut live keys off a later output, and a merge would then drop them.
+    fn has_overtaken(&self, rectangle: Rectangle, output: Option<ExtentNumber>) -> bool {
+        self.cold_over(rectangle).any(|(number, known)| match output {
+            // An output is opened after its sources have been committed, so of two that overlap, the higher number is the newer.
+            Some(output) => number > output,
+            // Nothing tells the age of this one, but all that it takes from a possible source is dead.
+            None => {
+                let (births, all) = (known.births(), rectangle.births());
+                births.start < all.start
+                    || all.end < births.end
+                    || known.keys().start < rectangle.keys().start
+            }
+        })
     }
 
     /// Cuts down the cold sources, and returns those of which nothing is left.
@@ -158,11 +168,9 @@ impl Extents {
     /// Takes in a commit, unless a later one has overtaken it. Returns the extents that have left the table.
     pub fn take_in_replacement(&self, rectangle: Rectangle, output: Option<&Extent>) -> Vec<ExtentId> {
         let entry = output.and_then(|extent| ColdEntry::of(extent, &self.lineage));
-        let is_stale = |entry: &ColdEntry| {
-            let rectangles = self.rectangles.borrow();
-            rectangles.has(entry.extent.id.number) || rectangles.has_newer_than(entry)
-        };
-        if entry.as_ref().is_some_and(is_stale) {
+        let number = entry.map(|entry| entry.extent.id.number);
+        let is_known = number.is_some_and(|number| self.rectangles.borrow().has(number));
+        if is_known || self.rectangles.borrow().has_overtaken(rectangle, number) {
             output.inspect(|extent| self.update(extent));
             return Vec::new();
         }
@@ -292,5 +300,35 @@ impl Extents {
                 self.rectangles.borrow_mut().cut_down.insert(number, extent.rectangle());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use weir_format::extent::Subject;
+
+    use super::*;
+
+    fn rectangle(births: Range<u64>, blocks: Range<u64>) -> Rectangle {
+        let key = |block| Key::of(Subject::Block(block));
+        Rectangle::new(
+            ExtentNumber(births.start)..ExtentNumber(births.end),
+            key(blocks.start)..key(blocks.end),
+        )
+        .unwrap()
+    }
+
+    #[test]
+    fn late_news_that_nothing_was_live_cuts_down_no_output_that_reaches_beyond_it() {
+        let is_passed_over = |known| {
+            let tiling = Tiling::from_iter([(FIRST_COLD_NUMBER, known)]);
+            Rectangles { tiling, ..Rectangles::default() }.has_overtaken(rectangle(10..20, 100..200), None)
+        };
+        let later = [(10..20, 0..300), (5..20, 100..300), (10..25, 100..300)];
+        assert_eq!(later.map(|(births, blocks)| is_passed_over(rectangle(births, blocks))), [true; 3]);
+        let others = [(10..20, 100..200), (12..15, 150..300), (5..25, 200..300)];
+        assert_eq!(others.map(|(births, blocks)| is_passed_over(rectangle(births, blocks))), [false; 3]);
     }
 }

@@ -63,6 +63,7 @@ impl BlockMap {
             _ => (lost, at) == (key, Some(born)),
         };
         match self.stored_at(key) {
+            _ if !is_head && self.returned.contains(&Name { key: key.to_key(), born }) => Liveness::Live,
             _ if self.lost_pages_over(&key.blocks()).into_iter().any(may_return) => Liveness::Live,
             Ok(at) if at == Some(born) && is_head && self.changed.contains(&key) => Liveness::Superseded,
             Ok(at) => Liveness::live_if(at == Some(born)),
@@ -98,6 +99,10 @@ impl PagedMap {
             .deferred
             .iter()
             .any(|(&block, &born)| rectangle.contains(Name::block(block, born)))
+        {
+            return Ok(true);
+        }
+        if self.ownership.info.is_snapshot && self.borrow().returned.iter().any(|&it| rectangle.contains(it))
         {
             return Ok(true);
         }

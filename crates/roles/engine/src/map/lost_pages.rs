@@ -104,6 +104,7 @@ impl BlockMap {
         }
         let entries = found.map_or(Ok(Page::empty().entries), |(_, page)| page.entries())?;
         self.give_up_page(key);
+        self.returned.extend(found.map(|(location, _)| Missing { key, location }.name()));
         if let PageKey::Index(_) = key {
             let leaves = leaves_of(&key.blocks()).map(PageKey::Leaf).zip(*entries);
             self.change_losses(|losses| losses.pages.extend(leaves));

@@ -62,6 +62,7 @@ pub use weir_core::Root;
 pub use crate::fetch::PassedOver;
 use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
+use weir_format::extent::Name;
 
 use crate::extents::Location;
 
@@ -85,6 +86,8 @@ pub struct BlockMap {
     broken: Option<BrokenInvariant>,
     /// How often a page has been found lost, brought back or given up.
     loss_events: u64,
+    /// The lost pages that have been brought back. A snapshot never stores that, so its next owner needs them again.
+    returned: BTreeSet<Name>,
     recount: Option<Box<recount::Recount>>,
     /// Cleaning cannot empty these extents, since they hold what is lost and may yet come back.
     pub uncleanable: BTreeSet<ExtentNumber>,

@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
-use weir_format::extent::{Name, Subject};
+use weir_format::extent::Subject;
 
 use super::*;
 
@@ -482,4 +482,24 @@ fn under_a_lost_page_every_version_of_a_block_is_live_until_it_is_overwritten() 
     backed.set(5, true);
     assert_eq!(liveness(&backed), [Liveness::Superseded; 2]);
     assert_eq!(backed.map.liveness(missing.name(), true), Liveness::Live);
+}
+
+#[test]
+fn a_snapshot_goes_on_needing_the_lost_pages_that_have_returned() {
+    let mut backed = Backed::default();
+    let block = backed.set(5, true);
+    backed.checkpoint_around(|_| {});
+    let stored = |key| Missing { key, location: backed.map.stored_at(key).unwrap().unwrap() };
+    let pages = [PageKey::Index(0), PageKey::Leaf(0)].map(stored);
+    backed.forget();
+    assert!(backed.map.put_placeholder(Gate::ALWAYS, pages[0], FANOUT));
+    backed.map = BlockMap::new(backed.checkpoint_around(|_| {}));
+    assert!(backed.locate(5).unwrap().is_lost());
+    for Missing { key, location } in pages {
+        let page = page::unpack(&backed.blocks[&location]).unwrap().remove(0);
+        backed.map.bring_back(key, Some((location, &page))).unwrap();
+    }
+    assert_eq!(backed.locate(5), block);
+    let liveness = |is_head| pages.map(|page| backed.map.liveness(page.name(), is_head));
+    assert_eq!([liveness(false), liveness(true)], [[Liveness::Live; 2], [Liveness::Dead; 2]]);
 }
