@@ -48,7 +48,8 @@ fn read(backup: &BTreeMap<Vec<u8>, Vec<u8>>) -> Result<Records, RecordError> {
 
 /// Edits the records of a backup before any controller runs on them. On an error they are unchanged.
 ///
-/// Two restores of one backup keep its store, so only the `random` number keeps their new volumes' anchors apart.
+/// Two restores of one backup keep its store, so only the `random` number keeps their new volumes' anchors apart, and
+/// their cold extents, whose indexes a gateway caches by number.
 pub fn restore(
     Backup { records: backup, metadata_version, .. }: &mut Backup,
     random: u64,
@@ -69,7 +70,7 @@ pub fn restore(
         cell.next_volume.checked_add(skipped_volumes).ok_or(RecordError::Exhausted(Key::Cell))?;
     cell.next_session = skip(Key::Cell, cell.next_session, SKIPPED)?;
     if let Some(next) = cell.next_cold_number.get_mut() {
-        next.0 = skip(Key::Cell, next.0, SKIPPED)?;
+        next.0 = skip(Key::Cell, next.0, SKIPPED + (random >> 32) % SKIPPED)?;
     }
     (cell.rolled_back, cell.other_objectors, cell.dismissed, cell.given_up_below) = Default::default();
     // Any of its names may have gone to another cell since.

@@ -367,6 +367,15 @@ fn a_cold_extent_is_repaired_and_converted_and_a_restore_skips_its_successors() 
     let backup = rig.store.records.clone();
     let later = rig.merge(head, &log[1..]);
     rig.gateways.remove(&session);
+    let [first, second] = [1 << 42, 1 << 43].map(|random| {
+        let (metadata_version, term) = (rig.cell.cx.metadata_version, rig.cell.cx.term);
+        let mut backup = weir_metastore::Backup { metadata_version, term, records: backup.clone() };
+        crate::records::restore(&mut backup, random).unwrap();
+        let mut records = crate::records::Records::default();
+        backup.records.iter().for_each(|(key, value)| _ = records.apply(key, Some(value)).unwrap());
+        records.cell.unwrap().next_cold_number.get().unwrap().0
+    });
+    assert!(first.abs_diff(second) > 1000, "two restores of one backup give out the same numbers");
     rig.restore(backup);
     rig.fail_over();
     assert!(rig.cell.cell.next_cold_number() > Some(ExtentNumber(later.number.0 + 1000)));
