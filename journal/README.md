@@ -254,6 +254,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A recovery from a cell's first copy waited for nobody](bugs/first-copy-names-no-recorders.md)
 - [A crash during a flash drain lost the last writes (L9)](bugs/flash-drain.md)
 - [An outage of ten seconds threw the journal away (L4)](bugs/flash-outage.md)
+- [A flush in a busy volume dropped a lost block that could still have returned](bugs/flush-past-a-lost-slot.md)
 - [A cell of another cluster was taken for one's own (L8)](bugs/foreign-cell.md)
 - [A named process led the store of another cluster](bugs/foreign-etcd.md)
 - [A gateway of another cluster was taken for a volume's owner (L8)](bugs/foreign-owner.md)

@@ -38,6 +38,9 @@ struct Source {
     rectangle: Rectangle,
     slices: Vec<(Location, u32)>,
     heat: Vec<Heat>,
+    /// What the map counted in it before any of it was read, and whether it had lost slots then.
+    live_bytes_before: u64,
+    had_lost_slots: bool,
 }
 
 struct Flush<'a> {
@@ -138,7 +141,7 @@ impl Flush<'_> {
             }
         }
         for source in &in_use {
-            self.check_count(source.number, all.counted_bytes.get(&source.number).copied().unwrap_or(0))?;
+            self.check_count(source, all.counted_bytes.get(&source.number).copied().unwrap_or(0))?;
             all.entries
                 .extend(self.summary_in(source, &all.summary)?.into_iter().filter(|it| it.name.key < end));
         }
@@ -156,7 +159,14 @@ impl Flush<'_> {
         let failed = |failure| Failed { at: Location::new(number, 0), failure };
         let slices =
             self.replacer.read(number, async || reader.slices_of(number).await.map_err(failed)).await?;
-        Ok(Source { number, rectangle, slices, heat: reader.heat_of_extent(number).await })
+        let heat = reader.heat_of_extent(number).await;
+        let (live_bytes_before, had_lost_slots) =
+            (self.replacer.live_bytes(number), self.has_lost_slots(number));
+        Ok(Source { number, rectangle, slices, heat, live_bytes_before, had_lost_slots })
+    }
+
+    fn has_lost_slots(&self, source: ExtentNumber) -> bool {
+        self.replacer.extents.has_lost(Location::new(source, 0), MAX_STORED_SLOTS)
     }
 
     async fn read(&self, source: &Source, (first, count): (Location, u32)) -> Result<Found, Stop> {
@@ -223,18 +233,20 @@ impl Flush<'_> {
         Some(named)
     }
 
-    /// The count can only have fallen since the source's slots were looked at.
-    fn check_count(&self, source: ExtentNumber, found_bytes: u64) -> Result<(), Stop> {
-        let Replacer { ownership, extents, map, .. } = self.replacer;
-        if self.replacer.live_bytes(source) <= found_bytes {
+    /// The count can only have fallen since the source's slots were looked at. Where some could not be, each block that has died
+    /// since would excuse a lost one, so the count from before must have been found.
+    fn check_count(&self, source: &Source, found_bytes: u64) -> Result<(), Stop> {
+        let (Replacer { ownership, map, .. }, number) = (self.replacer, source.number);
+        let has_gaps = source.had_lost_slots || self.has_lost_slots(number);
+        let counted_bytes =
+            if has_gaps { source.live_bytes_before } else { self.replacer.live_bytes(number) };
+        if counted_bytes <= found_bytes {
             return Ok(());
         }
-        if !extents.has_lost(Location::new(source, 0), MAX_STORED_SLOTS)
-            && !map.borrow().summary().is_overcounted()
-        {
-            ownership.report_bug(BrokenInvariant::ExtentMiscounted(source));
+        if !has_gaps && !map.borrow().summary().is_overcounted() {
+            ownership.report_bug(BrokenInvariant::ExtentMiscounted(number));
         }
-        Err(self.replacer.hold(source))
+        Err(self.replacer.hold(number))
     }
 
     /// Returns the parts of the summary that were born in a source, from whichever of their repeats have been `read`.

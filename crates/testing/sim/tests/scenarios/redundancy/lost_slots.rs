@@ -617,3 +617,25 @@ fn a_lost_block_within_which_the_volume_ends_is_mended_by_an_overwrite_or_a_trim
         assert_eq!(read, [vec![byte; 1024], vec![0; 3072]].concat());
     }
 }
+
+#[test]
+fn trims_during_a_flush_excuse_no_lost_block_that_may_come_back() {
+    const MANY: u64 = 1000;
+    let cluster =
+        Cluster::new(1, Shape { encode_after: 3600 * SECOND, max_extent_slots: 1024, ..shape(false) });
+    cluster.create_volume("disk", MANY as u32, copies(2), false);
+    let mut disk = Ledger::new(&cluster, "disk", MANY);
+    disk.write(0..MANY);
+    cluster.close_volumes();
+    let dead = damage(&cluster, &disk, copies(2))[0];
+    until_whole(&cluster);
+    assert_eq!(disk.lost(), [0]);
+    // An eager new owner flushes before a survey has told it what to leave alone.
+    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.2);
+    for first in [1, 21, 41] {
+        cluster.close_volumes();
+        (first..first + 20).for_each(|block| disk.trim(block..block + 1));
+    }
+    cluster.ensure_running(Node(dead));
+    cluster.wait_until("the block to return", || disk.unreadable().is_empty());
+}
