@@ -49,6 +49,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy, and spreading a stream of writes
 - [one-writer](one-writer.md): one connection writes at a time, and attachments
 - [overload](overload.md): why lateness everywhere is not taken for failure
+- [real-peak](real-peak.md): what `real-peak` does with sorted runs, encryption and cheaper requests together, and why it still passes at no rate
 - [shipping](shipping.md): identities, holds and schedules of snapshots, and lists of their changes
 - [silent-cut](silent-cut.md): after a node was cut off, the hottest logs were sent to the smallest nodes
 - [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow
@@ -253,6 +254,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A recovery from a cell's first copy waited for nobody](bugs/first-copy-names-no-recorders.md)
 - [A crash during a flash drain lost the last writes (L9)](bugs/flash-drain.md)
 - [An outage of ten seconds threw the journal away (L4)](bugs/flash-outage.md)
+- [A flush in a busy volume dropped a lost block that could still have returned](bugs/flush-past-a-lost-slot.md)
 - [A cell of another cluster was taken for one's own (L8)](bugs/foreign-cell.md)
 - [A named process led the store of another cluster](bugs/foreign-etcd.md)
 - [A gateway of another cluster was taken for a volume's owner (L8)](bugs/foreign-owner.md)
@@ -306,6 +308,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Disks that came late turned writes into zeros (L3)](bugs/late-disks.md)
 - [After a takeover, a volume's first write waited behind the others' backlogs](bugs/late-first-write.md)
 - [A restored backup dropped writes on credit because nodes called a moment late](bugs/late-holders-of-a-backup.md)
+- [Late news that nothing was live could make a merge drop live blocks](bugs/late-news-of-nothing.md)
 - [A purge that had been called off destroyed a kept volume](bugs/late-purge.md)
 - [Late spindles made a volume wait for a dead node (R8)](bugs/late-spindles.md)
 - [A late request without guards undid later ones](bugs/late-unguarded-requests.md)
@@ -410,6 +413,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The directory denied a name that a restored cell listed](bugs/restored-name-denied.md)
 - [A restored cell brings back old names (M7)](bugs/restored-names.md)
 - [After a restore, snapshots hid writes beyond their size (P6)](bugs/restored-size.md)
+- [A snapshot's merge could drop a lost page of its map that had returned](bugs/returned-page-of-a-snapshot.md)
 - [A disk that came back empty counted as whole](bugs/returning-disks.md)
 - [A detach with `if_unused` took the disk of a guest that was coming back](bugs/returning-guest-is-detached.md)
 - [A rollback, or a setting that was put back, let a late request through](bugs/revisions-that-stood-still.md)
@@ -455,6 +459,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [After scattered trims, a takeover took up to 20 s (G5)](bugs/trims-slow-a-takeover.md)
 - [Trims of shared blocks took the room of every overwrite (P20)](bugs/trims-take-room-of-overwrites.md)
 - [Trying an older backup deleted what a later one needed (P49)](bugs/trying-a-backup.md)
+- [A node that an old store had turned away never offered its disks again](bugs/turned-away-by-an-old-store.md)
 - [Two commands at once ended as neither order would](bugs/two-commands-at-once.md)
 - [By default, both copies could lie on one machine](bugs/two-copies-on-one-machine.md)
 - [One disk was used as two (L12)](bugs/two-paths.md)

@@ -52,3 +52,6 @@ These changes are listed by their author, and are not part of the review above. 
 | `no_change_is_made_without_a_tag…` | It had no valid bodies for the routes of backups and compression | It has them |
 
 `a_plan_is_what_an_empty_cluster_of_those_nodes_offers` is unchanged. It found that `weir plan` promised 2.8% too much for small nodes, since it kept no room for indexes. The plan now calls the controller's rule.
+
+- `a_takeover_that_interrupts_another_…` counted its steps from a read. The reader's gateway now knows the old owner and tries it for 200 ms, so it was killed before it had claimed the volume.
+  The steps now count from its claim, with the same assertions. The test still loses data if a recovery cuts off what the checkpoint needs.
