@@ -36,6 +36,8 @@ It is model-made, and independent of the changes' authors. It compared each test
   They now take the first seed in which the third node's disks hold the block, and assert what they did before. With both copies rolled back the older bytes are served, which the promises state.
 - `a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_first_copies` followed status when a node knew another store. It now does so too when a node knows a later state of that store,
   and erases a node that has been dismissed. One seed needs all three steps, since its store is erased 0.11 s after the first start, before anything is saved by a quorum.
+- `a_takeover_that_interrupts_another_…` counted its steps from a read. The reader's gateway now knows the old owner and tries it for 200 ms, so it was killed before it had claimed the volume.
+  The steps now count from its claim, with the same assertions. The test still loses data if a recovery cuts off what the checkpoint needs.
 
 ## Real processes with sorted runs
 
@@ -52,6 +54,3 @@ These changes are listed by their author, and are not part of the review above. 
 | `no_change_is_made_without_a_tag…` | It had no valid bodies for the routes of backups and compression | It has them |
 
 `a_plan_is_what_an_empty_cluster_of_those_nodes_offers` is unchanged. It found that `weir plan` promised 2.8% too much for small nodes, since it kept no room for indexes. The plan now calls the controller's rule.
-
-- `a_takeover_that_interrupts_another_…` counted its steps from a read. The reader's gateway now knows the old owner and tries it for 200 ms, so it was killed before it had claimed the volume.
-  The steps now count from its claim, with the same assertions. The test still loses data if a recovery cuts off what the checkpoint needs.
