@@ -9,3 +9,11 @@ and the controller compares only the sources' numbers. So the output's first key
 **The fix.** News without an output is passed over if it overlaps a cold extent that cannot have been among its sources. Whatever it still cuts off lies within its own rectangle, and is dead.
 
 **The test** is `late_news_that_nothing_was_live_cuts_down_no_output_that_reaches_beyond_it`.
+
+## What remains
+
+A merge still trusts its table's rectangles. Sending each source's rectangle with the commit would let the controller check them. These cases were found by reading, and none has been seen.
+
+- A store is recovered without an unsaved commit of which a reader has heard. If that reader forgets the output, but keeps a source cut down and then inherits it, its merge drops the source's first keys.
+- The pages of a large grant are of different instants, and may have an output beside its uncut source. If the heir merges both before a read has corrected its table, the packer panics on a repeated name.
+- A snapshot gives up a lost page of its map that has no hope. If a child had brought that page back earlier, the snapshot's merges drop blocks that the child still has.

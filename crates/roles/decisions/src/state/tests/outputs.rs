@@ -372,7 +372,7 @@ fn a_cold_extent_is_repaired_and_converted_and_a_restore_skips_its_successors() 
         let mut backup = weir_metastore::Backup { metadata_version, term, records: backup.clone() };
         crate::records::restore(&mut backup, random).unwrap();
         let mut records = crate::records::Records::default();
-        backup.records.iter().for_each(|(key, value)| _ = records.apply(key, Some(value)).unwrap());
+        backup.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
         records.cell.unwrap().next_cold_number.get().unwrap().0
     });
     assert!(first.abs_diff(second) > 1000, "two restores of one backup give out the same numbers");
