@@ -111,6 +111,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and what building it changed
 - [runs-in-the-controller](runs-in-the-controller.md): how the controller keeps outputs, asks for flushes, and keeps a full cell's promises now that cold data has indexes and may compress
 - [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and the plan for building it
+- [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and what building it changed
 - [space-accounting](space-accounting.md): who stops first when space runs out
 - [squeezing](squeezing.md): getting snapshots' space back, with the bitmap stored in the pieces that it describes
 - [when-data-is-cold](when-data-is-cold.md): when copies become a stripe
