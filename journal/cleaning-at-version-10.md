@@ -71,3 +71,4 @@ would come back from its upgrade with nothing on flash. A device in service gets
 | `on_a_full_cell_a_shared_block_cannot_be_overwritten_…`, `a_flatten_whose_room_is_lost_…` | Their nodes are larger by the room that is now kept for indexes. Each still asserts that the cell is full |
 | `clones_take_all_the_space_that_was_offered_…` | Expects 25 slots beyond the offer for each clone, and not 30, since an index takes the rest |
 | The seeds' `wait_until_converted` | Lets a cleaner's plain copies rest while the run is younger than `encode_after`, as it does the log's. Seed 1016 `--upgraded` has an hour of rest, and was given 120 s. `the_logs_of_a_hidden_snapshot_and_of_a_deleted_volume_are_flushed` covers the versions that it had left |
+| `a_mark_that_one_node_has_forged_loses_no_block` | Looks at status ten times a second, over the same 100 s. At seed 3 the worker refused the job, but that was over before the first look |

@@ -444,8 +444,9 @@ fn check_forged_mark_loses_no_block(seed: u64, forger: usize) -> Option<Finder> 
     nodes.iter().for_each(|&node| disk.rot(node, 7));
     cluster.scrub();
     let mut finder = None;
-    for _ in 0..100 {
-        cluster.world.run_for(SECOND);
+    // A gateway may settle the disagreement within a second.
+    for _ in 0..1000 {
+        cluster.world.run_for(SECOND / 10);
         let status = cluster.status();
         if status.warns(WarningCode::JobFailedCheck) {
             finder = Some(Finder::Checker);
