@@ -108,7 +108,6 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [repair-dead-links](repair-dead-links.md): repair that goes around a dead link, and a bound that is kept or withdrawn
 - [repair-pace](repair-pace.md): pacing repair by what clients feel, and a bound of under six hours
 - [repair](repair.md): planning a rebuild so that no piece is stranded
-- [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and what building it changed
 - [runs-in-the-controller](runs-in-the-controller.md): how the controller keeps outputs, asks for flushes, and keeps a full cell's promises now that cold data has indexes and may compress
 - [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and the plan for building it
 - [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and what building it changed
@@ -155,6 +154,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [breaking-recovery](breaking-recovery.md): lost stores together with lost disks on real processes, and the four bugs that this found
 - [build-loop](build-loop.md): two profiles, one runner, and the last release's own program in the tests of upgrades
 - [check-of-0.4.0](check-of-0.4.0.md): what two independent testers found in 0.4.0, what held, and what was not tried
+- [check-of-sorted-runs](check-of-sorted-runs.md): what an independent tester found in sorted runs, encryption and backups, what held, and which replaced tests are less strict
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [fuzzing](fuzzing.md): getting behind the checksums
