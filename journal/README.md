@@ -49,6 +49,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy, and spreading a stream of writes
 - [one-writer](one-writer.md): one connection writes at a time, and attachments
 - [overload](overload.md): why lateness everywhere is not taken for failure
+- [real-peak](real-peak.md): what `real-peak` does with sorted runs, encryption and cheaper requests together, and why it still passes at no rate
 - [shipping](shipping.md): identities, holds and schedules of snapshots, and lists of their changes
 - [silent-cut](silent-cut.md): after a node was cut off, the hottest logs were sent to the smallest nodes
 - [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow
@@ -107,6 +108,8 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [repair-dead-links](repair-dead-links.md): repair that goes around a dead link, and a bound that is kept or withdrawn
 - [repair-pace](repair-pace.md): pacing repair by what clients feel, and a bound of under six hours
 - [repair](repair.md): planning a rebuild so that no piece is stranded
+- [runs-in-the-controller](runs-in-the-controller.md): how the controller keeps outputs, asks for flushes, and keeps a full cell's promises now that cold data has indexes and may compress
+- [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and the plan for building it
 - [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and what building it changed
 - [space-accounting](space-accounting.md): who stops first when space runs out
 - [squeezing](squeezing.md): getting snapshots' space back, with the bitmap stored in the pieces that it describes
@@ -151,6 +154,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [breaking-recovery](breaking-recovery.md): lost stores together with lost disks on real processes, and the four bugs that this found
 - [build-loop](build-loop.md): two profiles, one runner, and the last release's own program in the tests of upgrades
 - [check-of-0.4.0](check-of-0.4.0.md): what two independent testers found in 0.4.0, what held, and what was not tried
+- [check-of-sorted-runs](check-of-sorted-runs.md): what an independent tester found in sorted runs, encryption and backups, what held, and which replaced tests are less strict
 - [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
 - [fuzzing](fuzzing.md): getting behind the checksums
@@ -251,6 +255,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A recovery from a cell's first copy waited for nobody](bugs/first-copy-names-no-recorders.md)
 - [A crash during a flash drain lost the last writes (L9)](bugs/flash-drain.md)
 - [An outage of ten seconds threw the journal away (L4)](bugs/flash-outage.md)
+- [A flush in a busy volume dropped a lost block that could still have returned](bugs/flush-past-a-lost-slot.md)
 - [A cell of another cluster was taken for one's own (L8)](bugs/foreign-cell.md)
 - [A named process led the store of another cluster](bugs/foreign-etcd.md)
 - [A gateway of another cluster was taken for a volume's owner (L8)](bugs/foreign-owner.md)
@@ -304,6 +309,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Disks that came late turned writes into zeros (L3)](bugs/late-disks.md)
 - [After a takeover, a volume's first write waited behind the others' backlogs](bugs/late-first-write.md)
 - [A restored backup dropped writes on credit because nodes called a moment late](bugs/late-holders-of-a-backup.md)
+- [Late news that nothing was live could make a merge drop live blocks](bugs/late-news-of-nothing.md)
 - [A purge that had been called off destroyed a kept volume](bugs/late-purge.md)
 - [Late spindles made a volume wait for a dead node (R8)](bugs/late-spindles.md)
 - [A late request without guards undid later ones](bugs/late-unguarded-requests.md)
@@ -408,6 +414,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [The directory denied a name that a restored cell listed](bugs/restored-name-denied.md)
 - [A restored cell brings back old names (M7)](bugs/restored-names.md)
 - [After a restore, snapshots hid writes beyond their size (P6)](bugs/restored-size.md)
+- [A snapshot's merge could drop a lost page of its map that had returned](bugs/returned-page-of-a-snapshot.md)
 - [A disk that came back empty counted as whole](bugs/returning-disks.md)
 - [A detach with `if_unused` took the disk of a guest that was coming back](bugs/returning-guest-is-detached.md)
 - [A rollback, or a setting that was put back, let a late request through](bugs/revisions-that-stood-still.md)
@@ -453,6 +460,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [After scattered trims, a takeover took up to 20 s (G5)](bugs/trims-slow-a-takeover.md)
 - [Trims of shared blocks took the room of every overwrite (P20)](bugs/trims-take-room-of-overwrites.md)
 - [Trying an older backup deleted what a later one needed (P49)](bugs/trying-a-backup.md)
+- [A node that an old store had turned away never offered its disks again](bugs/turned-away-by-an-old-store.md)
 - [Two commands at once ended as neither order would](bugs/two-commands-at-once.md)
 - [By default, both copies could lie on one machine](bugs/two-copies-on-one-machine.md)
 - [One disk was used as two (L12)](bugs/two-paths.md)

@@ -13,7 +13,7 @@ use crate::SECOND;
 /// The checkpoint has the leaf of the first blocks in the extent that held them. The log after it gives those blocks up,
 /// so that extent is gone by the time of the restore.
 fn restored_without_a_leaf(seed: u64, give_up: impl FnOnce(&Cluster)) -> Cluster {
-    let cluster = Cluster::new(seed, Shape::roomy(8));
+    let cluster = Cluster::new(seed, Shape { gateways: 1, ..Shape::roomy(8) });
     cluster.create_volume("disk", 1024, Policy::new(3, None).unwrap(), false);
     for blocks in [0..8, 512..560] {
         // Otherwise the blocks would wait in the summary for their leaf.
@@ -31,6 +31,8 @@ fn restored_without_a_leaf(seed: u64, give_up: impl FnOnce(&Cluster)) -> Cluster
         restart_gateway(&cluster);
         cluster.extents().iter().all(|extent| extent.id != first)
     });
+    // A gateway would flush the log for its garbage, and the checkpoint of the backup would go too.
+    cluster.process(Gateway(0)).crash();
     cluster.world.run_for(3 * SECOND);
     restore(&cluster, backup);
     cluster
@@ -178,11 +180,11 @@ fn with_lost_blocks_among_sound_ones() -> (Cluster, usize) {
 #[test]
 fn copies_out_of_extents_that_a_lost_leaf_keeps_alive_do_not_fill_the_cell() {
     let (cluster, _) = with_lost_blocks_among_sound_ones();
-    let older = Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id));
+    let used = || cluster.extents().iter().map(|extent| extent.piece_bytes).sum::<u64>();
+    let before = used();
     (0..20).for_each(|nth| write(&cluster, sound(nth).start..sound(nth).start + 32, NEW));
     cluster.world.run_for(200 * SECOND);
-    let later = cluster.extents().into_iter().filter(|extent| !older.contains(&extent.id));
-    let taken: u64 = later.map(|extent| extent.piece_bytes).sum();
+    let taken = used().saturating_sub(before);
     assert!(taken < 24 * 32 * BLOCK_BYTES as u64, "{taken} bytes have been taken");
     (0..20).for_each(|nth| assert_eq!(read(&cluster, sound(nth).end - 1), Some(OLD)));
 }
