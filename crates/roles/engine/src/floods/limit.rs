@@ -93,16 +93,6 @@ impl RateLimit {
             }
             (self.heaviest_rate, self.stepped_at) = (report.heaviest_rate, now);
             self.last_total_rate = report.total_rate;
-            eprintln!(
-                "DBG {:?} floods {} total {:.0} heavy {:.0} quiet {}/{} limit {:?}",
-                now,
-                report.floods,
-                report.total_rate / 1e6,
-                report.heaviest_rate / 1e6,
-                report.delayed_requests,
-                report.quiet_requests,
-                self.in_force.map(|l| ((l.rate / 1e6) as u32, (l.best_total_rate / 1e6) as u32))
-            );
         }
         self.in_force.map(|limit| limit.rate)
     }
@@ -112,7 +102,8 @@ impl RateLimit {
         let is_congested = delayed_requests > (quiet_requests / QUIET_PER_DELAYED).max(1);
         let unlimited = InForce {
             rate: heaviest_rate,
-            best_total_rate: 0.0,
+            // One step alone counts only if there was none before it.
+            best_total_rate: if self.last_total_rate > 0.0 { 0.0 } else { total_rate },
             calm_steps: 0,
             delayed_share_before: report.delayed_share(),
             useless_steps: 0,
