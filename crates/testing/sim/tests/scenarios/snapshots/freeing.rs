@@ -225,5 +225,5 @@ fn the_logs_of_a_hidden_snapshot_and_of_a_deleted_volume_are_flushed() {
     cluster.delete_volume(&volume);
     assert!(cluster.extents().iter().all(|it| !it.id.number.is_cold()));
     cluster.wait_until("the flushes", || cluster.extents().iter().all(|it| it.id.number.is_cold()));
-    clones.iter().for_each(|clone| _ = cluster.read_back(clone, 1));
+    clones.iter().for_each(|clone| cluster.read_back(clone, 1));
 }
