@@ -109,7 +109,6 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [repair-pace](repair-pace.md): pacing repair by what clients feel, and a bound of under six hours
 - [repair](repair.md): planning a rebuild so that no piece is stranded
 - [runs-in-the-controller](runs-in-the-controller.md): how the controller keeps outputs, asks for flushes, and keeps a full cell's promises now that cold data has indexes and may compress
-- [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and the plan for building it
 - [sorted-runs](sorted-runs.md): cold data in sorted, compressed runs under names that never change: the design, its model, and what building it changed
 - [space-accounting](space-accounting.md): who stops first when space runs out
 - [squeezing](squeezing.md): getting snapshots' space back, with the bitmap stored in the pieces that it describes

@@ -12,8 +12,9 @@ and the controller compares only the sources' numbers. So the output's first key
 
 ## What remains
 
-A merge still trusts its table's rectangles. Sending each source's rectangle with the commit would let the controller check them. These cases were found by reading, and none has been seen.
+A table can also be wrong after a store is recovered without a commit of which a reader has heard. So a commit now names each source with the rectangle that its owner believed, and the controller objects if that is not the one on record.
 
-- A store is recovered without an unsaved commit of which a reader has heard. If that reader forgets the output, but keeps a source cut down and then inherits it, its merge drops the source's first keys.
+These cases were found by reading, and neither has been seen.
+
 - The pages of a large grant are of different instants, and may have an output beside its uncut source. If the heir merges both before a read has corrected its table, the packer panics on a repeated name.
 - A snapshot gives up a lost page of its map that has no hope. If a child had brought that page back earlier, the snapshot's merges drop blocks that the child still has.

@@ -1,7 +1,7 @@
 //! Decides whether one output of a flush or a merge may replace its sources. This is the only way in which a cold extent is
 //! made, and the only way in which it is deleted while it has a keeper.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -22,8 +22,8 @@ pub struct Keeper {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Replacement {
     pub rectangle: Rectangle,
-    /// The extents that it has gone through.
-    pub sources: BTreeSet<ExtentNumber>,
+    /// The extents that it has gone through, and what it took each to answer for. It has passed over the names outside that.
+    pub sources: BTreeMap<ExtentNumber, Rectangle>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
@@ -64,14 +64,29 @@ impl Replacement {
         let checks = [
             (Objection::NotKept, is_within(births.clone(), &keeper.kept)),
             (Objection::NotCheckpointed, births.end <= keeper.replay_from),
-            (
-                Objection::OtherSources,
-                overlapped().map(|(number, _)| number).collect::<BTreeSet<_>>() == self.sources,
-            ),
+            (Objection::OtherSources, BTreeMap::from_iter(overlapped()) == self.sources),
             (Objection::SplitsBirths, overlapped().all(|(_, it)| is_within(it.births(), &births))),
             (Objection::SkipsKeys, overlapped().all(|(_, it)| keys.start <= it.keys().start)),
             (Objection::Unanchored, extents.clone().any(|(_, it)| it.births().end == births.end)),
         ];
         checks.into_iter().filter(|&(_, holds)| !holds).map(|(objection, _)| objection)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::extent::{Key, Subject};
+
+    #[test]
+    fn an_owner_that_took_a_source_for_cut_down_may_not_replace_its_first_keys() {
+        let (number, whole) = (ExtentNumber(1), Rectangle::of_log(ExtentNumber(1)));
+        let keeper = Keeper { kept: number..ExtentNumber::END, replay_from: ExtentNumber(2) };
+        let objection = |believed| {
+            let replacement = Replacement { rectangle: whole, sources: [(number, believed)].into() };
+            replacement.objections(&keeper, [(number, whole)].into_iter()).next()
+        };
+        let cut_down = Rectangle::new(whole.births(), Key::of(Subject::Block(9))..Key::END).unwrap();
+        assert_eq!([whole, cut_down].map(objection), [None, Some(Objection::OtherSources)]);
     }
 }

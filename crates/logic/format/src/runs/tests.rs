@@ -195,13 +195,13 @@ impl Table {
         names.truncate(most_blocks);
 
         let extents = self.extents.iter().map(|(&number, (source, _))| (number, source.rectangle));
-        let sources = extents.clone().filter(|it| it.1.overlaps(rectangle)).map(|it| it.0).collect();
+        let sources = extents.clone().filter(|it| it.1.overlaps(rectangle)).collect();
         let (replacement, keeper) = (
             Replacement { rectangle, sources },
             Keeper { kept: ExtentNumber(0)..ExtentNumber::END, replay_from: FIRST_COLD_NUMBER },
         );
         assert_eq!(replacement.objections(&keeper, extents).next(), None, "{order:?}");
-        for number in replacement.sources {
+        for number in replacement.sources.into_keys() {
             let (source, mut names) = self.extents.remove(&number).unwrap();
             assert!(
                 !source.is_pinned && (order.is_fresh || !matches!(source.kind, Kind::Log { .. })),

@@ -450,10 +450,7 @@ impl Replacer {
             gate: job.gate,
             volume: info.id,
             epoch: *epoch,
-            replacement: Replacement {
-                rectangle,
-                sources: passed.iter().map(|&(number, _)| number).collect(),
-            },
+            replacement: Replacement { rectangle, sources: passed.iter().copied().collect() },
             output: output.as_ref().map(|(id, packed)| (*id, packed.contents)),
             garbage: Garbage(left.0 + twice_stored_bytes),
         };

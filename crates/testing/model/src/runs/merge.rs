@@ -49,7 +49,7 @@ impl State {
         }
         let sources = Vec::from_iter(table.all.iter().filter(|it| it.1.overlaps(rectangle)).copied());
         let replacement =
-            Replacement { rectangle, sources: sources.iter().map(|(id, _)| id.number).collect() };
+            Replacement { rectangle, sources: sources.iter().map(|&(id, it)| (id.number, it)).collect() };
         // An owner may begin what only a later checkpoint or inheritance allows. Other objections hardly ever end.
         let may_end = |it: Objection| matches!(it, Objection::NotKept | Objection::NotCheckpointed);
         if sources.is_empty() || !self.objections(id, &replacement, &table).all(may_end) {

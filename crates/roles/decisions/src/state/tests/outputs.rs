@@ -117,7 +117,11 @@ impl Rig {
                 },
             )
         };
-        let replacement = Replacement { rectangle, sources: sources.iter().map(|it| it.number).collect() };
+        let present = |it: &Extent| {
+            let id = self.cell.extents.id_in(self.cell.versions.tree()[owned.volume].lineage(), it.number);
+            (it.number, id.and_then(|id| self.cell.extents.get(&id)).unwrap_or(it).rectangle())
+        };
+        let replacement = Replacement { rectangle, sources: sources.iter().map(present).collect() };
         let Owned { volume, epoch } = owned;
         Replace {
             gate: gate(),
