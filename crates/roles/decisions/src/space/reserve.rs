@@ -139,6 +139,14 @@ impl SpaceAccounts {
             || matches!(self.cold_scheme(policy), Scheme::Stripe(_))
     }
 
+    /// Whether outputs of so many slots fit, as far as the accounts can tell. After a fault they cannot.
+    pub fn has_room_to_merge(&self, policy: Policy, slots: u32) -> bool {
+        let level = self.level(policy.copies());
+        level.fault_at.is_some()
+            || self.is_broken(policy)
+            || level.can_clean((f64::from(slots) / self.stripe_factor(policy)) as u32)
+    }
+
     fn has_garbage_to_merge(&self, volumes: &Volumes) -> bool {
         self.has_runs() && volumes.garbage_bytes() > 0
     }

@@ -5,7 +5,7 @@
 
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_core::{Epoch, ExtentId, ExtentNumber, Root, Scheme, VolumeId};
+use weir_core::{Epoch, ExtentId, ExtentNumber, Policy, Root, Scheme, VolumeId};
 use weir_format::runs::{Keeper, Objection, Rectangle};
 use weir_wire::control::runs::{DescribeRectangle, DropOutput, OpenOutput, Replace, Replaced};
 use weir_wire::control::{Grade, Opened, Refusal};
@@ -54,6 +54,9 @@ impl ControllerState {
             return Err(Refusal::Invalid("the cell has run out of numbers for cold extents".into()));
         };
         let policy = self.versions.policy_of_keeper(&self.volumes, volume);
+        if !is_flush && self.would_end_halfway(policy, &call) {
+            return wait(self);
+        }
         let Self { cx, nodes, volumes, extents, space, .. } = self;
         let Some(extent) = space.allocate_output(cx, nodes, volumes, extents, policy, (number, &call)) else {
             tracing::debug!(?call, level = ?self.space.level(policy.copies()), "no room for an output");
@@ -69,6 +72,19 @@ impl ControllerState {
         let extent = self.add_new_extent(ExtentId { volume: creator, number }, extent);
         tracing::debug!(%volume, %number, ?rectangle, slots = slots(&extent), is_flush, "opened an output");
         Ok(self.opened(volume, extent, Grade::Gc))
+    }
+
+    /// Whether this begins a merge of several outputs, which frees nothing before the last and has no room for that. Its
+    /// owner planned it with room that clients have taken since, and will plan a smaller one.
+    fn would_end_halfway(&self, policy: Policy, call: &OpenOutput) -> bool {
+        let frees_only_at_its_end = || {
+            let lineage = self.versions.tree()[call.volume].lineage();
+            let seen = self.extents.with_births(lineage, call.rectangle);
+            seen.map(|(_, source)| source).all(|source| source.keys() == call.rectangle.keys())
+        };
+        call.slots > self.space.settings().max_output_slots(policy)
+            && !self.space.has_room_to_merge(policy, call.slots - call.least_slots)
+            && frees_only_at_its_end()
     }
 
     pub fn drop_output(
