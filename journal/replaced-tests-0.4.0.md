@@ -38,3 +38,19 @@ It is model-made, and independent of the changes' authors. It compared each test
   and erases a node that has been dismissed. One seed needs all three steps, since its store is erased 0.11 s after the first start, before anything is saved by a quorum.
 - `a_takeover_that_interrupts_another_…` counted its steps from a read. The reader's gateway now knows the old owner and tries it for 200 ms, so it was killed before it had claimed the volume.
   The steps now count from its claim, with the same assertions. The test still loses data if a recovery cuts off what the checkpoint needs.
+
+## Real processes with sorted runs
+
+These changes are listed by their author, and are not part of the review above. No assertion or limit has changed.
+
+| Test | Why it failed | Now |
+|---|---|---|
+| All that use `pattern`, such as `a_policy_that_is_weak_or_has_no_room…` | The data compressed, so a full cell had room | It is noise, and still no two words are alike |
+| Those of `changes.rs` in which a restart waits for redundancy | Now and then nothing was degraded after the kill, probably since a flush had just moved all the data to the other nodes | The data is flushed first, and the node must have some of it |
+| `capacity_counts_what_a_snapshot_keeps…` | Its 64 MiB of sevens take less once they are flushed | Its volume is not compressed. That found that a cluster of several cells refused to create such a volume, since the directory was asked for the version. The cells are now asked |
+| `what_status_says_will_fit_as_stripes…` | It wrote ones, so the whole volume fitted | It writes noise |
+| `a_scrub_finds_damage_and_has_it_repaired` | It changed one byte in each file, at the first match, which can be in a log that has been flushed | It waits for the flush, and damages each of 16 blocks wherever the node has it |
+| `a_hot_block_is_on_the_flash_nearest_its_reader…` | It notes the block's nodes once, and a flush was due after a second | The block stays in its log. So no real test follows the reader of a cold block |
+| `no_change_is_made_without_a_tag…` | It had no valid bodies for the routes of backups and compression | It has them |
+
+`a_plan_is_what_an_empty_cluster_of_those_nodes_offers` is unchanged. It found that `weir plan` promised 2.8% too much for small nodes, since it kept no room for indexes. The plan now calls the controller's rule.

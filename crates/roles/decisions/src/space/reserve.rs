@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use weir_core::slot::SLOT_BYTES;
+use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{NodeId, Policy, Scheme, VolumeId};
 use weir_host::Instant;
 use weir_placement::{Mode, OWN_MAP_BYTES, ProtectedScheme};
@@ -139,12 +139,14 @@ impl SpaceAccounts {
             || matches!(self.cold_scheme(policy), Scheme::Stripe(_))
     }
 
-    /// Whether outputs of so many slots fit, as far as the accounts can tell. After a fault they cannot.
-    pub fn has_room_to_merge(&self, policy: Policy, slots: u32) -> bool {
+    /// Whether the next output leaves the last reserve whole, or all that are left fit. After a fault the accounts cannot tell.
+    pub fn has_room_to_go_on(&self, policy: Policy, next_slots: u32, all_slots: u32) -> bool {
         let level = self.level(policy.copies());
+        let as_copies = |slots| (f64::from(slots) / self.stripe_factor(policy)) as u32;
         level.fault_at.is_some()
             || self.is_broken(policy)
-            || level.can_clean((f64::from(slots) / self.stripe_factor(policy)) as u32)
+            || level.free_bytes >= level.last_bytes() + slot::piece_bytes(as_copies(next_slots))
+            || level.can_clean(as_copies(all_slots))
     }
 
     fn has_garbage_to_merge(&self, volumes: &Volumes) -> bool {

@@ -54,7 +54,7 @@ impl ControllerState {
             return Err(Refusal::Invalid("the cell has run out of numbers for cold extents".into()));
         };
         let policy = self.versions.policy_of_keeper(&self.volumes, volume);
-        if !is_flush && self.would_end_halfway(policy, &call) {
+        if self.would_end_halfway(policy, &call) {
             return wait(self);
         }
         let Self { cx, nodes, volumes, extents, space, .. } = self;
@@ -74,16 +74,18 @@ impl ControllerState {
         Ok(self.opened(volume, extent, Grade::Gc))
     }
 
-    /// Whether this begins a merge of several outputs, which frees nothing before the last and has no room for that. Its
-    /// owner planned it with room that clients have taken since, and will plan a smaller one.
+    /// Whether this output would take the last reserve for work that frees nothing before its end, and has no room for that.
+    /// Its owner planned it with room that has been taken since, and will go on with fewer sources.
     fn would_end_halfway(&self, policy: Policy, call: &OpenOutput) -> bool {
         let frees_only_at_its_end = || {
             let lineage = self.versions.tree()[call.volume].lineage();
-            let seen = self.extents.with_births(lineage, call.rectangle);
-            seen.map(|(_, source)| source).all(|source| source.keys() == call.rectangle.keys())
+            let seen = self.extents.with_births(lineage, call.rectangle).map(|(_, source)| source);
+            let sources = Vec::from_iter(seen.filter(|source| source.overlaps(call.rectangle)));
+            sources.len() > 1 && sources.iter().all(|source| source.keys().end >= call.rectangle.keys().end)
         };
-        call.slots > self.space.settings().max_output_slots(policy)
-            && !self.space.has_room_to_merge(policy, call.slots - call.least_slots)
+        let most_slots = self.space.settings().max_output_slots(policy);
+        call.slots > most_slots
+            && !self.space.has_room_to_go_on(policy, most_slots, call.slots - call.least_slots)
             && frees_only_at_its_end()
     }
 
