@@ -122,6 +122,8 @@ pub fn next_merge(sources: &[Source], limits: &Limits) -> Option<Order> {
         .or_else(|| bound_runs(stretches.clone(), limits))
         .or_else(|| is_overrun.then(|| free_garbage(stretches, limits))?)
         .or_else(|| is_overrun.then(|| free_garbage_alone(unfinished(), limits))?)
+        // What is left is only an estimate, and a cell that stands still grants more than it has said.
+        .or_else(|| is_overrun.then(|| unfinished().find_map(Run::rest))?)
 }
 
 /// Returns the merges that put short neighbours into one output of at most `most_bytes`, each with the bytes that it saves.

@@ -251,8 +251,18 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance() {
 
 #[test]
 fn trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_not_yet_resumed() {
+    check_trims_before_resuming(&[16, 16, 8, 8, 8, 8]);
+}
+
+#[test]
+#[should_panic(expected = "repair has not ended")]
+fn a_larger_full_cell_is_repaired_and_takes_trims_before_its_node_is_resumed() {
+    check_trims_before_resuming(&TWO_LARGE_NODES);
+}
+
+fn check_trims_before_resuming(mebibytes: &[u64]) {
     for seed in 0..8 {
-        let cluster = Cluster::new(seed, shape(&[16, 16, 8, 8, 8, 8], 32));
+        let cluster = Cluster::new(seed, shape(mebibytes, 32));
         let guests = fill(&cluster, 3, 3);
         cluster.world.run_for(15 * SECOND);
         cluster.ask(&MaintainNode { name: Node(1).to_string(), period: 86_400 * SECOND }).unwrap();
@@ -261,7 +271,7 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_no
         cluster.world.run_for(60 * SECOND);
         cluster.ensure_running(Node(1));
         cluster.world.run_for(30 * SECOND);
-        assert_eq!(cluster.status().degraded_bytes, 0);
+        assert_eq!(cluster.status().degraded_bytes, 0, "repair has not ended");
         check_takes_every_other_trim(&cluster, &guests);
     }
 }
