@@ -213,6 +213,7 @@ These rules keep a flush from dropping what is needed, and the model does not ha
 | An index costs next to nothing | In cells with extents of 64 slots, a flush made 32 live slots into 36, and full cells refused overwrites | Free space leaves room for indexes, which is 17% there, 2.8% with 256 slots and 0.1% with 4,096. Short extents are put together |
 | Writers are paced by their garbage | A fill has none, and ran at full speed until its copies had taken the room | In a crowded cell, a log that is longer than two flushes also holds its writer to their pace. The longest wait of five simulated fills fell from 925 to 492 ms, and they took 7% longer |
 | The scheduler's duty cycle goes with the cleaner | Eight volumes flushed a few blocks each at the same moment, and a gateway with a narrow link carried a quarter less. Nodes had done the encoding that this replaces | Short flushes and merges that nothing waits for take turns |
+| Background work needs no share of the gateway's network | The flushes of floods filled it, and quiet volumes' p99 rose to 110 ms | While a flood is held back, its flushes and merges count with its requests, and send short parts |
 | The keeper rewrites an extent whose index would be unsafe in a new stripe | It is rare, and copies are always safe | The controller keeps such an extent as copies |
 
 The simulator's guests wrote one word over and over, which compresses to 1%. So no cell would have filled, and an entry would hardly ever have crossed a slot. They now write random bytes, or in most seeds a mixture.
@@ -238,6 +239,13 @@ Over 200 days, writes now cost 43 ms for each MiB with seven snapshots, 50 witho
 A version writes one merge's output at a time, so many tiny merges starved a hot volume with their round trips. Neighbours now go along up to 4 MiB, unless room is short.
 In an overloaded simulated cell, both changes together cut the merged bytes by 17%, and the worst write p99 of ten seconds from 1.6 s to 0.6 s.
 
+## What is open
+
+- **Writers can still wait for seconds.** Five deep fills took a real cell of eight nodes of 768 MiB to its last room, on a loaded machine. The longest stall was 1.5 s in one run and 6.9 s in another, in which flushes found no room for 4 s.
+  A flush asks for room ten times before it is planned again, which is likely a part of that. That cell had room for 4.5% of garbage, and then merged 7.6 bytes for each written.
+- **One volume's merges go no faster than one output at a time,** each with its round trips and its sync.
+- A live slot that is lost and may yet return keeps its whole run from being merged.
+
 ## Replaced tests
 
 | Deleted | Its successor, and why that is as strict |
@@ -252,3 +260,12 @@ In an overloaded simulated cell, both changes together cut the merged bytes by 1
 | Two tests of `long_stripes` waited until the long stripes were gone | All cold stripes are long now, so they wait until the garbage is within 10% and 25% |
 
 The scene of `takeovers::hand_over` got more flash. It needs a log without a checkpoint, and a full journal now causes one.
+The spindle's half of `blank_disks::no_command_gives_up_last_copies_unasked` now waits for a flush, since a log stays on
+flash. Its assertions are the same.
+
+## The flood limit
+
+Flushes and merges first passed it by, and quiet volumes beside a full network had a p99 of 110 ms. They now take turns with
+the flood's requests, in small parts. That alone changed nothing. Reads were counted at their size before compression, one
+burst at the start set the limit's floor above the link's rate, and a flood whose writes waited for its flush was freed of
+the limit. All three are mended. Only the simulator has tested this.
