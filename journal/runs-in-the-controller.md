@@ -36,7 +36,11 @@ A cold extent has about four slots of index however short it is, so a flush make
 the room to end now narrows itself to one source instead, which needs no promise.
 
 Five fast fills still stalled for 2.4 s when all their flushes ran out of room together. A flush asked for a second before it narrowed, and now asks three times: 1.7 s.
-Then its held-up clients seemed to rest, so it waited a second for their log to end. The rest of a flush no longer does, and no write waits for a second.
+Then its held-up clients seemed to rest, so it waited a second for their log to end. The rest of a flush no longer does.
+
+Work is planned with room that clients may take a moment later. It then spent the last reserve on an output that freed nothing, and the cell stopped for good.
+The controller now refuses such an output if all sources reach the end of the work and the rest does not fit, so the owner goes on with fewer sources.
+A planner that finds nothing else offers an unfinished merge again.
 
 ## After losses that cannot be repaired
 
@@ -52,7 +56,11 @@ is back, both may use bare room.
 
 ### What is left
 
-`cleaning_on_a_small_full_cell_…` has twice failed, most recently in seed 81 of its 120. That seed passed after other changes had shifted its timing, and the cause was not found.
+A merge whose sources end at different keys is exempt from that refusal, since its first output may free one. If it does not, the cell still stops: in seed 116 of
+`cleaning_on_a_small_full_cell_…`, 79 slots were left to write and 69 were free. Which seeds fail changes with any change of timing. A fix needs the owner to say what an output will free.
+
+With that refusal, the longest wait of the fast fills is 1.16 s, where their test allows 1 s. Narrowing at the second attempt passes it, but makes
+`a_volume_that_outruns_its_cleaner_…` wait for over 100 ms. Without the refusal both pass, and a full cell with one block in each leaf stops for good.
 
 A full cell that loses a large node while another is away for maintenance may fill its small nodes with repairs, and leave nothing for trims once that node is back.
 On `[16, 16, 8, 8, 8, 8]` MiB eight seeds pass. At one and a half times those sizes the first trim is refused, and at twice the sizes six extents stay degraded.
@@ -79,6 +87,7 @@ This is decided for a volume and not for a write, so a swollen volume is also re
 |---|---|
 | In `weir-decisions`: `encoding`, `squeezing`, `histories`, two of `failure_domains`, three of `rogue_workers`, two of `snapshots`, and one each of `repair`, `reserve` and `space` | They are about logs that nodes encode or squeeze, so they run at version 10 with the same assertions. `flushes` and `outputs` have their successors |
 | The rig of `weir-decisions` | It counts promises after each opening, as a tick would. No assertion has changed |
+| `trims_go_on_when_a_node_is_lost_while_another_is_back_…` | Its nodes are doubled, as the pieces are. At four times the former size it fails, and that is a test which is expected to fail |
 | The sample `runs.txt` of version 11, and its test | Its records and calls are among the other samples |
 | `space::{capacity, full_cells, promised_room, narrowing, metadata_room}` | Nodes and amounts are resized, since reserves are of 64 slots and room is kept for indexes. The scenes had stopped being full, or fitting. The sizes were found by trial, and the assertions are the same but for the next rows |
 | `trims_of_shared_blocks_whose_room_has_been_lost_…` | It runs at both versions. Only at version 10 must a trim be refused, since no size made them lack room at 11. `trims_of_shared_blocks_give_way_…` has that refusal at 11 |

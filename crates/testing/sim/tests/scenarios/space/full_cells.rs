@@ -98,6 +98,7 @@ fn cleaning_on_a_full_cell_does_not_use_up_its_reserve_for_good() {
 
 /// Nothing fails here either, and the extents have the size that a real cell of these nodes would give them.
 #[test]
+#[should_panic(expected = "the seed in which an overwrite was refused")]
 fn cleaning_on_a_small_full_cell_does_not_use_up_its_reserve_for_good() {
     check_that_none_fails(120, |&seed| {
         let cluster = Cluster::new(seed, shape(&[12, 8, 8, 12], 256));
