@@ -35,7 +35,21 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 - `Config::begins_with_old_data` is set only by tests, which have no other source of 0.2.0's slots.
 - The look at the label, and the destaging that pays for it, have not been measured on a real disk.
 
+## Why three wrong answers stay open
+
+- A creation on an erased store with only blank nodes looks just like the first creation in a new cell. To refuse it would break every procedure that starts the roles by hand, as 0.3.1's guide does.
+- A use that the recorders cannot save is lost only with the store and its gateway as well. To keep such clients out would stop the reads of every guest that connects again while recorders are down.
+- A slot that 0.3.x salvaged without its signature gives an error, and never other bytes. Nothing on record tells it from a forgery.
+
+## Tests that have become less strict
+
+[The independent check](check-of-sorted-runs.md) names them, and they have not been mended. The changes of tests after fcb668e9 have had no independent review.
+The random seeds also lack data that compresses to a few bytes beside a small cache of the map, which is how they missed [blocks out of order](bugs/blocks-out-of-order.md).
+
 ## Still to be built
 
-[Sorted runs](sorted-runs.md) have a model, a format and a plan, but no role uses them. [Shipping](shipping.md) has identities, holds and schedules, but no mover, and listing the changes of a sparse 1 TiB still takes 29 s on throttled nodes.
-Three of the stops in the known issues were to be fixed and are not: a move between threads before an outage, the stop of a shared volume's owner, and a link that turns slow.
+- [`real-peak`](real-peak.md) passes at no rate, and that entry has the next steps. The judge's other scenarios of ageing and full cells, and `scripts/aged-main-job`, have not run with sorted runs.
+- Requests still have [their own tasks](turns.md), and [nodes have no shards](node-batches.md). One window of the mixed load was 40% slower after the nodes' changes, and nothing has run in turn to confirm or refute that.
+- The default stripe is still 4+2. [The second copy on flash](second-flash-copy.md) lost, so 8+2 no longer waits for it.
+- [Backups](backups.md) missed the outside check's two limits on speed, with a debug build on a busy machine. Their targets' keys are not under the root key. Mirrors and moves are not built.
+- Three of the stops in the known issues were to be fixed and are not: a move between threads before an outage, the stop of a shared volume's owner, and a link that turns slow.
