@@ -24,7 +24,10 @@ fuzz_target!(|bytes: &[u8]| {
     let keeper = Keeper { kept: ExtentNumber(0)..ExtentNumber::END, replay_from: ExtentNumber::END };
     if replacement.objections(&keeper, tiling.iter()).next().is_none() {
         assert!(
-            tiling.learn(replacement.rectangle, None).iter().all(|gone| replacement.sources.contains_key(gone))
+            tiling
+                .learn(replacement.rectangle, None)
+                .iter()
+                .all(|gone| replacement.sources.contains_key(gone))
         );
     }
 });
