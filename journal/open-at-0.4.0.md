@@ -20,6 +20,12 @@ Their logs were read at 14bbf5b8, and only one has led to a change.
 
 ## The outside checks
 
+With sorted runs, the tests' build of c12e5106 passes `compressible`, `snapshots`, `power-loss`, `one-writer`, `stolen-disk.py` and the scripts of L7, L16, S1 and S2. The other scripts of bugs were not run again.
+`backup.py` misses only its limits on speed, beside the running tests: 22 MiB/s of scattered changes where it asks for 30, and restores of 136 and 173 where it asks for 250.
+
+**`full-cell` fails, and 0.3.1 passes it.** In one run of each, side by side on an otherwise idle machine, both carried the rate. The write p99 was 446 ms against 6.6, and the longest stall 1.3 s against 0.24.
+Beside the running tests, the new build carried only two thirds of the rate. It is the tests' build against a release build, and the cause has not been traced.
+
 At 73e3ece4, the scripts of L7, L16 to L20, S1 to S5, S10 and S11 pass, with their controls. So do `power-loss`, `snapshots`, and `lose-the-store` in all six ways with the word given in advance. `one-writer` passes at ee7f6f6c. These used the tests' build.
 
 Two scripts can no longer set their scenes, and have [reviewed copies](replaced-tests-0.4.0.md). That of L15's deletion needs a held name to be given out. That of L4 needs a cell that 0.3.1 has begun, so it passes without showing anything, and its control stops.
