@@ -1,0 +1,64 @@
+# Where the time goes
+<!-- The aim, and how near we are: the main job with real requests on 64 storage machines, beside its limit -->
+
+**The question for many machines.** One machine runs out of cores at a third of `real-peak`'s rate, for a quarter of the fleet. What holds the whole job back when every node has cores of its own:
+processors, the network, spindles, or waiting for each other?
+
+**At full size, 8a610585 carries 59,000 of the 300,000 op/s during a rebuild, and this hardware's limit is about 290,000.** The network is full while half of the cores are idle,
+because an operation puts 200 KB on it where 62 are needed. No answer was wrong, no request failed, and every block was read back.
+
+## The run
+
+It is `real-peak` at four times its size, in one cell with TLS and no cache in the gateways. The build had the profile `quick`, and each figure is from one run.
+
+| Machines | Cores each | What they ran |
+|---|---|---|
+| 24, 24 and 16 | 8, 4 and 2 | A throttled node on tmpfs, of 32 to 48, 12 to 24 and 4 to 8 TB at 224 MiB for each |
+| 32 | 8 | A gateway, and the checked load of seven volumes. Eight also had an old volume and its backup |
+| 1 | 4 | The controller |
+
+They were VMs on AMD EPYC, whose traffic went through tunnels in user space with packets of 60,000 bytes. Their hosts withheld 90 to 114 of the 580 cores, and speeds differed threefold between them.
+Each machine recorded its processors, its threads, its traffic and Weir's metrics every 2 s. Each gateway's machine also timed a bare TCP echo with four nodes' machines.
+
+**The limit.** With Weir stopped, plain TCP streams carried 9.1 GB/s towards the gateways' machines and 9.3 from them, at once. At 300,000 op/s reads bring 7.7 GB/s in, and three copies of the writes take 8.3 out.
+A rebuild in the stated 17 s adds 2 GB/s, which is four pieces read for each of the 8 GB that a node holds. That makes 62 KB for an operation and 290,000 op/s, with nothing for flushes and merges.
+The spindles would allow the whole rate by the scenario's own estimate, and so would the cores at 1,000 µs an operation.
+
+## The table
+
+The times of half, 90% and the last are those of the gateways' machines, and in a rebuild those of the nodes. A rebuild counts from the loss, and begins 5 s after it. Its machines' times come from a gauge that lags by up to 2 s.
+
+| | Fill of 120 GiB | Ageing, 184,000 op/s for 70 s | A loss at 37,500 op/s | A loss at 300,000 op/s | Reading all back |
+|---|---|---|---|---|---|
+| It took, s | 163 | Over 131 | 18 to heal | 37 to heal | 96 |
+| The limit, s | 42, for three copies | 70 | 7 | 22 | 14 |
+| Half, 90% and the last, s | 82, 130, 163 | 121, over 131 | 16, 18, 20 | 29, 35, 43 | 44, 78, 96 |
+| The long tail, s | 33 | Cut off | 2 | 8 | 18 |
+| Carried, op/s | | 85,000 | 36,400 | 59,000 | |
+| Reads at the median gateway: typical, slowest 1%, ms | | 8,700, 56,000 | 8.0, 139 | 22,000, 33,000 | 8.6, 4,000 |
+| Writes likewise | 94, 827 | 9,000, 57,000 | 14, 582 | 23,000, 34,000 | |
+| A bare echo likewise | 10, 83 | 16, 138 | 8, 150 | 20, 265 | 15, 678 |
+| Computing in Weir, % of all cores | 11 | 17 | 18 | 20 | 12 |
+| Sending: tunnels and the kernel's other work, % | 17 | 20 | 16 | 20 | 16 |
+| Withheld by the hosts, % | 16 | 16 | 17 | 16 | 16 |
+| Idle, % | 56 | 47 | 48 | 44 | 55 |
+| On the network, GB/s of 18.4 | 10.5 | 13.1 | 7.9 | 12.0 | 10.0 |
+| The largest nodes' spindles busy, % | 38 | 63 | 66 | 86 | 69 |
+| Their own thread busy, % | 53 | 73 | 73 | 77 | 59 |
+| The controller's thread busy, % | 78 | 76 | 52 | 83 | 39 |
+| Slow reads waited, in %, in the gateway's queue, on the network, for disks, and in retries and decoding | | 52, 44, 1, 3 | 8, 61, 7, 24 | 55, 33, 3, 9 | 0, 4, 92, 4 |
+
+The shares are measured up to the time when half had finished, and in a rebuild over all of it. The network's share of a wait includes the node's own thread.
+
+**The last ones were slower machines.** A gateway's time for the fill and for reading back goes with the cores that its host withheld, with a correlation of 0.89 and 0.87. The last four lost 2.2 to 4.5 of their 8 cores, and the median 1.1.
+Its share of slow reads goes with the same, at 0.96. The last nodes of a rebuild were mostly the small ones, whose spindles were 93% busy in the overload.
+
+**These machines cannot show the 10 ms.** A third of the bare echoes took longer than that even at an eighth of the rate.
+
+## The hard cases that it found
+
+1. **Bytes are the bottleneck here, as they are for the processors of one machine.** For each byte that guests wrote while the cell aged, flushes wrote 0.5 and merges 0.6, and the network carried 11 besides the reads.
+2. **A jittery network sets off decoding, which feeds it.** With no node lost, 5 to 7% of reads were decoded, and status blamed single nodes. In reading back, gateways received 8.0 GB/s to deliver 2.6, and one volume stalled for 11.7 s.
+3. **In an overload, repair missed its bound.** Status first said 17 s, four times gave no bound at all, and the cell healed after 37.
+4. **Filling the flash took 13 to 18% of the spindles** at an eighth of the rate, which is more than guests' reads before the loss and more than repair after it.
+5. **A large node's own thread was 73 to 94% busy in a rebuild,** beside four idle cores. The controller's was nearly full in every phase with many writes.
