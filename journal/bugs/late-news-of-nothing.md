@@ -10,11 +10,12 @@ and the controller compares only the sources' numbers. So the output's first key
 
 **The test** is `late_news_that_nothing_was_live_cuts_down_no_output_that_reaches_beyond_it`.
 
-## What remains
+## Tables that are wrong for other reasons
 
 A table can also be wrong after a store is recovered without a commit of which a reader has heard. So a commit now names each source with the rectangle that its owner believed, and the controller objects if that is not the one on record.
 
-These cases were found by reading, and neither has been seen.
+The pages of a large grant are of different instants, and may have an output beside its uncut source. A merge of both would have met each name twice, and the packer panics on that.
+Everything else that enters a table cuts down what it overlaps, so the grant was the only way to an overlap. A table now leaves the older of two such extents out, which makes a hole, and holes cost only a question to the controller.
+A check in the merge would have left the planner with the overlap, and to learn a grant extent by extent takes quadratic time. The test is `a_grant_gives_a_table_without_overlaps_that_lacks_only_what_a_newer_extent_overlaps`.
 
-- The pages of a large grant are of different instants, and may have an output beside its uncut source. If the heir merges both before a read has corrected its table, the packer panics on a repeated name.
-- A snapshot gives up a lost page of its map that has no hope. If a child had brought that page back earlier, the snapshot's merges drop blocks that the child still has.
+A snapshot could drop live blocks in [another way](page-that-is-lost-twice.md).

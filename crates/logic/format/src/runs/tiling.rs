@@ -61,11 +61,63 @@ impl Tiling {
     }
 }
 
-/// Makes a table from a grant. If its pages are of different instants and overlap, some lookups may find nothing until more is learned.
+/// Makes a table from a grant. Its pages are of different instants, so it may have an output beside a source that has not been cut
+/// down. Of two that overlap, the older is left out, or a merge would meet their names twice.
 impl FromIterator<(ExtentNumber, Rectangle)> for Tiling {
     fn from_iter<I: IntoIterator<Item = (ExtentNumber, Rectangle)>>(extents: I) -> Self {
-        let mut tiling = Self::default();
-        extents.into_iter().for_each(|(number, rectangle)| tiling.insert(number, rectangle));
+        let mut extents = Vec::from_iter(extents);
+        extents.sort_unstable_by_key(|&(number, rectangle)| (rectangle.keys().start, number));
+        // `latest` has the extents that may reach the present key, by their first birth. No two of them share a birth.
+        let (mut tiling, mut latest) = (Self::default(), BTreeMap::<_, (ExtentNumber, Rectangle)>::new());
+        for (number, rectangle) in extents {
+            let births = rectangle.births();
+            let before_end = latest.range(..births.end).rev().map(|(_, &it)| it);
+            let met = Vec::from_iter(before_end.take_while(|(_, it)| births.start < it.births().end));
+            if met.iter().any(|&(other, it)| other > number && it.overlaps(rectangle)) {
+                continue;
+            }
+            for (other, it) in met {
+                latest.remove(&it.births().start);
+                if it.overlaps(rectangle) {
+                    tiling.forget(other, it);
+                }
+            }
+            latest.insert(births.start, (number, rectangle));
+            tiling.insert(number, rectangle);
+        }
         tiling
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::extent::Subject;
+
+    #[test]
+    fn a_grant_gives_a_table_without_overlaps_that_lacks_only_what_a_newer_extent_overlaps() {
+        let rng = &mut SmallRng::seed_from_u64(1);
+        for _ in 0..10_000 {
+            let granted = Vec::from_iter((0..rng.random_range(2..8)).map(|number| {
+                let [births, blocks] =
+                    [(); 2].map(|()| rng.random_range(0..8)).map(|at| [at, at + rng.random_range(1..4)]);
+                let ([first, end], [from, until]) =
+                    (births.map(ExtentNumber), blocks.map(|it| Key::of(Subject::Block(it))));
+                (ExtentNumber(number), Rectangle::new(first..end, from..until).unwrap())
+            }));
+            let kept = Vec::from_iter(Tiling::from_iter(granted.clone()).iter());
+            for one @ &(number, rectangle) in &granted {
+                let is_rival = |other: &&(_, Rectangle)| other.0 != number && other.1.overlaps(rectangle);
+                match kept.contains(one) {
+                    true => assert_eq!(kept.iter().find(is_rival), None, "{one:?} is overlapped"),
+                    false => {
+                        assert!(granted.iter().filter(is_rival).any(|it| it.0 > number), "{one:?} is missing")
+                    }
+                }
+            }
+        }
     }
 }

@@ -306,6 +306,9 @@ impl Surveyor<'_> {
         for (key, at) in lost {
             let is_needless = match at.map(|location| Missing { key, location }) {
                 _ if !found.has_any_of(&key.blocks()) => true,
+                // A later version may have got the page back before it was lost for good. It then has blocks of which this
+                // snapshot knows nothing, and only the page's record keeps them from being merged away.
+                _ if self.volume.ownership.info.is_snapshot => false,
                 Some(page) => self.fate_of(page.name()).await?.is_hopeless(),
                 None => false,
             };

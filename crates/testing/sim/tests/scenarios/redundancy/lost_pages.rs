@@ -8,7 +8,8 @@ use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
 
 use super::lost_slots::{NONE, until_whole, warns_of_loss};
-use crate::{SECOND, copies};
+use crate::requests::cold_reads::rot_slot;
+use crate::{SECOND, copies, plain_client};
 
 /// The volume ends within its second leaf.
 const BLOCKS: u64 = 400;
@@ -162,4 +163,38 @@ fn blocks_that_a_snapshot_finds_without_their_lost_leaf_are_not_called_lost() {
     let named = old.named_by_status();
     assert!(lost.iter().all(|block| named.contains(block)), "status leaves out a lost block");
     assert!(named == lost, "status names blocks that can be read");
+}
+
+/// A snapshot's map is never stored again, so it goes on lacking a leaf that its volume has got back.
+#[test]
+fn a_volume_keeps_what_a_leaf_has_brought_back_when_its_snapshot_loses_that_leaf_for_good() {
+    let cluster = Cluster::new(1, Shape { encode_after: 100 * SECOND, ..Shape::roomy(8) });
+    let (mut disk, _) = settled(&cluster);
+    let volume = disk.handle(copies(2));
+    let earlier = cluster.snapshot(&volume, "earlier");
+    cluster.close_volumes();
+    let dead = lose_first_leaf(&cluster, &disk);
+    [0..30, 300..330].into_iter().for_each(|blocks| disk.write(blocks));
+    cluster.snapshot(&volume, "old");
+    cluster.ensure_running(Node(dead));
+    cluster.wait_until("the warning to end", || !warns_of_loss(&cluster));
+    assert_eq!(disk.lost(), NONE);
+    cluster.world.run_for(300 * SECOND);
+    cluster.close_volumes();
+
+    // The first run has two extents. Its leaves share a slot with its summary, so that slot has a twin.
+    let mut cold =
+        cluster.stored_extents().into_iter().filter_map(|(id, it)| Some((id, it.contents()?.shape)));
+    let ((extent, _), (last, shape)) = (cold.next().unwrap(), cold.next().unwrap());
+    let twinned = (0..shape.index_slots().start).filter_map(|slot| Some([slot, shape.twin_of(slot)?]));
+    twinned.flatten().for_each(|slot| rot_slot(&cluster, last, slot));
+    // The snapshot's owner then stays the one that has heard of the loss.
+    let _reader = plain_client(&cluster, 0, "disk@old");
+    cluster.scrub();
+    cluster.wait_until("the second loss", || !disk.copied_as("disk@old").named_by_status().is_empty());
+    assert_eq!((disk.unreadable(), cluster.first_extent().id), (vec![], extent));
+    cluster.delete_snapshot(&earlier);
+    cluster.wait_until("a merge", || cluster.extents().iter().all(|it| it.id != extent));
+    cluster.close_volumes();
+    assert_eq!(disk.unreadable(), NONE);
 }

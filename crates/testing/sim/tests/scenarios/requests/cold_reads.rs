@@ -63,7 +63,7 @@ fn first_cold_extent(cluster: &Cluster) -> (ExtentId, ExtentShape) {
 }
 
 /// Flips a bit of a slot on every node. It is found by its tag.
-fn rot_slot(cluster: &Cluster, extent: ExtentId, slot: u32) {
+pub fn rot_slot(cluster: &Cluster, extent: ExtentId, slot: u32) {
     let tag = (6 | (extent.number.0 % (1 << 36)) << 4 | u64::from(slot) << 40).to_le_bytes();
     let tag = [&[0; 16][..], &tag, &extent.volume.serial.to_le_bytes()].concat();
     let drives = (0..cluster.shape.nodes()).flat_map(|node| cluster.drives_of(node, ""));

@@ -1,7 +1,7 @@
 //! Clients' requests of every size and shape, and what they bring to flash.
 
 mod batches;
-mod cold_reads;
+pub mod cold_reads;
 mod large_requests;
 mod long_reads;
 mod long_requests;
