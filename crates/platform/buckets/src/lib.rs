@@ -137,10 +137,9 @@ impl Bucket for Store {
 
     fn list(&self, folder: String) -> Pending<'_, Vec<Object>> {
         self.run(folder, async |store, folder| {
-            let objects = store.list(Some(&folder)).and_then(|it| {
-                let unix_seconds = it.last_modified.timestamp().try_into().unwrap_or(0);
-                future::ok(Object { path: it.location.into(), bytes: it.size, unix_seconds })
-            });
+            let objects = store
+                .list(Some(&folder))
+                .and_then(|it| future::ok(Object { path: it.location.into(), bytes: it.size }));
             objects.try_collect().await
         })
     }

@@ -49,8 +49,6 @@ pub struct BucketError(pub String);
 pub struct Object {
     pub path: String,
     pub bytes: u64,
-    /// When it was written, by the bucket's own clock.
-    pub unix_seconds: u64,
 }
 
 pub type Pending<'a, T> = LocalBoxFuture<'a, Result<T, BucketError>>;

@@ -17,15 +17,12 @@ const LONGEST_LATENCY: Duration = Duration::from_millis(8);
 const LATEST_ARRIVAL: Duration = Duration::from_secs(5);
 const OBJECTS_PER_PAGE: usize = 3;
 
-/// Each object has the time at which it was written.
-type Objects = BTreeMap<String, (Bytes, u64)>;
-
 #[derive(Clone)]
 pub struct SimBucket(Rc<Shared>);
 
 struct Shared {
     host: Host,
-    objects: RefCell<Objects>,
+    objects: RefCell<BTreeMap<String, Bytes>>,
     requests: Cell<u64>,
     written_bytes: Cell<u64>,
     failing_share: Cell<f64>,
@@ -53,13 +50,13 @@ impl SimBucket {
     }
 
     pub fn objects(&self) -> BTreeMap<String, Bytes> {
-        self.0.objects.borrow().iter().map(|(path, (data, _))| (path.clone(), data.clone())).collect()
+        self.0.objects.borrow().clone()
     }
 
     /// Replaces or removes an object behind everybody's back.
     pub fn tamper(&self, path: &str, data: Option<Bytes>) {
         match data {
-            Some(data) => self.0.objects.borrow_mut().insert(path.into(), (data, self.0.seconds())),
+            Some(data) => self.0.objects.borrow_mut().insert(path.into(), data),
             None => self.0.objects.borrow_mut().remove(path),
         };
     }
@@ -85,19 +82,15 @@ impl SimBucket {
 }
 
 impl Shared {
-    fn seconds(&self) -> u64 {
-        Duration::from_nanos(self.host.now().0).as_secs()
-    }
-
     fn store(&self, path: String, data: Bytes) {
         self.written_bytes.update(|sum| sum + data.len() as u64);
-        self.objects.borrow_mut().insert(path, (data, self.seconds()));
+        self.objects.borrow_mut().insert(path, data);
     }
 }
 
 impl Bucket for SimBucket {
     fn get(&self, path: String) -> Pending<'_, Option<Bytes>> {
-        self.send(move |it| it.objects.borrow().get(&path).map(|(data, _)| data.clone()))
+        self.send(move |it| it.objects.borrow().get(&path).cloned())
     }
 
     fn put(&self, path: String, data: Bytes) -> Pending<'_, ()> {
@@ -125,11 +118,9 @@ impl Bucket for SimBucket {
                     let objects = it.objects.borrow();
                     let later = objects.range((Bound::Excluded(after), Bound::Unbounded));
                     let page = later.take_while(|(path, _)| path.starts_with(&prefix)).take(OBJECTS_PER_PAGE);
-                    Vec::from_iter(page.map(|(path, (data, at))| Object {
-                        path: path.clone(),
-                        bytes: data.len() as u64,
-                        unix_seconds: *at,
-                    }))
+                    Vec::from_iter(
+                        page.map(|(path, data)| Object { path: path.clone(), bytes: data.len() as u64 }),
+                    )
                 });
                 let page = page.await?;
                 let is_last = page.len() < OBJECTS_PER_PAGE;

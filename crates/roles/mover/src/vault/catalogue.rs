@@ -1,4 +1,5 @@
-//! The bucket's label, and the entries that give backups their names. A backup exists from when its entry does.
+//! The bucket's label, and the entries that give backups their names. A backup exists from when its entry does, and until its
+//! tombstone does.
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,17 +11,23 @@ use crate::mover::Result;
 
 const LABEL: &str = "weir";
 const GREETING: &[u8] = b"Weir backups, format 1\n";
-pub(super) const ENTRIES: &str = "backups";
+const ENTRIES: &str = "backups";
+/// An empty object here keeps a deleted backup's name for good, since a mover that is paused may create its entry at any later
+/// time. The folder is never listed, so its size slows nothing.
+const TOMBSTONES: &str = "deleted";
 
 pub(super) enum Entry {
     Absent,
     Live(Backup),
-    /// An empty object keeps the name, so that a mover that has been paused cannot bring the backup back.
     Deleted,
 }
 
 pub(super) fn path_of_entry(name: &str) -> String {
     format!("{ENTRIES}/{}", name.replace('@', "/"))
+}
+
+pub(super) fn path_of_tombstone(name: &str) -> String {
+    format!("{TOMBSTONES}/{}", name.replace('@', "/"))
 }
 
 impl Vault {
@@ -69,9 +76,12 @@ impl Vault {
 
     pub(super) async fn entry(&self, name: &str) -> Result<Entry> {
         let path = path_of_entry(name);
-        Ok(match ask(self.bucket.get(path.clone())).await? {
+        // A deletion writes the tombstone before it removes the entry, so this order misses neither.
+        let object = ask(self.bucket.get(path.clone())).await?;
+        let is_deleted = ask(self.bucket.get(path_of_tombstone(name))).await?.is_some();
+        Ok(match object {
+            _ if is_deleted => Entry::Deleted,
             None => Entry::Absent,
-            Some(object) if object.is_empty() => Entry::Deleted,
             Some(object) => Entry::Live(self.opened(&path, &object)?),
         })
     }
@@ -88,10 +98,8 @@ impl Vault {
                 let objects =
                     ask(self.bucket.list(volume.map_or(ENTRIES.into(), |it| format!("{ENTRIES}/{it}"))))
                         .await?;
-                let names = objects
-                    .iter()
-                    .filter(|it| it.bytes > 0)
-                    .filter_map(|it| Some(it.path.split_once('/')?.1.replace('/', "@")));
+                let names =
+                    objects.iter().filter_map(|it| Some(it.path.split_once('/')?.1.replace('/', "@")));
                 names.filter(|name| check_backup_name(name).is_ok() && Some(name) > after.as_ref()).collect()
             }
         };

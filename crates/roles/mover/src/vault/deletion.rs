@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_commands::shipments::{Place, Setback};
-use weir_commands::snapshots::volume_name_of;
 
-use super::catalogue::{ENTRIES, Entry, path_of_entry};
+use super::catalogue::{Entry, path_of_entry, path_of_tombstone};
 use super::{
     PACKS, PINS, PROGRESS, REQUESTS_AT_ONCE, TABLES, Table, Vault, ask, in_family, path_of, unless_damaged,
 };
@@ -15,16 +14,14 @@ use crate::mover::Result;
 
 /// It changes before any table is removed.
 const STAMP: &str = "stamp";
-/// A deleted backup's name is kept for this long. No mover is paused for so long between two requests.
-const NAME_KEPT_SECONDS: u64 = 7 * 86_400;
 
 impl Vault {
     /// Without a `place`, its entry is damaged, and only that is removed.
     pub async fn delete(&self, name: &str, place: Option<Place>) -> Result<()> {
         let is_another = matches!(unless_damaged(self.entry(name).await)?, Some(Entry::Live(it)) if Some(it.place) != place);
         if !is_another {
-            ask(self.bucket.put(path_of_entry(name), Bytes::new())).await?;
-            self.forget_old_names(name).await?;
+            ask(self.bucket.put(path_of_tombstone(name), Bytes::new())).await?;
+            self.remove([path_of_entry(name)]).await?;
         }
         match place {
             Some(place) => self.erase(place).await.map_err(|setback| match setback {
@@ -35,16 +32,6 @@ impl Vault {
             }),
             None => Ok(()),
         }
-    }
-
-    /// It goes by the bucket's clock alone.
-    async fn forget_old_names(&self, name: &str) -> Result<()> {
-        let entries = ask(self.bucket.list(format!("{ENTRIES}/{}", volume_name_of(name)))).await?;
-        let now = entries.iter().find(|it| it.path == path_of_entry(name)).map_or(0, |it| it.unix_seconds);
-        let old = entries
-            .into_iter()
-            .filter(|it| it.bytes == 0 && now.saturating_sub(it.unix_seconds) > NAME_KEPT_SECONDS);
-        self.remove(old.map(|it| it.path)).await
     }
 
     async fn remove(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {

@@ -101,3 +101,25 @@ fn formats_match_their_samples() {
         }
     }
 }
+
+#[test]
+fn a_mover_that_is_paused_for_a_year_brings_no_deleted_backup_back() {
+    let world = World::new(0);
+    let bucket = SimBucket::new(&world.host());
+    let vault = Vault::new(&world.host(), Rc::new(bucket.clone()), KEY);
+    let [first, second] = [1, 2].map(backup);
+    let delete = |it: &Backup| world.block_on(vault.delete(&it.name, Some(it.place))).unwrap();
+    let found = |selection| world.block_on(vault.find(selection)).unwrap().backups;
+    let paused = world.block_on(Writer::begin(&vault, &first, None)).unwrap().unwrap();
+    world.block_on(write(&vault));
+    delete(&first);
+    world.run_for(std::time::Duration::from_secs(365 * 86_400));
+    delete(&second);
+
+    world.block_on(paused.commit()).unwrap();
+    assert_eq!(found(Selection::Page { volume: None, after: None }), []);
+    assert_eq!(found(Selection::One(first.name.clone())), []);
+    world.block_on(vault.conclude(&first)).unwrap_err();
+    let mut left = bucket.objects().into_keys();
+    assert_eq!(left.find(|it| it.starts_with("backups/") || it.contains("/tables/")), None);
+}

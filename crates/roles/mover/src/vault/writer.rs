@@ -236,7 +236,7 @@ impl Vault {
         if self.has(backup).await? {
             return self.unpin(backup.place).await;
         }
-        self.erase(backup.place).await?;
+        self.delete(&backup.name, Some(backup.place)).await?;
         Err(Setback::Final(refusal!(
             NoSuchBackup,
             "backup '{}' has been deleted while it was written",

@@ -56,10 +56,7 @@ async fn keeps_its_contract(bucket: &dyn Bucket) {
         .await;
     let mut listed = surely(|| bucket.list("many".into())).await;
     listed.sort();
-    assert!(
-        listed.iter().map(|it| &it.path).eq(&paths)
-            && listed.iter().all(|it| it.bytes == 3 && it.unix_seconds > 0)
-    );
+    assert!(listed.iter().map(|it| &it.path).eq(&paths) && listed.iter().all(|it| it.bytes == 3));
 }
 
 #[test]
