@@ -10,7 +10,7 @@ It used the development profile on an overloaded machine, with builds from 23519
 |---|---|---|---|---|
 | 1 | **A read returned its blocks in another order, with success** | No fault. Blocks that compress well, in a cold extent whose index page had been cut down to its hot blocks | 3 of 3, and the recorder saw it too | Mended in f98e6d1d. The same script and the same recorded load pass |
 | 2 | The changed blocks listed 31 MiB for 32 writes of 4 KiB, and missed nothing | A clone of a former clone, after a run had joined the births of both ancestors | 1 of 1 | Mended. The script passes |
-| 3 | The nodes' copies of the metadata could not be opened | The store and every controller's files were lost, and the new credentials came from a successor under which the cell had never run | 1 of 1 | Open |
+| 3 | The nodes' copies of the metadata could not be opened | The store and every controller's files were lost, and the new credentials came from a successor under which the cell had never run | 1 of 1 | Mended |
 | 4 | **A full cell refused trims,** and stayed degraded. This was in the simulator | One large node is lost, and the other is back from maintenance but not resumed | 2 of 4 sizes | Open at fcb668e9 |
 
 The first was in `read/spans`, which joined two spans if no slot lay between them. One slot can hold a hundred blocks, so a span that waited for its index page was put after a later one.
@@ -21,6 +21,8 @@ In the second, a lineage had dropped a span that no longer had an extent, althou
 
 In the third, status says which secret is lacking, and nothing is destroyed. But the guide says that a successor's credentials open every store, and that holds only for the root key.
 A cell that had run for seconds under the successor recovered. A controller that lacks a root key also prints its reason twice in one line.
+A successor now inherits every secret of its predecessors, and not only the first of each, from which the root key follows. That takes the place of a second kind of section in the key files.
+It lets in nothing new, since credentials already had every earlier secret of their own authority, and a cell retires those once it has run. The test is `the_successor_of_a_successor_alone_recovers_a_cell_that_has_run_under_neither`.
 
 The fourth is the scene of `trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_not_yet_resumed`. It passes where the two large nodes have 8 or 16 MiB, and the test was last set to 16.
 With 24 or 32, seed 0 gets ENOSPC for a trim, also five minutes later. With 32 it passes at version 10, so sorted runs have brought this about. The cause was not traced, and resuming the node was not tried.

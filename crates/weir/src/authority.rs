@@ -62,13 +62,13 @@ impl AuthorityDirectory {
         let (issued, revoked) = (self.stored_in(ISSUED)?, self.stored_in(REVOKED)?);
         // Its key comes last, so a successor that has one lacks nothing.
         Self::check_is_free(directory)?;
-        for (folder, certificates) in [(ISSUED, issued), (REVOKED, revoked)] {
+        for (folder, certificates) in [(ISSUED, &issued), (REVOKED, &revoked)] {
             let folder = std::path::absolute(directory)?.join(folder);
             files::create_directory(&folder)?;
             certificates.iter().try_for_each(|certificate| store(&folder, certificate))?;
         }
         let mut authority = Authority::create(lifetime)?;
-        authority.inherit_root_secrets(&self.authority)?;
+        authority.inherit_secrets(&self.authority, &revoked)?;
         Self::save_new(directory, &authority)?;
         let successor = Self::open(directory)?;
         files::replace(&self.directory.join(SUCCESSOR), successor.directory.as_os_str().as_encoded_bytes())?;

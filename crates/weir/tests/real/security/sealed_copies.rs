@@ -143,3 +143,27 @@ fn a_cell_that_gets_credentials_together_with_an_empty_store_is_recovered_and_th
     cluster.verify("g0", "disk");
     await_only_newest_secret(&cluster, "c0");
 }
+
+#[test]
+fn the_successor_of_a_successor_alone_recovers_a_cell_that_has_run_under_neither() {
+    let cluster = start("");
+    let weir = |words: &str| succeed(cluster.command(words).current_dir(cluster.path("cluster/tls")));
+    cluster.issue("operator", "eve");
+    weir("ca revoke operator eve --yes --ca ca");
+    renew(&cluster, "c0");
+    await_only_newest_secret(&cluster, "c0");
+    cluster.run("down");
+    cluster.erase_stores();
+
+    weir("ca create second --succeeds ca");
+    weir("ca create third --succeeds second");
+    let read = |name| fs::read_to_string(home(&cluster, name).join("ca-cert.pem")).unwrap();
+    fs::remove_dir_all(home(&cluster, "c0")).unwrap();
+    weir("ca issue controller c0 --ca third --out c0 --renew");
+    for name in ["c0", "n0", "n1", "n2", "g0", "operator"] {
+        fs::write(home(&cluster, name).join("ca-cert.pem"), read("ca") + &read("third")).unwrap();
+    }
+    cluster.ensure_running();
+    cluster.run("metadata recover");
+    cluster.verify("g0", "plainly-named");
+}
