@@ -82,6 +82,11 @@ impl ExtentNumber {
         self >= Self::FIRST_COLD
     }
 
+    /// Returns where a restored cell goes on numbering cold extents. Only the `random` number keeps two restores apart.
+    pub fn after_restore(self, random: u32) -> Self {
+        Self(self.0.saturating_add(Self::SKIPPED_BY_RESTORE + u64::from(random)))
+    }
+
     /// Whether an extent of the log comes from a backup, given a number that was `next` after it was opened.
     pub fn precedes_restore(self, next: Self) -> bool {
         next.0.saturating_sub(self.0) >= Self::SKIPPED_BY_RESTORE

@@ -9,6 +9,7 @@ mod directory;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::Rng;
 use weir_commands::directory::Permit;
 use weir_commands::recovery::Recovery;
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
@@ -390,11 +391,13 @@ impl CellInfo {
     }
 
     /// Returns `None` if no more would fit in a location.
-    pub fn next_cold_number(&self) -> Option<ExtentNumber> {
-        // The cell may have had cold extents, even if the backup that was restored is from before its upgrade.
-        let first = ExtentNumber::FIRST_COLD.0
-            + u64::from(self.has_been_restored()) * ExtentNumber::SKIPPED_BY_RESTORE;
-        let number = self.record.next_cold_number.get().copied().unwrap_or(ExtentNumber(first));
+    pub fn next_cold_number(&self, cx: &mut Context) -> Option<ExtentNumber> {
+        // The backup had no cold extent. But the cell may have had some since, and so may an earlier restore of that backup.
+        let first = || match self.has_been_restored() {
+            true => ExtentNumber::FIRST_COLD.after_restore(cx.rng.random()),
+            false => ExtentNumber::FIRST_COLD,
+        };
+        let number = self.record.next_cold_number.get().copied().unwrap_or_else(first);
         Location::checked(number, 0).map(|_| number)
     }
 

@@ -70,7 +70,7 @@ pub fn restore(
         cell.next_volume.checked_add(skipped_volumes).ok_or(RecordError::Exhausted(Key::Cell))?;
     cell.next_session = skip(Key::Cell, cell.next_session, SKIPPED)?;
     if let Some(next) = cell.next_cold_number.get_mut() {
-        next.0 = skip(Key::Cell, next.0, SKIPPED + (random >> 32) % SKIPPED)?;
+        *next = next.after_restore((random >> 32) as u32);
     }
     (cell.rolled_back, cell.other_objectors, cell.dismissed, cell.given_up_below) = Default::default();
     // Any of its names may have gone to another cell since.

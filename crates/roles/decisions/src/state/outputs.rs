@@ -50,7 +50,7 @@ impl ControllerState {
         {
             return wait(self);
         }
-        let Some(number) = self.cell.next_cold_number() else {
+        let Some(number) = self.cell.next_cold_number(&mut self.cx) else {
             return Err(Refusal::Invalid("the cell has run out of numbers for cold extents".into()));
         };
         let policy = self.versions.policy_of_keeper(&self.volumes, volume);

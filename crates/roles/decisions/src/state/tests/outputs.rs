@@ -382,7 +382,7 @@ fn a_cold_extent_is_repaired_and_converted_and_a_restore_skips_its_successors() 
     assert!(first.abs_diff(second) > 1000, "two restores of one backup give out the same numbers");
     rig.restore(backup);
     rig.fail_over();
-    assert!(rig.cell.cell.next_cold_number() > Some(ExtentNumber(later.number.0 + 1000)));
+    assert!(rig.cell.cell.next_cold_number(&mut rig.cell.cx) > Some(ExtentNumber(later.number.0 + 1000)));
     assert!(!rig.cell.volumes[head.volume].record.next_extent.is_cold());
 }
 
@@ -397,4 +397,18 @@ fn a_full_cell_has_room_for_the_flush_of_a_largest_extent() {
     }
     assert!(rig.cell.space.summary().merge_room_bytes.get() >= Some(&(u64::from(SLOTS) * 4096)));
     assert_eq!(slots(&rig.merge(head, &log)), SLOTS);
+}
+
+#[test]
+fn two_restores_of_a_backup_without_cold_extents_give_out_different_numbers() {
+    let (mut rig, session, _) = attached();
+    let backup = rig.store.records.clone();
+    rig.gateways.remove(&session);
+    let [first, second] = [(); 2].map(|()| {
+        rig.restore(backup.clone());
+        rig.fail_over();
+        rig.cell.cell.next_cold_number(&mut rig.cell.cx).unwrap().0
+    });
+    assert!(first.abs_diff(second) > 1000);
+    assert!(first.min(second) >= ExtentNumber::FIRST_COLD.0 + ExtentNumber::SKIPPED_BY_RESTORE);
 }
