@@ -70,7 +70,7 @@ fn run_with_buggify_rate(seed: u64, buggify_rate: f64, extra: Extra) {
     let operate =
         |_| host.spawn_scoped(operate(host.clone(), cluster.shape.front_addresses(), orders.clone()));
     let operators: Vec<_> = (0..OPERATORS).map(operate).collect();
-    let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, rng));
+    let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, false, rng));
 
     let reuse =
         || host.spawn_scoped(reuse_names(host.clone(), cluster.shape.front_addresses(), orders.clone()));

@@ -60,7 +60,7 @@ pub use resting::run_resting;
 pub use run::{
     Report, replay_command, run, run_crowded, run_lifelike, run_with_bad_sectors, run_with_checked_jobs,
     run_with_commands, run_with_keys, run_with_late_signatures, run_with_nvme_hosts, run_with_snapshots,
-    run_with_snapshots_on_sound_disks, run_with_upgrade,
+    run_with_snapshots_on_sound_disks, run_with_tiny_blocks, run_with_upgrade,
 };
 pub use snapshots::{Snapshot, SnapshotTally};
 pub use trials::{

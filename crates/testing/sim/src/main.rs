@@ -106,6 +106,9 @@ struct Kind {
     /// The root key is replaced while the store is lost again and again, and perhaps an upgrade is finished.
     #[arg(long, group = "twist")]
     keys: bool,
+    /// Blocks shrink to a few bytes beside a small cache of the map, and snapshots have holds and schedules.
+    #[arg(long, group = "twist")]
+    tiny_blocks: bool,
     /// Backups are made, restored and deleted at once, while every process dies and the bucket fails.
     #[arg(long, group = "twist")]
     backups: bool,
@@ -128,6 +131,7 @@ impl Kind {
             _ if self.upgraded => println!("{:?}", weir_sim::run_with_upgrade(seed)),
             _ if self.crowded => println!("{:?}", weir_sim::run_crowded(seed)),
             _ if self.bad_sectors => println!("{:?}", weir_sim::run_with_bad_sectors(seed)),
+            _ if self.tiny_blocks => println!("{:?}", weir_sim::run_with_tiny_blocks(seed)),
             _ if self.keys => println!("{:?}", weir_sim::run_with_keys(seed)),
             _ if self.checked => println!("{:?}", weir_sim::run_with_checked_jobs(seed)),
             (false, false) => println!("{:?}", weir_sim::run(seed)),
@@ -156,6 +160,7 @@ impl Kind {
             (self.crowded, "--crowded"),
             (self.bad_sectors, "--bad-sectors"),
             (self.keys, "--keys"),
+            (self.tiny_blocks, "--tiny-blocks"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }

@@ -118,8 +118,16 @@ pub fn run_lifelike(seed: u64) -> Report {
     run_seed(seed, seed % 3 == 1, credentials, Some(Twist::Lifelike))
 }
 
+/// Runs a cluster whose blocks shrink to a few bytes, so that one slot holds many, beside a cache that has room for few pages of
+/// indexes. Its snapshots are also held, and taken by schedules. Odd seeds have credentials.
+pub fn run_with_tiny_blocks(seed: u64) -> Report {
+    let credentials = if seed % 2 == 1 { Credentials::Always } else { Credentials::Never };
+    run_seed(seed, true, credentials, Some(Twist::TinyBlocks))
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Twist {
+    TinyBlocks,
     Commands,
     Lifelike,
     BadSectors,
@@ -144,7 +152,8 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     let has_commands = twist == Some(Twist::Commands) || is_lifelike;
     let rng = &mut SmallRng::seed_from_u64(seed);
     let is_crowded = twist == Some(Twist::Crowded);
-    let tight = !is_crowded && !has_commands && rng.random_bool(0.3);
+    let has_tiny_blocks = twist == Some(Twist::TinyBlocks);
+    let tight = !is_crowded && !has_commands && !has_tiny_blocks && rng.random_bool(0.3);
     let mut shape = Shape { checks_jobs: credentials == Credentials::Always, ..Shape::random(rng, tight) };
     if is_crowded {
         shape = crowded::shape(shape, rng);
@@ -154,6 +163,13 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     }
     if is_lifelike {
         shape = lifelike::shape(shape, rng);
+    }
+    if has_tiny_blocks {
+        shape.has_compressible_data = true;
+        shape.map_cache_bytes = rng.one_of([4, 6, 6, 12, 24]) << 10;
+        shape.read_cache_bytes = rng.one_of([0, 0, 64 << 10]);
+        shape.max_extent_slots = rng.one_of([64, 1024]);
+        shape.encode_after = Duration::from_millis(rng.one_of([300, 1000, 5000]));
     }
     if has_commands {
         shape.keep_deleted = Shape::TIMES_TO_KEEP_DELETED[1];
@@ -185,6 +201,9 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     let start = if is_upgraded { Cluster::with_old_data } else { Cluster::new };
     let cluster = start(rng.random(), shape);
     cluster.world.adjust(|current| *current = conditions);
+    if has_tiny_blocks {
+        cluster.timeline.random_share.set(rng.one_of([0, 0, 4]));
+    }
     // Nodes that are cordoned until the others are full are as good as added then, and the cell must rebalance.
     let spare_domains = cluster.shape.domains() - Shape::FEWEST_DOMAINS;
     let late_domains = if tight { rng.one_of([0, 1, 3]).min(spare_domains) } else { 0 };
@@ -199,7 +218,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
     };
     let gateways = cluster.shape.gateways;
     for volume in &volumes {
-        let share = if tight || (is_lifelike && rng.random()) {
+        let share = if tight || has_tiny_blocks || (is_lifelike && rng.random()) {
             rng.one_of([0.7, 1.0])
         } else {
             rng.one_of([0.0, 0.3])
@@ -245,7 +264,7 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, twist: Opt
             None,
         ));
     }
-    let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, rng));
+    let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, has_tiny_blocks, rng));
     let commands = has_commands.then(|| CommandLoad::start(&cluster, &volumes, rng));
     for _ in 0..3 {
         workloads.iter().for_each(Workload::burst);

@@ -24,7 +24,8 @@ pub struct RefusedTrim {
 
 pub struct Timeline {
     pub host: Host,
-    pub has_compressible_data: bool,
+    /// How many of 256 registers are written with random bytes. The others repeat one word.
+    pub random_share: Cell<u16>,
     /// While nodes that were destroyed are away, the fewest failure domains that a cell has left.
     pub fewest_domains: Cell<Option<usize>>,
     /// Whether random faults have begun, after which nodes may have counted as lost.
@@ -44,7 +45,7 @@ impl Timeline {
     pub fn new(host: Host, safe_blocks: u64, has_compressible_data: bool) -> Self {
         Self {
             host,
-            has_compressible_data,
+            random_share: Cell::new(if has_compressible_data { 128 } else { 256 }),
             fewest_domains: Cell::new(None),
             has_faults: Cell::new(false),
             io_errors: RefCell::default(),

@@ -62,6 +62,14 @@ fn clusters_with_sectors_that_give_read_errors_keep_every_promise() {
 }
 
 #[test]
+fn clusters_with_tiny_blocks_holds_and_schedules_keep_every_promise() {
+    for seed in drawn(0..6) {
+        let report = std::panic::catch_unwind(|| weir_sim::run_with_tiny_blocks(seed));
+        assert!(report.is_ok(), "replay with: {} --tiny-blocks", replay_command(seed));
+    }
+}
+
+#[test]
 fn clusters_that_replace_their_root_key_and_lose_their_store_keep_every_promise() {
     for seed in drawn(0..6) {
         let report = std::panic::catch_unwind(|| weir_sim::run_with_keys(seed));

@@ -60,14 +60,14 @@ pub fn noise(bytes: usize) -> Bytes {
     words(1, bytes, true).into()
 }
 
-/// `salt` sets one volume's data apart from another's. If it `is_compressible`, about half of the registers repeat one word.
-pub fn fill(salt: u32, write: WriteId, registers: Registers, is_compressible: bool) -> Bytes {
+/// `salt` sets one volume's data apart from another's. Of 256 registers, all but the `random_share` repeat one word.
+pub fn fill(salt: u32, write: WriteId, registers: Registers, random_share: u16) -> Bytes {
     let of_register = |register| {
         let first = u64::from(salt ^ register) << 32 | u64::from(write.0);
         words(
             first,
             bytes_in(&(register..register + 1)) as usize,
-            !is_compressible || word_of(first, 1, true)[0] < 128,
+            u16::from(word_of(first, 1, true)[0]) < random_share,
         )
     };
     registers.map(of_register).collect::<Vec<_>>().concat().into()

@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use weir_commands::admin::{DescribeVolume, EvictClients, ListClients};
 use weir_commands::directory::FindCell;
+use weir_commands::holds::{ChangeHold, HoldAction};
 use weir_commands::names::{RenameVolume, UndeleteVolume};
+use weir_commands::schedules::{Plan, SetSchedule};
 use weir_commands::snapshots::{
-    CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, RollBack,
-    RollbackTarget, SnapshotReport,
+    CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
+    RollBack, RollbackTarget, SnapshotReport,
 };
 use weir_commands::volumes::{ChangePolicy, DeleteVolumes, VolumeReport};
+use weir_core::compat::Gate;
 use weir_core::{Policy, VolumeId};
 use weir_host::{Host, Instant};
 use weir_wire::types::writers::Whom;
@@ -185,6 +188,55 @@ impl Admin {
             }
         }
         assert!(self.find(&snapshot.name).await.is_err(), "{} outlives its deletion", snapshot.name);
+    }
+
+    pub async fn change_hold(&self, snapshot: &Snapshot, action: HoldAction) {
+        let snapshots = vec![self.report_on(snapshot).await.info.id];
+        let call = ChangeHold { gate: Gate::early(), snapshots, name: "audit".into(), action };
+        tracing::info!(snapshot.name, ?call);
+        let outcome = self.controllers_of(&snapshot.name).await.call(&call).await;
+        outcome.unwrap_or_else(|why| panic!("{call:?} was refused: {why}"));
+    }
+
+    pub async fn check_is_held(&self, snapshot: &Snapshot) {
+        let call = DeleteSnapshots { snapshots: vec![self.report_on(snapshot).await.info.id], force: true };
+        let outcome = self.controllers_of(&snapshot.name).await.call(&call).await;
+        assert_eq!(outcome.map_err(|why| why.code), Err(ErrorCode::SnapshotHeld), "{}", snapshot.name);
+    }
+
+    /// Gives a volume a schedule until `meanwhile` has ended, and returns the snapshots that it has left.
+    pub async fn run_schedule(
+        &self,
+        volume: &Rc<Volume>,
+        name: &str,
+        plan: Plan,
+        meanwhile: impl Future<Output = ()>,
+    ) -> Vec<Snapshot> {
+        let controllers = self.controllers_of(&volume.name).await;
+        // A rollback gives the volume another identifier.
+        let set = async |plan| loop {
+            let id = self.describe(volume).await.info.id;
+            let call = SetSchedule { gate: Gate::early(), volume: id, name: name.into(), plan };
+            let outcome = controllers.call(&call).await;
+            tracing::info!(volume.name, ?call, ?outcome);
+            match outcome {
+                Ok(()) => break,
+                Err(why) => assert_eq!(why.code, ErrorCode::VolumeChanged, "{why}"),
+            }
+        };
+        volume.note_snapshot();
+        let asked = self.timeline.now();
+        set(Some(plan)).await;
+        meanwhile.await;
+        set(None).await;
+        let listed = controllers.call(&ListSnapshots { volumes: vec![volume.name.clone()] }).await;
+        let names = listed.expect("the volume is there").into_iter().map(|it| it.info.name);
+        let (prefix, answered) = (format!("{}@{name}-", volume.name), self.timeline.now());
+        let snapshot = |name: String| {
+            let cut = Rc::new(Cut::new(asked, answered, &[(name.clone(), volume.clone())]));
+            Snapshot { name, volume: volume.clone(), cut, member: 0, is_being_deleted: Cell::new(false) }
+        };
+        names.filter(|it| it.starts_with(&prefix)).map(snapshot).collect()
     }
 
     /// It may be refused, since a request for a snapshot that was refused may yet have been granted.

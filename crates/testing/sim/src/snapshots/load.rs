@@ -1,5 +1,6 @@
 //! Operators who take, read, compare, clone, roll back and delete snapshots at random, and the VMs of the clones.
-//! They also rename clones, delete them and bring them back, evict clients, and change policies.
+//! They also rename clones, delete them and bring them back, evict clients, and change policies. In some seeds they place
+//! holds and set schedules.
 //!
 //! Whoever uses a listed volume or snapshot holds its entry, and only an entry that nobody holds is deleted. The
 //! races with a deletion are staged on purpose, since the loser of those may be refused.
@@ -14,6 +15,8 @@ use futures::future::{join, select};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use weir_commands::holds::HoldAction;
+use weir_commands::schedules::Plan;
 use weir_core::{Policy, Stripe};
 use weir_host::{Signal, Task};
 use weir_wire::AdminError;
@@ -44,6 +47,8 @@ enum Action {
     UndeleteClone,
     Evict,
     ChangePolicy,
+    Hold,
+    Schedule,
 }
 
 /// How often each thing was done.
@@ -59,6 +64,9 @@ pub struct SnapshotTally {
     pub renames: u32,
     pub undeletions: u32,
     pub policy_changes: u32,
+    pub holds: u32,
+    /// These were taken by a schedule, and read.
+    pub scheduled: u32,
     pub refusals: u32,
 }
 
@@ -124,7 +132,12 @@ impl Head {
 
 impl SnapshotLoad {
     /// Each seed leaves out some of the actions.
-    pub fn start(cluster: &Cluster, volumes: &[Rc<Volume>], rng: &mut SmallRng) -> Self {
+    pub fn start(
+        cluster: &Cluster,
+        volumes: &[Rc<Volume>],
+        has_holds_and_schedules: bool,
+        rng: &mut SmallRng,
+    ) -> Self {
         use Action::*;
         let optional = [
             SnapshotSeveral,
@@ -143,6 +156,7 @@ impl SnapshotLoad {
             optional.into_iter().chain((!cluster.shape.keep_deleted.is_zero()).then_some(UndeleteClone));
         let share = rng.one_of([0.4, 0.7, 1.0]);
         let chosen = optional.filter(|_| rng.random_bool(share));
+        let chosen = chosen.chain([Hold, Schedule].into_iter().filter(|_| has_holds_and_schedules));
         let actions = chosen.chain([Snapshot, Snapshot, DeleteSnapshot]).collect();
         let (operators, max_snapshots) = (rng.one_of([1, 2, 3]), rng.one_of([2, 5, 10]));
         let rest = Duration::from_millis(rng.one_of([1000, 4000, 15_000]));
@@ -259,6 +273,8 @@ impl Shared {
                 let outcome = self.admin.begin_flatten(&head.volume).await;
                 self.count(outcome, |tally| tally.flattens += 1)?;
             }
+            Action::Hold => self.hold_and_delete(&self.unlist_snapshot(|_| true, rng)?.snapshot, rng).await,
+            Action::Schedule => self.schedule(rng).await?,
             Action::RollBack => self.roll_back(&*self.any_snapshot(rng)?, rng).await,
         }
         Some(())
@@ -379,6 +395,35 @@ impl Shared {
             delete.await;
         }
         self.tally.borrow_mut().deletions += 1;
+    }
+
+    async fn rest_up_to(&self, longest: Duration, rng: &mut SmallRng) {
+        let stopping = self.changed.until(|| self.is_stopping.get());
+        _ = self.admin.host.timeout(rng.duration_up_to(longest), stopping).await;
+    }
+
+    /// The hold must outlast whatever faults come meanwhile.
+    async fn hold_and_delete(&self, snapshot: &Snapshot, rng: &mut SmallRng) {
+        self.admin.change_hold(snapshot, HoldAction::Place).await;
+        self.rest_up_to(Duration::from_secs(20), rng).await;
+        self.admin.check_is_held(snapshot).await;
+        self.read_some(snapshot, rng).await;
+        self.admin.change_hold(snapshot, HoldAction::Release).await;
+        self.admin.delete_snapshot(snapshot, true).await;
+        self.tally.borrow_mut().holds += 1;
+    }
+
+    /// What the schedule leaves is read, and then deleted.
+    async fn schedule(&self, rng: &mut SmallRng) -> Option<()> {
+        let (head, name) = (self.heads.borrow().choose(rng).cloned()?, self.new_name("auto"));
+        let plan = Plan { every_seconds: 60, keep: rng.one_of([1, 2]) };
+        let meanwhile = self.rest_up_to(Duration::from_secs(150), rng);
+        for snapshot in self.admin.run_schedule(&head.volume, &name, plan, meanwhile).await {
+            self.read_some(&snapshot, rng).await;
+            self.tally.borrow_mut().scheduled += 1;
+            self.admin.delete_snapshot(&snapshot, true).await;
+        }
+        Some(())
     }
 
     /// The clone's VM runs until that is done, and is then started again under the new name.
