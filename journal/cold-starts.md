@@ -62,7 +62,16 @@ A store that goes on from a backup has forgotten its sessions, so it cannot wait
 
 A flag such as `--new-cell` would stay in a unit's settings, and so would be there on the day of the erasure. `weir join` runs on replaced machines too. So the act is a command.
 An operator's `weir volume create` counts as one while no cell of the cluster has begun, which keeps procedures that start the roles by hand working. The API cannot, since it first has to learn that the name is free.
-That is no explicit word that the cell is new, so it is listed as an open bug. The fix is to refuse it, once every such procedure runs `weir metadata begin`.
+
+Such a creation cannot be told from a mistake. Take two runs. In one, new machines are started by hand, and the first volume is created. In the other, the store and every controller's state have been erased, only blank nodes run, and the same is done.
+Every running process has the same disks and gets the same messages in both, for as long as the former nodes stay away. So it gives the same answers. Scripts for 0.3.1 need the first run to create the volume and then to list just that one.
+To refuse the creation would only move the same guess to `weir metadata begin`, which a script runs just as blindly. So lists and bare names are beyond help, and [the fault model](../docs/design/fault-model.md#what-cannot-be-told-apart) says so.
+
+The runs differ in two places, and there Weir must do better. A URI that Weir has printed names its store. The new cell answered it with "no such volume", and now says that it does not have that store.
+And former nodes that return are turned away unharmed, while status names one and says how to get their cell back. They cannot be allowed to stop the new cell, or any stray node could stop any cell.
+
+`a_creation_among_blank_nodes_on_an_erased_store_denies_no_volume` was an expected failure that demanded the impossible list. `a_cell_that_is_begun_on_an_erased_store_neither_denies_nor_harms_a_former_volume` takes its place.
+It has the same faults, gives the new volume the former one's name, and demands the refusal, the warning, and the former bytes after the advice has been followed.
 
 ## What it costs
 

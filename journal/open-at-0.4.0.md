@@ -41,11 +41,9 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 - `Config::begins_with_old_data` is set only by tests, which have no other source of 0.2.0's slots.
 - The look at the label, and the destaging that pays for it, have not been measured on a real disk.
 
-## Why three wrong answers stay open
+## Why a wrong answer stays open
 
-- A creation on an erased store with only blank nodes looks just like the first creation in a new cell. To refuse it would break every procedure that starts the roles by hand, as 0.3.1's guide does.
-- A use that the recorders cannot save is lost only with the store and its gateway as well. To keep such clients out would stop the reads of every guest that connects again while recorders are down.
-- A slot that 0.3.x salvaged without its signature gives an error, and never other bytes. Nothing on record tells it from a forgery.
+A use that the recorders cannot save is lost only with the store and its gateway as well. To keep such clients out would stop the reads of every guest that connects again while recorders are down.
 
 ## Tests that have become less strict
 

@@ -35,4 +35,15 @@ Slots that all pieces have alike without a signature count as lost in surveys, a
 It costs one reading of all pieces after the first salvage, after each that brings a slot back, and after a failover. The word is not stored, so status asks for it again if the leader or the layout changes first.
 Before version 11 a gateway cannot name the slots, so their old pieces are only kept. The tests are in `redundancy/returning_slots.rs`.
 
-If 0.3.0 or 0.3.1 has already salvaged such a slot, no loss is on record. That block gives errors until it is overwritten, and never other bytes.
+## Slots that an earlier release has salvaged
+
+If 0.3.0 or 0.3.1 has already salvaged such a slot, no loss is on record. The block gave errors, status did not name it, and its extent could never be converted.
+We had left that open because nothing tells the slot from a forgery. But to list it takes no such verdict, and `weir volume sign-returned` already asks the operator for one.
+
+| How to find it | Verdict |
+|---|---|
+| Have a scrub's gateways examine every old extent | That reads all old data once more, and takes up to two weeks after each failover |
+| **A gateway reports a slot that every piece has answered for, and none with its signature** | Chosen. The conversion reads every live slot from before version 11, and tries again every 30 s. So no guest need read it, and nothing need be stored |
+
+The leader has the extent examined, and goes on as above. It passes over encrypted extents, which no earlier release has touched.
+The test is `status_names_a_block_that_an_earlier_release_has_left_unsigned_although_no_guest_reads_it`. It ends once with the operator's word and once with an overwrite.

@@ -357,6 +357,13 @@ pub struct Examined {
     pub findings: Findings,
 }
 
+/// No piece of an extent has a slot with its signature. A gateway says so again whenever a read fails for that reason.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportUnsigned {
+    pub gate: Gate<11>,
+    pub extent: ExtentId,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Findings {
     /// These have served other bytes than the signatures call for, or without those, than most pieces agree on. If

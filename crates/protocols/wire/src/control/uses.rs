@@ -50,3 +50,11 @@ pub struct FindName {
     pub lasting_id: VolumeId,
     pub store: StoreId,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NoName {
+    /// The cell has that store, and no such volume.
+    Gone,
+    /// It cannot speak for that store, which may have been its own before an erasure.
+    OtherStore,
+}

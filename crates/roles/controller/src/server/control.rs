@@ -150,6 +150,10 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             leader.decide(|state| state.examined(call));
             ready(Ok(()))
         }),
+        ControlCall::ReportUnsigned(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.note_unsigned(call.extent));
+            ready(Ok(()))
+        }),
         ControlCall::Claim(call, to) => dispatcher.answer(to, |leader| claim_for_judged_host(leader, call)),
         ControlCall::ClaimAhead(call, to) => dispatcher.answer(to, |leader| claim_ahead(leader, call)),
         ControlCall::ContinueGrant(call, to) => dispatcher.answer(to, |leader| {

@@ -93,6 +93,11 @@ impl Salvages {
         &self.harmed
     }
 
+    /// This adds the extents that may have slots without signatures, although no loss is on record.
+    pub fn harmed_or_in_doubt(&self) -> BTreeSet<ExtentId> {
+        self.harmed.iter().copied().chain(self.verifications.in_doubt()).collect()
+    }
+
     pub fn keeps(&self, piece: PieceId) -> bool {
         self.former_pieces.contains_key(&piece)
     }

@@ -72,14 +72,17 @@ fn harm_to(env: &Resources, id: ExtentId) -> Option<Harm> {
     let (scheme, gone) = (extent.layout.scheme(), extent.layout.pieces().iter().filter(is_gone));
     let are_too_many = gone.clone().count() > scheme.width() - scheme.data_pieces();
     let mut slots = losses.map(|losses| losses.slots.clone()).unwrap_or_default();
-    if let Some(unsigned) = env.jobs.salvages.verifications.unsigned(id).get() {
+    let unsigned = env.jobs.salvages.verifications.unsigned(id);
+    if let Some(unsigned) = unsigned.get() {
         slots = slots.with(unsigned);
     }
-    (losses.is_some() || are_too_many).then(|| Harm {
+    // An operator may yet have the unsigned slots signed.
+    let has_hope = are_too_many || unsigned.get().is_some() || !formers_of(extent).is_empty();
+    (losses.is_some() || has_hope).then(|| Harm {
         extent: id.number,
         slots,
         pieces: gone.filter(|_| are_too_many).map(|piece| piece.id).collect(),
-        has_hope: are_too_many || !formers_of(extent).is_empty(),
+        has_hope,
     })
 }
 
@@ -91,7 +94,7 @@ pub fn harms_by_version(env: &Resources, repairs: &Repairs) -> BTreeMap<VolumeId
     };
     let all = env.versions.tree().iter().map(|(id, _)| id);
     let mut harms = BTreeMap::from_iter(all.filter(has_lost_blocks).map(|id| (id, Vec::new())));
-    let mut extents = env.jobs.salvages.harmed().clone();
+    let mut extents = env.jobs.salvages.harmed_or_in_doubt();
     extents.extend(repairs.critical().iter().take(MAX_CRITICAL_EXTENTS));
     for (id, harm) in extents.into_iter().filter_map(|id| Some((id, harm_to(env, id)?))) {
         readers_of(env.versions, env.volumes, env.extents.anchor_of(id))

@@ -3,6 +3,9 @@
 //! A node has no key, so it copies a slot that returns as it is. That may be false, or may lack its signature because
 //! release 0.3.0 signed the extent without it. Nothing tells those apart, so only an operator's word has it signed.
 //!
+//! Releases 0.3.0 and 0.3.1 cleared the loss of such a slot and dropped the former pieces. A gateway reports that extent when it
+//! fails to read the slot, and it is then treated in the same way.
+//!
 //! Nothing is stored. A new leader has each such extent [examined](super::examinations) again.
 
 use std::collections::BTreeMap;
@@ -23,7 +26,7 @@ const USUAL_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Verifications {
-    /// Every signed extent with a former layout is here.
+    /// Every signed extent with a former layout is here, and so is one that has been reported.
     by_extent: BTreeMap<ExtentId, Verification>,
 }
 
@@ -49,6 +52,18 @@ impl Verifications {
         if !still_holds {
             *verification = Verification::Unasked;
         }
+    }
+
+    /// What an earlier examination has passed may have changed since.
+    pub fn note_report(&mut self, id: ExtentId) {
+        if self.has_passed(id) {
+            self.by_extent.insert(id, Verification::Unasked);
+        }
+    }
+
+    /// Returns the extents that are yet to be verified, or have failed.
+    pub fn in_doubt(&self) -> impl Iterator<Item = ExtentId> {
+        self.by_extent.keys().copied().filter(|&id| !self.has_passed(id))
     }
 
     /// Returns whether a gateway is to be asked now.

@@ -12,6 +12,7 @@ use super::ControllerState;
 use crate::background::{
     Job, awaited_nodes, former_pieces, formers_of, harms_by_version, partners_of_absent, read_pieces,
 };
+use crate::extents::is_open;
 
 impl ControllerState {
     /// Keeps the pieces of the `new` record's former layouts, and deletes those that only the `old` one had.
@@ -39,8 +40,10 @@ impl ControllerState {
         if !self.nodes.may_change_disks(self.cx.now, &self.cell) {
             return;
         }
-        for id in self.jobs.salvages.harmed().clone() {
+        for id in self.jobs.salvages.harmed_or_in_doubt() {
             self.verify_salvage(id);
+        }
+        for id in self.jobs.salvages.harmed().clone() {
             let (formers, nodes) = (formers_of(&self.extents[&id]), &self.nodes);
             let marked = formers.iter().map(|it| self.jobs.salvages.follow_giving_up(nodes, it)).collect();
             let left = self.jobs.salvages.let_go(&self.cx, nodes, id, marked);
@@ -55,6 +58,14 @@ impl ControllerState {
         self.jobs.salvages.note_giving_up_recorded(&self.nodes);
         if self.surveys.is_round_due(self.cx.now) {
             self.survey();
+        }
+    }
+
+    /// An encrypted extent has had all its signatures from the start, and a slot that lacks one could not be decrypted.
+    pub fn note_unsigned(&mut self, id: ExtentId) {
+        let key = self.extents.get(&id).filter(|it| !is_open(it)).and_then(|it| it.key.get());
+        if key.is_some_and(|key| key.volume_key().is_none()) {
+            self.jobs.salvages.verifications.note_report(id);
         }
     }
 
@@ -81,8 +92,7 @@ impl ControllerState {
         let info = &volume.record.info;
         let (lineage, salvages) = (self.versions.tree()[info.id].lineage(), &mut self.jobs.salvages);
         let own = salvages
-            .harmed()
-            .clone()
+            .harmed_or_in_doubt()
             .into_iter()
             .filter(|&id| self.extents.id_in(lineage, id.number) == Some(id));
         if own.filter(|&id| salvages.verifications.vouch_for(id)).count() == 0 {

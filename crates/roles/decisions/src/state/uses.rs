@@ -7,7 +7,7 @@ use weir_commands::seen::no_longer_the_same;
 use weir_core::compat::Added;
 use weir_core::{FencingToken, StoreId, VolumeId};
 use weir_wire::AdminError;
-use weir_wire::control::ReportUses;
+use weir_wire::control::{NoName, ReportUses};
 use weir_wire::types::VolumeInfo;
 use weir_wire::types::writers::OpenClient;
 
@@ -19,8 +19,11 @@ impl ControllerState {
         Added::if_switched_on(self.cell.cluster_version(), self.cx.metadata_version.store)
     }
 
-    pub fn name_at_anchor(&self, lasting_id: VolumeId, store: StoreId) -> Option<String> {
-        self.volumes.name_of(lasting_id).filter(|_| store == self.cx.metadata_version.store)
+    pub fn name_at_anchor(&self, lasting_id: VolumeId, store: StoreId) -> Result<String, NoName> {
+        match store == self.cx.metadata_version.store {
+            true => self.volumes.name_of(lasting_id).ok_or(NoName::Gone),
+            false => Err(NoName::OtherStore),
+        }
     }
 
     pub fn note_uses(&mut self, call: ReportUses) -> Vec<FencingToken> {

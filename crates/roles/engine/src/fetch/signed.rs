@@ -10,9 +10,11 @@ use bytes::{Bytes, BytesMut};
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
+use weir_core::compat::Gate;
 use weir_core::slot::{self, SLOT_BYTES, Tag};
 use weir_core::{ExtentNumber, Scheme};
 use weir_format::protection::{ExtentKey, FalseSlots, Protection, Revealed};
+use weir_wire::control::ReportUnsigned;
 use weir_wire::node::Class;
 
 use super::{ExtentReader, Failure, PieceRead, ReadOptions};
@@ -164,8 +166,22 @@ impl ExtentReader {
                 is_read_around = found.is_some(),
                 "a node has served a false slot"
             );
+            if found.is_none() && answers.len() == scheme.width() {
+                self.report_unsigned(at.extent());
+            }
         }
         found.map(|(slot, _)| slot).ok_or(worst)
+    }
+
+    /// Every live slot from before version 11 is read for its conversion, and again until that succeeds. So a leader hears of
+    /// those that an earlier release has left without signatures, whether or not a guest reads them.
+    fn report_unsigned(&self, extent: ExtentNumber) {
+        let Ok(gate) = Gate::open(self.ownership.cell.settings().cluster_version) else { return };
+        let (call, cell) =
+            (ReportUnsigned { gate, extent: self.extents.id_of(extent) }, self.ownership.cell.clone());
+        let host = self.host().clone();
+        self.host()
+            .spawn(async move { _ = host.timeout(BETWEEN_REPORTS, cell.controllers.call(&call)).await });
     }
 
     /// Asks every piece for the `count` slots of a squeezed extent's bitmap, and leaves out each in turn.

@@ -22,7 +22,7 @@ use weir_wire::types::writers::{
 use super::Front;
 use super::quota::{Principal, Quota};
 use crate::changes::Base;
-use crate::discovery::{Found, Question, SessionGuard, Turns, Use, take_turn};
+use crate::discovery::{Found, NotAttached, Question, SessionGuard, Turns, Use, take_turn};
 use crate::dispatch::Connecting;
 use crate::route::{Opened, Route};
 
@@ -144,6 +144,10 @@ pub enum OpenError {
     /// Another tenant's volume looks like this too, so that names cannot be probed.
     #[error("there is no such volume")]
     Unknown,
+    #[error(
+        "this URI names a metadata store that no known cell has: it is another cluster's, or that store has been lost"
+    )]
+    OtherStore,
     #[error("{0} may not use volumes")]
     WrongRole(Identity),
     #[error("the volume is being restored, or its restore has failed")]
@@ -186,10 +190,9 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     let lookup = Lookup { tenant: tenant.map(Into::into), ..Lookup::of(name) };
     let (found, quota) = if let Some(tenant) = tenant {
         let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
-        let found = find(front, lookup, anchor, Some(&quota.turns)).await;
-        (found.ok_or(OpenError::Unknown)?, quota)
+        (find(front, lookup, anchor, Some(&quota.turns)).await?, quota)
     } else {
-        let found = find(front, lookup, anchor, None).await.ok_or(OpenError::Unknown)?;
+        let found = find(front, lookup, anchor, None).await?;
         let quota = front.quotas.admit(Principal::Volume(found.0.volume.info.id))?;
         (found, quota)
     };
@@ -257,7 +260,7 @@ async fn find(
     lookup: Lookup,
     anchor: Option<Anchor>,
     turns: Option<&Turns>,
-) -> Option<(Found, Connecting)> {
+) -> Result<(Found, Connecting), OpenError> {
     let locator = &front.locator;
     let look_up = async |lookup: &Lookup| {
         let connecting = locator.dispatcher.handshakes.begin(lookup);
@@ -279,15 +282,19 @@ async fn find(
     // The volume may be renamed again between the two questions.
     while let Some(id) = anchor
         && !found.as_ref().is_some_and(|(found, _)| has_anchor(&found.volume, id))
-        && let Ok(name) = locator.name_at(id, turns).await
-        && tried.replace(name.clone()).as_ref() != Some(&name)
     {
+        let name = match locator.name_at(id, turns).await {
+            Ok(name) if tried.replace(name.clone()).as_ref() != Some(&name) => name,
+            Err(NotAttached::OtherStore) => return Err(OpenError::OtherStore),
+            _ => break,
+        };
         found = look_up(&Lookup { name, ..lookup.clone() }).await.or(found);
     }
     // The client of an attachment that has ended is told so.
-    found.filter(|(found, _)| {
+    let fits = |(found, _): &(Found, _)| {
         anchor.is_none_or(|it| it.attachment().is_some() || has_anchor(&found.volume, it))
-    })
+    };
+    found.filter(fits).ok_or(OpenError::Unknown)
 }
 
 fn has_anchor(volume: &LookedUp, anchor: Anchor) -> bool {
@@ -311,8 +318,11 @@ async fn snapshot_name_of(
 
 /// Asks the controller for the size of an attachment's volume.
 pub async fn present_size(front: &Front, volume: &VolumeInfo, attachment: AttachmentId) -> Option<u64> {
-    let found =
-        find(front, Lookup::of(&volume.name), Some(Anchor::Attachment(attachment)), None).await?.0.volume;
+    let found = find(front, Lookup::of(&volume.name), Some(Anchor::Attachment(attachment)), None)
+        .await
+        .ok()?
+        .0
+        .volume;
     (found.info.id == volume.id && found.attachments.has(attachment)).then_some(found.info.size_bytes)
 }
 

@@ -32,7 +32,7 @@ impl From<NotAttached> for Refusal {
     fn from(denial: NotAttached) -> Self {
         match denial {
             NotAttached::Anywhere => Self::NoSuchAttachment,
-            NotAttached::InKnownCells => Self::CellsUnknown,
+            NotAttached::InKnownCells | NotAttached::OtherStore => Self::CellsUnknown,
         }
     }
 }
@@ -52,7 +52,10 @@ impl Refusal {
             | Self::Rival(_)
             | Self::NoController
             | Self::NotOpened(
-                OpenError::Unknown | OpenError::Unfinished | OpenError::TooManyConnections(_),
+                OpenError::Unknown
+                | OpenError::OtherStore
+                | OpenError::Unfinished
+                | OpenError::TooManyConnections(_),
             ) => Status::BUSY,
         }
     }

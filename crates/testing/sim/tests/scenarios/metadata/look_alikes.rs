@@ -306,18 +306,41 @@ fn three_blank_nodes_on_an_erased_store_deny_no_volume() {
     assert_eq!(cluster.volumes().len(), 1);
 }
 
+/// Every process has just what it would have in a new cluster, so the creation must succeed. The new volume even gets the name
+/// and the number of the former one.
 #[test]
-#[should_panic(expected = "the volume is denied")]
-fn a_creation_among_blank_nodes_on_an_erased_store_denies_no_volume() {
+fn a_cell_that_is_begun_on_an_erased_store_neither_denies_nor_harms_a_former_volume() {
     let cluster = Cluster::new(1, patient(8));
     replicated(&cluster, 3, 8);
-    (0..3).for_each(|node| cluster.destroy(node));
+    write(&cluster, &plain_client(&cluster, 0, "disk"), OLD);
+    let export = cluster.volumes()[0].export_name();
+    cluster.close_volumes();
+    let blank = Vec::from_iter((0..8).filter(|node| !cluster.first_extent_nodes().contains(node)).take(3));
+    let former = Vec::from_iter((0..8).filter(|node| !blank.contains(node)));
+    blank.iter().for_each(|&node| cluster.destroy(node));
     cluster.erase_controllers_disks();
-    erase_in_a_blackout(&cluster, &Vec::from_iter(3..8));
+    erase_in_a_blackout(&cluster, &former);
     cluster.world.run_for(10 * SECOND);
-    cluster.create_volume("other", 8, crate::copies(2), false);
-    let listed = cluster.try_ask(&ListVolumes);
-    assert!(listed.is_none_or(|it| it.iter().any(|it| it.info.name == "disk")), "the volume is denied");
+    cluster.create_volume("disk", 8, crate::copies(2), false);
+    write(&cluster, &plain_client(&cluster, 0, "disk"), NEW);
+
+    let (host, address) = (cluster.world.host(), Gateway(1).nbd_address());
+    let connect = || cluster.wait("a handshake", Client::connect(&host, &address, &export));
+    let refusal = connect().err().expect("the URI leads to another volume").to_string();
+    assert!(refusal.contains("that store has been lost"), "the volume is denied: {refusal}");
+
+    cluster.heal();
+    cluster.world.run_for(600 * SECOND);
+    let status = cluster.status();
+    let warning = &status.warning(WarningCode::CallerTurnedAway).expect("status is silent").message;
+    assert!(former.iter().any(|&node| warning.starts_with(&Node(node).to_string())), "{warning}");
+    assert!(warning.contains("start the controllers on an empty store again"), "{warning}");
+
+    cluster.erase_controllers_disks();
+    erase_in_a_blackout(&cluster, &blank);
+    cluster.wait_until("the recovery", || recover(&cluster, &blank) == Recovery::Whole);
+    let client = connect().unwrap();
+    assert_eq!(cluster.wait("a read", client.read(0, 4096)).unwrap(), vec![OLD; 4096]);
 }
 
 #[test]

@@ -4,11 +4,11 @@ use weir_commands::recovery::SignReturned;
 use weir_core::Policy;
 use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, Ledger};
+use weir_sim::{Cluster, Ledger, Shape};
 use weir_wire::ErrorCode;
 
 use super::false_slots::{BLOCK, forge_at};
-use super::lost_slots::{NONE, cell, settled, spare_bytes, until_whole};
+use super::lost_slots::{NONE, cell, settled, shape, spare_bytes, until_whole, warns_of_loss};
 use crate::{SECOND, copies};
 
 const FIRST_BLOCK: &[u8] = b"version 1 of block 0:";
@@ -80,4 +80,34 @@ fn old_pieces_are_kept_while_no_gateway_can_verify_what_has_returned() {
     gateways().for_each(|it| cluster.ensure_running(it));
     cluster.wait_until("the former pieces to go", || spare_bytes(&cluster) == 0);
     assert_eq!(disk.lost(), NONE);
+}
+
+/// Releases 0.3.0 and 0.3.1 leave this when such a slot returns: it is in every piece, and no loss is on record.
+fn with_an_unsigned_slot(cluster: &Cluster) -> Ledger<'_> {
+    let disk = settled(cluster, copies(2));
+    cluster.first_extent_nodes().into_iter().for_each(|node| forge_at(cluster, node, FIRST_BLOCK, BLOCK + 8));
+    cluster.world.run_for(10 * SECOND);
+    cluster.finish_upgrade();
+    disk
+}
+
+#[test]
+fn status_names_a_block_that_an_earlier_release_has_left_unsigned_although_no_guest_reads_it() {
+    for is_signed in [true, false] {
+        let cluster = Cluster::with_old_data(1, Shape { has_root_key: true, ..shape(true) });
+        let mut disk = with_an_unsigned_slot(&cluster);
+        for _ in 0..2 {
+            cluster.restart(Controller(0));
+            cluster.wait_until("the advice", || advises_signing(&cluster));
+            assert_eq!(disk.named_by_status(), [0]);
+        }
+        assert_eq!(disk.lost(), [0]);
+        match is_signed {
+            true => sign_returned(&cluster).unwrap(),
+            false => disk.write(0..1),
+        }
+        cluster.wait_until_converted();
+        cluster.wait_until("the warning to end", || !warns_of_loss(&cluster));
+        assert_eq!(disk.lost(), NONE);
+    }
 }
