@@ -208,6 +208,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [Clients from before a forced deletion wrote again after an undelete (W5)](bugs/clients-outlast-deletion.md)
 - [A repeated PUT confirmed the clone of another snapshot](bugs/clone-of-a-namesake.md)
 - [A clone of a doubted snapshot served older bytes](bugs/clone-of-doubted-snapshot.md)
+- [Two restores of one backup could give cold extents the same numbers](bugs/cold-numbers-after-two-restores.md)
 - [A small rollback undid confirmed commands (M2)](bugs/confirmed-changes-undone.md)
 - [Large forwarded writes made a gateway tear down its link to the owner (P14)](bugs/congested-forwarding.md)
 - [One controller on the wrong store answered for the cell (M11)](bugs/controller-on-empty-store.md)
@@ -362,6 +363,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [One dead link disconnected a writer that kept to its own range](bugs/overlapping-writes-and-a-dead-link.md)
 - [`--overwrite` still erased last copies](bugs/overwritten-last-copies.md)
 - [A client of a shared volume was disconnected when another gateway died (P15)](bugs/owner-dies-under-a-write.md)
+- [A snapshot's merge dropped blocks that its volume had got back](bugs/page-that-is-lost-twice.md)
 - [A pause of the controller purged deleted volumes early](bugs/pause-purges-deleted-volumes.md)
 - [A paused client lost its connection after 90 s](bugs/paused-client-is-dropped.md)
 - [Room that could not be used counted as headroom and as free (R2)](bugs/paused-room.md)
