@@ -113,16 +113,23 @@ fn assert_outlasts_a_crash_and_a_loss(cluster: &Cluster) {
 
 #[test]
 fn what_the_first_two_releases_wrote_reads_the_same_once_it_has_been_converted() {
-    assert_is_converted(&unpack_and_switch_to_version_10());
+    assert_is_converted(&unpack_and_switch_to_version_10(), true);
 }
 
 #[test]
 fn what_the_first_three_releases_wrote_reads_the_same_once_it_has_been_converted() {
-    assert_is_converted(&unpack(10));
+    assert_is_converted(&unpack(10), false);
 }
 
 /// Nobody has any volume open, and one is kept as deleted.
-fn assert_is_converted(cluster: &Cluster) {
+fn assert_is_converted(cluster: &Cluster, has_fragile_data: bool) {
+    let is_fragile =
+        |status: &Value| items(&status["warning_details"]).iter().any(|it| it["code"] == "fragile_data");
+    // Gateways would mend some of that at once.
+    cluster.run("up --detach c0 n0 n1 n2 n3 n4 n5 n6 n7");
+    if has_fragile_data {
+        cluster.await_status("status tells of fragile data", is_fragile);
+    }
     cluster.run("up --detach");
     finish_upgrade(cluster);
     let is_cold = |extent: &Value| {
@@ -132,7 +139,7 @@ fn assert_is_converted(cluster: &Cluster) {
     cluster.await_status("all extents are sorted runs", |status| {
         items(&cluster.json("extents")).iter().all(is_cold)
             && status["unsorted_bytes"] == 0
-            && !status["warnings"].to_string().contains("fragile_data")
+            && !is_fragile(status)
     });
     cluster.run("down");
     cluster.run("up --detach");

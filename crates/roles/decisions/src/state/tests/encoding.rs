@@ -28,45 +28,48 @@ fn cold_extents_become_stripes_and_their_copies_go_only_after_the_switch() {
 
 #[test]
 fn parity_that_was_found_wrong_is_rebuilt_although_the_leader_changes() {
-    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
-    let (_, owned) = rig.attach(striped(2));
-    let number = rig.write(owned, 1)[0].number;
-    rig.run(12.0);
-    let wrong = *rig.extent(owned, number).layout.pieces().last().unwrap();
-    rig.wrong_parity.push(wrong.id);
-    rig.hold_builds = true;
-    rig.cell.start_scrub();
-    rig.run(1.0);
-    assert!(rig.cell.status().degraded_bytes > 0);
+    for mut rig in BOTH_VERSIONS.map(|start| start(&[64; 8])) {
+        let (_, owned) = rig.attach(striped(2));
+        let number = rig.write_cold(owned, 1)[0].number;
+        rig.run(12.0);
+        let wrong = *rig.extent(owned, number).layout.pieces().last().unwrap();
+        rig.wrong_parity.push(wrong.id);
+        rig.hold_builds = true;
+        rig.cell.start_scrub();
+        rig.run(1.0);
+        assert!(rig.cell.status().degraded_bytes > 0);
 
-    rig.fail_over();
-    rig.hold_builds = false;
-    rig.run(600.0);
-    let is_still_there = rig.extent(owned, number).layout.pieces().contains(&wrong);
-    assert!(
-        !is_still_there,
-        "the wrong parity is still there, and degraded_bytes is {}",
-        rig.cell.status().degraded_bytes
-    );
+        rig.fail_over();
+        rig.hold_builds = false;
+        rig.run(600.0);
+        let is_still_there = rig.extent(owned, number).layout.pieces().contains(&wrong);
+        assert!(
+            !is_still_there,
+            "the wrong parity is still there, and degraded_bytes is {}",
+            rig.cell.status().degraded_bytes
+        );
+    }
 }
 
 #[test]
 fn a_check_of_parity_condemns_no_piece_that_it_was_not_about() {
-    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
-    let (_, owned) = rig.attach(striped(3));
-    let numbers = Vec::from_iter(rig.write(owned, 2).iter().map(|extent| extent.number));
-    rig.run(16.0);
-    let [own, other] = [0, 1].map(|nth| rig.extent(owned, numbers[nth]).layout.pieces());
-    let named = own[..4].iter().chain(other).map(|piece| piece.id).collect();
-    rig.cell.parity_checked(None, ExtentId { volume: owned.volume, number: numbers[0] }, Some(Ok(named)));
-    assert_eq!(rig.cell.status().degraded_bytes, 0);
+    for mut rig in BOTH_VERSIONS.map(|start| start(&[64; 8])) {
+        let (_, owned) = rig.attach(striped(3));
+        let numbers = Vec::from_iter(rig.write_cold(owned, 2).iter().map(|extent| extent.number));
+        rig.run(16.0);
+        let [own, other] = [0, 1].map(|nth| rig.extent(owned, numbers[nth]).layout.pieces());
+        let named = own[..4].iter().chain(other).map(|piece| piece.id).collect();
+        rig.cell.parity_checked(None, ExtentId { volume: owned.volume, number: numbers[0] }, Some(Ok(named)));
+        assert_eq!(rig.cell.status().degraded_bytes, 0);
+    }
 }
 
 #[test]
 fn the_worker_of_a_check_cannot_have_all_the_parity_of_a_stripe_rebuilt() {
-    for mut rig in [Rig::with_keys_before_upgrade(&[64; 8]), Rig::before_upgrade(&[64; 8])] {
+    for start in [Rig::with_keys_before_upgrade, Rig::before_upgrade, Rig::new, Rig::without_keys] {
+        let mut rig = start(&[64; 8]);
         let (_, owned) = rig.attach(striped(3));
-        let number = rig.write(owned, 1)[0].number;
+        let number = rig.write_cold(owned, 1)[0].number;
         rig.run(16.0);
         let layout = rig.extent(owned, number).layout.clone();
         let named = layout.pieces()[4..].iter().map(|piece| piece.id).collect();
@@ -79,31 +82,34 @@ fn the_worker_of_a_check_cannot_have_all_the_parity_of_a_stripe_rebuilt() {
 
 #[test]
 fn a_scrub_checks_the_parity_of_a_stripe_that_is_being_moved() {
-    let mut rig = Rig::before_upgrade(&[64; 8]);
-    let (_, owned) = rig.attach(striped(2));
-    let number = rig.write(owned, 1)[0].number;
-    rig.run(12.0);
-    let pieces = rig.extent(owned, number).layout.pieces().to_vec();
-    rig.wrong_parity.push(pieces[4].id);
-    rig.hold_builds = true;
-    rig.cell.drain_node(&format!("n{}", pieces[0].node.0)).unwrap();
-    rig.run(2.0);
-    rig.cell.start_scrub();
-    rig.run(1.0);
-    rig.hold_builds = false;
-    rig.run(10.0);
-    assert!(!rig.extent(owned, number).layout.pieces().contains(&pieces[4]));
+    for mut rig in [Rig::before_upgrade(&[64; 8]), Rig::without_keys(&[64; 8])] {
+        let (_, owned) = rig.attach(striped(2));
+        let number = rig.write_cold(owned, 1)[0].number;
+        rig.run(12.0);
+        let pieces = rig.extent(owned, number).layout.pieces().to_vec();
+        rig.wrong_parity.push(pieces[4].id);
+        rig.hold_builds = true;
+        rig.cell.drain_node(&format!("n{}", pieces[0].node.0)).unwrap();
+        rig.run(2.0);
+        rig.cell.start_scrub();
+        rig.run(1.0);
+        rig.hold_builds = false;
+        rig.run(10.0);
+        assert!(!rig.extent(owned, number).layout.pieces().contains(&pieces[4]));
+    }
 }
 
 #[test]
 fn a_stripe_whose_data_disagrees_with_all_its_parity_is_left_alone_and_reported_until_it_is_gone() {
     left_alone_and_reported(Rig::before_upgrade(&[64; 8]), "disagrees with all of their parity");
     left_alone_and_reported(Rig::with_keys_before_upgrade(&[64; 8]), "disagrees with their parity");
+    left_alone_and_reported(Rig::without_keys(&[64; 8]), "disagrees with all of their parity");
+    left_alone_and_reported(Rig::new(&[64; 8]), "disagrees with their parity");
 }
 
 fn left_alone_and_reported(mut rig: Rig, warning: &str) {
     let (_, owned) = rig.attach(striped(3));
-    let number = rig.write(owned, 1)[0].number;
+    let number = rig.write_cold(owned, 1)[0].number;
     rig.run(16.0);
     let layout = rig.extent(owned, number).layout.clone();
     rig.wrong_parity.extend(layout.pieces()[4..].iter().map(|piece| piece.id));

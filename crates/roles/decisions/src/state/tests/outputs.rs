@@ -29,12 +29,12 @@ pub fn all_keys_of(extents: &[Extent]) -> Rectangle {
     Rectangle::new(births_of(extents), Key::FIRST..Key::END).unwrap()
 }
 
-fn block(address: u64) -> Key {
+pub fn block(address: u64) -> Key {
     Key::of(Subject::Block(address))
 }
 
 impl Rig {
-    fn commit_of_all(&mut self, owned: Owned) -> Commit {
+    pub fn commit_of_all(&mut self, owned: Owned) -> Commit {
         let replay_from = Location::new(self.cell.volumes[owned.volume].record.next_extent, 0);
         Commit {
             checkpoint: Root { replay_from, ..Root::default() }.encode(),
@@ -50,6 +50,15 @@ impl Rig {
         extents
     }
 
+    /// Writes extents that are cold at once, or at version 10 will be encoded after `encode_after`.
+    pub fn write_cold(&mut self, owned: Owned, count: usize) -> Vec<Extent> {
+        if Gate::<11>::open(self.cell.cell.cluster_version()).is_err() {
+            return self.write(owned, count);
+        }
+        let log = self.write_and_commit(owned, count);
+        log.chunks(1).map(|source| self.merge(owned, source)).collect()
+    }
+
     pub fn freeze(&mut self, head: Owned, name: &str) -> VolumeId {
         let call = request(weir_core::checksum(name.as_bytes()).into(), &[name]);
         self.cell.create_snapshots(&call).unwrap();
@@ -62,7 +71,7 @@ impl Rig {
         self.id_of(name)
     }
 
-    fn output_call(&mut self, Owned { volume, epoch }: Owned, rectangle: Rectangle) -> OpenOutput {
+    pub fn output_call(&mut self, Owned { volume, epoch }: Owned, rectangle: Rectangle) -> OpenOutput {
         let serial = self.open_call(Owned { volume, epoch }, Purpose::Gc).number.0;
         let (avoid, garbage) = (vec![], Garbage(0));
         let (gate, is_flush) = (gate(), true);
@@ -80,7 +89,7 @@ impl Rig {
         }
     }
 
-    fn output_for(&mut self, call: &OpenOutput) -> Option<ExtentId> {
+    pub fn output_for(&mut self, call: &OpenOutput) -> Option<ExtentId> {
         let opened = self.cell.open_output(call.clone()).unwrap();
         self.flush();
         let Opened::Extent { extent, .. } = opened else { return None };
@@ -97,7 +106,7 @@ impl Rig {
         self.output_for(&call).unwrap()
     }
 
-    fn replace_call(
+    pub fn replace_call(
         &self,
         owned: Owned,
         rectangle: Rectangle,
@@ -133,7 +142,7 @@ impl Rig {
         }
     }
 
-    fn replace(&mut self, call: &Replace) -> Replaced {
+    pub fn replace(&mut self, call: &Replace) -> Replaced {
         let replaced = self.cell.replace(call.clone()).unwrap();
         self.flush();
         replaced

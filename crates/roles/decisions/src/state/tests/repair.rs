@@ -227,26 +227,27 @@ fn a_heartbeat_that_was_on_its_way_from_an_empty_disk_does_not_bring_back_a_forg
 
 #[test]
 fn a_scrub_finishes_without_a_dead_node_and_what_it_found_is_degraded_by_then() {
-    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
-    let (_, owned) = rig.attach(striped(2));
-    let written = rig.write(owned, 2);
-    rig.kill(7);
-    rig.run(12.0);
-    let rotten = rig.extent(owned, written[0].number).layout.pieces()[0];
-    let wrong = rig.extent(owned, written[1].number).layout.pieces()[4];
-    rig.nodes[rotten.node.0 as usize].rotten.insert(rotten.id);
-    rig.wrong_parity.push(wrong.id);
+    for mut rig in BOTH_VERSIONS.map(|start| start(&[64; 8])) {
+        let (_, owned) = rig.attach(striped(2));
+        let written = rig.write_cold(owned, 2);
+        rig.kill(7);
+        rig.run(12.0);
+        let rotten = rig.extent(owned, written[0].number).layout.pieces()[0];
+        let wrong = rig.extent(owned, written[1].number).layout.pieces()[4];
+        rig.nodes[rotten.node.0 as usize].rotten.insert(rotten.id);
+        rig.wrong_parity.push(wrong.id);
 
-    rig.hold_builds = true;
-    let pass = rig.cell.start_scrub();
-    rig.flush();
-    let status = rig.cell.status();
-    assert_eq!((status.scrub.finished_pass, status.scrub.damaged_pieces), (pass, 2));
-    assert!(status.degraded_bytes > 0);
-    assert!(rig.builds.iter().any(|(.., build)| build.source.pieces.contains(&(wrong.id, None))));
-    rig.hold_builds = false;
-    rig.run(2.0);
-    rig.assert_at_rest();
+        rig.hold_builds = true;
+        let pass = rig.cell.start_scrub();
+        rig.flush();
+        let status = rig.cell.status();
+        assert_eq!((status.scrub.finished_pass, status.scrub.damaged_pieces), (pass, 2));
+        assert!(status.degraded_bytes > 0);
+        assert!(rig.builds.iter().any(|(.., build)| build.source.pieces.contains(&(wrong.id, None))));
+        rig.hold_builds = false;
+        rig.run(2.0);
+        rig.assert_at_rest();
+    }
 }
 
 #[test]

@@ -28,6 +28,10 @@ use crate::state::{ControllerState, TermStart};
 
 pub const SLOTS: u32 = 256;
 
+pub type Start = fn(&[u64]) -> Rig;
+/// Nodes make the stripes of the first, and gateways those of the second.
+pub const BOTH_VERSIONS: [Start; 2] = [Rig::with_keys_before_upgrade, Rig::new];
+
 #[derive(Clone)]
 pub struct FakeNode {
     pub intact_incarnations: Vec<Incarnation>,

@@ -5,14 +5,14 @@ use std::mem::take;
 use weir_commands::snapshots::*;
 use weir_commands::volumes::CapVolume;
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{ExtentNumber, SessionId, VolumeId};
+use weir_core::{ExtentNumber, Scheme, SessionId, VolumeId};
 use weir_wire::control::versions::*;
 use weir_wire::control::*;
 use weir_wire::types::Extent;
 use weir_wire::types::usage::Caps;
 use weir_wire::{AdminError, ErrorCode};
 
-use super::rig::{Owned, Rig, SLOTS, copies, striped};
+use super::rig::{BOTH_VERSIONS, Owned, Rig, SLOTS, copies, striped};
 
 const EXTENT_BYTES: u64 = SLOTS as u64 * BLOCK_BYTES as u64;
 
@@ -333,31 +333,34 @@ fn volumes_are_taken_together_only_by_owners_that_all_held_their_writes_at_one_t
 
 #[test]
 fn a_clone_outlives_its_snapshot_and_that_snapshot_s_volume_and_the_last_one_frees_everything() {
-    let mut rig = Rig::with_keys_before_upgrade(&[64; 8]);
-    let (gateway, head) = rig.attach(striped(3));
-    let shared = rig.write(head, 3);
-    rig.snapshot(head, "v@a", &shared);
-    rig.write(head, 1);
-    rig.clone_of("v@a", &["c", "d"]).unwrap();
-    rig.clone_of("v@a", &["c", "d"]).unwrap();
-    rig.delete_named("v@a");
-    rig.delete_named("v");
-    assert_eq!((rig.cell.status().snapshots.hidden, rig.cell.extents.len()), (1, 3));
+    for mut rig in BOTH_VERSIONS.map(|start| start(&[64; 8])) {
+        let (gateway, head) = rig.attach(striped(3));
+        let shared = rig.write_cold(head, 3);
+        let born = Vec::from_iter(shared.iter().map(|it| it.rectangle().births().start));
+        rig.snapshot(head, "v@a", &shared);
+        rig.write_cold(head, 1);
+        rig.clone_of("v@a", &["c", "d"]).unwrap();
+        rig.clone_of("v@a", &["c", "d"]).unwrap();
+        rig.delete_named("v@a");
+        rig.delete_named("v");
+        assert_eq!((rig.cell.status().snapshots.hidden, rig.cell.extents.len()), (1, 3));
 
-    rig.fail_over();
-    rig.kill(0);
-    rig.run(30.0);
-    assert_eq!(rig.cell.status().counters.extents_encoded, 3);
-    let grant = rig.grant(gateway, "c");
-    assert_eq!((grant.extents.len(), grant.lineage.creator_of(shared[0].number)), (3, Some(head.volume)));
-    assert!(grant.next_extent > shared[2].number && grant.info.keeping.from == grant.next_extent);
+        rig.fail_over();
+        rig.kill(0);
+        rig.run(30.0);
+        assert!(rig.cell.extents.values().all(|it| matches!(it.layout.scheme(), Scheme::Stripe(_))));
+        assert_eq!(rig.cell.status().degraded_bytes, 0);
+        let grant = rig.grant(gateway, "c");
+        assert_eq!((grant.extents.len(), grant.lineage.creator_of(born[0])), (3, Some(head.volume)));
+        assert!(grant.next_extent > born[2] && grant.info.keeping.from == grant.next_extent);
 
-    rig.delete_named("d");
-    assert_eq!((rig.cell.volumes.iter().count(), rig.cell.describe_volume("c").unwrap().extents), (1, 3));
-    rig.delete_named("c");
-    assert!(rig.cell.extents.is_empty());
-    rig.run(3.0);
-    rig.assert_at_rest();
+        rig.delete_named("d");
+        assert_eq!((rig.cell.volumes.iter().count(), rig.cell.describe_volume("c").unwrap().extents), (1, 3));
+        rig.delete_named("c");
+        assert!(rig.cell.extents.is_empty());
+        rig.run(3.0);
+        rig.assert_at_rest();
+    }
 }
 
 #[test]

@@ -64,7 +64,10 @@ fn a_store_that_goes_back_to_any_moment_of_its_beginning_is_recovered() {
 
 #[test]
 fn a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_first_copies() {
-    for seed in 0..8 {
+    // It counts the seeds by the dismissals that they have needed.
+    let mut seeds = [0; 3];
+    for seed in 0..40 {
+        let mut dismissed = 0;
         let cluster = just_begun(seed);
         while label_on(&cluster, 0).is_none() {
             cluster.world.run_for(MILLISECOND / 10);
@@ -80,11 +83,14 @@ fn a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_fir
                 let (_, advice) = warning.message.split_once(before).expect(&warning.message);
                 let name = advice.split(after).next().unwrap().into();
                 assert_eq!(cluster.ask(&DismissObjection { gate: Gate::ALWAYS, name }), Ok(true));
+                dismissed += 1;
                 cluster.world.run_for(15 * SECOND);
             }
         }
+        seeds[dismissed] += 1;
         // A node that has been dismissed joins again with erased disks.
         if cluster.status().warning(WarningCode::CallerTurnedAway).is_some() {
+            assert!(dismissed > 0, "seed {seed} turns away a node that nobody has dismissed");
             let members = cluster.status().nodes;
             for node in (0..NODES).filter(|node| members.iter().all(|it| it.name != format!("n{node}"))) {
                 cluster.destroy(node);
@@ -96,6 +102,7 @@ fn a_cell_serves_although_its_store_is_erased_when_the_nodes_have_only_their_fir
         write(&cluster, 0..1, OLD);
         assert_eq!(read(&cluster, 0), Some(OLD), "seed {seed}");
     }
+    assert!(seeds[0] >= 26 && seeds[2] <= 4, "so many seeds need no dismissal, one and two: {seeds:?}");
 }
 
 /// Release 0.3 served volumes for a moment before it had chosen the first recorders.

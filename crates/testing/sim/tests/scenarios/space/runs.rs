@@ -8,7 +8,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentId, Policy};
 use weir_host::Signal;
 use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, Guest, Shape, Volume};
+use weir_sim::{Cluster, Guest, Shape, Snapshot, Volume};
 
 use crate::{MILLISECOND, SECOND, copies};
 
@@ -132,10 +132,23 @@ enum Work {
     Merge,
 }
 
+/// The snapshot that a scene has.
+#[derive(Clone, Copy, PartialEq)]
+enum Past {
+    None,
+    /// It is older than the sources, and the volume is its heir.
+    Older,
+    /// The sources are its own, so the work is too.
+    AtWork,
+}
+
 /// A flush or a merge of several outputs, which has just become due.
 struct Scene {
     cluster: Cluster,
     volume: Rc<Volume>,
+    snapshot: Option<Rc<Snapshot>>,
+    /// The extents that only an older snapshot needs.
+    older: BTreeSet<ExtentId>,
     sources: BTreeSet<ExtentId>,
     /// How often its gateway has been polled since.
     steps: Rc<(Cell<u32>, Signal)>,
@@ -144,11 +157,19 @@ struct Scene {
 impl Scene {
     const LIVE_BLOCKS: u32 = BLOCKS / 3;
 
-    fn new(work: Work) -> Self {
+    fn new(work: Work, past: Past) -> Self {
         let encode_after = if work == Work::Merge { SECOND } else { 3600 * SECOND };
         let cluster = Cluster::new(1, Shape { encode_after, max_extent_slots: 48, ..Shape::roomy(NODES) });
         let volume = cluster.create_volume("disk", BLOCKS, striped(), false);
         let guest = cluster.attach(&volume, 0);
+        let mut snapshot = (past == Past::Older).then(|| {
+            guest.write(0..Self::LIVE_BLOCKS / 4);
+            if work == Work::Merge {
+                wait_until_flushed(&cluster);
+            }
+            cluster.snapshot(&volume, "older")
+        });
+        let older = extents_of(&cluster, work == Work::Merge);
         match work {
             Work::Flush => (0..BLOCKS / 4)
                 .map(|nth| nth * 67 % (BLOCKS / 4) * 4)
@@ -158,16 +179,23 @@ impl Scene {
                 wait_until_flushed(&cluster);
             }),
         }
-        let sources = extents_of(&cluster, work == Work::Merge);
+        let sources = &extents_of(&cluster, work == Work::Merge) - &older;
+        let whole = (past == Past::AtWork).then(|| cluster.snapshot(&volume, "whole"));
         guest.trim(Self::LIVE_BLOCKS..BLOCKS);
+        if let Some(whole) = whole {
+            snapshot = Some(cluster.snapshot(&volume, "trimmed"));
+            cluster.delete_snapshot(&whole);
+        }
         drop(guest);
         let steps = Rc::<(Cell<u32>, Signal)>::default();
         let counted = steps.clone();
         cluster.world.after_each_poll(move |process| {
-            counted.0.update(|steps| steps + u32::from(process.starts_with("g0")));
+            // Any gateway may adopt a snapshot.
+            let worker = if past == Past::AtWork { "g" } else { "g0" };
+            counted.0.update(|steps| steps + u32::from(process.starts_with(worker)));
             counted.1.raise();
         });
-        Self { cluster, volume, sources, steps }
+        Self { cluster, volume, snapshot, older, sources, steps }
     }
 
     fn sources_left(&self) -> usize {
@@ -183,17 +211,21 @@ impl Scene {
     }
 }
 
-/// Whatever the `fault` does, no block is lost, no trimmed one returns, and the garbage goes in the end.
 fn interrupt_at_each_step(fault: impl Fn(&Cluster, &Rc<Volume>, usize)) {
+    interrupt_each_scene(Past::None, |scene, nth| fault(&scene.cluster, &scene.volume, nth));
+}
+
+/// Whatever the `fault` does, no block is lost, no trimmed one returns, and the garbage goes in the end.
+fn interrupt_each_scene(past: Past, fault: impl Fn(&Scene, usize)) {
     for work in [Work::Flush, Work::Merge] {
-        let (steps, mut met_outputs) = (Scene::new(work).steps_to_the_end(), 0);
+        let (steps, mut met_outputs) = (Scene::new(work, past).steps_to_the_end(), 0);
         for nth in 0..=INTERRUPTIONS {
-            let scene = Scene::new(work);
+            let scene = Scene::new(work, past);
             let (cluster, (taken, changed)) = (&scene.cluster, &*scene.steps);
             cluster.world.block_on(changed.until(|| taken.get() >= steps * nth / INTERRUPTIONS));
             let before = cluster.world.elapsed();
-            fault(cluster, &scene.volume, nth as usize);
-            met_outputs += u32::from(!extents_of(cluster, true).is_subset(&scene.sources));
+            fault(&scene, nth as usize);
+            met_outputs += u32::from(!extents_of(cluster, true).is_subset(&(&scene.sources | &scene.older)));
             cluster.read_back(&scene.volume, 1);
             cluster.heal();
             cluster.wait_until("the garbage to go", || expansion(cluster, Scene::LIVE_BLOCKS) < 3.5);
@@ -267,6 +299,41 @@ fn a_snapshot_may_be_taken_at_any_step_of_a_flush_or_a_merge() {
         cluster.attach(volume, 0).write(0..Scene::LIVE_BLOCKS / 8);
         cluster.world.run_for(5 * SECOND);
         cluster.verify_snapshot(&snapshot, 1);
+    });
+}
+
+/// In turn nothing else happens, the guest writes and trims first, and the gateway dies afterwards.
+fn delete_the_snapshot(Scene { cluster, volume, snapshot, .. }: &Scene, nth: usize) {
+    if nth % 3 == 1 {
+        let guest = cluster.attach(volume, 0);
+        guest.write(0..3);
+        guest.trim(4..6);
+    }
+    cluster.delete_snapshot(snapshot.as_ref().unwrap());
+    if nth % 3 == 2 {
+        cluster.process(Gateway(0)).crash();
+    }
+}
+
+#[test]
+fn a_snapshot_may_be_deleted_at_any_step_of_its_heir_s_flush_or_merge() {
+    interrupt_each_scene(Past::Older, delete_the_snapshot);
+}
+
+#[test]
+fn a_snapshot_may_be_deleted_at_any_step_of_its_own_flush_or_merge() {
+    interrupt_each_scene(Past::AtWork, delete_the_snapshot);
+}
+
+#[test]
+fn a_snapshot_may_be_cloned_and_hidden_at_any_step_of_its_own_flush_or_merge() {
+    interrupt_each_scene(Past::AtWork, |scene @ Scene { cluster, snapshot, .. }, nth| {
+        let clone = cluster.clone_snapshot(snapshot.as_ref().unwrap(), "clone");
+        cluster.attach(&clone, 1).write(0..8);
+        delete_the_snapshot(scene, nth);
+        cluster.world.run_for(5 * SECOND);
+        cluster.read_back(&clone, 1);
+        cluster.delete_volume(&clone);
     });
 }
 
