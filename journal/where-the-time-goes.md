@@ -4,8 +4,8 @@
 **The question for many machines.** One machine runs out of cores at a third of `real-peak`'s rate, for a quarter of the fleet. What holds the whole job back when every node has cores of its own:
 processors, the network, spindles, or waiting for each other?
 
-**At full size, 8a610585 carries 59,000 of the 300,000 op/s during a rebuild, and this hardware's limit is about 290,000.** The network is full while half of the cores are idle,
-because an operation puts 200 KB on it where 62 are needed. No answer was wrong, no request failed, and every block was read back.
+**At full size, 8a610585 carries 59,000 of the 300,000 op/s during a rebuild, and this hardware's limit is about 315,000.** The network is full while half of the cores are idle,
+because an operation puts 200 KB on it where 58 are needed. No answer was wrong, no request failed, and every block was read back.
 
 ## The run
 
@@ -21,7 +21,7 @@ They were VMs on AMD EPYC, whose traffic went through tunnels in user space with
 Each machine recorded its processors, its threads, its traffic and Weir's metrics every 2 s. Each gateway's machine also timed a bare TCP echo with four nodes' machines.
 
 **The limit.** With Weir stopped, plain TCP streams carried 9.1 GB/s towards the gateways' machines and 9.3 from them, at once. At 300,000 op/s reads bring 7.7 GB/s in, and three copies of the writes take 8.3 out.
-A rebuild in the stated 17 s adds 2 GB/s, which is four pieces read for each of the 8 GB that a node holds. That makes 62 KB for an operation and 290,000 op/s, with nothing for flushes and merges.
+A rebuild in the stated 17 s adds 1.6 GB/s, which is four pieces read for each of the 6.7 GB that a node holds. That makes 58 KB for an operation and 315,000 op/s, with nothing for flushes and merges.
 The spindles would allow the whole rate by the scenario's own estimate, and so would the cores at 1,000 µs an operation.
 
 ## The table
@@ -31,7 +31,7 @@ The times of half, 90% and the last are those of the gateways' machines, and in 
 | | Fill of 120 GiB | Ageing, 184,000 op/s for 70 s | A loss at 37,500 op/s | A loss at 300,000 op/s | Reading all back |
 |---|---|---|---|---|---|
 | It took, s | 163 | Over 131 | 18 to heal | 37 to heal | 96 |
-| The limit, s | 42, for three copies | 70 | 7 | 22 | 14 |
+| The limit, s | 42, for three copies | 70 | 7 | 16 | 14 |
 | Half, 90% and the last, s | 82, 130, 163 | 121, over 131 | 16, 18, 20 | 29, 35, 43 | 44, 78, 96 |
 | The long tail, s | 33 | Cut off | 2 | 8 | 18 |
 | Carried, op/s | | 85,000 | 36,400 | 59,000 | |
