@@ -33,8 +33,12 @@ enum Step<'a> {
     Forged(&'a [u8]),
 }
 
-fn secrets(generation: u8) -> (u64, ConnectionTrafficSecrets) {
-    (0, ConnectionTrafficSecrets::Chacha20Poly1305 { key: [generation; 32].into(), iv: [9; 12].into() })
+fn secrets(version: Version, generation: u8) -> (u64, ConnectionTrafficSecrets) {
+    let (key, iv) = ([generation; 32].into(), [9; 12].into());
+    match version {
+        Version::Tls12 => (0, ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv }),
+        Version::Tls13 => (0, ConnectionTrafficSecrets::Aes256Gcm { key, iv }),
+    }
 }
 
 struct Generation(u8);
@@ -50,7 +54,7 @@ impl KeySchedule for Generation {
 
     fn next_receiving_key(&mut self) -> Result<TrafficKey, Error> {
         self.0 = self.0.wrapping_add(1);
-        TrafficKey::new(Version::Tls13, secrets(self.0))
+        TrafficKey::new(Version::Tls13, secrets(Version::Tls13, self.0))
     }
 }
 
@@ -70,7 +74,7 @@ struct Sent {
 impl Sent {
     fn seal(&mut self, kind: u8, content: &[u8]) {
         let content = &content[..content.len().min(MAX_CONTENT_BYTES)];
-        self.key.seal(kind.into(), &mut self.records, |out| out.put_slice(content));
+        self.key.seal(kind.into(), &[content], &mut self.records);
         let (kind, content) = match content.iter().rposition(|&byte| byte != 0) {
             Some(last) if kind == 0 && self.version == Version::Tls13 => (content[last], &content[..last]),
             _ => (kind, content),
@@ -103,7 +107,7 @@ impl Sent {
             Step::Forged(bytes) => {
                 // These take the place of a record. If there are none, it has been dropped.
                 self.is_tampered_with = true;
-                self.key.seal(0.into(), &mut BytesMut::new(), |_| {});
+                self.key.seal(0.into(), &[], &mut BytesMut::new());
                 self.records.put_slice(bytes);
             }
         }
@@ -115,7 +119,7 @@ fuzz_target!(|input: (bool, u16, u16, Vec<Step<'_>>)| {
     let version = if is_old { Version::Tls12 } else { Version::Tls13 };
     let mut sent = Sent {
         version,
-        key: TrafficKey::new(version, secrets(0)).unwrap(),
+        key: TrafficKey::new(version, secrets(version, 0)).unwrap(),
         generation: Generation(0),
         records: BytesMut::new(),
         data: Vec::new(),
@@ -124,15 +128,15 @@ fuzz_target!(|input: (bool, u16, u16, Vec<Step<'_>>)| {
     };
     steps.into_iter().take(64).for_each(|step| sent.take(step));
 
-    let both = ExtractedSecrets { tx: secrets(0), rx: secrets(0) };
+    let both = ExtractedSecrets { tx: secrets(version, 0), rx: secrets(version, 0) };
     let mut session = Session::new(version, both, Box::new(Generation(0))).unwrap().receiving;
     let (mut records, mut read) = (BytesMut::new(), Vec::new());
     for arrived in sent.records.chunks(usize::from(arriving_bytes) + 1) {
         records.put_slice(arrived);
-        while let data @ [_, ..] = session.next_data(&mut records) {
-            let bytes = data.len().min(usize::from(taken_bytes) + 1);
-            read.extend_from_slice(&data[..bytes]);
-            session.consume(&mut records, bytes);
+        while session.can_go_on(&records) {
+            let mut room = BytesMut::with_capacity(usize::from(taken_bytes) + 1);
+            session.decrypt(&mut records, &mut room);
+            read.extend_from_slice(&room);
         }
         assert!(session.end().is_some() || records.len() < MAX_RECORD_BYTES);
     }

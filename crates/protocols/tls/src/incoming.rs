@@ -4,12 +4,14 @@ use std::io;
 use std::task::Poll;
 
 use bytes::BytesMut;
-use weir_core::prefetch;
 use weir_host::net::Transfers;
 
 use crate::buffer::{borrow_buffer, return_buffer};
-use crate::record::MAX_CONTENT_BYTES;
 use crate::session::Receiving;
+
+/// This holds a request of 128 KiB as slots, in records.
+const MAX_WHOLE_BYTES: usize = 132 << 10;
+const MAX_START_BYTES: usize = 4 << 10;
 
 pub struct Incoming {
     pub session: Receiving,
@@ -59,26 +61,21 @@ impl Incoming {
 
     /// Appends data that has arrived, and returns how much.
     fn decrypt_into(&mut self, into: &mut BytesMut, wanted_bytes: usize) -> usize {
-        let before = into.len();
-        loop {
-            let arrived_bytes = self.records.len();
-            if arrived_bytes > MAX_CONTENT_BYTES {
-                // The room arrives while the record is being decrypted.
-                prefetch(into.spare_capacity_mut().get(..MAX_CONTENT_BYTES).unwrap_or_default());
-            }
-            let data = self.session.next_data(&mut self.records);
-            if into.len() == before && !data.is_empty() {
-                // A new buffer is made for what has arrived, and not for the most that could come.
-                let is_new = into.capacity() == 0;
-                into.reserve(if is_new { wanted_bytes.min(arrived_bytes) } else { wanted_bytes }.max(1));
-            }
-            // Growing the buffer would copy all that is in it, so the rest waits for the next call.
-            let fits = data.len().min(into.capacity() - into.len());
-            if fits == 0 {
-                return into.len() - before;
-            }
-            into.extend_from_slice(&data[..fits]);
-            self.session.consume(&mut self.records, fits);
+        if !self.session.can_go_on(&self.records) {
+            return 0;
         }
+        let (before, is_new, arrived_bytes) = (into.len(), into.capacity() == 0, self.records.len());
+        // Growing a buffer copies all that is in it. So a new one takes all that has arrived, unless that is likely to be only the start
+        // of a large message, for which the reader will make room.
+        into.reserve(match is_new {
+            true if arrived_bytes < MAX_WHOLE_BYTES => arrived_bytes,
+            true => wanted_bytes.clamp(1, MAX_START_BYTES),
+            false => wanted_bytes.max(1),
+        });
+        self.session.decrypt(&mut self.records, into);
+        if is_new && into.is_empty() {
+            *into = BytesMut::new();
+        }
+        into.len() - before
     }
 }

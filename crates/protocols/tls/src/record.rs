@@ -2,22 +2,23 @@
 //!
 //! Each interface that rustls has for records allocates and copies every byte two or three times, which costs several
 //! times what the cipher does. So it hands over its keys after the handshake, as it would to a kernel, and records are
-//! sealed and opened in place here. `journal/security.md` has the figures.
+//! sealed and opened here, on their way from one buffer to the next. `journal/security.md` has the figures.
 //!
 //! ```text
 //! 1.3  | 23   | 3 | 3 | length of the rest (16 bits) | encrypted: content, its type, any zeros | tag (16 bytes) |
 //! 1.2  | type | 3 | 3 | length of the rest (16 bits) | encrypted: content                      | tag (16 bytes) |
 //! ```
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use bytes::{BufMut, BytesMut};
+use aws_lc_rs::aead;
+use bytes::BytesMut;
 use rustls::{ConnectionTrafficSecrets, ContentType, Error, InvalidMessage};
+use smallvec::SmallVec;
+use weir_ciphers::{AeadKey, Nonce, TAG_BYTES, Width};
 
 pub const HEADER_BYTES: usize = 5;
 pub const MAX_CONTENT_BYTES: usize = 1 << 14;
 const MAX_BODY_BYTES: usize = MAX_CONTENT_BYTES + 256;
 pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_BODY_BYTES;
-const TAG_BYTES: usize = 16;
 /// In TLS 1.3, every protected record is labelled as application data of TLS 1.2.
 const HEADER_START: [u8; 3] = [23, 3, 3];
 
@@ -34,11 +35,13 @@ pub fn announced_bytes(records: &[u8]) -> Option<usize> {
     Some(HEADER_BYTES + usize::from(u16::from_be_bytes([high, low])))
 }
 
-/// A record that has been decrypted where it lay. Its content follows its header.
+/// A record that has been decrypted. Its content follows its header.
 #[derive(Debug, PartialEq)]
 pub struct Opened {
     pub kind: ContentType,
     pub content_bytes: usize,
+    /// So much of the start of the content has been appended to the reader's buffer instead. It is less than all.
+    pub moved_bytes: usize,
     /// What is left of the record behind the content.
     pub trailer_bytes: usize,
 }
@@ -46,8 +49,8 @@ pub struct Opened {
 /// Protects the records of one direction. No nonce is used twice, because only this type counts them.
 pub struct TrafficKey {
     version: Version,
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
+    key: AeadKey,
+    iv: Nonce,
     sequence: u64,
 }
 
@@ -78,7 +81,7 @@ impl TrafficKey {
         iv: &[u8],
         sequence: u64,
     ) -> Result<Self, Error> {
-        let key = LessSafeKey::new(UnboundKey::new(algorithm, key).map_err(|_| unsupported())?);
+        let key = AeadKey::new(algorithm, key, Width::widest()).ok_or_else(unsupported)?;
         Ok(Self { version, key, iv: iv.try_into().map_err(|_| unsupported())?, sequence })
     }
 
@@ -86,47 +89,62 @@ impl TrafficKey {
         self.sequence
     }
 
-    /// Adds a record to `out`, whose content is what `write` appends.
-    pub fn seal(&mut self, kind: ContentType, out: &mut BytesMut, write: impl FnOnce(&mut BytesMut)) {
-        let start = out.len();
-        out.put_bytes(0, HEADER_BYTES);
-        write(out);
-        assert!(
-            out.len() - start - HEADER_BYTES <= MAX_CONTENT_BYTES,
-            "the content does not fit in a record"
-        );
-        out[start..][..3].copy_from_slice(&HEADER_START);
+    /// Whether it pays to prefetch a whole record's content, or the room for it.
+    pub fn copies(&self) -> bool {
+        self.key.copies()
+    }
+
+    /// Adds a record to `out`, whose content is these parts.
+    pub fn seal(&mut self, kind: ContentType, content: &[&[u8]], out: &mut BytesMut) {
+        let content_bytes: usize = content.iter().map(|part| part.len()).sum();
+        assert!(content_bytes <= MAX_CONTENT_BYTES, "the content does not fit in a record");
+        let (mut header, kind) = ([0; HEADER_BYTES], [kind.into()]);
+        let mut inner = SmallVec::<[&[u8]; 16]>::from_slice(content);
+        header[..3].copy_from_slice(&HEADER_START);
         match self.version {
-            Version::Tls12 => out[start] = kind.into(),
-            Version::Tls13 => out.put_u8(kind.into()),
+            Version::Tls12 => header[0] = kind[0],
+            Version::Tls13 => inner.push(&kind),
         }
-        let (header, inner) = out[start..].split_at_mut(HEADER_BYTES);
-        header[3..].copy_from_slice(&((inner.len() + TAG_BYTES) as u16).to_be_bytes());
-        let mut room = [0; 13];
-        let (associated, nonce) = (self.associated_data(header, inner.len(), &mut room), self.next_nonce());
-        let tag = self.key.seal_in_place_separate_tag(nonce, associated, inner);
-        out.put_slice(tag.expect("only gigabytes are too much to seal").as_ref());
+        let (inner_bytes, mut room) = (content_bytes + usize::from(self.version == Version::Tls13), [0; 13]);
+        header[3..].copy_from_slice(&((inner_bytes + TAG_BYTES) as u16).to_be_bytes());
+        out.extend_from_slice(&header);
+        let (associated, nonce) = (self.associated_data(&header, inner_bytes, &mut room), self.next_nonce());
+        self.key.seal(nonce, associated, &inner, out);
+    }
+
+    /// Returns the size of the record at the front of `records`, if all of it has arrived. A bad header is an error at once.
+    pub fn whole_record_bytes(&self, records: &[u8]) -> Result<Option<usize>, Error> {
+        match announced_bytes(records) {
+            Some(_) if self.version == Version::Tls13 && records[0] != HEADER_START[0] => {
+                Err(InvalidMessage::InvalidContentType.into())
+            }
+            Some(bytes) if bytes > MAX_RECORD_BYTES => Err(Error::PeerSentOversizedRecord),
+            announced => Ok(announced.filter(|&bytes| bytes <= records.len())),
+        }
     }
 
     /// Decrypts the record at the front of `records`, if all of it has arrived. Any error must end the connection.
-    pub fn open(&mut self, records: &mut [u8]) -> Result<Option<Opened>, Error> {
-        let Some(record_bytes) = announced_bytes(records) else { return Ok(None) };
-        if self.version == Version::Tls13 && records[0] != HEADER_START[0] {
-            return Err(InvalidMessage::InvalidContentType.into());
+    /// If it is data, some may go straight to the spare capacity of `into`.
+    pub fn open(&mut self, records: &mut [u8], into: &mut BytesMut) -> Result<Option<Opened>, Error> {
+        let Some(record_bytes) = self.whole_record_bytes(records)? else { return Ok(None) };
+        let ((header, body), mut room) = (records[..record_bytes].split_at_mut(HEADER_BYTES), [0; 13]);
+        let (inner_bytes, before) = (body.len().saturating_sub(TAG_BYTES), into.len());
+        let (associated, nonce) = (self.associated_data(header, inner_bytes, &mut room), self.next_nonce());
+        let mut moved_bytes =
+            self.key.open(nonce, associated, body, into).map_err(|_| Error::DecryptError)?;
+        let inner = &mut body[..inner_bytes];
+        let ends_as_data =
+            inner[moved_bytes..].last_chunk().is_some_and(|&[_, kind]| kind == HEADER_START[0]);
+        if !(self.version == Version::Tls13 && ends_as_data && inner_bytes <= MAX_CONTENT_BYTES + 1) {
+            // Only now is it known to be padded, or to be no data. Either is rare.
+            inner[..std::mem::take(&mut moved_bytes)].copy_from_slice(&into[before..]);
+            into.truncate(before);
         }
-        if record_bytes > MAX_RECORD_BYTES {
-            return Err(Error::PeerSentOversizedRecord);
-        }
-        let Some(record) = records.get_mut(..record_bytes) else { return Ok(None) };
-        let ((header, body), mut room) = (record.split_at_mut(HEADER_BYTES), [0; 13]);
-        let associated = self.associated_data(header, body.len().saturating_sub(TAG_BYTES), &mut room);
-        let nonce = self.next_nonce();
-        let inner = self.key.open_in_place(nonce, associated, body).map_err(|_| Error::DecryptError)?;
-        if inner.len() > MAX_CONTENT_BYTES + usize::from(self.version == Version::Tls13) {
+        if inner_bytes > MAX_CONTENT_BYTES + usize::from(self.version == Version::Tls13) {
             return Err(Error::PeerSentOversizedRecord);
         }
         let (content_bytes, kind) = match self.version {
-            Version::Tls12 => (inner.len(), header[0]),
+            Version::Tls12 => (inner_bytes, header[0]),
             Version::Tls13 => {
                 let end =
                     inner.iter().rposition(|&byte| byte != 0).ok_or(InvalidMessage::InvalidContentType)?;
@@ -134,30 +152,25 @@ impl TrafficKey {
             }
         };
         let trailer_bytes = record_bytes - HEADER_BYTES - content_bytes;
-        Ok(Some(Opened { kind: kind.into(), content_bytes, trailer_bytes }))
+        Ok(Some(Opened { kind: kind.into(), content_bytes, moved_bytes, trailer_bytes }))
     }
 
     /// Returns what the next record's tag covers besides the `inner_bytes` that are encrypted.
-    fn associated_data<'a>(
-        &self,
-        header: &'a [u8],
-        inner_bytes: usize,
-        room: &'a mut [u8; 13],
-    ) -> Aad<&'a [u8]> {
+    fn associated_data<'a>(&self, header: &'a [u8], inner_bytes: usize, room: &'a mut [u8; 13]) -> &'a [u8] {
         if self.version == Version::Tls13 {
-            return Aad::from(header);
+            return header;
         }
         room[..8].copy_from_slice(&self.sequence.to_be_bytes());
         room[8..11].copy_from_slice(&header[..3]);
         room[11..].copy_from_slice(&(inner_bytes as u16).to_be_bytes());
-        Aad::from(room)
+        room
     }
 
     fn next_nonce(&mut self) -> Nonce {
         let mut nonce = self.iv;
         nonce.iter_mut().rev().zip(self.sequence.to_le_bytes()).for_each(|(byte, count)| *byte ^= count);
         self.sequence = self.sequence.checked_add(1).expect("2^64 records would take centuries");
-        Nonce::assume_unique_for_key(nonce)
+        nonce
     }
 }
 
@@ -170,14 +183,14 @@ mod tests {
     use super::*;
 
     fn key() -> TrafficKey {
-        let secrets = ConnectionTrafficSecrets::Aes256Gcm { key: [7; 32].into(), iv: [9; NONCE_LEN].into() };
+        let secrets = ConnectionTrafficSecrets::Aes256Gcm { key: [7; 32].into(), iv: [9; 12].into() };
         TrafficKey::new(Version::Tls13, (0, secrets)).unwrap()
     }
 
     fn sealed(contents: &[&[u8]]) -> BytesMut {
         let (mut key, mut records) = (key(), BytesMut::new());
         for content in contents {
-            key.seal(ContentType::ApplicationData, &mut records, |out| out.put_slice(content));
+            key.seal(ContentType::ApplicationData, &[content], &mut records);
         }
         records
     }
@@ -185,9 +198,15 @@ mod tests {
     #[test]
     fn a_record_opens_once_it_is_whole_and_keeps_zeros_at_the_end_of_its_content() {
         let (mut record, mut key) = (sealed(&[b"ab\0\0"]), key());
-        (0..record.len()).for_each(|bytes| assert_eq!(key.open(&mut record[..bytes]), Ok(None)));
-        let opened = Opened { kind: ContentType::ApplicationData, content_bytes: 4, trailer_bytes: 17 };
-        assert_eq!(key.open(&mut record), Ok(Some(opened)));
+        (0..record.len())
+            .for_each(|bytes| assert_eq!(key.open(&mut record[..bytes], &mut BytesMut::new()), Ok(None)));
+        let opened = Opened {
+            kind: ContentType::ApplicationData,
+            content_bytes: 4,
+            moved_bytes: 0,
+            trailer_bytes: 17,
+        };
+        assert_eq!(key.open(&mut record, &mut BytesMut::new()), Ok(Some(opened)));
         assert_eq!(&record[HEADER_BYTES..][..4], b"ab\0\0");
     }
 
@@ -198,17 +217,47 @@ mod tests {
         for bit in 0..8 * first.len() {
             let mut changed = records.clone();
             changed[bit / 8] ^= 1 << (bit % 8);
-            assert!(!matches!(key().open(&mut changed), Ok(Some(_))), "bit {bit}");
+            assert!(!matches!(key().open(&mut changed, &mut BytesMut::new()), Ok(Some(_))), "bit {bit}");
         }
-        assert_eq!(key().open(&mut second.to_vec()), Err(Error::DecryptError));
+        assert_eq!(key().open(&mut second.to_vec(), &mut BytesMut::new()), Err(Error::DecryptError));
         let mut key = key();
-        assert!(key.open(&mut first.to_vec()).is_ok());
-        assert_eq!(key.open(&mut first.to_vec()), Err(Error::DecryptError));
+        assert!(key.open(&mut first.to_vec(), &mut BytesMut::new()).is_ok());
+        assert_eq!(key.open(&mut first.to_vec(), &mut BytesMut::new()), Err(Error::DecryptError));
+    }
+
+    #[test]
+    fn only_data_reaches_the_readers_buffer_however_a_record_is_padded() {
+        let secret = || AeadKey::new(&aead::AES_256_GCM, &[7; 32], None).unwrap();
+        for (bytes, zeros) in [255, 256, 257, 1000, MAX_CONTENT_BYTES]
+            .into_iter()
+            .flat_map(|it| [0, 1, 700].map(|zeros| (it, zeros)))
+        {
+            for kind in [ContentType::ApplicationData, ContentType::Alert] {
+                let (content, length) =
+                    (vec![23; bytes], ((bytes + 1 + zeros + TAG_BYTES) as u16).to_be_bytes());
+                let (header, mut into) = ([23, 3, 3, length[0], length[1]], BytesMut::with_capacity(20_000));
+                let mut record = BytesMut::from(&header[..]);
+                secret().seal([9; 12], &header, &[&content, &[kind.into()], &vec![0; zeros]], &mut record);
+                let Ok(Some(opened)) = key().open(&mut record, &mut into) else {
+                    assert!(bytes + zeros > MAX_CONTENT_BYTES && into.is_empty());
+                    continue;
+                };
+                assert_eq!((opened.kind, opened.moved_bytes), (kind, into.len()));
+                assert!(into.len() < bytes && (kind == ContentType::ApplicationData || into.is_empty()));
+                assert_eq!(
+                    [&into[..], &record[HEADER_BYTES..][into.len()..opened.content_bytes]].concat(),
+                    content
+                );
+            }
+        }
     }
 
     #[test]
     fn a_record_that_is_too_short_or_too_long_is_refused() {
-        assert_eq!(key().open(&mut [23, 3, 3, 0, 0]), Err(Error::DecryptError));
-        assert_eq!(key().open(&mut [23, 3, 3, 0xff, 0xff]), Err(Error::PeerSentOversizedRecord));
+        assert_eq!(key().open(&mut [23, 3, 3, 0, 0], &mut BytesMut::new()), Err(Error::DecryptError));
+        assert_eq!(
+            key().open(&mut [23, 3, 3, 0xff, 0xff], &mut BytesMut::new()),
+            Err(Error::PeerSentOversizedRecord)
+        );
     }
 }

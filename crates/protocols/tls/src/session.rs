@@ -4,9 +4,10 @@ use std::io::IoSlice;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BytesMut};
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ContentType, Error, ExtractedSecrets, InvalidMessage};
+use smallvec::SmallVec;
 use weir_core::prefetch;
 
 use crate::record::{HEADER_BYTES, MAX_CONTENT_BYTES, Opened, TrafficKey, Version};
@@ -131,22 +132,23 @@ impl Sending {
             && (updates.is_requested.swap(false, Ordering::Relaxed)
                 || self.key.records() >= updates.records_per_key)
         {
-            self.key.seal(ContentType::Handshake, records, |out| out.put_slice(&KEY_UPDATE));
+            self.key.seal(ContentType::Handshake, &[&KEY_UPDATE], records);
             self.key = updates.schedule().next_sending_key()?;
         }
         let all_bytes = parts.iter().map(|part| part.len()).sum::<usize>().min(most_bytes);
         let (mut parts, mut part) = (parts.iter(), &[][..]);
         for start in (0..all_bytes).step_by(MAX_CONTENT_BYTES) {
-            self.key.seal(ContentType::ApplicationData, records, |out| {
-                let end = out.len() + MAX_CONTENT_BYTES.min(all_bytes - start);
-                while out.len() < end {
-                    if part.is_empty() {
-                        part = parts.next().expect("their bytes have been counted");
-                    }
-                    let (taken, rest) = part.split_at(part.len().min(end - out.len()));
-                    out.put_slice(taken);
-                    part = rest;
+            let (mut content, mut missing) =
+                (SmallVec::<[&[u8]; 16]>::new(), MAX_CONTENT_BYTES.min(all_bytes - start));
+            while missing > 0 {
+                if part.is_empty() {
+                    part = parts.next().expect("their bytes have been counted");
                 }
+                let taken = part.split_off(..part.len().min(missing)).expect("it is long enough");
+                missing -= taken.len();
+                content.push(taken);
+            }
+            if self.key.copies() {
                 // The next record's content arrives while this one is being encrypted.
                 let mut next_bytes =
                     (all_bytes - start).saturating_sub(MAX_CONTENT_BYTES).min(MAX_CONTENT_BYTES);
@@ -157,7 +159,8 @@ impl Sending {
                     prefetch(&next[..next.len().min(next_bytes)]);
                     next_bytes = next_bytes.saturating_sub(next.len());
                 }
-            });
+            }
+            self.key.seal(ContentType::ApplicationData, &content, records);
         }
         Ok(all_bytes)
     }
@@ -172,29 +175,35 @@ impl Sending {
             Some(Err(_)) => (FATAL, AlertDescription::UnexpectedMessage),
             Some(Ok(())) | None => (WARNING, AlertDescription::CloseNotify),
         };
-        self.key.seal(ContentType::Alert, records, |out| out.put_slice(&[level, description.into()]));
+        self.key.seal(ContentType::Alert, &[&[level, description.into()]], records);
     }
 }
 
 impl Receiving {
-    /// Decrypts until `records` begins with data, and returns that. It is empty if more must arrive first, or if the
-    /// session has [ended](Self::end).
-    pub fn next_data<'a>(&mut self, records: &'a mut BytesMut) -> &'a [u8] {
-        while self.data_bytes == 0 && self.end.is_none() {
-            match self.open_record(records) {
-                Ok(true) => {}
-                Ok(false) => break,
-                Err(error) => self.end = Some(Err(error)),
+    /// Appends the data of whole `records` to `into`, as far as it fits the spare capacity, and drops that from them. If there is room
+    /// left, more must arrive first, or the session has [ended](Self::end).
+    pub fn decrypt(&mut self, records: &mut BytesMut, into: &mut BytesMut) {
+        while into.len() < into.capacity() {
+            if self.data_bytes > 0 {
+                let fits = self.data_bytes.min(into.capacity() - into.len());
+                into.extend_from_slice(&records[..fits]);
+                self.data_bytes -= fits;
+                records.advance(fits + if self.data_bytes == 0 { self.trailer_bytes } else { 0 });
+            } else if self.end.is_some() {
+                return;
+            } else {
+                match self.open_record(records, into) {
+                    Ok(true) => {}
+                    Ok(false) => return,
+                    Err(error) => self.end = Some(Err(error)),
+                }
             }
         }
-        &records[..self.data_bytes]
     }
 
-    /// Drops the first `bytes` of what [`Self::next_data`] has returned.
-    pub fn consume(&mut self, records: &mut BytesMut, bytes: usize) {
-        self.data_bytes = self.data_bytes.checked_sub(bytes).expect("only decrypted data is consumed");
-        records
-            .advance(bytes + if self.data_bytes == 0 { std::mem::take(&mut self.trailer_bytes) } else { 0 });
+    /// Whether [`Self::decrypt`] has anything to work on.
+    pub fn can_go_on(&self, records: &[u8]) -> bool {
+        self.data_bytes > 0 || (self.end.is_none() && self.key.whole_record_bytes(records) != Ok(None))
     }
 
     pub fn end(&self) -> Option<&Result<(), Error>> {
@@ -202,13 +211,19 @@ impl Receiving {
     }
 
     /// Decrypts the next record, and returns whether all of it had arrived.
-    fn open_record(&mut self, records: &mut BytesMut) -> Result<bool, Error> {
-        let Some(Opened { kind, content_bytes, trailer_bytes }) = self.key.open(records)? else {
+    fn open_record(&mut self, records: &mut BytesMut, into: &mut BytesMut) -> Result<bool, Error> {
+        if self.key.copies() && records.len() > MAX_CONTENT_BYTES {
+            // The room arrives while the record is being decrypted.
+            prefetch(into.spare_capacity_mut().get(..MAX_CONTENT_BYTES).unwrap_or_default());
+        }
+        let Some(Opened { kind, content_bytes, moved_bytes, trailer_bytes }) =
+            self.key.open(records, into)?
+        else {
             return Ok(false);
         };
-        records.advance(HEADER_BYTES);
+        records.advance(HEADER_BYTES + moved_bytes);
         if kind == ContentType::ApplicationData && content_bytes > 0 {
-            (self.data_bytes, self.trailer_bytes) = (content_bytes, trailer_bytes);
+            (self.data_bytes, self.trailer_bytes) = (content_bytes - moved_bytes, trailer_bytes);
             self.credit_bytes = (self.credit_bytes + content_bytes).min(MAX_CREDIT_BYTES);
         } else {
             self.take_message(kind, &records[..content_bytes])?;

@@ -3,10 +3,9 @@
 //! The engine sends nodes only what is [`Protected`], and gives clients only what is [`Plain`]. Each of the two types has
 //! one more constructor, for bytes that already are what it stands for. Clippy forbids both, so each use says why.
 //!
-//! An extent's slots are [signed](signer) if it has a key, and are first [encrypted](cipher) if that comes with a volume's
+//! An extent's slots are [signed](signer) if it has a key, and are first encrypted if that comes with a volume's
 //! key. Nothing else looks into a stored slot, except that [`Protection::reveal_tag`] does for a tag that has come alone.
 
-mod cipher;
 mod key;
 mod protected;
 mod recent;
@@ -15,9 +14,8 @@ mod signer;
 #[cfg(test)]
 mod tests;
 mod volume_key;
-mod xts;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 pub use key::{ExtentKey, SigningMethod};
 pub use protected::{Protected, ProtectedRow};
 use recent::with_signer;
@@ -53,12 +51,10 @@ impl Protection {
     pub fn protect(&self, first: u32, plain: Bytes) -> Protected {
         assert!(plain.len().is_multiple_of(SLOT_BYTES), "slots are whole");
         let Some(key) = &self.0 else { return Protected(plain) };
-        let mut slots = BytesMut::from(plain);
-        with_signer(key, |signer| signer.sign(first, &mut slots));
-        Protected(slots.freeze())
+        Protected(with_signer(key, |signer| signer.sign(first, plain)))
     }
 
-    /// Takes intact slots of an extent of `creator`, which should be those with these `numbers`.
+    /// Takes slots of an extent of `creator`, which should be those with these `numbers`. Unless they are signed, they must be intact.
     /// They take a new buffer only if they must be decrypted and are shared.
     #[inline]
     pub fn reveal(
@@ -72,13 +68,13 @@ impl Protection {
         let count = stored.len() / SLOT_BYTES;
         let numbers = SmallVec::<[u32; 32]>::from_iter(numbers.into_iter().take(count));
         assert_eq!(numbers.len(), count, "every slot has a number");
-        with_signer(key, |signer| {
-            let is_false =
-                |&nth: &usize| !signer.has_signed(numbers[nth], &stored[nth * SLOT_BYTES..][..SLOT_BYTES]);
-            let positions = Vec::from_iter((0..count).filter(is_false));
-            match positions.is_empty() {
-                true => Ok(Revealed { slots: signer.decrypt(&numbers, stored), signed_for: Some(creator) }),
-                false => Err(FalseSlots { stored, positions }),
+        with_signer(key, |signer| match signer.check_and_decrypt(&numbers, stored) {
+            Ok(slots) => Ok(Revealed { slots, signed_for: Some(creator) }),
+            Err(stored) => {
+                let is_false = |&nth: &usize| {
+                    !signer.has_signed(numbers[nth], &stored[nth * SLOT_BYTES..][..SLOT_BYTES])
+                };
+                Err(FalseSlots { positions: (0..count).filter(is_false).collect(), stored })
             }
         })
     }

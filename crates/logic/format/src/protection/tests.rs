@@ -121,6 +121,22 @@ fn decrypting_leaves_the_stored_slots_to_whoever_shares_them() {
 }
 
 #[test]
+fn slots_come_back_as_they_were_stored_if_any_is_false_and_are_protected_alike_whether_shared_or_not() {
+    let (protection, plain) = (encrypting(2), plain_slots(volume(7)));
+    let stored = protection.protect(9, plain.clone()).to_vec();
+    assert_eq!(protection.protect(9, plain)[..], stored);
+    for nth in 0..5 {
+        let mut changed = stored.clone();
+        changed[nth * SLOT_BYTES] ^= 1;
+        let shared = Bytes::from(changed.clone());
+        for given in [shared.clone(), changed.into()] {
+            let refused = protection.reveal(volume(7), 9.., given).err().unwrap();
+            assert_eq!((refused.positions, &refused.stored), (vec![nth], &shared));
+        }
+    }
+}
+
+#[test]
 fn equal_records_have_nothing_in_common_once_they_are_encrypted() {
     let mut plain = BytesMut::new();
     (0..64).for_each(|_| Record::Block(3).push(&mut plain, volume(7), &[]));

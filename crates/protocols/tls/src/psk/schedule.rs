@@ -91,7 +91,7 @@ mod tests {
             let (mut session, mut sent) =
                 (Session::with_keys(Version::Tls13, key(), key(), schedule), BytesMut::new());
             session.sending.encrypt(&[IoSlice::new(b"data")], 4, &mut sent).unwrap();
-            key().open(&mut sent).unwrap().unwrap().kind
+            key().open(&mut sent, &mut BytesMut::new()).unwrap().unwrap().kind
         };
         assert_eq!(
             [1 << 37, 1 << 38].map(record_after),

@@ -47,7 +47,7 @@ use rewarming::HotStretches;
 pub use rewarming::{AbsentPieces, Stretch, Wanted};
 use rustc_hash::FxHashMap;
 use squeezed::Numbering;
-use weir_core::slot::{Tag, are_intact};
+use weir_core::slot::{Tag, are_intact, bytes_of};
 use weir_core::{BitmapShape, ExtentNumber, Geometry, Heat, Promotion, VolumeId};
 use weir_format::protection::Revealed;
 use weir_host::{Host, Instant};
@@ -143,6 +143,13 @@ pub struct PieceRead {
 impl PieceRead {
     /// Sends the read at once, and returns its answer.
     pub fn run(&self) -> impl Future<Output = Result<Bytes, Failure>> + use<> {
+        self.run_checking(are_intact)
+    }
+
+    fn run_checking(
+        &self,
+        are_good: fn(&[u8], u32) -> bool,
+    ) -> impl Future<Output = Result<Bytes, Failure>> + use<> {
         let (node, read) = (self.node.clone(), self.read);
         if self.only_tags {
             Either::Left(self.send(&ReadTags(read)).map(move |answer| match answer {
@@ -152,7 +159,7 @@ impl PieceRead {
         } else {
             let sent_at = (self.lane == Lane::Urgent).then(|| node.host().now());
             Either::Right(self.send(&read).map(move |answer| match answer {
-                Ok((Ok(served), slots)) if are_intact(&slots, read.count) => {
+                Ok((Ok(served), slots)) if are_good(&slots, read.count) => {
                     stopwatch::lap_for_read(node.host(), served);
                     sent_at.inspect(|&sent_at| node.note_served(sent_at, served));
                     Ok(slots)
@@ -239,8 +246,8 @@ impl ExtentReader {
         &self.ownership.cell.nodes
     }
 
-    /// Makes one attempt to read the slots, from whichever pieces can supply them. Their checksums are right, and so are
-    /// their signatures.
+    /// Makes one attempt to read the slots, from whichever pieces can supply them. Their signatures are right, or their
+    /// checksums if they have none.
     pub async fn fetch(
         &self,
         first: Location,
@@ -296,7 +303,10 @@ impl ExtentReader {
         } else if self.is_worth_an_immediate_hedge(first, &piece_read) {
             Box::pin(self.read_hedged(first, &piece_read, pin!(piece_read.run()), ready(()))).await
         } else {
-            let mut direct = pin!(piece_read.run());
+            // Signatures cover all that checksums do, and the caller will check them.
+            let is_signed = options.numbering == Numbering::Original && self.is_signed(first.extent());
+            let are_whole = |slots: &[u8], count| slots.len() as u64 == bytes_of(count);
+            let mut direct = pin!(piece_read.run_checking(if is_signed { are_whole } else { are_intact }));
             match self.host().timeout(LATE_AFTER, &mut direct).await {
                 Ok(Ok(slots)) => return Ok(slots),
                 Ok(Err(failure)) => {

@@ -199,15 +199,15 @@ impl Reader {
 }
 
 /// Returns `None` unless `stored` is `count` intact and true slots, which say that they are the `wanted` ones. It
-/// goes span by span, so that each slot is brought into the processor's cache once.
+/// goes span by span, so that each slot is brought into the processor's cache once. A signature covers all that a checksum does.
 fn blocks_in(stored: &Bytes, count: u32, wanted: &[Wanted]) -> Option<Vec<Parts>> {
     if stored.len() != count as usize * SLOT_BYTES {
         return None;
     }
-    let (mut scanned, mut start, mut blocks) = (slot::scan(stored), 0, Vec::with_capacity(wanted.len()));
+    let (mut start, mut blocks) = (0, Vec::with_capacity(wanted.len()));
     for &Wanted { ref span, creator, key } in wanted {
-        scanned.by_ref().take(span.slots as usize).all(slot::is_intact).then_some(())?;
         let slots = slot::slice(stored, start, span.slots);
+        (key.is_some() || slot::are_intact(&slots, span.slots)).then_some(())?;
         blocks.push(span.blocks_in(&Protection::of(key).reveal(creator, span.first.slot().., slots).ok()?)?);
         start += span.slots;
     }
