@@ -48,19 +48,22 @@ async def beyond(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -
                     with open(path, "r+b") as file:
                         os.pwrite(file.fileno(), b"rot", at + BLOCK // 2)
         cluster.start(*(name for name in cluster.everyone if name not in lost))
-    await faults.recover()
-    for name, blocks in doomed.items():
-        disk = load.volumes[name]
-        failing = await failing_blocks(cluster, disk)
-        cluster.record(records.Step(e="step", text=f"{len(failing)} blocks of {name} fail", t=cluster.now()))
-        # A stripe also loses the slots beside a rotten one, which may be pages of the map.
-        if name == "copied":
-            assert failing, "no block was lost"
-            cluster.expect(65, failing <= set(blocks), f"{sorted(failing - set(blocks))[:9]} fail, and had not rotted")
-        is_named = await cluster.until(lambda: not failing or name in str(cluster.status["warnings"]), 30)
-        cluster.expect(65, is_named, f"{name} has lost blocks, and status says {cluster.status['warnings']}")
-        guest = Guest(cluster, disk)
-        for offset in failing:
-            await guest.request(cluster.random.choice(["write", "trim"]), offset, BLOCK)
-        await guest.sweep("read")
+    async with cluster.going_on_without(lost):
+        await faults.recover()
+        for name, blocks in doomed.items():
+            disk = load.volumes[name]
+            failing = await failing_blocks(cluster, disk)
+            cluster.record(records.Step(e="step", text=f"{len(failing)} blocks of {name} fail", t=cluster.now()))
+            # A stripe also loses the slots beside a rotten one, which may be pages of the map.
+            if name == "copied":
+                assert failing, "no block was lost"
+                cluster.expect(
+                    65, failing <= set(blocks), f"{sorted(failing - set(blocks))[:9]} fail, and had not rotted"
+                )
+            is_named = await cluster.until(lambda: not failing or name in str(cluster.status["warnings"]), 30)
+            cluster.expect(65, is_named, f"{name} has lost blocks, and status says {cluster.status['warnings']}")
+            guest = Guest(cluster, disk)
+            for offset in failing:
+                await guest.request(cluster.random.choice(["write", "trim"]), offset, BLOCK)
+            await guest.sweep("read")
     faults.bring_back(*lost)
