@@ -40,7 +40,7 @@ The first design had only that, and was wrong twice:
 - **A list is not an instant.** A sweep passes the place of a new pin, the pin is written, its base is deleted by somebody else, and the sweep then misses the base too. The stamp shows that a table has gone meanwhile.
   Naming tables by generation would do without it, but only where lists are ordered, and a folder's is not.
 - **A paused mover could bring a deleted backup back,** with its packs gone, and the next backup would build on it. A tombstone now keeps the name for good.
-  At first that was an empty entry, which was removed after a week so that lists stayed short. That limited a pause, and `a_mover_that_is_paused_for_a_year_brings_no_deleted_backup_back` failed.
+  At first that was an empty entry, which was removed after a week so that lists stayed short. That limited a pause. The test is `a_mover_that_is_paused_for_a_year_brings_no_deleted_backup_back`.
   A paused mover's last request creates an object, and only an object in the bucket can void that. A folder has no other condition, and a look before the request can be followed by the pause.
   So tombstones have a folder of their own, which nothing lists. That costs one empty object for each deleted backup and one more request for each entry that is read. It saves a list in each deletion, and nothing reads the bucket's clock any more.
 

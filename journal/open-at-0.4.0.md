@@ -18,6 +18,12 @@ Their logs were read at 14bbf5b8, and only one has led to a change.
 | `660300015 --commands` | No read within 15 s of the last fault | The store was lost while two nodes waited for other disks, since an older store had turned theirs away. Its recovery waited for their copies. Seed 4 of `--bad-sectors` later showed the same, and a node now opens its disks again when no controller answers |
 | `660700119 --bad-sectors` | Blank disks were not added in 120 s | A node has a copy of another's flash, and is rightly turned away. The simulated operator does not erase it |
 
+## A snapshot that changed
+
+At 5bb3ce7b, seed 7100279 of `--tiny-blocks` fails with "register 2733 of v0@s20 has changed". It was the only such failure in 300 seeds. Four others failed because the new load took no refusal of a schedule for lack of room, which it now does.
+A blackout had destroyed two nodes, and the log was ended at an operator's word. A write of block 911 was acknowledged 1 ms after that takeover and before the snapshot's answer, so the snapshot may have either version.
+Its first reader got zeros, and a reader at another gateway 15 s later got the write. Later commits shift the seed.
+
 ## The outside checks
 
 With sorted runs, the tests' build of c12e5106 passes `compressible`, `snapshots`, `power-loss`, `one-writer`, `stolen-disk.py` and the scripts of L7, L16, S1 and S2. The other scripts of bugs were not run again.
@@ -37,18 +43,13 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 - Once, a use remained after `weir volume evict --all` had succeeded.
 - `weir volume undelete` under the volume's own name is refused while the name of one of its deleted snapshots is held.
 - After a restore with a dead node, a log waited for that node, and status advised no `weir go-on` within 120 s.
-- The random seeds use neither holds nor schedules, and the model of NVMe hosts lacks the rule of one address.
+- The model of NVMe hosts lacks the rule of one address.
 - `Config::begins_with_old_data` is set only by tests, which have no other source of 0.2.0's slots.
 - The look at the label, and the destaging that pays for it, have not been measured on a real disk.
-
-## Why a wrong answer stays open
-
-A use that the recorders cannot save is lost only with the store and its gateway as well. To keep such clients out would stop the reads of every guest that connects again while recorders are down.
 
 ## Tests that have become less strict
 
 [The independent check](check-of-sorted-runs.md) names them, and they have not been mended. The changes of tests after fcb668e9 have had no independent review.
-The random seeds also lack data that compresses to a few bytes beside a small cache of the map, which is how they missed [blocks out of order](bugs/blocks-out-of-order.md).
 
 ## Still to be built
 

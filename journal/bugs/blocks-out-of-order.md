@@ -12,3 +12,4 @@ may hold a hundred blocks. Every check passed, because each block was right by i
 **Why the simulator missed it.** Its data compresses to half at best, so a granule always had slots of its own.
 
 **The test.** `blocks_that_share_a_slot_keep_their_order_when_only_some_of_their_places_are_in_memory`, in `requests/cold_reads.rs`.
+The seeds of `--tiny-blocks` now have such data and such a cache. They have not been run against the bug.

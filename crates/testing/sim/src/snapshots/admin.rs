@@ -190,12 +190,14 @@ impl Admin {
         assert!(self.find(&snapshot.name).await.is_err(), "{} outlives its deletion", snapshot.name);
     }
 
-    pub async fn change_hold(&self, snapshot: &Snapshot, action: HoldAction) {
+    /// Returns whether it has been done. The recorders may have no room for another hold.
+    pub async fn change_hold(&self, snapshot: &Snapshot, action: HoldAction) -> bool {
         let snapshots = vec![self.report_on(snapshot).await.info.id];
         let call = ChangeHold { gate: Gate::early(), snapshots, name: "audit".into(), action };
         tracing::info!(snapshot.name, ?call);
         let outcome = self.controllers_of(&snapshot.name).await.call(&call).await;
-        outcome.unwrap_or_else(|why| panic!("{call:?} was refused: {why}"));
+        let is_fair = |why: &AdminError| why.code == ErrorCode::NoSpace && action == HoldAction::Place;
+        outcome.inspect_err(|why| assert!(is_fair(why), "{call:?} was refused: {why}")).is_ok()
     }
 
     pub async fn check_is_held(&self, snapshot: &Snapshot) {
@@ -221,6 +223,8 @@ impl Admin {
             tracing::info!(volume.name, ?call, ?outcome);
             match outcome {
                 Ok(()) => break,
+                // The recorders of a seed have little room.
+                Err(why) if why.code == ErrorCode::NoSpace && plan.is_some() => break,
                 Err(why) => assert_eq!(why.code, ErrorCode::VolumeChanged, "{why}"),
             }
         };

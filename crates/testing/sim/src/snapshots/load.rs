@@ -404,13 +404,14 @@ impl Shared {
 
     /// The hold must outlast whatever faults come meanwhile.
     async fn hold_and_delete(&self, snapshot: &Snapshot, rng: &mut SmallRng) {
-        self.admin.change_hold(snapshot, HoldAction::Place).await;
-        self.rest_up_to(Duration::from_secs(20), rng).await;
-        self.admin.check_is_held(snapshot).await;
+        if self.admin.change_hold(snapshot, HoldAction::Place).await {
+            self.rest_up_to(Duration::from_secs(20), rng).await;
+            self.admin.check_is_held(snapshot).await;
+            self.tally.borrow_mut().holds += 1;
+        }
         self.read_some(snapshot, rng).await;
         self.admin.change_hold(snapshot, HoldAction::Release).await;
         self.admin.delete_snapshot(snapshot, true).await;
-        self.tally.borrow_mut().holds += 1;
     }
 
     /// What the schedule leaves is read, and then deleted.

@@ -1,11 +1,13 @@
 //! A writer's use ends only with its own goodbye, an eviction, or a later writer's takeover.
 
 use futures::future::join_all;
-use weir_commands::admin::{EvictClients, ListClients};
+use weir_commands::admin::{DescribeVolume, EvictClients, ListClients};
+use weir_commands::names::CheckNameIsUnused;
 use weir_commands::snapshots::{FindSnapshots, RollBack, RollbackTarget};
 use weir_commands::volumes::CreateVolumes;
+use weir_core::compat::Gate;
 use weir_nbd::Client;
-use weir_sim::Machine::{Controller, Gateway};
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::types::writers::Whom;
 use weir_wire::{AdminError, ErrorCode};
@@ -219,4 +221,65 @@ fn a_goodbye_frees_a_volume_before_the_finish_of_an_upgrade_and_across_it() {
         drop(guest);
         roll_back(&cluster).unwrap();
     }
+}
+
+/// Two of four recorders are away, so a guest connects on the strength of the store. That is then erased or goes back, in a blackout
+/// that takes the gateway too. A leader that has begun meanwhile cannot even write to the copies of the other two.
+#[test]
+fn a_guest_that_connects_while_nothing_can_be_saved_outlasts_its_gateway_and_the_store() {
+    for case in 0..16 {
+        let [is_leader_new, is_erased, has_failover, is_lost_twice] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let cluster = with_snapshot(Cluster::new(case, Shape { rebuild_after: 3600 * SECOND, ..shape() }));
+        cluster.create_volume("other", 64, copies(3), false);
+        cluster.world.run_for(10 * SECOND);
+        (0..2).for_each(|node| cluster.process(Node(node)).lose_power());
+        let restart_leader = |is_due| {
+            if is_due {
+                cluster.restart(Controller(0));
+            }
+            cluster.world.run_for(20 * SECOND);
+        };
+        restart_leader(is_leader_new);
+        let before = cluster.stores[0].image();
+        let guest = plain_client(&cluster, 0, "disk");
+        cluster.wait("a read", guest.read(0, 4096)).unwrap();
+        restart_leader(has_failover);
+        if is_lost_twice {
+            [Controller(0), Gateway(0)].into_iter().for_each(|it| cluster.process(it).lose_power());
+            cluster.stores[0].replace(before.clone());
+            cluster.heal_but_for(&[0, 1]);
+            cluster.world.run_for(20 * SECOND);
+        }
+        cluster.black_out();
+        cluster.stores[0].replace(if is_erased { Default::default() } else { before });
+        cluster.erase_controllers_disks();
+        cluster.heal();
+        cluster.world.run_for(30 * SECOND);
+
+        assert_is_in_use(&cluster);
+        let is_unused = |name: &str| {
+            let volume = cluster.ask(&DescribeVolume { name: name.into() }).unwrap().info.id;
+            cluster.ask(&CheckNameIsUnused { gate: Gate::early(), volume }).is_ok()
+        };
+        assert_eq!(["disk", "other"].map(is_unused), [false, true], "in case {case}");
+        evict_all(&cluster);
+        restart_leader(true);
+        roll_back(&cluster).unwrap();
+    }
+}
+
+#[test]
+fn a_guest_that_has_come_and_gone_while_nothing_could_be_saved_leaves_no_use_at_a_failover() {
+    let cluster = with_snapshot(Cluster::new(1, Shape { rebuild_after: 3600 * SECOND, ..shape() }));
+    cluster.world.run_for(10 * SECOND);
+    (0..2).for_each(|node| cluster.process(Node(node)).lose_power());
+    for _ in 0..2 {
+        cluster.world.run_for(20 * SECOND);
+        drop(plain_client(&cluster, 0, "disk"));
+        cluster.world.run_for(5 * SECOND);
+        cluster.restart(Controller(0));
+    }
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+    roll_back(&cluster).unwrap();
 }
