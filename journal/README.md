@@ -482,6 +482,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A sector that gave a read error stopped its extent's repair for good](bugs/unreadable-sectors.md)
 - [Writes relied on an extent or a claim that no node had saved (M3, M9)](bugs/unsaved-extents.md)
 - [Pieces without a record stayed after a recovery](bugs/unsaved-pieces.md)
+- [A guest that connected while nothing could be saved was forgotten with the store](bugs/unsaved-use-was-forgotten.md)
 - [A bad sector in a spindle's table outlived every scrub (P27, P2)](bugs/unscrubbed-tables.md)
 - [Turning TLS on together with a new store gave false advice](bugs/unsealed-copies-false-advice.md)
 - [One node could falsify data that had no signatures, and a scrub found nothing (S2)](bugs/unsigned-data.md)
