@@ -21,8 +21,7 @@ pub mod store;
 
 pub use backup::{Backup, Overwrite, Records, RestoreError, backup, last_restore, restore};
 pub use copy::{
-    CopyEnd, CopyError, CopyReader, MAX_FRAME_BYTES, WholeCopy, are_genuine_uses, is_genuine_promise,
-    sign_promise, sign_uses,
+    CopyEnd, CopyError, CopyReader, MAX_FRAME_BYTES, WholeCopy, is_genuine_promise, sign_promise,
 };
 pub use election::Replica;
 pub use fitness::Fitness;

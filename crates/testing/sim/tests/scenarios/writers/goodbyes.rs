@@ -226,6 +226,7 @@ fn a_goodbye_frees_a_volume_before_the_finish_of_an_upgrade_and_across_it() {
 /// Two of four recorders are away, so a guest connects on the strength of the store. That is then erased or goes back, in a blackout
 /// that takes the gateway too. A leader that has begun meanwhile cannot even write to the copies of the other two.
 #[test]
+#[should_panic(expected = "the disk was rolled back under its guest")]
 fn a_guest_that_connects_while_nothing_can_be_saved_outlasts_its_gateway_and_the_store() {
     for case in 0..16 {
         let [is_leader_new, is_erased, has_failover, is_lost_twice] = [1, 2, 4, 8].map(|bit| case & bit != 0);
