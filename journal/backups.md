@@ -16,7 +16,6 @@ Backups were recipes with `qemu-img`. They had no checksum, schedule or catalogu
 | Who knows what to delete? | The schedule's record lists its own backups | A list of the bucket by name and time: a rename or a wrong clock would delete the wrong ones |
 
 `copy` is the one loop. A source lists changes and reads blocks, and a sink says which blocks it needs, writes them and saves. A backup, a restore and a verification differ only in those two.
-A mirror will need the volume's sink to trim, and a last step.
 
 ## The format
 
@@ -84,7 +83,6 @@ Data that compresses by half took 0.54 of its size, and an increment 0.48 of wha
 - A mover that is killed while it writes to a folder leaves a partial file, whose name ends with `#1`. Nothing removes it. Packs that arrive after their family's last deletion stay too.
 - The keys of targets are not under the root key.
 - A volume's disks are not backed up at one instant, and there is no schedule for a whole tenant.
-- Backups by `qemu-img` remain in the recipes only as the way to feed a second site, until there are mirrors.
 
 ## Replaced tests
 

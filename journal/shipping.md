@@ -65,12 +65,3 @@ The listing, the mark and the next time are one step. What a failover catches ea
 
 A tick visits at most 32 volumes, and fewer once it has looked at 4,096 snapshots. It deletes at most one snapshot for each schedule, and no volume is visited while 32 cuts are under way.
 So a pass over 3,000 schedules takes at least 10 s. Volumes whose cuts hang each keep a place for 30 s, and 32 of them would slow all others.
-
-## What mirrors and moves will add
-
-[Backups](backups.md) have the mover, its records and its calls. A mirror or a move adds a `Job`, a `Work` and a last step, and uses the volume as its sink.
-
-- A mirror's group needs one schedule for several volumes, cut with `together`. Its RPO may need intervals below `EVERY_SECONDS`.
-- The receiver commits a round by a snapshot with the sender's identity. Only a mover may give one, and only through its present attachment.
-- Match a base by identity alone. Trim the holes that have changed, and ship the size. A lost block is an error, and never zeros.
-- A round that is half applied is no state that ever existed. Promote only snapshots.

@@ -353,6 +353,24 @@ tests:
           - exp_labels: { severity: page, about: g1 }
             exp_annotations: { summary: "Gateway g1 serves nobody, and is one end of a migration. The guest waits if it runs there. `weir status` says what to do." }
 
+  - name: a late mirror gets a ticket, and one with two primaries a page
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_overdue_mirrors{instance="c0"}', values: "0 2x4" }
+      - { series: 'weir_cell_warning{instance="c0", code="mirror_needs_operator", about="web-1"}', values: "1x5" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: WeirMirrorOverdue }
+      - eval_time: 3m
+        alertname: WeirMirrorOverdue
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "Some mirrors miss their RPO. `weir mirror list` says which, and why." }
+      - eval_time: 3m
+        alertname: WeirMirrorNeedsOperator
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Both sites of a mirror take writes, or neither does. `weir status` says what to do." }
+
   - name: a backup that is overdue gets a ticket
     interval: 1m
     input_series:

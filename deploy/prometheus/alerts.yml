@@ -147,6 +147,20 @@ groups:
         annotations:
           summary: "Some volumes have missed a backup. `weir backup schedules` says which, and why."
 
+      - alert: WeirMirrorOverdue
+        expr: max without (instance) (weir_cell_overdue_mirrors) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Some mirrors miss their RPO. `weir mirror list` says which, and why."
+
+      - alert: WeirMirrorNeedsOperator
+        expr: max without (instance, code, about) (weir_cell_warning{code="mirror_needs_operator"}) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Both sites of a mirror take writes, or neither does. `weir status` says what to do."
+
       - alert: WeirGatewayMissing
         expr: max without (instance, code) (weir_cell_warning{code="gateway_missing"}) == 1
         for: 30s

@@ -110,6 +110,12 @@ enum Command {
     /// Back volumes up to S3 or a folder, and restore them
     #[command(subcommand)]
     Backup(commands::backup::Command),
+    /// Keep volumes at a second site, and switch or fail over to it
+    #[command(subcommand)]
+    Mirror(commands::mirror::Command),
+    /// Name the other clusters that mirrors lead to
+    #[command(subcommand)]
+    Remote(commands::remote::Command),
     /// List tenants, and set their quotas
     #[command(subcommand)]
     Tenant(commands::tenant::Command),
@@ -254,6 +260,8 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Volume(command) => command.run(&client()?, output).await,
         Command::Snapshot(command) => command.run(&client()?, output).await,
         Command::Backup(command) => command.run(&client()?, output).await,
+        Command::Mirror(command) => command.run(&client()?, output).await,
+        Command::Remote(command) => command.run(&client()?, output).await,
         Command::Tenant(command) => command.run(&client()?, output).await,
         Command::Extents => commands::extents::run(&client()?, output).await,
         Command::Scrub(args) => args.run(&client()?, output).await,

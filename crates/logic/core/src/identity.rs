@@ -27,8 +27,10 @@ pub enum Role {
     Backup,
     /// Looks at everything but data, and changes nothing.
     Reader,
-    /// Carries out backups and restores. It reads every snapshot, and writes only to volumes that it is restoring.
+    /// Carries out backups, restores and copies. It reads every snapshot, and writes only to volumes that it is filling.
     Mover,
+    /// Another site, which mirrors volumes of this one. It reads every snapshot, and changes only its mirrors' snapshots.
+    Mirror,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,7 +45,7 @@ pub enum IdentityError {
 }
 
 impl Role {
-    pub const ALL: [Role; 13] = [
+    pub const ALL: [Role; 14] = [
         Role::Controller,
         Role::Node,
         Role::Gateway,
@@ -57,6 +59,7 @@ impl Role {
         Role::Backup,
         Role::Reader,
         Role::Mover,
+        Role::Mirror,
     ];
 
     /// Whether its holders give commands, on the command line or through the API.
@@ -79,6 +82,7 @@ impl Role {
             Role::Backup => "backup",
             Role::Reader => "reader",
             Role::Mover => "mover",
+            Role::Mirror => "mirror",
         }
     }
 }

@@ -113,6 +113,14 @@ function showBackups({ backups }) {
   say("backups-note", `${count(backups.shipments, "shipment")} under way, with ${count(backups.movers, "mover")}.`);
 }
 
+function showMirrors({ mirrors }) {
+  byId("mirrors").hidden = !mirrors?.mirrors;
+  if (!mirrors) return;
+  say("mirrors-figure", whole(mirrors.mirrors - mirrors.overdue));
+  say("mirrors-words", `of ${count(mirrors.mirrors, "mirror")} on time`);
+  say("mirrors-note", `This site has ${count(mirrors.standbys, "standby")}. The longest lag is ${count(mirrors.longest_lag_seconds, "second")}.`);
+}
+
 function showWater() {
   if (!latest) return;
   // Three copies need a fourth failure domain to rebuild on.
@@ -138,7 +146,7 @@ async function follow(file, show, fail) {
 
 function showStatus(status) {
   latest = status;
-  [showSummary, showRepair, showLoad, showSnapshots, showBackups, showWater].forEach((show) => show(latest));
+  [showSummary, showRepair, showLoad, showSnapshots, showBackups, showMirrors, showWater].forEach((show) => show(latest));
   document.body.className = "";
 }
 

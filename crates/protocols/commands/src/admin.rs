@@ -12,11 +12,16 @@ use weir_wire::types::uses::HeldNames;
 use weir_wire::types::writers::{ClientList, Whom};
 use weir_wire::types::{Answer, Outcome, Portal};
 
+use crate::copies::{AddRemote, AskToRead, ListRemotes, Reading, RemoteReport, RemoveRemote};
 use crate::guarded::{
     AttachWithSeed, DetachIfUnused, DetachOthers, GrowIfUnchanged, IfUnchanged, RemoveFromCell,
     RemoveVolumes, RollBackIfUnchanged, SnapshotIfUnchanged,
 };
 use crate::holds::ChangeHold;
+use crate::mirrors::{
+    ChangeMirror, CreateMirror, DescribeForMirror, Description, InquireAtRemote, Letter, ListMirrors,
+    MirrorReport, Reply, TryRemote,
+};
 use crate::names::{
     CheckNameIsUnused, DeletedVolume, FindLastBearers, GetNamingRequest, ListDeleted, ListHeldNames,
     NoteOutlived, PurgeVolumes, ReleaseNames, RenameVolume, UndeleteVolume,
@@ -51,7 +56,7 @@ weir_rpc::service! {
         401: ListExtents by Operator => Answer<Vec<ExtentReport>>,
         402: GetSoftware by Operator | Platform | Backup | Reader => ProcessReport,
         403: SwitchOn by Operator => Outcome<()>,
-        405: ListCells by Gateway | Operator | Platform | TenantAdmin | Backup | Reader | Api | Mover => Answer<Vec<Vec<String>>>,
+        405: ListCells by Gateway | Operator | Platform | TenantAdmin | Backup | Reader | Api | Mover | Mirror => Answer<Vec<Vec<String>>>,
         1020: ListVolumePage by Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<VolumeReport>>,
         1021: ListSnapshotPage by Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<SnapshotReport>>,
         1022: GetProvisioned by Operator | Platform | Backup | Reader => Answer<Provisioned>,
@@ -97,6 +102,17 @@ weir_rpc::service! {
         2418: Inquire by Operator | Platform | Backup | Reader => Outcome<Option<Finding>>,
         2419: TryTarget by Operator => Outcome<Option<Finding>>,
         2420: ClaimShipments by Mover as name => Outcome<Orders>,
+        2430: AddRemote by Operator => Outcome<()>,
+        2431: RemoveRemote by Operator => Outcome<()>,
+        2432: ListRemotes by Operator | Platform | Backup | Reader => Answer<Vec<RemoteReport>>,
+        2433: TryRemote by Operator => Outcome<Option<Description>>,
+        2434: InquireAtRemote by Operator | Platform => Outcome<Option<Description>>,
+        2435: CreateMirror by Operator | Platform => Outcome<()>,
+        2436: ChangeMirror by Operator | Platform => Outcome<bool>,
+        2437: ListMirrors by Operator | Platform | Backup | Reader => Answer<Vec<MirrorReport>>,
+        2440: AskToRead by Mover | Mirror => Answer<Reading>,
+        2441: DescribeForMirror by Mirror => Outcome<Description>,
+        2442: Letter by Mirror => Outcome<Reply>,
         444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,
         445: CloneSnapshot by Operator | Platform | TenantAdmin => Outcome<()>,
         446: FlattenVolume by Operator | Platform => Outcome<()>,

@@ -165,6 +165,15 @@ impl AdminCall {
                 };
                 Change::of([name], format!("{verb} {}", call.target))
             }
+            Self::AddRemote(call, _) => Change::of([&call.remote.name], call.remote.addresses.join(",")),
+            Self::RemoveRemote(call, _) => Change::of([&call.name], ""),
+            Self::CreateMirror(call, _) => Change::of(
+                &call.names,
+                format!("{} from {}, RPO {} s", call.mirror, call.remote, call.rpo_seconds),
+            ),
+            Self::ChangeMirror(call, _) => {
+                Change::of([call.mirror.to_string()], format!("{:?}", call.change))
+            }
             Self::CancelShipment(call, _) => Change::of([call.id.to_string()], ""),
             Self::SetBackupSchedule(call, _) => {
                 Change::of([name_of(call.volume)], format!("{:?} {:?}", call.target, call.plan))

@@ -73,6 +73,7 @@ impl Status {
             volumes: self.volumes + other.volumes,
             snapshots: self.snapshots.plus(other.snapshots),
             deleted: self.deleted.plus(other.deleted),
+            mirrors: self.mirrors.map(|it| it.plus(other.mirrors.get().copied().unwrap_or_default())),
             backups: self.backups.map(|it| it.plus(other.backups.get().copied().unwrap_or_default())),
             extents: self.extents + other.extents,
             gateways: self.gateways,

@@ -24,8 +24,8 @@ use crate::volumes::{CreateVolumes, DeleteVolumes, GrowVolume};
 
 weir_rpc::service! {
     DirectoryCall at Controller {
-        500: FindCell by Gateway | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Option<CellId>>,
-        621: ListCellStores by Gateway | Operator | Platform | TenantAdmin | Backup | Reader => Answer<BTreeMap<CellId, StoreId>>,
+        500: FindCell by Gateway | Operator | Platform | TenantAdmin | Backup | Reader | Mirror => Answer<Option<CellId>>,
+        621: ListCellStores by Gateway | Operator | Platform | TenantAdmin | Backup | Reader | Mover | Mirror => Answer<BTreeMap<CellId, StoreId>>,
         1725: CheckIsStaying by Operator | Platform | TenantAdmin => Outcome<()>,
         1730: AwaitArrival by Operator | Platform | TenantAdmin => Outcome<()>,
         1720: DeleteAndPurge by Operator | Platform => Outcome<()>,

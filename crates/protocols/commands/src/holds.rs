@@ -11,8 +11,9 @@ use weir_wire::{AdminError, refusal};
 use crate::checks::MAX_NAME_BYTES;
 use crate::scope::Scope;
 
-/// No command takes this as a hold's name, so none can place or release it.
-pub const SHIPMENT_HOLD: &str = "(backup)";
+/// No command takes these as a hold's name, so none can place or release them.
+pub const BACKUP_HOLD: &str = "(backup)";
+pub const MIRROR_HOLD: &str = "(mirror)";
 /// Each owner has this many to itself, so a tenant cannot keep an operator from placing one.
 const MAX_HOLDS_PER_OWNER: usize = 8;
 
@@ -33,7 +34,7 @@ pub enum HoldOwner {
     Operator,
     /// The admin of the tenant that has the volume.
     Tenant,
-    /// A backup that is under way. It ends with that, and nobody can release it.
+    /// A backup that is under way, or a mirror. It ends with that, and nobody can release it.
     Shipment(Gate<11>),
 }
 
@@ -91,7 +92,9 @@ impl Holds {
         if self.0.is_empty() {
             return Ok(());
         }
-        let remedy = if self.0.contains_key(SHIPMENT_HOLD) { "backup cancel" } else { "snapshot release" };
+        let remedies = [(MIRROR_HOLD, "mirror end"), (BACKUP_HOLD, "backup cancel")];
+        let remedy =
+            remedies.iter().find(|it| self.0.contains_key(it.0)).map_or("snapshot release", |it| it.1);
         let all = Vec::from_iter(self.0.iter().map(|(name, owner)| format!("the {owner}'s hold '{name}'")));
         let why = refusal!(
             SnapshotHeld,

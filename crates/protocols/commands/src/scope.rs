@@ -26,7 +26,7 @@ impl Scope {
     pub fn of(caller: Option<&Identity>) -> Self {
         match caller.map(|caller| (caller.role(), caller.name())) {
             Some((Role::TenantAdmin, tenant)) => Self::Tenant(tenant.into()),
-            Some((Role::Backup | Role::Reader, _)) => Self::Onlooker,
+            Some((Role::Backup | Role::Reader | Role::Mirror, _)) => Self::Onlooker,
             _ => Self::Everything,
         }
     }

@@ -5,11 +5,13 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
-use weir_core::{Policy, VolumeId, is_plain_name};
+use weir_core::{CellId, Policy, VolumeId, is_plain_name};
 use weir_host::bucket::Address;
 use weir_wire::{AdminError, refusal};
 
+use crate::copies::{CopyWork, Remote};
 use crate::holds::SnapshotIdentity;
+use crate::mirrors::{DescribeForMirror, Description, Letter, Reply};
 use crate::schedules::Plan;
 use crate::snapshots::parse_snapshot_name;
 
@@ -172,12 +174,15 @@ pub enum Kind {
     Restore,
     Verification,
     Deletion,
+    /// A snapshot of another cell or cluster is copied into a volume.
+    Copy,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShipmentReport {
     pub id: ShipmentId,
     pub kind: Kind,
+    /// For a copy these are the snapshot that it makes, and its remote if it has one.
     pub backup: String,
     pub target: String,
     /// The volume that is backed up or restored, under the name that it had at the start.
@@ -298,7 +303,26 @@ pub struct Finding {
     pub next: Option<String>,
 }
 
-/// A mover's only call. It renews its leases, says how far it is, and is held for a moment unless there is news.
+/// What a leader has a mover find out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// Without a selection, the target is tried.
+    Bucket(Target, Option<Selection>),
+    /// Without names, the remote is tried.
+    Volumes(Remote, DescribeForMirror),
+    /// It goes to that cell of each of the remotes, and one that knows the mirror replies.
+    Letter(Vec<Remote>, CellId, Letter),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Found {
+    Bucket(Finding),
+    Volumes(Description),
+    /// It has the name of the remote.
+    Reply(String, Reply),
+}
+
+/// A mover's only call for work. It renews its leases, says how far it is, and is held for a moment unless there is news.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClaimShipments {
     pub gate: Gate<11>,
@@ -309,7 +333,7 @@ pub struct ClaimShipments {
     pub reports: Vec<Report>,
     /// The inquiries that it has taken, each with its finding once there is one.
     #[serde(deserialize_with = "crate::bounded::list")]
-    pub findings: Vec<(u64, Option<Result<Finding, AdminError>>)>,
+    pub findings: Vec<(u64, Option<Result<Found, AdminError>>)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -318,6 +342,8 @@ pub struct Report {
     pub done_bytes: u64,
     /// All before this is durable, so a successor can go on from here.
     pub saved_bytes: u64,
+    /// What it has taken from its source under this lease.
+    pub read_bytes: u64,
     pub end: Option<Result<(), Setback>>,
 }
 
@@ -332,7 +358,8 @@ pub enum Setback {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Orders {
     pub assignments: Vec<Assignment>,
-    pub inquiries: Vec<(u64, Target, Option<Selection>)>,
+    /// The question is left out where the mover has taken it already.
+    pub inquiries: Vec<(u64, Option<Question>)>,
     /// How many of the cell's spindles it may keep busy. With none, there is nobody to hold back for.
     pub spindles: Option<f32>,
 }
@@ -350,12 +377,17 @@ impl Orders {
 pub struct Assignment {
     /// This is random, and another for each try.
     pub lease: u64,
-    pub target: Target,
     pub work: Work,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Work {
+    Bucket(Target, BucketWork),
+    Copy(CopyWork),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BucketWork {
     /// An export is anchored, so it leads to one snapshot or to none, whoever has the name.
     BackUp {
         backup: Backup,

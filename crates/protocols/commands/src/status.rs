@@ -11,6 +11,7 @@ use weir_wire::types::latency::Latencies;
 use weir_wire::types::{Counters, NodeLoad, NodeState};
 use weir_wire::{Subject, Warning, WarningCode};
 
+use crate::mirrors::MirrorsReport;
 use crate::shipments::BackupsReport;
 use crate::upgrade::UpgradeReport;
 use crate::volumes::Compression;
@@ -68,6 +69,8 @@ pub struct Status {
     pub deleted: DeletedReport,
     #[serde(default)]
     pub backups: Added<11, BackupsReport>,
+    #[serde(default)]
+    pub mirrors: Added<11, MirrorsReport>,
     pub extents: u64,
     pub gateways: Vec<String>,
     pub nodes: Vec<NodeReport>,

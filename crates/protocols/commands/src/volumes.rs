@@ -9,6 +9,7 @@ use weir_wire::types::usage::{Caps, Usage};
 use weir_wire::types::writers::{Attachment, AttachmentId, Attachments, export_name_of};
 
 use crate::checks::{check_names, check_size, check_tenant};
+use crate::copies::ClosedFor;
 use crate::seen::Seen;
 
 /// Creates all of the named volumes, or none of them.
@@ -71,8 +72,7 @@ pub struct VolumeReport {
     pub clear_bytes: Added<11, u64>,
     /// What compression makes of the live data that it and its snapshots keep.
     pub compression: Added<11, Compression>,
-    /// It is being restored, or its restore has failed.
-    pub is_unfinished: Added<11, ()>,
+    pub closed_for: Added<11, ClosedFor>,
 }
 
 impl VolumeReport {

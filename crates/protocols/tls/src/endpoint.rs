@@ -198,6 +198,7 @@ impl Tls for Endpoint {
                     | Role::TenantAdmin
                     | Role::Backup
                     | Role::Reader
+                    | Role::Mirror
             ) && tenants.get(&peer.identity).is_none_or(|known| peer.validity.until < known.until)
             {
                 tenants.insert(peer.identity.clone(), peer.validity);

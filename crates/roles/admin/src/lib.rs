@@ -20,6 +20,7 @@ pub mod ensure;
 pub mod extents;
 pub mod lookup;
 pub mod metadata;
+pub mod mirrors;
 pub mod nodes;
 mod page;
 pub mod phrase;

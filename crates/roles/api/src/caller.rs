@@ -99,7 +99,9 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
         let At(mut names) = At::<BTreeMap<String, String>>::from_request_parts(parts, state).await?;
         let name = match (names.remove("volume"), names.remove("snapshot")) {
             (Some(volume), Some(own)) => Some(format!("{volume}@{own}")),
-            (volume, _) => volume.or(names.remove("tenant")).or(names.remove("shipment")),
+            (volume, _) => {
+                volume.or(names.remove("tenant")).or(names.remove("shipment")).or(names.remove("mirror"))
+            }
         };
         let kind = if parts.method.is_safe() { Kind::Reading } else { Kind::Change(tag_in(&parts.headers)) };
         assert!(name.is_some() || parts.method.is_safe(), "the path of a change names its subject");

@@ -45,6 +45,7 @@ pub trait Sink {
 pub struct Progress {
     pub done_bytes: Cell<u64>,
     pub saved_bytes: Cell<u64>,
+    pub read_bytes: Cell<u64>,
 }
 
 /// The `range` begins with a section, or is empty. All of it is durable when this returns.
@@ -69,9 +70,8 @@ pub async fn copy(
         let (wanted, plan) = sink.plan(section, changed).await?;
         if !wanted.is_empty() {
             let parcel = source.read(section, &wanted).await?;
-            mover
-                .copied_bytes
-                .update(|sum| sum + parcel.values().map(|block| block.len() as u64).sum::<u64>());
+            let bytes = parcel.values().map(|block| block.len() as u64).sum::<u64>();
+            [&mover.copied_bytes, &progress.read_bytes].iter().for_each(|sum| sum.update(|sum| sum + bytes));
             sink.write(section, plan, parcel).await?;
         }
         Ok(section)

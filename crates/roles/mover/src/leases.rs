@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use futures::future::{Either, select};
 use weir_admin::Client;
-use weir_commands::shipments::{Assignment, ClaimShipments, Finding, Orders, Report};
+use weir_commands::shipments::{Assignment, ClaimShipments, Found, Orders, Report};
 use weir_core::compat::Gate;
 use weir_host::{Signal, Task};
 use weir_wire::{AdminError, ErrorCode};
@@ -27,7 +27,7 @@ struct Running<T> {
 #[derive(Default)]
 struct Desk {
     shipments: BTreeMap<u64, (Rc<Progress>, Running<Result<()>>)>,
-    inquiries: BTreeMap<u64, Running<std::result::Result<Finding, AdminError>>>,
+    inquiries: BTreeMap<u64, Running<std::result::Result<Found, AdminError>>>,
     pace: Rc<Pace>,
     /// Whether a task has ended since the last call was made.
     has_news: Rc<(Cell<bool>, Signal)>,
@@ -62,6 +62,7 @@ impl Desk {
             lease,
             done_bytes: progress.done_bytes.get(),
             saved_bytes: progress.saved_bytes.get(),
+            read_bytes: progress.read_bytes.get(),
             end: running.outcome.borrow().clone(),
         });
         ClaimShipments {
@@ -82,19 +83,18 @@ impl Desk {
         mover.shipments.update(|count| count + assignments.len() as u64 - self.shipments.len() as u64);
         let (mut shipments, mut open) =
             (std::mem::take(&mut self.shipments), std::mem::take(&mut self.inquiries));
-        for Assignment { lease, target, work } in assignments {
+        for Assignment { lease, work } in assignments {
             let running = shipments.remove(&lease).unwrap_or_else(|| {
                 let progress = Rc::<Progress>::default();
-                let work =
-                    shipment::carry_out(mover.clone(), self.pace.clone(), progress.clone(), target, work);
+                let work = shipment::carry_out(mover.clone(), self.pace.clone(), progress.clone(), work);
                 (progress, self.start(mover, work))
             });
             self.shipments.insert(lease, running);
         }
-        for (number, target, selection) in inquiries {
-            let start = || self.start(mover, shipment::look_into(mover.clone(), target, selection));
-            let running = open.remove(&number).unwrap_or_else(start);
-            self.inquiries.insert(number, running);
+        for (number, question) in inquiries {
+            let start = || Some(self.start(mover, shipment::answer(mover.clone(), question?)));
+            let running = open.remove(&number).or_else(start);
+            self.inquiries.extend(running.map(|it| (number, it)));
         }
     }
 

@@ -1,15 +1,17 @@
-//! The mover, which copies snapshots to buckets and back. It stores nothing, so it may be killed at any time.
+//! The mover, which copies snapshots to buckets and back, and to other cells and clusters. It stores nothing, so it may be killed at any time.
 //!
-//! It may touch controllers, one gateway as an NBD client, and buckets. It sees plain blocks and the keys of backups, but no node,
+//! It may touch controllers, gateways as an NBD client, and buckets. It sees plain blocks and the keys of backups, but no node,
 //! slot or key of a volume.
 //!
 //! [`leases`] asks each cell for work, and [`shipment`] does one piece of it. That [copies](copy) from a source to a sink. Each is
-//! a [`volume`] or a backup in a [`vault`].
+//! a [`volume`] or a backup in a [`vault`]. [`replica`] copies between volumes, and [`remotes`] reaches other clusters.
 
 mod copy;
 mod leases;
 mod mover;
 mod pace;
+mod remotes;
+mod replica;
 pub mod section;
 mod shipment;
 pub mod vault;
@@ -32,7 +34,7 @@ use crate::mover::{BETWEEN_TRIES, Mover};
 const SECTIONS_IN_MEMORY: usize = 16;
 
 pub async fn run(host: Host, config: Config, open_bucket: OpenBucket, monitor: Monitor) -> Infallible {
-    let client = Client::at(&host, &config.cluster);
+    let client = Rc::new(Client::at(&host, &config.cluster));
     let cells = loop {
         match client.cells().await {
             Ok(cells) => break cells,
@@ -40,10 +42,19 @@ pub async fn run(host: Host, config: Config, open_bucket: OpenBucket, monitor: M
         }
         host.sleep(BETWEEN_TRIES).await;
     };
-    let (sections, (answering_cells, shipments, copied_bytes)) =
+    let (sections, (remotes, answering_cells, shipments, copied_bytes)) =
         (Semaphore::new(SECTIONS_IN_MEMORY), Default::default());
-    let mover =
-        Rc::new(Mover { host, config, open_bucket, sections, answering_cells, shipments, copied_bytes });
+    let mover = Rc::new(Mover {
+        host,
+        client: client.clone(),
+        remotes,
+        config,
+        open_bucket,
+        sections,
+        answering_cells,
+        shipments,
+        copied_bytes,
+    });
     let watched = mover.clone();
     monitor.attach(move || HealthReport {
         not_ready_reason: (watched.answering_cells.get() == 0)

@@ -1,12 +1,16 @@
 //! What all of a mover's tasks share.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
+use weir_admin::Client;
 use weir_commands::shipments::Setback;
 use weir_host::Host;
 use weir_host::bucket::OpenBucket;
+
+use crate::remotes::Remotes;
 
 pub const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
@@ -24,6 +28,8 @@ pub struct Config {
 
 pub struct Mover {
     pub host: Host,
+    pub client: Rc<Client>,
+    pub remotes: Remotes,
     pub config: Config,
     pub open_bucket: OpenBucket,
     pub sections: Semaphore,

@@ -9,6 +9,8 @@ use weir_host::{Host, Instant};
 /// What a request is taken to cost a spindle.
 const SEEK_SECONDS: f32 = 0.008;
 const BYTES_PER_SECOND: f32 = 150e6;
+/// A spindle that takes a log spends this long on seeks, for each second in which it writes.
+const SEEKS_PER_STREAM: f32 = 1.15;
 /// Each read counts this much in the average of how quick reads are.
 const WEIGHT_OF_READ: f32 = 0.125;
 /// Time that has gone unused is made up for, this far back.
@@ -20,8 +22,10 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 pub enum Use {
     /// One that is answered sooner than a spindle could has come from flash, and costs only its time.
     Reading,
-    /// Flash answers it, and the spindles of all its copies pay later.
+    /// Flash answers it, and the spindles of all its copies pay later. They take a log in large pieces, however it was written.
     Writing { copies: u8 },
+    /// It stores next to nothing.
+    Trimming,
 }
 
 #[derive(Default)]
@@ -56,9 +60,11 @@ impl Pace {
         if *next > host.now() {
             host.sleep_until(*next).await;
         }
+        let bytes_seconds = seconds - SEEK_SECONDS;
         let times = match kind {
             Use::Reading => 1.0 - self.discount.get(),
-            Use::Writing { copies } => copies.into(),
+            Use::Writing { copies } => f32::from(copies) * bytes_seconds * (1.0 + SEEKS_PER_STREAM) / seconds,
+            Use::Trimming => 0.0,
         };
         let gap = Duration::try_from_secs_f32(seconds * times / spindles);
         let earliest = Instant(host.now().0.saturating_sub(CATCH_UP.as_nanos() as u64));

@@ -2,42 +2,56 @@
 
 use std::rc::Rc;
 
-use weir_commands::shipments::{Backup, Base, Finding, Selection, Setback, Target, Work};
+use weir_commands::shipments::{
+    Backup, Base, BucketWork, Finding, Found, Question, Selection, Setback, Target, Work,
+};
 use weir_wire::{AdminError, refusal};
 
 use crate::copy::{Nowhere, Progress, copy};
 use crate::mover::{Mover, Result};
-use crate::pace::{Pace, Use};
+use crate::pace::Pace;
+use crate::remotes;
+use crate::replica::replicate;
 use crate::section::SECTION_BYTES;
 use crate::vault::{Reader, Vault, Writer};
-use crate::volume::{Export, Snapshot};
+use crate::volume::{Export, Filling, Snapshot};
 
 fn vault_of(mover: &Mover, target: &Target) -> Result<Vault> {
     let bucket = (mover.open_bucket)(&target.address).map_err(|why| Setback::Passing(why.0))?;
     Ok(Vault::new(&mover.host, bucket, target.key))
 }
 
-pub async fn carry_out(
-    mover: Rc<Mover>,
-    pace: Rc<Pace>,
-    progress: Rc<Progress>,
-    target: Target,
-    work: Work,
+pub async fn carry_out(mover: Rc<Mover>, pace: Rc<Pace>, progress: Rc<Progress>, work: Work) -> Result<()> {
+    match work {
+        Work::Bucket(target, work) => use_bucket(&mover, &pace, &progress, &target, work).await,
+        Work::Copy(work) => replicate(&mover, &pace, &progress, work).await,
+    }
+}
+
+async fn use_bucket(
+    mover: &Mover,
+    pace: &Pace,
+    progress: &Progress,
+    target: &Target,
+    work: BucketWork,
 ) -> Result<()> {
-    let (mover, progress, vault) = (&*mover, &*progress, vault_of(&mover, &target)?);
+    let vault = vault_of(mover, target)?;
     vault.check_label().await?;
     match work {
-        Work::BackUp { backup, export, base } => {
-            back_up(mover, &pace, progress, &vault, &backup, &export, base).await
+        BucketWork::BackUp { backup, export, base } => {
+            back_up(mover, pace, progress, &vault, &backup, &export, base).await
         }
-        Work::Restore { backup, export, copies, from_bytes } => {
+        BucketWork::Restore { backup, export, copies, from_bytes } => {
             let (source, sink) = (
                 Reader::open(&vault, &backup).await?,
-                Export::open(mover, &pace, &export, Use::Writing { copies }).await?,
+                Filling {
+                    export: Export::open(&mover.host, &mover.config.nbd, pace, &export).await?,
+                    copies,
+                },
             );
             copy(mover, &source, &sink, from_bytes..backup.size_bytes, progress).await
         }
-        Work::Verify { backup, from_bytes } => {
+        BucketWork::Verify { backup, from_bytes } => {
             copy(
                 mover,
                 &Reader::open(&vault, &backup).await?,
@@ -47,7 +61,7 @@ pub async fn carry_out(
             )
             .await
         }
-        Work::Delete { name, place } => vault.delete(&name, place).await,
+        BucketWork::Delete { name, place } => vault.delete(&name, place).await,
     }
 }
 
@@ -62,7 +76,8 @@ async fn back_up(
 ) -> Result<()> {
     if let Some(sink) = Writer::begin(vault, backup, base.as_ref().map(|it| &it.backup)).await? {
         let base = base.as_ref().map(|it| (&*it.export, sink.inherited_sections()));
-        let source = Snapshot::open(mover, pace, export, backup.size_bytes, base).await?;
+        let source =
+            Snapshot::open(&mover.host, &mover.config.nbd, pace, export, backup.size_bytes, base).await?;
         copy(mover, &source, &sink, sink.first_section() * SECTION_BYTES..backup.size_bytes, progress)
             .await?;
         sink.commit().await?;
@@ -70,7 +85,20 @@ async fn back_up(
     vault.conclude(backup).await
 }
 
-pub async fn look_into(
+pub async fn answer(mover: Rc<Mover>, question: Question) -> std::result::Result<Found, AdminError> {
+    match question {
+        Question::Bucket(target, selection) => look_into(mover, target, selection).await.map(Found::Bucket),
+        Question::Volumes(remote, call) => {
+            remotes::describe(&mover.host, &mover.remotes, &remote, &call).await.map(Found::Volumes)
+        }
+        Question::Letter(to, cell, letter) => {
+            let (remote, reply) = remotes::deliver(&mover.host, &mover.remotes, &to, cell, &letter).await?;
+            Ok(Found::Reply(remote, reply))
+        }
+    }
+}
+
+async fn look_into(
     mover: Rc<Mover>,
     target: Target,
     selection: Option<Selection>,

@@ -1,4 +1,4 @@
-//! A snapshot as a source, and a new volume as a sink. Both are reached over NBD.
+//! A snapshot as a source, and an empty volume as a sink. Both are reached over NBD.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,7 +14,7 @@ use weir_wire::refusal;
 use weir_wire::types::writers::IN_BACKGROUND;
 
 use crate::copy::{Sink, Source};
-use crate::mover::{Mover, Result};
+use crate::mover::Result;
 use crate::pace::{Pace, Use};
 use crate::section::{BLOCK_BYTES, Blocks, Parcel, SECTION_BYTES, blocks_in};
 
@@ -30,7 +30,6 @@ pub struct Export<'a> {
     pace: &'a Pace,
     client: Client,
     in_flight: Semaphore,
-    kind: Use,
 }
 
 async fn answer<T>(
@@ -51,15 +50,46 @@ async fn answer<T>(
 }
 
 impl<'a> Export<'a> {
-    pub async fn open(mover: &'a Mover, pace: &'a Pace, export: &str, kind: Use) -> Result<Self> {
-        let client = answer(&mover.host, Client::connect(&mover.host, &mover.config.nbd, export)).await?;
-        Ok(Self {
-            host: &mover.host,
-            pace,
-            client,
-            in_flight: Semaphore::new(BYTES_IN_FLIGHT as usize),
-            kind,
-        })
+    pub async fn open(host: &'a Host, gateway: &str, pace: &'a Pace, export: &str) -> Result<Self> {
+        let client = answer(host, Client::connect(host, gateway, &[export, IN_BACKGROUND].concat())).await?;
+        Ok(Self { host, pace, client, in_flight: Semaphore::new(BYTES_IN_FLIGHT as usize) })
+    }
+
+    pub fn check_size(&self, size_bytes: u64) -> Result<()> {
+        let other = || {
+            Setback::Passing("a gateway serves the volume with another size than the controller has".into())
+        };
+        (self.client.size_bytes() == size_bytes).then_some(()).ok_or_else(other)
+    }
+
+    async fn data_in(&self, sections: Range<u64>) -> Result<Vec<Range<u64>>> {
+        answer(self.host, self.client.unless_zeros(self.bytes_of(sections))).await
+    }
+
+    /// Returns at least the blocks of the section that are not zeros.
+    pub async fn stored_in(&self, section: u64) -> Result<Blocks> {
+        Ok(Blocks::by_section(self.data_in(section..section + 1).await?).remove(&section).unwrap_or_default())
+    }
+
+    pub async fn read(&self, section: u64, blocks: &Blocks) -> Result<Parcel> {
+        let stored = self.stored_in(section).await?;
+        let mut parcel = Parcel::from_iter(blocks.iter().map(|block| (block, Bytes::new())));
+        let stored = blocks.iter().filter(|&block| stored.contains(block)).collect();
+        let read = |_, offset, bytes| self.client.read(offset, bytes);
+        for (run, mut data) in self.for_runs(Use::Reading, section, &stored, read).await? {
+            if data.len() < run.len() * BLOCK_BYTES {
+                let mut padded = BytesMut::from(data);
+                padded.resize(run.len() * BLOCK_BYTES, 0);
+                data = padded.freeze();
+            }
+            parcel.extend(run.zip(blocks_in(&data)));
+        }
+        Ok(parcel)
+    }
+
+    pub async fn trim(&self, section: u64, blocks: &Blocks) -> Result<()> {
+        let trim = |_, offset, bytes| self.client.zero(offset, bytes, false);
+        self.for_runs(Use::Trimming, section, blocks, trim).await.map(drop)
     }
 
     fn bytes_of(&self, sections: Range<u64>) -> Range<u64> {
@@ -69,6 +99,7 @@ impl<'a> Export<'a> {
     /// Makes a request for each run of the blocks, many at once. The last block of a volume may be a part of one.
     async fn for_runs<T, F>(
         &self,
+        kind: Use,
         section: u64,
         blocks: &Blocks,
         request: impl Fn(Range<u16>, u64, u32) -> F,
@@ -82,7 +113,7 @@ impl<'a> Export<'a> {
             let bytes = (end.min(self.client.size_bytes()) - start) as u32;
             let _room = self.in_flight.acquire_many(bytes.max(BYTES_IN_FLIGHT / REQUESTS_IN_FLIGHT)).await;
             let send = async || answer(self.host, request(run.clone(), start, bytes)).await;
-            self.pace.run(self.host, self.kind, bytes, send).await.map(|answer| (run, answer))
+            self.pace.run(self.host, kind, bytes, send).await.map(|answer| (run, answer))
         };
         stream::iter(blocks.runs(BLOCKS_PER_REQUEST))
             .map(&send)
@@ -92,8 +123,13 @@ impl<'a> Export<'a> {
     }
 }
 
-/// The volume is new, so it has zeros wherever nothing is written.
-impl Sink for Export<'_> {
+/// It writes no block of zeros, since the volume began with nothing else.
+pub struct Filling<'a> {
+    pub export: Export<'a>,
+    pub copies: u8,
+}
+
+impl Sink for Filling<'_> {
     type Plan = ();
 
     async fn plan(&self, _: u64, changed: Blocks) -> Result<(Blocks, ())> {
@@ -105,13 +141,13 @@ impl Sink for Export<'_> {
         let write = |run: Range<u16>, offset, bytes: u32| {
             let mut data = BytesMut::with_capacity(run.len() * BLOCK_BYTES);
             parcel.range(run).for_each(|(_, block)| data.extend_from_slice(block));
-            self.client.write(offset, data.freeze().slice(..bytes as usize))
+            self.export.client.write(offset, data.freeze().slice(..bytes as usize))
         };
-        self.for_runs(section, &blocks, write).await.map(drop)
+        self.export.for_runs(Use::Writing { copies: self.copies }, section, &blocks, write).await.map(drop)
     }
 
     async fn save(&self, _: u64) -> Result<()> {
-        answer(self.host, self.client.flush()).await
+        answer(self.export.host, self.export.client.flush()).await
     }
 }
 
@@ -119,34 +155,28 @@ pub struct Snapshot<'a> {
     export: Export<'a>,
     /// The comparison with the base, and how many sections the sink has from that.
     base: Option<(Client, u64)>,
+    /// In these sections all its data counts as changed.
+    pub whole: Range<u64>,
 }
 
 impl<'a> Snapshot<'a> {
     pub async fn open(
-        mover: &'a Mover,
+        host: &'a Host,
+        gateway: &str,
         pace: &'a Pace,
         name: &str,
         size_bytes: u64,
         base: Option<(&str, u64)>,
     ) -> Result<Self> {
-        let (host, export) =
-            (&mover.host, Export::open(mover, pace, &[name, IN_BACKGROUND].concat(), Use::Reading).await?);
-        if export.client.size_bytes() != size_bytes {
-            return Err(Setback::Passing(format!(
-                "the gateway serves {name} with another size than the controller has"
-            )));
-        }
+        let export = Export::open(host, gateway, pace, name).await?;
+        export.check_size(size_bytes)?;
         let base = match base {
             Some((base, sections @ 1..)) => {
-                Some((answer(host, Client::comparing(host, &mover.config.nbd, name, base)).await?, sections))
+                Some((answer(host, Client::comparing(host, gateway, name, base)).await?, sections))
             }
             _ => None,
         };
-        Ok(Self { export, base })
-    }
-
-    async fn data_in(&self, sections: Range<u64>) -> Result<Vec<Range<u64>>> {
-        answer(self.export.host, self.export.client.unless_zeros(self.export.bytes_of(sections))).await
+        Ok(Self { export, base, whole: 0..0 })
     }
 }
 
@@ -155,7 +185,11 @@ impl Source for Snapshot<'_> {
         let border =
             self.base.as_ref().map_or(0, |&(_, sections)| sections).clamp(sections.start, sections.end);
         let (compared, mut ranges) =
-            (self.export.bytes_of(sections.start..border), self.data_in(border..sections.end).await?);
+            (self.export.bytes_of(sections.start..border), self.export.data_in(border..sections.end).await?);
+        let whole = self.whole.start.max(sections.start)..self.whole.end.min(border);
+        if !whole.is_empty() {
+            ranges.extend(self.export.data_in(whole).await?);
+        }
         if let Some((base, _)) = &self.base {
             match answer(self.export.host, base.changed(compared.clone())).await {
                 // What the base has lost must not stop every later backup.
@@ -167,20 +201,6 @@ impl Source for Snapshot<'_> {
     }
 
     async fn read(&self, section: u64, blocks: &Blocks) -> Result<Parcel> {
-        let stored = Blocks::by_section(self.data_in(section..section + 1).await?)
-            .remove(&section)
-            .unwrap_or_default();
-        let mut parcel = Parcel::from_iter(blocks.iter().map(|block| (block, Bytes::new())));
-        let stored = blocks.iter().filter(|&block| stored.contains(block)).collect();
-        let read = |_, offset, bytes| self.export.client.read(offset, bytes);
-        for (run, mut data) in self.export.for_runs(section, &stored, read).await? {
-            if data.len() < run.len() * BLOCK_BYTES {
-                let mut padded = BytesMut::from(data);
-                padded.resize(run.len() * BLOCK_BYTES, 0);
-                data = padded.freeze();
-            }
-            parcel.extend(run.zip(blocks_in(&data)));
-        }
-        Ok(parcel)
+        self.export.read(section, blocks).await
     }
 }

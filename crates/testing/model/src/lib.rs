@@ -25,6 +25,7 @@
 //! [`grants`] has a grant that comes in pages.
 //! [`turns`] has a request through the API that its caller has given up.
 //! [`vault`] has backups that are written and deleted in one bucket at once.
+//! [`mirrors`] has which of two sites may write.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
 pub mod commits;
@@ -35,6 +36,7 @@ mod cut;
 pub mod fences;
 pub mod grants;
 pub mod leases;
+pub mod mirrors;
 pub mod nvme_hosts;
 pub mod recorders;
 pub mod running_ahead;

@@ -22,6 +22,7 @@
 //! | No accepted command takes promised room, and every accepted job ends | [`run_with_promised_room`] |
 //! | Volumes that rest between writes are refused no overwrite, however small the nodes' tables | [`run_resting`] |
 //! | A restored volume is exactly one snapshot of its source, whatever dies or is deleted meanwhile | [`backups::run_with_backups`] |
+//! | A promoted mirror is its source at one instant, and a switchover or a failback loses nothing | [`mirrors::run_with_mirrors`] |
 //! | Requests are answered soon after the last fault | `check::liveness` |
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
 
@@ -37,6 +38,7 @@ mod full;
 mod guest;
 mod history;
 mod lifelike;
+pub mod mirrors;
 mod nemesis;
 mod outages;
 mod promised_room;

@@ -112,6 +112,9 @@ struct Kind {
     /// Backups are made, restored and deleted at once, while every process dies and the bucket fails.
     #[arg(long, group = "twist")]
     backups: bool,
+    /// A VM goes back and forth between two sites, while every process of both dies.
+    #[arg(long, group = "twist")]
+    mirrors: bool,
 }
 
 impl Kind {
@@ -120,6 +123,7 @@ impl Kind {
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
             _ if self.backups => weir_sim::backups::run_with_backups(seed),
+            _ if self.mirrors => weir_sim::mirrors::run_with_mirrors(seed),
             _ if self.resting => weir_sim::run_resting(seed),
             _ if self.commands => println!("{:?}", weir_sim::run_with_commands(seed)),
             _ if self.lifelike => println!("{:?}", weir_sim::run_lifelike(seed)),
@@ -147,6 +151,7 @@ impl Kind {
             (self.snapshots, "--snapshots"),
             (self.full, "--full"),
             (self.backups, "--backups"),
+            (self.mirrors, "--mirrors"),
             (self.resting, "--resting"),
             (self.commands, "--commands"),
             (self.lifelike, "--lifelike"),

@@ -368,6 +368,7 @@ pub(crate) fn random_conditions(rng: &mut SmallRng) -> Conditions {
     let network = Latency::between(micros(20), micros(rng.one_of([100, 2000])));
     let disk = Latency::between(micros(5), micros(rng.one_of([100, 5000])));
     Conditions {
+        knows_time_of_day: false,
         network_latency: network.with_spikes(rng.one_of([0.0, 0.01]), Duration::from_millis(60)),
         disk_latency: disk.with_spikes(rng.one_of([0.0, 0.01]), Duration::from_millis(200)),
         socket_buffer_bytes: rng.one_of([16 << 10, 256 << 10, 4 << 20]),

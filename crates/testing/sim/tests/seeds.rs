@@ -54,6 +54,14 @@ fn every_restored_volume_is_one_snapshot_of_its_source() {
 }
 
 #[test]
+fn every_promoted_mirror_is_its_source_at_one_instant() {
+    for seed in drawn(0..8) {
+        let outcome = std::panic::catch_unwind(|| weir_sim::mirrors::run_with_mirrors(seed));
+        assert!(outcome.is_ok(), "replay with: {} --mirrors", replay_command(seed));
+    }
+}
+
+#[test]
 fn clusters_with_sectors_that_give_read_errors_keep_every_promise() {
     for seed in drawn(0..10) {
         let report = std::panic::catch_unwind(|| weir_sim::run_with_bad_sectors(seed));

@@ -28,6 +28,8 @@ pub struct Conditions {
     /// How often a thread that asks whether it [is behind](weir_host::Platform::is_behind) falls behind for some milliseconds.
     pub falling_behind_rate: f64,
     /// How many cores each machine says that it has.
+    /// Otherwise no machine's time of day has been set.
+    pub knows_time_of_day: bool,
     pub cores: usize,
     /// The processor time that a thread is told each of its polls has taken. No time passes for it.
     pub poll_cost: Duration,
@@ -48,6 +50,7 @@ impl Default for Conditions {
             overtake_rate: 0.0,
             buggify_rate: 0.0,
             falling_behind_rate: 0.0,
+            knows_time_of_day: false,
             cores: 8,
             poll_cost: Duration::ZERO,
             max_drift_ppm: 200,

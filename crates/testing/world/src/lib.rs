@@ -54,6 +54,8 @@ pub struct World {
     kernel: Rc<Kernel>,
     net: Rc<Net>,
     observer: Process,
+    /// The names and addresses of a further site have this in front.
+    site: Rc<str>,
 }
 
 impl World {
@@ -63,8 +65,25 @@ impl World {
         let kernel = Rc::new(Kernel::new(seed.wrapping_add(shift)));
         trace::follow(&kernel);
         let net = Rc::new(Net::new(kernel.clone()));
-        let observer = Process::start(&kernel, &net, OBSERVER, Clock::default());
-        Self { kernel, net, observer }
+        let observer = Process::start(&kernel, &net, &"".into(), OBSERVER, Clock::default());
+        Self { kernel, net, observer, site: "".into() }
+    }
+
+    /// Returns the same world as seen from a further site, whose machines may have the same names as others. Any process reaches
+    /// them as `NAME/HOST:PORT`, and those of the first site as `/HOST:PORT`.
+    pub fn further_site(&self, name: &str) -> Self {
+        let (kernel, net, site) = (self.kernel.clone(), self.net.clone(), format!("{name}/").into());
+        let observer = Process::start(&kernel, &net, &site, OBSERVER, Clock::default());
+        Self { kernel, net, observer, site }
+    }
+
+    /// Returns the address by which every site reaches one of this site.
+    pub fn shared_address(&self, address: &str) -> String {
+        format!("{}/{address}", self.site.trim_end_matches('/'))
+    }
+
+    fn full(&self, name: &str) -> String {
+        process::full_name(&self.site, name)
     }
 
     /// Returns the host of the test itself: a process named `test`, whose clock tells the true time.
@@ -78,7 +97,7 @@ impl World {
     }
 
     pub fn start_with_clock(&self, name: &str, clock: Clock) -> Process {
-        Process::start(&self.kernel, &self.net, name, clock)
+        Process::start(&self.kernel, &self.net, &self.site, name, clock)
     }
 
     /// Returns an empty set of block devices for one machine. They outlive the processes that open them.
@@ -136,29 +155,29 @@ impl World {
     }
 
     pub fn partition_one_way(&self, from: &str, to: &str) {
-        self.net.cut(Some(from), Some(to));
+        self.net.cut(Some(&self.full(from)), Some(&self.full(to)));
     }
 
     /// Has what one machine sends to another trickle in, with up to `gap` between the segments of each connection, until
     /// [`World::heal`]. A hang-up waits behind the rest.
     pub fn slow_down(&self, from: &str, to: &str, gap: Duration) {
-        self.net.slow_down(from, to, gap);
+        self.net.slow_down(&self.full(from), &self.full(to), gap);
     }
 
     /// Has a link drop large packets in one direction, as a wrong MTU does, until [`World::heal`].
     pub fn drop_large_packets(&self, from: &str, to: &str) {
-        self.net.drop_large_packets(from, to);
+        self.net.drop_large_packets(&self.full(from), &self.full(to));
     }
 
     /// Partitions a machine from all others.
     pub fn isolate(&self, name: &str) {
-        self.net.cut(Some(name), None);
-        self.net.cut(None, Some(name));
+        self.net.cut(Some(&self.full(name)), None);
+        self.net.cut(None, Some(&self.full(name)));
     }
 
     /// From now on, all that a machine sends and receives shares one queue, except its traffic with the test.
     pub fn narrow(&self, name: &str, bytes_per_second: u32) {
-        self.net.narrow(name, bytes_per_second);
+        self.net.narrow(&self.full(name), bytes_per_second);
     }
 
     /// Ends all partitions. What they held up arrives a little later.
@@ -168,7 +187,7 @@ impl World {
 
     /// Partitions as [`World::partition_one_way`] does, except that [`World::heal`] does not end it.
     pub fn sever(&self, from: &str, to: &str) {
-        self.net.sever(from, to);
+        self.net.sever(&self.full(from), &self.full(to));
     }
 
     /// Undoes every [`World::sever`].
@@ -178,18 +197,20 @@ impl World {
 
     /// Returns the machines to which this one has connections open that it made.
     pub fn callees_of(&self, name: &str) -> BTreeSet<String> {
-        self.net.callees_of(name)
+        self.net.callees_of(&self.full(name))
     }
 
     /// Resets every connection of a machine, losing some of what was on its way.
     pub fn reset_connections(&self, name: &str) {
-        self.net.reset_connections(name);
+        self.net.reset_connections(&self.full(name));
     }
 }
 
 impl Drop for World {
     fn drop(&mut self) {
-        self.kernel.shut_down();
-        self.net.shut_down();
+        if self.site.is_empty() {
+            self.kernel.shut_down();
+            self.net.shut_down();
+        }
     }
 }

@@ -23,6 +23,7 @@ struct Simulated {
     kernel: Rc<Kernel>,
     net: Rc<Net>,
     group: Rc<Group>,
+    site: Rc<str>,
     clock: Clock,
     drives: RefCell<Vec<Drives>>,
     /// The process's threads other than the first.
@@ -35,14 +36,26 @@ struct Thread {
     group: Rc<Group>,
 }
 
+/// Returns the name of a machine or an address among those of all sites.
+pub(crate) fn full_name(site: &str, name: &str) -> String {
+    if name.contains('/') { name.trim_start_matches('/').into() } else { [site, name].concat() }
+}
+
 impl Process {
-    pub(crate) fn start(kernel: &Rc<Kernel>, net: &Rc<Net>, name: &str, clock: Clock) -> Self {
-        net.power_on(name);
-        let group = Rc::new(Group::new(name));
+    pub(crate) fn start(
+        kernel: &Rc<Kernel>,
+        net: &Rc<Net>,
+        site: &Rc<str>,
+        name: &str,
+        clock: Clock,
+    ) -> Self {
+        let group = Rc::new(Group::new(&[site, name].concat()));
+        net.power_on(&group.name);
         Self(Rc::new(Simulated {
             kernel: kernel.clone(),
             net: net.clone(),
             group,
+            site: site.clone(),
             clock,
             drives: RefCell::default(),
             threads: RefCell::default(),
@@ -50,7 +63,7 @@ impl Process {
     }
 
     pub fn name(&self) -> &str {
-        &self.0.group.name
+        &self.0.group.name[self.0.site.len()..]
     }
 
     pub fn host(&self) -> Host {
@@ -105,14 +118,14 @@ impl Process {
     /// Cuts the machine's power. Peers hear nothing until the machine starts again. Unsynced writes are lost, kept or
     /// torn, even if the process had crashed already.
     pub fn lose_power(&self) {
-        self.0.net.power_off(self.name());
+        self.0.net.power_off(&self.0.group.name);
         self.become_if_alive(RunState::LostPower);
         self.0.drives.borrow().iter().for_each(Drives::lose_power);
     }
 
     fn become_if_alive(&self, run_state: RunState) {
         if self.is_alive() {
-            tracing::info!("{} is now {run_state:?}", self.name());
+            tracing::info!("{} is now {run_state:?}", self.0.group.name);
             self.0.kernel.set_run_state(&self.0.group, run_state);
             let threads = self.0.threads.borrow().clone();
             threads.iter().for_each(|thread| self.0.kernel.set_run_state(thread, run_state));
@@ -162,6 +175,15 @@ impl Platform for Thread {
         self.process.kernel.step.get()
     }
 
+    fn unix_time(&self) -> Duration {
+        let (kernel, at_start) = (&self.process.kernel, Duration::from_secs(1_800_000_000));
+        if kernel.conditions.borrow().knows_time_of_day {
+            at_start + (kernel.now() - Instant(0))
+        } else {
+            Duration::ZERO
+        }
+    }
+
     fn cores(&self) -> usize {
         self.process.kernel.conditions.borrow().cores
     }
@@ -207,10 +229,15 @@ impl Network for Thread {
     }
 
     fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
-        Box::pin(self.process.net.clone().connect(self.process.group.clone(), address.into()))
+        Box::pin(
+            self.process
+                .net
+                .clone()
+                .connect(self.process.group.clone(), full_name(&self.process.site, address)),
+        )
     }
 
     fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        self.process.net.listen(&self.process.group, address)
+        self.process.net.listen(&self.process.group, &full_name(&self.process.site, address))
     }
 }

@@ -44,7 +44,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Issue {
     /// For a server: controller (for a directory too), node, gateway, etcd, api or mover. For a client: operator, platform,
-    /// tenant-admin, backup, reader, hypervisor or tenant
+    /// tenant-admin, backup, mirror, reader, hypervisor or tenant
     role: Role,
     /// The process's --name, the tenant's name (for a tenant-admin too), or who the holder is
     name: String,

@@ -41,7 +41,7 @@ pub fn secure(host: &Host, directory: &Path, kept: Option<KeptLists>) -> Result<
 }
 
 /// Reads all but the revocations.
-fn read_own(directory: &Path) -> Result<Credentials> {
+pub fn read_own(directory: &Path) -> Result<Credentials> {
     Ok(Credentials {
         authorities: read(directory, AUTHORITY_CERTIFICATE)?,
         revocations: None,
@@ -50,7 +50,7 @@ fn read_own(directory: &Path) -> Result<Credentials> {
     })
 }
 
-fn read_revocations(directory: &Path) -> Result<Option<String>> {
+pub fn read_revocations(directory: &Path) -> Result<Option<String>> {
     directory.join(REVOCATIONS).exists().then(|| read(directory, REVOCATIONS)).transpose()
 }
 

@@ -14,6 +14,7 @@ use crate::authority::AuthorityDirectory;
 use crate::credentials;
 
 const LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
+const MIRROR: &str = "mirror";
 const OPERATOR: &str = "operator";
 
 impl Manifest {
@@ -31,6 +32,16 @@ impl Manifest {
             Some(directory) => credentials::secure(host, &directory, None),
             None => Ok(host.clone()),
         }
+    }
+
+    /// Returns the credentials with which other local clusters mirror this one's volumes. They are issued when first wanted.
+    pub fn credentials_for_mirrors(&self) -> Result<Option<PathBuf>> {
+        let Some(directory) = self.credentials_of(MIRROR) else { return Ok(None) };
+        if !credentials::are_in(&directory) {
+            let authority = AuthorityDirectory::open(&directory.with_file_name("ca"))?;
+            authority.issue(&Identity::new(Role::Mirror, MIRROR)?, &[], LIFETIME, &directory)?;
+        }
+        Ok(Some(directory))
     }
 
     /// Issues whichever credentials are missing.

@@ -14,6 +14,7 @@ const STATES: [(NodeState, &str); 3] =
 
 pub fn report(metrics: &mut MetricSet, status: &Status) {
     let backups = status.backups.get().copied().unwrap_or_default();
+    let mirrors = status.mirrors.get().copied().unwrap_or_default();
     let plain = [
         ("degraded_bytes", "Data that lacks its full redundancy.", status.degraded_bytes),
         (
@@ -56,7 +57,7 @@ pub fn report(metrics: &mut MetricSet, status: &Status) {
         ("movers", "Movers that are asking for work.", backups.movers),
         (
             "shipments",
-            "Backups, restores, verifications and deletions that have not ended.",
+            "Backups, restores, verifications, deletions and copies that have not ended.",
             backups.shipments,
         ),
         ("backup_schedules", "Schedules of backups.", backups.schedules),
@@ -65,6 +66,13 @@ pub fn report(metrics: &mut MetricSet, status: &Status) {
             "oldest_backup_age_seconds",
             "The highest age of any schedule's newest backup.",
             backups.oldest_seconds,
+        ),
+        ("mirrors", "Mirrors, whichever site is their primary.", mirrors.mirrors),
+        ("overdue_mirrors", "Mirrors whose lag is above their RPO.", mirrors.overdue),
+        (
+            "longest_mirror_lag_seconds",
+            "The highest age of any mirror's newest whole state.",
+            mirrors.longest_lag_seconds,
         ),
         ("extents", "Extents.", status.extents),
         ("gateways", "Gateways that are renewing their leases.", status.gateways.len() as u64),

@@ -60,7 +60,7 @@ weir_rpc::service! {
         301: Ping by Controller => Answer<()>,
         302: Hello by Node as name => (),
         303: ReportExpiries by Node | Gateway | Controller | Api | Mover as name => Answer<()>,
-        1040: GetReadiness by Node | Gateway | Controller | Operator | Platform | TenantAdmin | Backup | Reader | Api | Mover => Readiness,
+        1040: GetReadiness by Node | Gateway | Controller | Operator | Platform | TenantAdmin | Backup | Reader | Api | Mover | Mirror => Readiness,
         1041: ReportSpares by Node | Gateway | Controller as name => Answer<()>,
         1760: Remind by Controller => Answer<Option<Reminded>>,
         2680: ShowRootKeys by Controller => Answer<()>,

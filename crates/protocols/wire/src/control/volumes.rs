@@ -51,8 +51,8 @@ pub struct LookedUp {
     /// The token's term has saved nothing, so a store that lacks this version may give the same tokens again.
     pub unsaved_version: Added<10, MetadataVersion>,
     pub anchor: Added<11, (VolumeId, StoreId)>,
-    /// Its restore is not whole, so only the mover's attachment may open it.
-    pub is_unfinished: Added<11, ()>,
+    /// It is closed, so only a mover's attachment may open it.
+    pub is_closed: Added<11, ()>,
 }
 
 /// Whether a volume's owner must [hear of](crate::forward::Operation::Open) a new connection that may write, before its

@@ -47,7 +47,7 @@ pub struct Restore {
 
 impl Client {
     /// Every cell has every target, so the first that answers will do.
-    async fn any_cell(&self) -> Result<&Client> {
+    pub(crate) async fn any_cell(&self) -> Result<&Client> {
         let (cells, mut silence) = (self.own_cells().await?, None);
         for cell in cells {
             match cell.gate_of_version_11().await {
@@ -170,7 +170,9 @@ impl Client {
         };
         creation.check()?;
         if cell.is_none() && self.cells().await?.len() > 1 {
-            creation.cell = Some(self.cell_for_restore(id, policy).await?);
+            creation.cell = Some(
+                self.roomiest_cell(policy, async |cell| Ok(cell.shipment_here(id).await?.is_some())).await?,
+            );
         }
         let cell = self.cell_numbered(creation.cell.unwrap_or_default()).await?;
         // The cell must know of the restore first, so that it marks the volume in the step that creates it.
@@ -188,13 +190,14 @@ impl Client {
     }
 
     /// A repeat goes where the first try went.
-    async fn cell_for_restore(&self, id: ShipmentId, policy: Policy) -> Result<CellId> {
+    pub(crate) async fn roomiest_cell(
+        &self,
+        policy: Policy,
+        has_first_try: impl AsyncFn(&Client) -> Result<bool>,
+    ) -> Result<CellId> {
         let look = async |cell: &Client| {
             let free_bytes = cell.ask(&weir_commands::admin::GetStatus).await?.free_bytes;
-            Ok((
-                cell.shipment_here(id).await?.is_some(),
-                free_bytes.get(&policy.copies().to_string()).copied(),
-            ))
+            Ok((has_first_try(cell).await?, free_bytes.get(&policy.copies().to_string()).copied()))
         };
         let looks: Vec<Result<_>> =
             futures::future::join_all(self.own_cells().await?.into_iter().map(look)).await;

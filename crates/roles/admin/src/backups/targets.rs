@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use weir_commands::shipments::{
-    AddTarget, Finding, ListTargets, RemoveTarget, Target, TargetReport, TryTarget,
-};
+use weir_commands::shipments::{AddTarget, ListTargets, RemoveTarget, Target, TargetReport, TryTarget};
 use weir_rpc::Call;
 use weir_wire::refusal;
 use weir_wire::types::Outcome;
@@ -16,17 +14,14 @@ const FOUND_WITHIN: Duration = Duration::from_secs(600);
 
 impl Client {
     /// The leader holds each call for a moment.
-    pub(super) async fn until_found(
-        &self,
-        call: &impl Call<Reply = Outcome<Option<Finding>>>,
-    ) -> Result<Finding> {
+    pub(crate) async fn until_found<T>(&self, call: &impl Call<Reply = Outcome<Option<T>>>) -> Result<T> {
         let deadline = self.host().now() + FOUND_WITHIN;
         while self.host().now() < deadline && self.is_wanted() {
             if let Some(finding) = self.ask(call).await?? {
                 return Ok(finding);
             }
         }
-        Err(refusal!(BucketUnavailable, "the bucket has given no answer in time"))
+        Err(refusal!(BucketUnavailable, "the bucket or the remote has given no answer in time"))
     }
 
     /// A mover tries it first. If this fails halfway, a repeat adds it to the other cells.

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use weir_commands::admin::ListClients;
+use weir_commands::copies::ClosedFor;
 use weir_commands::pages::{ListVolumePage, Window};
 use weir_commands::volumes::{Compression, VolumeReport};
 use weir_core::compat::Gate;
@@ -75,7 +76,7 @@ pub struct Volume {
     pub inherited_bytes: u64,
     pub flattening: bool,
     /// It is being restored, or its restore has failed. Nobody can use it.
-    pub unfinished: bool,
+    pub closed_for: Option<ClosedFor>,
     pub converting_bytes: u64,
     /// How much of what it and its snapshots can refer to is not encrypted yet. It is null if its cell does not encrypt.
     pub clear_bytes: Option<u64>,
@@ -156,7 +157,7 @@ impl Volume {
                 .and_then(|runs| runs.checked_div(report.stored_bytes.div_ceil(1 << 20)))
                 .map(|runs| runs.min(256)),
             origin: report.origin,
-            unfinished: report.is_unfinished.get().is_some(),
+            closed_for: report.closed_for.get().copied(),
             inherited_bytes: report.inherited_bytes,
             flattening: report.info.is_flattening,
             converting_bytes: report.converting_bytes,

@@ -93,7 +93,7 @@ pub async fn list_backups(
 #[derive(Serialize, ToSchema)]
 pub struct Shipment {
     id: String,
-    /// One of `backup`, `restore`, `verification` and `deletion`.
+    /// One of `backup`, `restore`, `verification`, `deletion` and `copy`.
     #[schema(value_type = String)]
     kind: Kind,
     backup: String,
@@ -172,7 +172,7 @@ pub struct NewRestore {
 
 /// Make a new volume from a backup
 ///
-/// The volume is `unfinished`, and cannot be used, until the shipment is done. `request` is as for a backup.
+/// The volume is closed, and cannot be used, until the shipment is done. `request` is as for a backup.
 #[utoipa::path(put, path = "/v1/volumes/{volume}/restores/{request}", params(("volume" = Name, Path), ("request" = Name, Path)),
     request_body = NewRestore, responses((status = 202, description = "It has been started.", body = Shipment)))]
 pub async fn restore_backup(

@@ -4,6 +4,7 @@ mod attachments;
 mod backups;
 mod cluster;
 mod holds;
+mod mirrors;
 mod schedules;
 mod settings;
 mod snapshots;
@@ -52,6 +53,10 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(backups::get_shipment, backups::cancel_shipment))
         .routes(routes!(backups::list_backup_schedules))
         .routes(routes!(backups::set_backup_schedule, backups::remove_backup_schedule))
+        .routes(routes!(mirrors::list_mirrors))
+        .routes(routes!(mirrors::create_mirror))
+        .routes(routes!(mirrors::get_mirror, mirrors::end_mirror))
+        .routes(routes!(mirrors::set_mirror_role))
         .routes(routes!(snapshots::roll_back))
         .routes(routes!(attachments::get_attachment, attachments::attach, attachments::detach))
         .routes(routes!(attachments::detach_all))

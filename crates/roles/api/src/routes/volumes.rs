@@ -51,8 +51,9 @@ pub struct Volume {
     origin: Option<String>,
     /// How many snapshots it has.
     snapshots: u64,
-    /// It is being restored, or its restore has failed. Nobody can use it.
-    unfinished: bool,
+    /// Why nobody can use it: `restore` until that is whole, or `mirror` while this site is not the primary.
+    #[schema(required)]
+    closed_for: Option<String>,
     attachments: Vec<Attachment>,
     /// This rises with each change that is made to the attachments, and with each detach.
     attachments_revision: u64,
@@ -82,7 +83,7 @@ impl From<volumes::Volume> for Volume {
             reserved_bytes: it.reserved_bytes,
             origin: it.origin,
             snapshots: it.snapshots,
-            unfinished: it.unfinished,
+            closed_for: it.closed_for.map(|it| it.name().into()),
             attachments_revision: it.attachments_revision,
             settings_revision: it.settings_revision,
         }

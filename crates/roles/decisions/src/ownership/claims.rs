@@ -8,7 +8,7 @@ use weir_host::Instant;
 use weir_wire::control::{
     AskForHandOver, Claim, Claimed, LookedUp, Lookup, Notification, Refusal, Release, Standing,
 };
-use weir_wire::types::writers::Attachment;
+use weir_wire::types::writers::{Attachment, WriteRefusal};
 
 use super::fences::FORMER_OWNERS;
 use super::{Sessions, Volumes};
@@ -46,7 +46,7 @@ impl Volumes {
             true => Standing::MayBeWrittenIn(record.epoch),
             false => Standing::NoWriterBefore(Epoch(record.epoch.0 + 1)),
         };
-        let (standing, is_unfinished) = (Added::always(standing), record.is_unfinished);
+        let (standing, is_closed) = (Added::always(standing), record.closed.map(drop));
         self.note_lookup(info.id);
         let volume = self.volume_mut(info.id);
         (volume.looked_up_at, volume.unused_since) = (Some(cx.now), None);
@@ -56,7 +56,7 @@ impl Volumes {
             attachments,
             standing,
             is_name_checked,
-            is_unfinished,
+            is_closed,
             fencing_token,
             unsaved_version: Added::default(),
             anchor: Added::default(),
@@ -127,6 +127,9 @@ impl Volumes {
         let VolumeRecord { epoch, ref writers, ref info, .. } = volume.record;
         let writer =
             claim.writer.filter(|writer| !info.is_snapshot && (!info.shared || writer.attachment.is_some()));
+        if volume.record.closed.get().is_some() && claim.writer.is_some_and(|it| it.attachment.is_none()) {
+            return ClaimDecision::Answer(Claimed::Refused(WriteRefusal::Superseded));
+        }
         let needs_ownership = writer.is_some() && !info.shared;
         let (gateway, next_fencing_token) = (&sessions[&session].record.name, self.next_fencing_token(cx));
         let target = writers

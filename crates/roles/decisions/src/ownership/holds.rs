@@ -1,6 +1,6 @@
-//! Keeps held snapshots from being deleted. `journal/shipping.md` has the design.
+//! Keeps held snapshots from being deleted, and stores their identities. `journal/shipping.md` has the design.
 
-use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner, Holds, SHIPMENT_HOLD, check_hold_name};
+use weir_commands::holds::{ChangeHold, HoldAction, HoldOwner, Holds, SnapshotIdentity, check_hold_name};
 use weir_commands::snapshots::is_passing;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
@@ -32,14 +32,33 @@ impl Volumes {
         Ok(())
     }
 
-    pub fn hold_for_shipment(&mut self, cx: &mut Context, gate: Gate<11>, id: VolumeId, is_held: bool) {
+    pub fn hold_for_shipment(
+        &mut self,
+        cx: &mut Context,
+        gate: Gate<11>,
+        id: VolumeId,
+        hold: &str,
+        is_held: bool,
+    ) {
         let record = &mut self.volume_mut(id).record;
         let mut holds = record.holds.get().cloned().unwrap_or_default();
         match is_held {
-            true => holds.0.insert(SHIPMENT_HOLD.into(), HoldOwner::Shipment(gate)),
-            false => holds.0.remove(SHIPMENT_HOLD),
+            true => holds.0.insert(hold.into(), HoldOwner::Shipment(gate)),
+            false => holds.0.remove(hold),
         };
         record.holds = Added::new(gate, holds);
+        self.save_volume(cx, id);
+    }
+
+    pub fn set_identity(&mut self, cx: &mut Context, id: VolumeId, identity: Added<11, SnapshotIdentity>) {
+        let before = std::mem::replace(&mut self.volume_mut(id).record.identity, identity);
+        assert!(before.get().is_none(), "snapshot {id} is given a second identity");
+        self.save_volume(cx, id);
+    }
+
+    /// Call this in the step that lists the snapshot, so that nobody has seen the identity of its cut.
+    pub fn mark_as_copy(&mut self, cx: &mut Context, gate: Gate<11>, id: VolumeId, of: SnapshotIdentity) {
+        self.volume_mut(id).record.identity = Added::new(gate, of);
         self.save_volume(cx, id);
     }
 

@@ -41,7 +41,8 @@ impl Volumes {
         check_size(size_bytes)?;
         self.check_keeps_tenant(&name)?;
         self.check_seen(&seen, [&*name])?;
-        let info = &self[self.find(&name)?].record.info;
+        let record @ VolumeRecord { info, .. } = &self[self.find(&name)?].record;
+        record.check_is_open()?;
         tenants.check_quota(
             self,
             info.tenant.as_deref(),

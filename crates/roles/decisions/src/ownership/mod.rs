@@ -7,6 +7,7 @@ mod canvass;
 mod claims;
 mod claims_ahead;
 mod client_polls;
+mod closing;
 mod credits;
 mod evictions;
 mod fences;

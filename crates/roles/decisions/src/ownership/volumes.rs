@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index};
 
-use weir_commands::holds::SnapshotIdentity;
 use weir_commands::pages::Window;
 use weir_commands::seen::{Bearer, Seen, check_seen};
 use weir_commands::snapshots::{RollbackTarget, volume_name_of};
@@ -104,6 +103,8 @@ pub struct Volumes {
     pub(super) all: BTreeMap<VolumeId, Volume>,
     by_name: BTreeMap<String, VolumeId>,
     snapshots_by_name: BTreeMap<String, VolumeId>,
+    /// The listed volumes that have been rolled back.
+    by_first_id: BTreeMap<VolumeId, VolumeId>,
     /// The names of the volumes whose largest snapshot may have changed.
     with_unmeasured_snapshots: BTreeSet<String>,
     /// The volumes that have schedules, deleted ones too.
@@ -159,11 +160,13 @@ impl Volumes {
         check_seen(seen, names.into_iter(), |name| Some(Bearer::Volume(self.named(name)?.record.info.id)))
     }
 
-    /// Returns the present name of the volume or the snapshot with that lasting identifier.
+    /// Returns the listed volume or snapshot with that lasting identifier.
+    pub fn lasting(&self, id: VolumeId) -> Option<&VolumeRecord> {
+        Some(&self.get(*self.by_first_id.get(&id).unwrap_or(&id))?.record).filter(|it| it.is_listed)
+    }
+
     pub fn name_of(&self, lasting_id: VolumeId) -> Option<String> {
-        let rolled_back = || self.listed_heads().find(|it| it.record.first_id.get() == Some(&lasting_id));
-        let found = self.get(lasting_id).filter(|it| it.record.is_listed).or_else(rolled_back);
-        found.map(|it| it.record.info.name.clone())
+        self.lasting(lasting_id).map(|it| it.info.name.clone())
     }
 
     pub fn find_snapshot(&self, name: &str) -> Result<VolumeId, AdminError> {
@@ -235,8 +238,10 @@ impl Volumes {
         let names = if record.info.is_snapshot { &mut self.snapshots_by_name } else { &mut self.by_name };
         if is_listed {
             names.insert(record.info.name.clone(), id);
+            self.by_first_id.extend(record.first_id.get().map(|&first| (first, id)));
         } else if names.get(&record.info.name) == Some(&id) {
             names.remove(&record.info.name);
+            self.by_first_id.remove(&record.lasting_id());
         }
         self.with_unmeasured_snapshots.insert(volume_name_of(&record.info.name).into());
         self.note_change_of_name(id);
@@ -542,6 +547,7 @@ impl Volumes {
                         .volume(name)
                 });
             }
+            head.record.check_is_open()?;
             self.check_keeps_tenant(name)?;
             self.check_is_not_vacated(volume)?;
             if !seen.insert(volume) {
@@ -553,12 +559,6 @@ impl Volumes {
             }
         }
         Ok(false)
-    }
-
-    pub fn set_identity(&mut self, cx: &mut Context, id: VolumeId, identity: Added<11, SnapshotIdentity>) {
-        let before = std::mem::replace(&mut self.volume_mut(id).record.identity, identity);
-        assert!(before.get().is_none(), "snapshot {id} is given a second identity");
-        self.save_volume(cx, id);
     }
 
     pub fn scheduled_from(&self, first: VolumeId) -> impl Iterator<Item = VolumeId> {
@@ -579,11 +579,6 @@ impl Volumes {
     pub fn mark_scheduled(&mut self, cx: &mut Context, gate: Gate<11>, snapshot: VolumeId, by: ScheduleId) {
         self.volume_mut(snapshot).record.scheduled_by = Added::new(gate, by);
         self.save_volume(cx, snapshot);
-    }
-
-    pub fn mark_finished(&mut self, cx: &mut Context, id: VolumeId) {
-        self.volume_mut(id).record.is_unfinished = Added::default();
-        self.save_volume(cx, id);
     }
 
     pub fn set_marked(&mut self, cx: &mut Context, id: VolumeId, is_marked: bool) {

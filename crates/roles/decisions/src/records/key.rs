@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use weir_commands::mirrors::MirrorId;
 use weir_commands::shipments::ShipmentId;
 use weir_core::compat::ClusterVersion;
 use weir_core::{CellId, ExtentId, ExtentNumber, NodeId, PieceId, SessionId, VolumeId};
@@ -55,6 +56,9 @@ pub enum Key {
     Target(u64),
     Shipment(ShipmentId),
     BackupSchedule(u64),
+    /// Another cluster.
+    Remote(u64),
+    Mirror(MirrorId),
 }
 
 impl Key {
@@ -73,6 +77,8 @@ impl Key {
                 | Key::Target(_)
                 | Key::Shipment(_)
                 | Key::BackupSchedule(_)
+                | Key::Remote(_)
+                | Key::Mirror(_)
         ) {
             11
         } else {
@@ -113,6 +119,8 @@ impl Key {
             ("target", number) => Key::Target(number.parse().ok()?),
             ("shipment", id) => Key::Shipment(ShipmentId(id.parse().ok()?)),
             ("backups", number) => Key::BackupSchedule(number.parse().ok()?),
+            ("remote", number) => Key::Remote(number.parse().ok()?),
+            ("mirror", id) => Key::Mirror(MirrorId(id.parse().ok()?)),
             ("v", id) => Key::Volume(volume(id)?),
             ("t", id) => Key::Version(volume(id)?),
             ("x", id) => Key::Extent(extent(id)?),
@@ -161,6 +169,8 @@ impl fmt::Display for Key {
             Key::Target(number) => write!(f, "target/{number}"),
             Key::Shipment(id) => write!(f, "shipment/{}", id.0),
             Key::BackupSchedule(number) => write!(f, "backups/{number}"),
+            Key::Remote(number) => write!(f, "remote/{number}"),
+            Key::Mirror(id) => write!(f, "mirror/{}", id.0),
             Key::Volume(id) => write!(f, "v/{id}"),
             Key::Version(id) => write!(f, "t/{id}"),
             Key::Extent(id) => write!(f, "x/{id}"),

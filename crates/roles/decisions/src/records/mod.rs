@@ -8,6 +8,7 @@ mod disks;
 pub mod growth;
 mod key;
 mod keys;
+mod mirrors;
 mod objections;
 mod restore;
 #[cfg(test)]
@@ -27,12 +28,14 @@ pub use disks::{DiskErrors, DiskList, ListedDisk, Service};
 use growth::Growth;
 pub use key::{Key, check_readable_at};
 pub use keys::KeyRecord;
+pub use mirrors::{Member, MirrorRecord, Moment, Point, RemoteRecord, Round, RoundCopies};
 pub use restore::{SKIPPED_PIECES, Summary, restore};
 pub use schedules::{Schedule, ScheduleId, Schedules};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use shipments::{
-    BackupJob, BackupScheduleRecord, Cut, Job, ShipmentRecord, ShippingRecords, TargetRecord,
+    BackupJob, BackupScheduleRecord, Closed, Contents, CopyJob, Cut, Job, ShipmentRecord, ShippingRecords,
+    TargetRecord,
 };
 pub use uses::{HeldNamesRecord, Use, UsesRecord};
 pub use version_tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree, anchor_of};
@@ -48,12 +51,12 @@ use weir_core::{
     SessionId, Term, VolumeId,
 };
 use weir_format::protection::KeyId;
+use weir_wire::AdminError;
 use weir_wire::control::versions::Holding;
 use weir_wire::control::{Garbage, NodeProfile, RunId};
 use weir_wire::types::credit::Credit;
 use weir_wire::types::disk::Mount;
 use weir_wire::types::{Extent, VolumeInfo};
-use weir_wire::{AdminError, refusal};
 pub use writers::{ChangeRefusal, Writers};
 
 use crate::FailureDomain;
@@ -236,8 +239,7 @@ pub struct VolumeRecord {
     pub scheduled_by: Added<11, ScheduleId>,
     /// Only a volume has these. They pass to the head that a rollback makes.
     pub schedules: Added<11, Schedules>,
-    /// A restore has made it, and has not filled it yet.
-    pub is_unfinished: Added<11, ()>,
+    pub closed: Added<11, Closed>,
 }
 
 /// The sessions that may still serve the hypervisor or NVMe host of an attachment that has ended.
@@ -320,7 +322,7 @@ impl VolumeRecord {
             holds: Added::default(),
             scheduled_by: Added::default(),
             schedules: Added::default(),
-            is_unfinished: Added::default(),
+            closed: Added::default(),
         }
     }
 
@@ -330,18 +332,11 @@ impl VolumeRecord {
 
     /// Movers use the others.
     pub fn is_for_guests(&self) -> bool {
-        !self.info.is_snapshot && self.is_unfinished.get().is_none()
+        !self.info.is_snapshot && self.closed.get().is_none()
     }
 
-    pub fn check_is_finished(&self) -> Result<(), AdminError> {
-        let name = &self.info.name;
-        self.is_unfinished.get().map_or(Ok(()), |()| {
-            let why = refusal!(
-                VolumeUnfinished,
-                "the restore of volume '{name}' is not whole: see `weir backup shipments`"
-            );
-            Err(why.volume(name))
-        })
+    pub fn check_is_open(&self) -> Result<(), AdminError> {
+        self.closed.get().map_or(Ok(()), |it| Err(it.refusal(&self.info.name)))
     }
 
     /// Whether it only keeps the extents of a version that is gone, until those have been deleted too.
@@ -508,6 +503,8 @@ impl Records {
             Key::Target(number) => set(&mut self.shipping.targets, number, decode(key, value)?),
             Key::Shipment(id) => set(&mut self.shipping.shipments, id, decode(key, value)?),
             Key::BackupSchedule(number) => set(&mut self.shipping.schedules, number, decode(key, value)?),
+            Key::Remote(number) => set(&mut self.shipping.remotes, number, decode(key, value)?),
+            Key::Mirror(id) => set(&mut self.shipping.mirrors, id, decode(key, value)?),
             Key::Inconsistent(id) => match decode(key, value)? {
                 Some(()) => _ = self.inconsistent.insert(id),
                 None => _ = self.inconsistent.remove(&id),

@@ -7,13 +7,15 @@
 
 use std::collections::BTreeMap;
 
+use weir_commands::copies::ClosedFor;
 use weir_commands::directory::Unsettled;
 use weir_core::compat::Added;
 use weir_core::{CellId, ExtentId, ExtentNumber, PieceId, TermNonce};
 use weir_metastore::Backup;
 
 use super::{
-    AcceptedLoss, CellRecord, Key, MAX_NUMBER, RecordError, Records, RosterRecord, Writers, delete, put,
+    AcceptedLoss, CellRecord, Closed, Contents, Key, MAX_NUMBER, RecordError, Records, RosterRecord, Writers,
+    delete, put,
 };
 
 pub const SKIPPED_PIECES: u64 = 1 << 52;
@@ -95,7 +97,18 @@ pub fn restore(
             put(Key::Uses(id), &record)
         });
     }
+    // The other site may have been given a mirror's volumes since.
+    let mut given_up = BTreeMap::new();
+    for (id, mut mirror) in records.shipping.mirrors.into_iter().filter(|(_, it)| it.part.sends()) {
+        mirror.set_part(mirror.part.restored());
+        given_up.extend(mirror.members.iter().filter_map(|it| Some((it.volume?, mirror.gate))));
+        changes.push(put(Key::Mirror(id), &mirror));
+    }
     for (id, mut volume) in records.volumes {
+        if let Some(&gate) = given_up.get(&volume.lasting_id()) {
+            volume.closed =
+                Added::new(gate, Closed { purpose: ClosedFor::Mirror, contents: Contents::AsClosed });
+        }
         let last =
             records.extents.range(..ExtentId { volume: id, number: ExtentNumber::FIRST_COLD }).next_back();
         let last = last.filter(|(extent, _)| extent.volume == id).map(|(extent, _)| extent.number);

@@ -1,11 +1,11 @@
-//! Takes the secrets out of a record, and puts them back. They are the keys of extents, credits, volumes and buckets, and attachments' tokens and keys.
+//! Takes the secrets out of a record, and puts them back. They are the keys of extents, credits, volumes, buckets and remotes, and attachments' tokens and keys.
 
 use weir_core::compat;
 use weir_host::bucket::Address;
 use weir_wire::types::Extent;
 use weir_wire::types::writers::AttachmentId;
 
-use super::{CreditRecord, Key, KeyRecord, TargetRecord, UsesRecord, VolumeRecord};
+use super::{CreditRecord, Key, KeyRecord, RemoteRecord, TargetRecord, UsesRecord, VolumeRecord};
 
 /// Returns the record after `change` has been shown each of its secrets, in a fixed order. It is None if there are none.
 fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u8])) -> Option<Vec<u8>> {
@@ -49,6 +49,11 @@ fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u
             if let Address::S3 { access, .. } = &mut record.target.address {
                 change(&mut access.secret);
             }
+            Some(compat::encode(&record))
+        }
+        Key::Remote(_) => {
+            let mut record: RemoteRecord = compat::decode(value).ok()?;
+            change(&mut record.remote.credentials.as_mut()?.key);
             Some(compat::encode(&record))
         }
         _ => None,

@@ -1,20 +1,55 @@
 //! The records of backups: their targets, their schedules, and the shipments that movers carry out.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_commands::copies::{ClosedFor, Original};
+use weir_commands::mirrors::MirrorId;
 use weir_commands::schedules::Plan;
 use weir_commands::shipments::{Backup, Place, ShipmentId, Target};
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
-use weir_wire::AdminError;
+use weir_wire::{AdminError, refusal};
+
+use super::{MirrorRecord, RemoteRecord};
 
 #[derive(Clone, Debug, Default)]
 pub struct ShippingRecords {
     pub targets: BTreeMap<u64, TargetRecord>,
     pub shipments: BTreeMap<ShipmentId, ShipmentRecord>,
     pub schedules: BTreeMap<u64, BackupScheduleRecord>,
+    pub remotes: BTreeMap<u64, RemoteRecord>,
+    pub mirrors: BTreeMap<MirrorId, MirrorRecord>,
+}
+
+/// The mark of a volume that takes no client but a mover, and no snapshot, rollback or growth but the leader's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closed {
+    pub purpose: ClosedFor,
+    pub contents: Contents,
+}
+
+/// What a closed volume is known to hold. With the first two, no write can land in it any more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contents {
+    Nothing,
+    Snapshot(VolumeId),
+    /// That shipment has begun to write to it.
+    PartOf(ShipmentId),
+    /// It is as its clients have left it.
+    AsClosed,
+}
+
+impl Closed {
+    pub fn refusal(self, name: &str) -> AdminError {
+        let why = match self.purpose {
+            ClosedFor::Restore => "is not wholly restored: see `weir backup shipments`",
+            ClosedFor::Mirror => "is not the primary of its mirror: see `weir mirror list`",
+        };
+        refusal!(VolumeClosed, "volume '{name}' {why}").volume(name)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +62,7 @@ pub struct TargetRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShipmentRecord {
     pub gate: Gate<11>,
+    /// This is empty for a copy.
     pub target: String,
     pub job: Job,
     /// When it began or ended, by the cell's clock.
@@ -50,6 +86,22 @@ pub enum Job {
         name: String,
         place: Option<Place>,
     },
+    Copy(Box<CopyJob>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyJob {
+    pub head: VolumeId,
+    pub remote: Option<String>,
+    pub snapshot: Original,
+    pub base: Option<Original>,
+    pub compared: Range<u64>,
+    /// The name of the snapshot that commits it. The volume's part is as it was at the start.
+    pub name: String,
+    pub hold: Option<String>,
+    /// That snapshot, once the shipment has succeeded.
+    pub made: Option<VolumeId>,
+    pub shipped_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +151,7 @@ impl ShipmentRecord {
             Job::BackUp(job) => &job.name,
             Job::Restore { backup, .. } | Job::Verify(backup) => &backup.name,
             Job::Delete { name, .. } => name,
+            Job::Copy(job) => &job.name,
         }
     }
 
@@ -106,11 +159,21 @@ impl ShipmentRecord {
         if let Job::BackUp(job) = &self.job { Some(job) } else { None }
     }
 
+    pub fn copy_job(&self) -> Option<&CopyJob> {
+        if let Job::Copy(job) = &self.job { Some(job) } else { None }
+    }
+
+    /// Returns the volume that it writes to, once that exists.
+    pub fn filled_volume(&self) -> Option<VolumeId> {
+        if let Job::Restore { id, .. } = self.job { id } else { self.copy_job().map(|job| job.head) }
+    }
+
     pub fn total_bytes(&self) -> u64 {
         match &self.job {
             Job::BackUp(job) => job.cut.as_ref().map_or(0, |cut| cut.backup.size_bytes),
             Job::Restore { backup, .. } | Job::Verify(backup) => backup.size_bytes,
             Job::Delete { .. } => 0,
+            Job::Copy(job) => job.snapshot.size_bytes,
         }
     }
 }

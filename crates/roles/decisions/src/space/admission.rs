@@ -409,6 +409,11 @@ impl SpaceAccounts {
         }
     }
 
+    /// Whether some volume's new blocks are refused, or soon will be.
+    pub fn is_about_to_refuse(&self, volumes: &Volumes) -> bool {
+        volumes.copies_in_use().any(|copies| self.level(copies).is_about_to_refuse())
+    }
+
     pub fn has_waiting_writers(&self, now: Instant) -> bool {
         now < self.waiting_until
     }

@@ -355,6 +355,12 @@ impl Level {
         self.free_bytes < self.tight_bytes()
     }
 
+    /// Unlike [`Self::is_tight`], this counts what has been promised.
+    pub(super) fn is_about_to_refuse(&self) -> bool {
+        self.write_admission != WriteAdmission::Everything
+            || self.free_bytes < self.new_data_floor_bytes().saturating_add(self.growth_bytes / 2)
+    }
+
     /// Whether new blocks are waiting for room that may yet be made. With much promised, that begins before room is tight.
     pub fn is_awaited(&self) -> bool {
         self.could_grow && self.growth_wanted_since.is_some()

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use weir_commands::admin::{EvictClients, ExtentReport};
 use weir_commands::guarded::Revisions;
 use weir_commands::names::{DeletedVolume, UndeleteVolume};
-use weir_commands::snapshots::{CreateSnapshots, Creation, SnapshotReport};
+use weir_commands::snapshots::{CreateSnapshots, Creation, SnapshotReport, volume_name_of};
 use weir_commands::tenants::SetQuota;
 use weir_commands::volumes::AttachmentChange;
 use weir_commands::volumes::{CapVolume, ChangeAttachments, GrowVolume};
@@ -105,7 +105,7 @@ impl ControllerState {
 
     pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), AdminError> {
         if let (AttachmentChange::Attach(..), Some(volume)) = (&call.change, self.volumes.get(call.volume)) {
-            volume.record.check_is_finished()?;
+            volume.record.check_is_open()?;
         }
         self.apply_attachment_change(call)
     }
@@ -304,6 +304,19 @@ impl ControllerState {
 
     /// The caller is known to have been there at `wanted_at`.
     pub fn create_snapshots_if(
+        &mut self,
+        call: &CreateSnapshots,
+        revisions: Revisions,
+        wanted_at: weir_host::Instant,
+    ) -> Result<Creation, AdminError> {
+        let mut heads = call.names.iter().filter_map(|name| self.volumes.named(volume_name_of(name)));
+        match heads.try_for_each(|it| it.record.check_is_open()) {
+            Err(why) if self.volumes.were_made_by(call.request, &call.names) != Ok(true) => Err(why),
+            _ => self.create_snapshots_even_if_closed(call, revisions, wanted_at),
+        }
+    }
+
+    pub(super) fn create_snapshots_even_if_closed(
         &mut self,
         call: &CreateSnapshots,
         revisions: Revisions,

@@ -178,36 +178,52 @@ impl ControllerState {
         for (id, &RollbackTarget { volume, snapshot }) in
             self.cell.take_volume_ids(&mut self.cx, targets.len())?.zip(targets)
         {
-            let (settings, then) = (self.volumes[volume].record.info.clone(), &self.volumes[snapshot].record);
-            let (size_bytes, origin) = (then.info.size_bytes, then.origin.clone());
-            let named_by = Added::always(self.volumes[volume].record.naming_request());
-            let first_id = self.volumes[volume].record.first_id.get().copied().unwrap_or(volume);
-            let first_id = Added::always(first_id);
-            let attachments_revision = self.volumes[volume].record.writers.attachments.revision;
-            let is_in_doubt = self.volumes.is_in_doubt(snapshot);
-            let schedules = self.volumes[volume].record.schedules.get().cloned();
             let readers = self.sessions.take_uses(&mut self.cx, volume);
-            self.delete_version(volume);
-            // The lasting identifier stays, so a revision that came round again would fit late requests.
-            let mut info = VolumeInfo { id, revision: settings.revision + 1, ..settings };
-            crate::ownership::resize(&mut info, size_bytes);
+            self.replace_head(volume, id, Some(snapshot), *request);
+            readers.into_iter().for_each(|it| self.sessions.put_uses(&mut self.cx, id, it));
+        }
+        self.tidy_after_deletions();
+        Ok(())
+    }
+
+    /// Gives the volume a head with that new `id`, which holds what the `snapshot` does, or nothing.
+    pub(super) fn replace_head(
+        &mut self,
+        volume: VolumeId,
+        id: VolumeId,
+        snapshot: Option<VolumeId>,
+        request: u64,
+    ) {
+        let old = self.volumes[volume].record.clone();
+        let (named_by, first_id) = (Added::always(old.naming_request()), Added::always(old.lasting_id()));
+        let attachments_revision = old.writers.attachments.revision;
+        let is_in_doubt = snapshot.is_some_and(|it| self.volumes.is_in_doubt(it));
+        self.delete_version(volume);
+        // The lasting identifier stays, so a revision that came round again would fit late requests.
+        let mut info = VolumeInfo { id, revision: old.info.revision + 1, ..old.info };
+        if let Some(snapshot) = snapshot {
+            let then = &self.volumes[snapshot].record;
+            crate::ownership::resize(&mut info, then.info.size_bytes);
+            let origin = then.origin.clone();
             self.add_branch(Branch {
                 snapshot,
                 info,
-                request: *request,
+                request,
                 named_by,
                 first_id,
                 origin,
                 attachments_revision,
                 is_in_doubt,
             });
-            if let (Some(schedules), Ok(gate)) = (schedules, Gate::open(self.cell.cluster_version())) {
-                self.volumes.set_schedules(&mut self.cx, gate, id, schedules);
-            }
-            readers.into_iter().for_each(|it| self.sessions.put_uses(&mut self.cx, id, it));
+        } else {
+            let info = VolumeInfo { keeping: Default::default(), is_flattening: false, ..info };
+            let mut record = VolumeRecord { named_by, first_id, ..VolumeRecord::new(info, request) };
+            record.writers.attachments.revision = attachments_revision;
+            self.versions.add_empty_volume(&mut self.cx, &mut self.sessions, &mut self.volumes, record);
         }
-        self.tidy_after_deletions();
-        Ok(())
+        if let (Some(schedules), Ok(gate)) = (old.schedules.get(), Gate::open(self.cell.cluster_version())) {
+            self.volumes.set_schedules(&mut self.cx, gate, id, schedules.clone());
+        }
     }
 
     fn add_branch(&mut self, branch: Branch) {
@@ -216,7 +232,8 @@ impl ControllerState {
 
     pub fn flatten_volume(&mut self, name: &str) -> Result<(), AdminError> {
         let id = self.volumes.find(name)?;
-        let VolumeRecord { info, holding, .. } = &self.volumes[id].record;
+        let record @ VolumeRecord { info, holding, .. } = &self.volumes[id].record;
+        record.check_is_open()?;
         if info.is_flattening || self.versions.tree()[id].parent().is_none() {
             return Ok(());
         }

@@ -131,7 +131,6 @@ impl Versions {
     fn head_to_cut(&self, volumes: &Volumes, snapshot: &str) -> Result<VolumeId, AdminError> {
         let head = volumes.find(volume_name_of(snapshot))?;
         volumes.check_is_staying(head)?;
-        volumes[head].record.check_is_finished()?;
         // The snapshot would keep all that has been copied, so regular snapshots would have it copied again without end.
         if let info @ VolumeInfo { is_flattening: true, .. } = &volumes[head].record.info {
             return Err(refusal!(

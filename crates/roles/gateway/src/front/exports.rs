@@ -150,8 +150,8 @@ pub enum OpenError {
     OtherStore,
     #[error("{0} may not use volumes")]
     WrongRole(Identity),
-    #[error("the volume is being restored, or its restore has failed")]
-    Unfinished,
+    #[error("the volume takes no clients, since it is being restored or is not the primary of its mirror")]
+    Closed,
     #[error(transparent)]
     TooManyConnections(#[from] QuotaExceeded),
     #[error("this URI cannot be used here: {0}")]
@@ -200,7 +200,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         Found {
             guard,
             session,
-            volume: LookedUp { info, fencing_token, attachments, standing, is_unfinished, .. },
+            volume: LookedUp { info, fencing_token, attachments, standing, is_closed, .. },
         },
         connecting,
     ) = found;
@@ -208,8 +208,8 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     if matches!(right, Right::Snapshots) && !info.is_snapshot {
         return Err(OpenError::Unknown);
     }
-    match (is_unfinished.get(), attachment) {
-        (Some(()), None) => return Err(OpenError::Unfinished),
+    match (is_closed.get(), attachment) {
+        (Some(()), None) => return Err(OpenError::Closed),
         (None, Some(_)) if is_mover => return Err(OpenError::Unknown),
         _ => {}
     }
@@ -376,7 +376,7 @@ enum Right<'a> {
     /// The attachments that have been made for that hypervisor, whatever their tenant.
     Attachments(&'a str),
     Snapshots,
-    /// Snapshots, and the attachments through which that mover restores volumes.
+    /// Snapshots, and the attachments through which that mover fills volumes.
     Shipments(&'a str),
 }
 
@@ -387,7 +387,7 @@ impl<'a> Right<'a> {
             Role::Operator | Role::Platform => Ok(Self::All),
             Role::Tenant | Role::TenantAdmin => Ok(Self::Tenant(client.name())),
             Role::Hypervisor => Ok(Self::Attachments(client.name())),
-            Role::Backup => Ok(Self::Snapshots),
+            Role::Backup | Role::Mirror => Ok(Self::Snapshots),
             Role::Mover => Ok(Self::Shipments(client.name())),
             Role::Controller | Role::Node | Role::Gateway | Role::Etcd | Role::Api | Role::Reader => {
                 Err(OpenError::WrongRole(client.clone()))

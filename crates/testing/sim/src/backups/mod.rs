@@ -42,7 +42,7 @@ pub fn run_with_backups(seed: u64) {
         let deletions = join_all(doomed.iter().map(|it| site.delete(it)));
         let restore = join_all(wanted.iter().map(|it| site.restore(it, &name)));
         cluster.bucket.fail(rng.one_of([0.0, 0.0, 0.02]));
-        made.extend(under_faults(cluster, join(backups, join(deletions, restore))).0);
+        made.extend(under_faults(&[cluster], join(backups, join(deletions, restore))).0);
         wanted.inspect(|it| site.check_and_delete(&name, it));
     }
     assert_eq!(site.listed(), Vec::from_iter(BTreeSet::from_iter(made.iter().map(|it| it.name.clone()))));
@@ -50,12 +50,14 @@ pub fn run_with_backups(seed: u64) {
 }
 
 /// Strikes a few times, heals everything, and then waits for the `work`.
-fn under_faults<T>(cluster: &Cluster, work: impl Future<Output = T>) -> T {
+pub(crate) fn under_faults<T>(clusters: &[&Cluster], work: impl Future<Output = T>) -> T {
+    let cluster = clusters[0];
     let (mut rng, outcome) = (cluster.world.host().rng(), Cell::new(None));
     let mut work = Box::pin(work.map(|it| outcome.set(Some(it))).fuse());
     let mut go_on = |time: Duration| _ = cluster.world.try_block_on(time, &mut work);
     for _ in 0..rng.random_range(1..6) {
         go_on(SECOND.mul_f64(rng.random::<f64>() * rng.one_of([0.1, 0.5])));
+        let cluster = if let [only] = clusters { only } else { rng.one_of([clusters[0], clusters[1]]) };
         let any = *cluster.shape.machines().choose(&mut rng).expect("there are some");
         let mover = Machine::Mover(rng.random_range(0..2));
         let machine = rng.one_of([mover, mover, Machine::Gateway(0), any]);

@@ -9,7 +9,7 @@ use weir_admin::snapshots::Take;
 use weir_admin::volumes::{Create, MakeClones};
 use weir_admin::{Client, RequestId, Result};
 use weir_commands::shipments::{BackupKey, Target};
-use weir_core::Policy;
+use weir_core::{CellId, Policy};
 use weir_host::bucket::Address;
 use weir_wire::ErrorCode;
 
@@ -36,11 +36,13 @@ impl Site {
     pub const TARGET: &str = "vault";
 
     pub fn new(seed: u64, shape: Shape) -> Self {
-        let cluster = Cluster::new(seed, shape);
-        let site =
-            Self { client: Client::at(&cluster.world.host(), &cluster.shape.front_addresses()), cluster };
+        let site = Self::without_target(Cluster::new(seed, shape));
         site.cluster.wait("a target", site.client.add_target(Self::target())).expect("the bucket is empty");
         site
+    }
+
+    pub fn without_target(cluster: Cluster) -> Self {
+        Self { client: Client::at(&cluster.world.host(), &cluster.shape.front_addresses()), cluster }
     }
 
     pub fn target() -> Target {
@@ -52,15 +54,19 @@ impl Site {
     }
 
     pub fn create(&self, name: &str, size_bytes: u64) -> Disk {
+        self.create_in(None, name, size_bytes, false)
+    }
+
+    pub fn create_in(&self, cell: Option<CellId>, name: &str, size_bytes: u64, shared: bool) -> Disk {
         let policy = Policy::new(3, None).expect("three copies are allowed");
         let create = Create {
             names: vec![name.into()],
             size_bytes,
             policy,
             compresses: true,
-            shared: false,
+            shared,
             tenant: None,
-            cell: None,
+            cell,
         };
         self.cluster
             .wait("a volume", self.client.create_volumes(&self.client.new_request(), create))
@@ -104,7 +110,7 @@ impl Site {
         (0..writes).for_each(|_| self.cluster.wait("a write", disk.scribble(&host, &mut host.rng(), 12)));
     }
 
-    async fn surely<T>(&self, command: impl AsyncFn(&RequestId) -> Result<T>) -> Result<T> {
+    pub async fn surely<T>(&self, command: impl AsyncFn(&RequestId) -> Result<T>) -> Result<T> {
         let request = self.client.new_request();
         loop {
             match self.client.changing(Box::pin(command(&request))).await {

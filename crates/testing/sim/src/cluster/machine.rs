@@ -108,7 +108,10 @@ impl Cluster {
     }
 
     fn launch_directory(&self, machine: Machine, process: &Process) {
-        let cells = (0..self.shape.cells).map(|cell| self.shape.controller_addresses(cell)).collect();
+        // The movers of another site may ask.
+        let shown = |it: String| if self.shape.movers > 0 { self.world.shared_address(&it) } else { it };
+        let addresses_of = |cell| self.shape.controller_addresses(cell).into_iter().map(shown).collect();
+        let cells = (0..self.shape.cells).map(addresses_of).collect();
         let config =
             weir_directory::Config { listen: machine.address(), advertise: machine.address(), cells };
         let store = self.stores[self.shape.cells].connect(&process.host(), process.name());

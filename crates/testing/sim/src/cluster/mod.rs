@@ -74,7 +74,15 @@ impl Cluster {
 
     /// The `later` nodes are unknown to their cell until they are started.
     pub fn without_nodes(seed: u64, shape: Shape, later: &[usize]) -> Self {
-        let cluster = Self::unstarted(seed, shape);
+        Self::started(Self::unstarted(seed, shape), later)
+    }
+
+    /// Starts a second cluster in the same world. See [`World::further_site`].
+    pub fn further_site(&self, name: &str, shape: Shape) -> Self {
+        Self::started(Self::in_world(self.world.further_site(name), shape), &[])
+    }
+
+    fn started(cluster: Self, later: &[usize]) -> Self {
         cluster.heal_but_for(later);
         cluster.wait_for_nodes(later);
         cluster.start_operators_if_wanted();
@@ -87,7 +95,10 @@ impl Cluster {
 
     /// Nothing runs until it is started.
     pub fn unstarted(seed: u64, shape: Shape) -> Self {
-        let world = World::new(seed);
+        Self::in_world(World::new(seed), shape)
+    }
+
+    fn in_world(world: World, shape: Shape) -> Self {
         Self {
             stores: (0..=shape.cells).map(|_| MemoryStore::default()).collect(),
             disks: (0..shape.nodes()).map(|_| world.drives()).collect(),

@@ -100,6 +100,16 @@ fn summary(status: &Status, cells: usize) -> String {
             count(backups.movers, "mover"),
         );
     }
+    if let Some(it) = status.mirrors.get().filter(|it| it.mirrors > 0) {
+        text += &format!(
+            "\n{}  {}, {} of them standbys here, {} overdue. The longest lag is {}.\n",
+            paint(BOLD, "Mirrors"),
+            it.mirrors,
+            it.standbys,
+            it.overdue,
+            crate::terminal::phrase::age(it.longest_lag_seconds),
+        );
+    }
     if status.deleted.volumes > 0 {
         text += &format!(
             "\n{}  {} can still be brought back, and {} of raw space counts as used until `weir volume purge`.\n",

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::volumes::{Attachment, Volume};
+use weir_commands::copies::ClosedFor;
 use weir_commands::volumes::Compression;
 use weir_core::size::Size;
 use weir_wire::types::nvme_hosts::NvmeHost;
@@ -157,6 +158,10 @@ fn protection(volume: &Volume) -> String {
         0 => String::new(),
         bytes => format!(" ({} is left to convert)", Size(bytes)),
     };
-    let unfinished = if volume.unfinished { ", NOT RESTORED YET" } else { "" };
-    format!("{}{converting}{}{unfinished}", volume.policy, if volume.shared { ", shared" } else { "" })
+    let closed = match volume.closed_for {
+        None => "",
+        Some(ClosedFor::Restore) => ", NOT RESTORED YET",
+        Some(ClosedFor::Mirror) => ", STANDBY",
+    };
+    format!("{}{converting}{}{closed}", volume.policy, if volume.shared { ", shared" } else { "" })
 }

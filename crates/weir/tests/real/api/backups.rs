@@ -37,7 +37,7 @@ fn a_platform_makes_verifies_restores_and_deletes_a_backup_and_a_repeat_makes_no
     until_done(&platform, &format!("PUT {path}/verifications/first"));
     until_done(&platform, &restore);
     assert!(
-        platform.get("volumes/again")["unfinished"] == false
+        platform.get("volumes/again")["closed_for"].is_null()
             && cluster.checksums("g0", "again") == cluster.checksums("g0", "disk")
     );
     until_done(&platform, &format!("DELETE {path}"));

@@ -5,6 +5,7 @@ mod backups;
 mod faults;
 mod kept_snapshots;
 mod late_requests;
+mod mirrors;
 mod one_step;
 mod preconditions;
 mod roles;

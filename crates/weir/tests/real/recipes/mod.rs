@@ -107,9 +107,6 @@ fn the_page_has_no_block_that_these_tests_do_not_run() {
     let headings = [
         "A machine for chores",
         images::IMPORT,
-        images::FULL_BACKUP,
-        images::INCREMENTAL_BACKUP,
-        images::SECOND_SITE,
         guests::IMPORT,
         guests::MIGRATE,
         guests::GROW,

@@ -130,6 +130,10 @@ codes! {
         NoSuchBackup = "no_such_backup",
         /// No shipment has that identifier. One that has ended is forgotten after an hour.
         NoSuchShipment = "no_such_shipment",
+        /// No remote has that name.
+        NoSuchRemote = "no_such_remote",
+        /// The volume has no mirror, or no mirror has that identifier.
+        NoSuchMirror = "no_such_mirror",
     }
     ErrorClass::Conflict => {
         /// Another volume, snapshot or hold has that name.
@@ -144,8 +148,12 @@ codes! {
         VolumeHasSnapshots = "volume_has_snapshots",
         /// The snapshot has a hold, which must be released first.
         SnapshotHeld = "snapshot_held",
-        /// The volume is being restored, or its restore has failed.
-        VolumeUnfinished = "volume_unfinished",
+        /// The volume takes no clients, since it is being restored, or is not its mirror's primary.
+        VolumeClosed = "volume_closed",
+        /// The state of the mirror, at this site or at the other, does not allow that.
+        MirrorConflict = "mirror_conflict",
+        /// A mirror needs the remote.
+        RemoteInUse = "remote_in_use",
         /// A schedule or a shipment needs the backup target.
         TargetInUse = "target_in_use",
         /// The bucket holds something else, or backups under another key, or lacks what backups need.
@@ -222,6 +230,8 @@ codes! {
         NoMover = "no_mover",
         /// The bucket has given an error, or no answer.
         BucketUnavailable = "bucket_unavailable",
+        /// The other site gives no answer, or does not take the remote's credentials.
+        RemoteUnavailable = "remote_unavailable",
     }
     ErrorClass::Uncertain => {
         /// The change has been made, but too few nodes have saved it for it to outlast a rollback of the metadata store.

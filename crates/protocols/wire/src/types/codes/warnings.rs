@@ -148,9 +148,13 @@ codes! {
         ScheduleOverdue = "schedule_overdue",
         /// A volume's newest scheduled backup is older than one and a half intervals.
         BackupOverdue = "backup_overdue",
+        /// The newest state that both sites of a mirror have is older than its RPO.
+        MirrorOverdue = "mirror_overdue",
+        /// Both sites of a mirror take writes, or neither does.
+        MirrorNeedsOperator = "mirror_needs_operator",
         /// A backup, a restore, a verification or a deletion has been getting nowhere for five minutes.
         ShipmentStalled = "shipment_stalled",
-        /// A volume's restore has failed, so the volume cannot be used.
+        /// A volume's restore or first copy has not been finished, so the volume cannot be used.
         RestoreFailed = "restore_failed",
         /// Data keeps its old policy, because there is no room for the new one.
         ConversionAwaitsSpace = "conversion_awaits_space",

@@ -38,7 +38,11 @@ pub async fn detach_if_unused(leader: Rc<Leader>, turn: Rc<Turn>, call: ChangeAt
 
 /// As with a grant, nodes must know of the change, so that a rollback of the store cannot undo it unnoticed. And a new
 /// leader must wait for the owners that its store may have forgotten.
-async fn fence_after(leader: Rc<Leader>, volume: VolumeId, change: Result<(), AdminError>) -> Outcome<Fence> {
+pub(super) async fn fence_after(
+    leader: Rc<Leader>,
+    volume: VolumeId,
+    change: Result<(), AdminError>,
+) -> Outcome<Fence> {
     if let Err(refusal) = change {
         return Ok(Err(refusal));
     }

@@ -35,7 +35,7 @@ pub(super) use self::nodes::pass_on;
 use self::nodes::throttle;
 use self::queries::{answer_about_turn, find, list, list_in_scope, look_up, query, query_as};
 use self::settings::{change_admitted, change_if_unchanged};
-use self::shipments::{claim_shipments, inquire};
+use self::shipments::{answer_letter, change_mirror, claim_shipments, inquire};
 use self::snapshots::{create_snapshots, delete_snapshots, roll_back};
 use super::commands::Commands;
 use super::cordons::{drain, once_recorders_have_followed, withdraw};
@@ -222,6 +222,23 @@ pub fn serve(dispatcher: &Commands, call: AdminCall) {
         AdminCall::TryTarget(it, to) => dispatcher.answer_query(to, |leader| {
             inquire(leader, it.number, move |state| state.inquire(it.number, &it.target, None))
         }),
+        AdminCall::AddRemote(call, to) => answer(dispatcher, to, |state| state.add_remote(call.remote)),
+        AdminCall::RemoveRemote(call, to) => answer(dispatcher, to, |state| state.remove_remote(&call.name)),
+        AdminCall::ListRemotes(_, to) => list(dispatcher, to, |state| state.list_remotes()),
+        AdminCall::TryRemote(it, to) => dispatcher
+            .answer_query(to, |leader| inquire(leader, it.number, move |state| state.try_remote(&it))),
+        AdminCall::InquireAtRemote(it, to) => dispatcher
+            .answer_query(to, |leader| inquire(leader, it.number, move |state| state.inquire_at_remote(&it))),
+        AdminCall::CreateMirror(call, to) => answer(dispatcher, to, |state| state.create_mirror(call)),
+        AdminCall::ChangeMirror(call, to) => dispatcher.answer(to, |leader| change_mirror(leader, call)),
+        AdminCall::ListMirrors(call, to) => look_up(dispatcher, to, |state| state.list_mirrors(call.from)),
+        AdminCall::AskToRead(call, to) => {
+            query_as(Output::Route, dispatcher, to, |state| state.ask_to_read(call))
+        }
+        AdminCall::DescribeForMirror(call, to) => {
+            find(dispatcher, to, |state| state.describe_for_mirror(&call))
+        }
+        AdminCall::Letter(call, to) => dispatcher.answer_query(to, |leader| answer_letter(leader, call)),
         AdminCall::ClaimShipments(call, to) => {
             dispatcher.answer_query(to, |leader| claim_shipments(leader, call))
         }

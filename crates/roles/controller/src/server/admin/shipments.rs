@@ -1,13 +1,16 @@
-//! The two calls about shipments that are held until there is something to say.
+//! The calls about shipments and mirrors that are held until there is something to say.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_commands::shipments::{ClaimShipments, Finding, Orders};
+use weir_commands::admin::Fence;
+use weir_commands::mirrors::{ChangeMirror, Letter, MirrorChange, Reply};
+use weir_commands::shipments::{ClaimShipments, Orders};
 use weir_decisions::state::ControllerState;
 use weir_wire::AdminError;
 use weir_wire::types::{NotActive, Outcome};
 
+use super::attachments::fence_after;
 use crate::server::leader::Leader;
 
 const HOLD: Duration = Duration::from_secs(1);
@@ -26,11 +29,11 @@ pub async fn claim_shipments(leader: Rc<Leader>, call: ClaimShipments) -> Outcom
     leader.confirmed(orders).await
 }
 
-pub async fn inquire(
+pub async fn inquire<T: 'static>(
     leader: Rc<Leader>,
     number: u64,
-    ask: impl Fn(&mut ControllerState) -> Result<Option<Finding>, AdminError>,
-) -> Outcome<Option<Finding>> {
+    ask: impl Fn(&mut ControllerState) -> Result<Option<T>, AdminError>,
+) -> Outcome<Option<T>> {
     let inquire = || leader.decide(|state| state.takes_commands().then(|| ask(state))).ok_or(NotActive);
     let mut finding = inquire()?;
     if matches!(finding, Ok(None)) {
@@ -39,4 +42,34 @@ pub async fn inquire(
         finding = inquire()?;
     }
     leader.confirmed(finding).await
+}
+
+pub async fn answer_letter(leader: Rc<Leader>, letter: Letter) -> Outcome<Reply> {
+    let answer = || {
+        let is_sure = |state: &mut ControllerState| state.takes_commands() && state.knows_all_names();
+        leader.decide(|state| is_sure(state).then(|| state.answer_letter(&letter))).ok_or(NotActive)
+    };
+    let mut reply = answer()?;
+    if reply.as_ref().is_ok_and(|it| it.is_cutting) {
+        let cut = leader.wake.until(|| !leader.look(|state| state.is_cutting_for(letter.mirror)));
+        let _ = leader.host.timeout(HOLD, cut).await;
+        reply = answer()?;
+    }
+    leader.confirmed(reply).await
+}
+
+/// A wish is not taken up again after the wait, since a later command may have come meanwhile.
+pub async fn change_mirror(leader: Rc<Leader>, call: ChangeMirror) -> Outcome<bool> {
+    let outcome = leader.confirmed(leader.decide(|state| state.change_mirror(&call))).await?;
+    if outcome == Ok(false) {
+        let settled = leader.wake.until(|| !leader.look(|state| state.is_pending_at(call.mirror)));
+        let _ = leader.host.timeout(HOLD, settled).await;
+    } else if outcome.is_ok() && call.change == MirrorChange::Demote {
+        for volume in leader.look(|state| state.heads_of_mirror(call.mirror)) {
+            if fence_after(leader.clone(), volume, Ok(())).await? != Ok(Fence::Complete) {
+                return Ok(Ok(false));
+            }
+        }
+    }
+    Ok(outcome)
 }

@@ -74,7 +74,8 @@ impl Sessions {
         let has_lost_name = user.bare_name.as_ref().is_some_and(|it| *it != record.info.name);
         let has_lost_attachment = user.id.attachment.is_some_and(|id| !record.writers.attachments.has(id));
         let is_going = !record.is_listed || record.is_marked_for_deletion || volumes.is_being_vacated(volume);
-        if !is_served && (is_going || has_lost_name || has_lost_attachment) {
+        let is_shut_out = record.closed.get().is_some() && user.id.attachment.is_none();
+        if !is_served && (is_going || has_lost_name || has_lost_attachment || is_shut_out) {
             return false;
         }
         volumes.volume_mut(volume).unused_since = None;

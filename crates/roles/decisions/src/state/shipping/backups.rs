@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_commands::guarded::Revisions;
+use weir_commands::holds::BACKUP_HOLD;
 use weir_commands::seen::Bearer;
 use weir_commands::shipments::{Backup, Place, ShipmentId};
 use weir_commands::snapshots::{CreateSnapshots, Creation, volume_name_of};
@@ -22,9 +23,9 @@ const BETWEEN_CUTS: Duration = Duration::from_secs(1);
 const CUT_WITHIN: Duration = Duration::from_secs(600);
 
 impl ControllerState {
-    fn present_head(&self, lasting_id: VolumeId) -> Result<VolumeId, AdminError> {
-        let name = self.volumes.name_of(lasting_id);
-        self.volumes.find(&name.ok_or_else(|| refusal!(VolumeChanged, "the volume has been deleted"))?)
+    pub(super) fn present_head(&self, lasting_id: VolumeId) -> Result<VolumeId, AdminError> {
+        let head = self.volumes.lasting(lasting_id).filter(|it| !it.info.is_snapshot);
+        head.map(|it| it.info.id).ok_or_else(|| refusal!(VolumeChanged, "the volume has been deleted"))
     }
 
     pub(super) fn new_backup(
@@ -34,10 +35,8 @@ impl ControllerState {
         is_scheduled: bool,
     ) -> Result<Job, AdminError> {
         let record = &self.volumes[self.present_head(volume)?].record;
-        record.check_is_finished()?;
-        let time =
-            humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + Duration::from_secs(unix_seconds));
-        let time = time.to_string().replace(['-', ':'], "");
+        record.check_is_open()?;
+        let time = super::time_in_name(unix_seconds);
         Ok(Job::BackUp(Box::new(BackupJob {
             volume,
             kin: volume_name_of(record.origin.as_ref().unwrap_or(&record.info.name)).into(),
@@ -109,7 +108,7 @@ impl ControllerState {
 
     fn note_cut(&mut self, gate: Gate<11>, id: ShipmentId, name: &str) {
         let snapshot = self.volumes.find_snapshot(name).expect("it has been listed in this step");
-        self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, true);
+        self.volumes.hold_for_shipment(&mut self.cx, gate, snapshot, BACKUP_HOLD, true);
         let (record, job) = (&self.volumes[snapshot].record, self.backup_job(id));
         let identity = *record.identity.get().expect("a snapshot of version 11 has an identity");
         let head = &self.volumes.named(volume_name_of(name)).expect("a snapshot has its volume").record.info;
@@ -172,7 +171,7 @@ impl ControllerState {
         let record = &self.shipping.records[&id];
         let (gate, target, job) = (record.gate, record.target.clone(), self.backup_job(id).clone());
         if let Some(Cut { snapshot, backup }) = &job.cut {
-            self.volumes.hold_for_shipment(&mut self.cx, gate, *snapshot, false);
+            self.volumes.hold_for_shipment(&mut self.cx, gate, *snapshot, BACKUP_HOLD, false);
             if outcome.is_ok() {
                 self.give_up_bases(&target, |other| other.volume == job.volume);
                 self.backup_job_mut(id).is_base = true;
@@ -218,7 +217,7 @@ impl ControllerState {
     /// A snapshot turns overwrites into new blocks, so a backup that gets nowhere must not keep one while room runs out.
     pub(super) fn check_may_stall(&self, id: ShipmentId) -> Result<(), AdminError> {
         let has_snapshot = self.shipping.records[&id].backup_job().is_some_and(|job| job.cut.is_some());
-        match self.stall_of(id).filter(|_| has_snapshot && self.space.is_tight()) {
+        match self.stall_of(id).filter(|_| has_snapshot && self.space.is_about_to_refuse(&self.volumes)) {
             Some(why) => Err(refusal!(
                 NoSpace,
                 "it has been given up, because the cell needs the room of its snapshot: {why}"

@@ -3,29 +3,44 @@
 use std::time::Duration;
 
 use rand::Rng;
-use weir_commands::shipments::{Assignment, Base, ClaimShipments, Orders, Report, Setback, ShipmentId, Work};
+use weir_commands::shipments::{
+    Assignment, Base, BucketWork, ClaimShipments, Orders, Report, Setback, ShipmentId, Work,
+};
+use weir_commands::snapshots::CreateSnapshots;
 use weir_core::{Identity, Role, VolumeId};
 use weir_wire::types::writers::export_name_of;
 use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
-use crate::records::Job;
+use crate::records::{Job, ShipmentRecord};
 
 /// A mover calls every second. Its shipments go to others once it has been silent for this long.
 pub(super) const GONE_AFTER: Duration = Duration::from_secs(10);
 const MAX_MOVERS: usize = 256;
-/// A mover gets this many shipments from each cell, and as many restores besides, since somebody waits for those.
-const LEASES_PER_MOVER: usize = 4;
+/// A mover gets this many shipments from each cell. The second are restores, since somebody waits for those. The third are copies
+/// of a difference, which must not wait behind whole volumes.
+const LEASES_PER_MOVER: [usize; 3] = [4, 4, 16];
 /// One call looks at this many of those that are waiting.
-const CANDIDATES_PER_CLAIM: usize = 16;
-const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+const CANDIDATES_PER_CLAIM: usize = 32;
+pub(super) const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
 pub(super) struct Lease {
     pub shipment: ShipmentId,
     pub mover: String,
     work: Work,
-    /// A restore has been written, and waits for the fence.
+    read_bytes: u64,
+    /// A volume has been filled, and waits for the fence.
     is_written: bool,
+    /// The snapshot that then commits a copy.
+    pub cut: Option<CreateSnapshots>,
+}
+
+fn class_of(record: &ShipmentRecord) -> usize {
+    match &record.job {
+        Job::Restore { .. } => 1,
+        Job::Copy(job) if job.base.is_some() => 2,
+        _ => 0,
+    }
 }
 
 impl ControllerState {
@@ -38,25 +53,26 @@ impl ControllerState {
         }
         self.shipping.movers.insert(call.name.clone(), self.cx.now);
         call.reports.iter().for_each(|report| self.take_report(&call.name, report));
+        let inquiries = self.exchange_inquiries(call);
         self.lease_more(call);
 
         let own = self.shipping.leases.iter().filter(|(_, it)| it.mover == call.name);
-        let assignments = own.filter_map(|(&lease, it)| {
-            let target = self.shipping.target(&self.shipping.records[&it.shipment].target).ok()?.clone();
-            Some(Assignment { lease, target, work: it.work.clone() })
-        });
-        let assignments = Vec::from_iter(assignments);
-        let share = assignments.len() as f32 / self.shipping.leases.len().max(1) as f32;
-        let spindles = self.spindles_for_shipments().map(|all| all * share);
-        Ok(Orders { assignments, inquiries: self.exchange_inquiries(call), spindles })
+        let assignments = Vec::from_iter(own.map(|(&lease, it)| Assignment { lease, work: it.work.clone() }));
+        Ok(Orders { spindles: self.spindles_for_shipments(assignments.len()), assignments, inquiries })
     }
 
     fn take_report(&mut self, mover: &str, report: &Report) {
         let Some(lease) = self.shipping.leases.get_mut(&report.lease).filter(|it| it.mover == mover) else {
             return;
         };
-        let (id, is_restore) = (lease.shipment, matches!(lease.work, Work::Restore { .. }));
-        lease.is_written |= is_restore && report.end == Some(Ok(()));
+        let (id, read_bytes) = (lease.shipment, report.read_bytes.saturating_sub(lease.read_bytes));
+        let record = self.shipping.records.get_mut(&id).expect("a lease ends with its shipment");
+        let fills_volume = record.filled_volume().is_some();
+        lease.is_written |= fills_volume && report.end == Some(Ok(()));
+        lease.read_bytes += read_bytes;
+        if let Job::Copy(job) = &mut record.job {
+            job.shipped_bytes = job.shipped_bytes.saturating_add(read_bytes);
+        }
         let progress = self.shipping.under_way.get_mut(&id).expect("a lease ends with its shipment");
         if report.done_bytes > progress.done_bytes {
             (progress.done_bytes, progress.setback) = (report.done_bytes, None);
@@ -67,19 +83,26 @@ impl ControllerState {
         }
         match &report.end {
             None => {}
-            Some(Ok(())) if is_restore => self.end_if_fenced(id),
+            Some(Ok(())) if fills_volume => self.end_if_fenced(report.lease),
             Some(Ok(())) => self.end_shipment(id, Ok(())),
             Some(Err(Setback::Final(why))) => self.end_shipment(id, Err(why.clone())),
             Some(Err(Setback::Passing(why))) => self.take_back(report.lease, format!("{mover}: {why}")),
         }
     }
 
-    fn end_if_fenced(&mut self, id: ShipmentId) {
+    pub(super) fn check_can_fill(&self, id: ShipmentId, age: Duration) -> Result<(), AdminError> {
+        self.check_can_restore(&self.shipping.records[&id], age).and_then(|()| self.check_can_copy(id))
+    }
+
+    fn end_if_fenced(&mut self, lease: u64) {
+        let id = self.shipping.leases[&lease].shipment;
         let record = &self.shipping.records[&id];
-        let Job::Restore { id: Some(volume), .. } = record.job else { return };
-        let outcome = self.check_can_restore(record, Duration::ZERO);
-        if outcome.is_err() || self.detach_mover(volume) {
-            self.end_shipment(id, outcome);
+        let (volume, is_copy) =
+            (record.filled_volume().expect("it has been written"), record.copy_job().is_some());
+        match self.check_can_fill(id, Duration::ZERO) {
+            Ok(()) if !self.detach_mover(volume) => {}
+            Ok(()) if is_copy => self.commit_copy(lease),
+            outcome => self.end_shipment(id, outcome),
         }
     }
 
@@ -94,32 +117,40 @@ impl ControllerState {
         let now = self.cx.now;
         self.shipping.movers.retain(|_, &mut heard_at| now - heard_at < GONE_AFTER);
         for lease in Vec::from_iter(self.shipping.leases.keys().copied()) {
-            let Lease { shipment, mover, is_written, .. } = &self.shipping.leases[&lease];
+            let Lease { mover, is_written, .. } = &self.shipping.leases[&lease];
             if *is_written {
-                self.end_if_fenced(*shipment);
+                self.end_if_fenced(lease);
             } else if !self.shipping.movers.contains_key(mover) {
                 self.take_back(lease, format!("mover {mover} has fallen silent"));
             }
         }
+        self.watch_readers();
         self.review_pace();
     }
 
     fn lease_more(&mut self, mover: &ClaimShipments) {
         let own = self.shipping.leases.values().filter(|it| it.mover == mover.name);
-        let mut counts = own.fold([0, 0], |mut counts, it| {
-            counts[usize::from(matches!(it.work, Work::Restore { .. }))] += 1;
+        let mut counts = own.fold([0; 3], |mut counts, it| {
+            counts[class_of(&self.shipping.records[&it.shipment])] += 1;
             counts
         });
         for _ in 0..self.shipping.to_lease.len().min(CANDIDATES_PER_CLAIM) {
             let id = self.shipping.to_lease.pop_front().expect("they have been counted");
-            let count =
-                &mut counts[usize::from(matches!(self.shipping.records[&id].job, Job::Restore { .. }))];
-            let is_due = *count < LEASES_PER_MOVER && self.cx.now >= self.shipping.under_way[&id].not_before;
+            let class = class_of(&self.shipping.records[&id]);
+            let is_due = counts[class] < LEASES_PER_MOVER[class]
+                && self.cx.now >= self.shipping.under_way[&id].not_before;
             match is_due.then(|| self.work_of(id, mover)).flatten() {
                 Some(work) => {
-                    let lease = Lease { shipment: id, mover: mover.name.clone(), work, is_written: false };
+                    let lease = Lease {
+                        shipment: id,
+                        mover: mover.name.clone(),
+                        work,
+                        read_bytes: 0,
+                        is_written: false,
+                        cut: None,
+                    };
                     self.shipping.leases.insert(self.cx.rng.random(), lease);
-                    *count += 1;
+                    counts[class] += 1;
                 }
                 None => self.shipping.to_lease.push_back(id),
             }
@@ -132,34 +163,41 @@ impl ControllerState {
             return None;
         }
         let record = &self.shipping.records[&id];
-        let from_bytes = record.saved_bytes;
-        Some(match record.job.clone() {
+        if record.copy_job().is_some() {
+            return self.work_of_copy(id, mover).map(Work::Copy);
+        }
+        let (from_bytes, target) = (record.saved_bytes, self.shipping.target(&record.target).ok()?.clone());
+        let work = match record.job.clone() {
             Job::BackUp(job) => {
                 let base = job
                     .base
                     .and_then(|it| Some(Base { export: self.export_of(it.snapshot)?, backup: it.backup }));
                 let cut = job.cut?;
-                Work::BackUp { export: self.export_of(cut.snapshot)?, backup: cut.backup, base }
+                BucketWork::BackUp { export: self.export_of(cut.snapshot)?, backup: cut.backup, base }
             }
             Job::Restore { backup, id: volume, .. } => {
                 self.check_can_restore(record, Duration::ZERO).ok()?;
                 let copies = self.volumes[volume?].record.info.policy.copies();
-                let attached = self.attach_mover(volume?, mover);
-                let note =
-                    |why: AdminError| self.shipping.note_setback(id, self.cx.now, why.message, BETWEEN_TRIES);
-                Work::Restore { backup, export: attached.map_err(note).ok()?, copies, from_bytes }
+                BucketWork::Restore {
+                    backup,
+                    export: self.attach_mover(id, volume?, mover)?,
+                    copies,
+                    from_bytes,
+                }
             }
-            Job::Verify(backup) => Work::Verify { backup, from_bytes },
+            Job::Verify(backup) => BucketWork::Verify { backup, from_bytes },
             Job::Delete { name, place } => {
                 let mut others = self.shipping.unended_to(&record.target);
                 let is_needed =
                     others.any(|it| !matches!(it.job, Job::Delete { .. }) && it.backup_name() == name);
-                (!is_needed).then_some(Work::Delete { name, place })?
+                (!is_needed).then_some(BucketWork::Delete { name, place })?
             }
-        })
+            Job::Copy(_) => return None,
+        };
+        Some(Work::Bucket(target, work))
     }
 
-    fn export_of(&self, snapshot: VolumeId) -> Option<String> {
+    pub(super) fn export_of(&self, snapshot: VolumeId) -> Option<String> {
         let name = &self.volumes.listed_snapshot(snapshot)?.record.info.name;
         Some(export_name_of(name, snapshot, self.cx.metadata_version.store))
     }

@@ -1,12 +1,16 @@
-//! The leader's part in backups. `journal/backups.md` has the design.
+//! The leader's part in backups, copies and mirrors. `journal/backups.md` and `journal/mirrors.md` have the design.
 //!
 //! The records say what is to be done, and how far it is. Who does it is not stored, since a bucket is safe from two movers that
 //! do the same shipment, and a volume from one whose attachment has ended. So a new leader just gives everything out again.
 
 mod backups;
+mod closed;
+mod copies;
 mod inquiries;
 mod leases;
+mod mirrors;
 mod pace;
+mod remotes;
 mod reports;
 mod restores;
 mod schedules;
@@ -15,6 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
+use weir_commands::copies::Remote;
 use weir_commands::shipments::{Order, ShipmentId, ShipmentReport, StartShipment, Target, check_backup_name};
 use weir_commands::snapshots::CreateSnapshots;
 use weir_core::VolumeId;
@@ -38,7 +43,8 @@ const SAVE_CLOCK_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Shipping {
-    /// These two have the numbers in their records' keys.
+    /// These three have the numbers in their records' keys.
+    remotes: BTreeMap<String, (u64, Remote)>,
     targets: BTreeMap<String, (u64, Target)>,
     schedules: BTreeMap<(VolumeId, String), (u64, BackupScheduleRecord)>,
     records: BTreeMap<ShipmentId, ShipmentRecord>,
@@ -51,7 +57,12 @@ pub struct Shipping {
     /// When each was last heard from.
     movers: BTreeMap<String, Instant>,
     inquiries: BTreeMap<u64, inquiries::Inquiry>,
+    mirrors: mirrors::Mirrors,
+    /// When each mover that reads here for another cell last said so.
+    readers: BTreeMap<u64, Instant>,
     pace: pace::Pace,
+    /// The time of day at the last tick.
+    unix_seconds: u64,
     next_shipment: ShipmentId,
     next_schedule: (VolumeId, String),
     /// This changes whenever a mover may have something new to do.
@@ -66,9 +77,19 @@ struct Progress {
     not_before: Instant,
 }
 
+fn time_in_name(unix_seconds: u64) -> String {
+    let time = humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + Duration::from_secs(unix_seconds));
+    time.to_string().replace(['-', ':'], "")
+}
+
 impl Shipping {
-    pub fn new(ShippingRecords { targets, shipments, schedules }: ShippingRecords) -> Self {
+    pub fn new(ShippingRecords { targets, shipments, schedules, remotes, mirrors }: ShippingRecords) -> Self {
         let mut shipping = Self {
+            remotes: remotes
+                .into_iter()
+                .map(|(key, it)| (it.remote.name.clone(), (key, it.remote)))
+                .collect(),
+            mirrors: mirrors::Mirrors::new(mirrors),
             targets: targets
                 .into_iter()
                 .map(|(key, it)| (it.target.name.clone(), (key, it.target)))
@@ -227,11 +248,15 @@ impl ControllerState {
         let record = self.shipping.record_mut(id);
         let began = std::mem::replace(&mut record.since, self.clock.read(self.cx.now));
         let (backup, failure) = (record.backup_name(), outcome.as_ref().err().map(|why| &*why.message));
-        tracing::info!(shipment = %id, backup, failure, "a shipment has ended");
+        // A mirror ends one every few seconds.
+        if failure.is_some() || record.copy_job().is_none() {
+            tracing::info!(shipment = %id, backup, failure, "a shipment has ended");
+        }
         record.end = Some(outcome.clone());
         match record.job {
             Job::BackUp(_) => self.end_backup(id, began, outcome),
             Job::Restore { id: Some(volume), .. } => self.end_restore(volume, outcome.is_ok()),
+            Job::Copy(_) => self.end_copy(id),
             _ => {}
         }
         self.save_shipment(id);
@@ -240,6 +265,7 @@ impl ControllerState {
 
     /// Call this after each tick.
     pub fn follow_shipments(&mut self, unix_seconds: u64) {
+        self.shipping.unix_seconds = unix_seconds;
         let Some(gate) = self.gate_of_shipping().ok().filter(|_| self.takes_commands()) else { return };
         self.watch_movers();
         self.watch_inquiries();
@@ -248,6 +274,7 @@ impl ControllerState {
             self.follow_backup_schedules(gate, unix_seconds);
         }
         self.cut_for_backups(gate);
+        self.follow_mirrors();
         let next = self.shipping.records.range(self.shipping.next_shipment..).map(|(&id, _)| id);
         let next = Vec::from_iter(next.take(VISITS_PER_TICK + 1));
         self.shipping.next_shipment = next.get(VISITS_PER_TICK).copied().unwrap_or_default();
@@ -258,11 +285,20 @@ impl ControllerState {
         let record = &self.shipping.records[&id];
         let age = self.clock.read(self.cx.now).saturating_sub(record.since);
         if record.end.is_none() {
-            if let Err(why) = self.check_can_restore(record, age).and_then(|()| self.check_may_stall(id)) {
+            if let Err(why) = self.check_can_fill(id, age).and_then(|()| self.check_may_stall(id)) {
                 self.end_shipment(id, Err(why));
             }
         } else if self.drop_needless_snapshot(id) && age >= REMEMBERED_FOR {
-            self.shipping.records.remove(&id);
+            self.forget_shipment(id);
+        }
+    }
+
+    /// Cancels it first, if it is under way.
+    fn forget_shipment(&mut self, id: ShipmentId) {
+        if self.shipping.under_way.contains_key(&id) {
+            self.end_shipment(id, Err(refusal!(Failed, "it is no longer wanted")));
+        }
+        if self.shipping.records.remove(&id).is_some() {
             self.cx.delete(Key::Shipment(id));
         }
     }

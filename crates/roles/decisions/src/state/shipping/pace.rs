@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
+use weir_commands::copies::{AskToRead, Reading};
 use weir_host::Instant;
 
 use super::ControllerState;
@@ -12,6 +14,10 @@ use super::ControllerState;
 /// Gateways report each volume's use this often.
 const WINDOW: Duration = Duration::from_secs(1);
 const GUESTS_LINGER: Duration = Duration::from_secs(2);
+/// A reader asks every second.
+const READERS_LINGER: Duration = Duration::from_secs(2);
+const MAX_READERS: usize = 1024;
+const GATEWAYS_PER_READER: usize = 3;
 const LEAST_SHARE: f32 = 0.02;
 const FIRST_SHARE: f32 = 0.1;
 const MOST_SHARE: f32 = 0.5;
@@ -31,7 +37,7 @@ impl ControllerState {
         let (now, Pace { share, next_review }) = (self.cx.now, self.shipping.pace);
         let has_guests = self.volumes.guests_seen_at.is_some_and(|at| now - at < GUESTS_LINGER);
         let new = match share {
-            _ if self.shipping.under_way.is_empty() => None,
+            _ if self.shipping.under_way.is_empty() && self.shipping.readers.is_empty() => None,
             _ if self.repairs.is_repairing() => Some(LEAST_SHARE),
             _ if !has_guests => None,
             None => Some(FIRST_SHARE),
@@ -53,9 +59,28 @@ impl ControllerState {
         traffic.map(|it| it.ops_per_second * (it.slow_share - HARMLESS_SLOW_SHARE)).sum::<f32>() > 0.0
     }
 
-    pub(super) fn spindles_for_shipments(&mut self) -> Option<f32> {
+    /// Nothing of this is stored.
+    pub fn ask_to_read(&mut self, AskToRead { reader, snapshot, .. }: AskToRead) -> Reading {
+        if self.shipping.readers.len() < MAX_READERS {
+            self.shipping.readers.insert(reader, self.cx.now);
+        }
+        let owner = self.volumes.live_owner_of(self.cx.now, &self.sessions, snapshot);
+        let others = self.sessions.iter().map(|(&id, _)| id).filter(|&id| Some(id) != owner);
+        let others = others.choose_multiple(&mut self.cx.rng, GATEWAYS_PER_READER);
+        let gateways =
+            owner.into_iter().chain(others).map(|id| self.sessions[&id].record.client_address.clone());
+        Reading { gateways: gateways.collect(), spindles: self.spindles_for_shipments(1) }
+    }
+
+    pub(super) fn watch_readers(&mut self) {
+        self.shipping.readers.retain(|_, &mut asked_at| self.cx.now - asked_at < READERS_LINGER);
+    }
+
+    /// Returns the share of that many of the shipments that are running.
+    pub(super) fn spindles_for_shipments(&mut self, count: usize) -> Option<f32> {
         self.review_pace();
+        let share = count as f32 / (self.shipping.leases.len() + self.shipping.readers.len()).max(1) as f32;
         let spindles: usize = self.nodes.survivors(self.cx.now).map(|(_, node)| node.spindles()).sum();
-        Some(self.shipping.pace.share? * spindles.max(1) as f32)
+        Some(self.shipping.pace.share? * share * spindles.max(1) as f32)
     }
 }

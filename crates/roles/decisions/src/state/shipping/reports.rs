@@ -3,6 +3,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
+use weir_commands::copies::ClosedFor;
 use weir_commands::shipments::{
     BackupScheduleReport, BackupsReport, Kind, ListShipments, PER_PAGE, ShipmentId, ShipmentReport,
     TargetReport,
@@ -12,12 +13,12 @@ use weir_core::VolumeId;
 use weir_wire::{Warning, warning};
 
 use super::ControllerState;
-use crate::records::{BackupScheduleRecord, Job};
+use crate::records::{BackupScheduleRecord, Closed, Contents, Job, VolumeRecord};
 
 const STALLED_AFTER: Duration = Duration::from_secs(300);
 /// A backup may take half of its interval, and at least this long.
 const LEAST_GRACE: Duration = Duration::from_secs(300);
-const NO_MOVER: &str = "no mover is running";
+pub(super) const NO_MOVER: &str = "no mover is running";
 
 impl ControllerState {
     pub fn list_targets(&self) -> Vec<TargetReport> {
@@ -37,6 +38,7 @@ impl ControllerState {
             Job::Restore { volume, .. } => (Kind::Restore, Some(volume.clone())),
             Job::Verify(_) => (Kind::Verification, None),
             Job::Delete { .. } => (Kind::Deletion, None),
+            Job::Copy(job) => (Kind::Copy, Some(volume_name_of(&job.name).into())),
         };
         let setback = progress.and_then(|it| match self.shipping.movers.is_empty() {
             true => Some(NO_MOVER.into()),
@@ -51,7 +53,7 @@ impl ControllerState {
             id,
             kind,
             backup: record.backup_name().into(),
-            target: record.target.clone(),
+            target: record.copy_job().and_then(|job| job.remote.as_ref()).unwrap_or(&record.target).clone(),
             volume,
             mover: self.shipping.leases.values().find(|it| it.shipment == id).map(|it| it.mover.clone()),
             done_bytes,
@@ -104,10 +106,10 @@ impl ControllerState {
     /// Those of deleted volumes are left out.
     fn live_backup_schedules(&self) -> impl Iterator<Item = &BackupScheduleRecord> {
         let all = self.shipping.schedules.values().map(|(_, it)| it);
-        // Finding one that has been rolled back takes a look at all, so that is done only if it may have been deleted.
+        // A purged volume's counts until its next time, when it is removed.
         all.filter(|it| match self.volumes.get(it.volume) {
             Some(volume) => volume.record.is_listed,
-            None => it.failure.is_none() || self.volumes.name_of(it.volume).is_some(),
+            None => it.failure.is_none() || self.volumes.lasting(it.volume).is_some(),
         })
     }
 
@@ -151,16 +153,18 @@ impl ControllerState {
                 stalled.count() + 1
             ));
         }
-        let is_being_restored = |volume| {
-            let mut jobs = self.shipping.under_way.keys().map(|id| &self.shipping.records[id].job);
-            jobs.any(|job| matches!(job, Job::Restore { id, .. } if *id == Some(volume)))
+        let is_abandoned = |it: &&VolumeRecord| match it.closed.get() {
+            Some(Closed { purpose: ClosedFor::Restore, contents }) => {
+                !matches!(contents, Contents::PartOf(id) if self.shipping.under_way.contains_key(id))
+            }
+            Some(Closed { purpose: ClosedFor::Mirror, .. }) => self.mirror_of(it.lasting_id()).is_none(),
+            None => false,
         };
-        let mut unfinished =
-            self.volumes.listed_heads().map(|it| &it.record).filter(|it| it.is_unfinished.get().is_some());
-        if let Some(name) = unfinished.find(|it| !is_being_restored(it.info.id)).map(|it| &it.info.name) {
+        let abandoned = self.volumes.listed_heads().map(|it| &it.record).find(is_abandoned);
+        if let Some(name) = abandoned.map(|it| &it.info.name) {
             let warning = warning!(
                 RestoreFailed,
-                "The restore of volume '{name}' has failed, so it cannot be used. Delete it."
+                "The restore or the first copy of volume '{name}' has failed, so it cannot be used. Delete it."
             );
             warnings.push(warning.volume(name));
         }

@@ -96,6 +96,10 @@ impl ControllerState {
                 self.cell.cluster_version(),
                 self.backups_report(),
             ),
+            mirrors: weir_core::compat::Added::if_switched_on(
+                self.cell.cluster_version(),
+                self.mirrors_report(),
+            ),
             extents: self.extents.len() as u64,
             gateways: self.sessions.renewing_gateways(self.cx.now),
             nodes: listed.map(|(id, node)| self.node_report(id, node, space_of(id))).collect(),

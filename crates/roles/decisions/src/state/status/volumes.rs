@@ -55,7 +55,7 @@ impl ControllerState {
         VolumeReport {
             info: volume.record.info.clone(),
             first_id: volume.record.first_id,
-            is_unfinished: volume.record.is_unfinished,
+            closed_for: volume.record.closed.map(|it| it.purpose),
             owner: self
                 .volumes
                 .owner_of(&self.sessions, id)

@@ -54,7 +54,7 @@ impl Refusal {
             | Self::NotOpened(
                 OpenError::Unknown
                 | OpenError::OtherStore
-                | OpenError::Unfinished
+                | OpenError::Closed
                 | OpenError::TooManyConnections(_),
             ) => Status::BUSY,
         }

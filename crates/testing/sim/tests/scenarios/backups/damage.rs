@@ -53,7 +53,7 @@ fn a_volume_whose_restore_has_failed_can_only_be_deleted() {
     cluster.restart(weir_sim::Machine::Controller(0));
 
     let (half, request) = ("half".into(), client.new_request());
-    assert!(cluster.wait("a report", client.volume(&half)).unwrap().unfinished);
+    assert!(cluster.wait("a report", client.volume(&half)).unwrap().closed_for.is_some());
     assert!(cluster.status().warns(WarningCode::RestoreFailed));
     let take = Take { names: vec!["half@now".into()], volumes: Vec::new(), together: false, unix_seconds: 0 };
     for refusal in [
@@ -66,7 +66,7 @@ fn a_volume_whose_restore_has_failed_can_only_be_deleted() {
             .map(drop),
         cluster.wait("a backup", site.try_back_up("half")).map(drop),
     ] {
-        assert_eq!(refusal.unwrap_err().code, ErrorCode::VolumeUnfinished);
+        assert_eq!(refusal.unwrap_err().code, ErrorCode::VolumeClosed);
     }
     let refused = cluster.wait("a handshake", Contents::of(client.host(), "half")).err().unwrap();
     assert!(refused.to_string().contains("restore"), "{refused}");

@@ -16,7 +16,7 @@ mod late_witnesses;
 mod look_alikes;
 pub mod recovery;
 mod restored_leaves;
-mod restores;
+pub mod restores;
 mod rollbacks;
 mod slow_store;
 mod unsaved_answers;

@@ -1,0 +1,225 @@
+//! Who may write, and what the commands refuse.
+
+use weir_commands::mirrors::MirrorChange::{self, Demote, End, Force};
+use weir_commands::mirrors::{Part, Wish};
+use weir_commands::recovery::AcceptLoss;
+use weir_core::compat::Gate;
+use weir_sim::Machine::{Controller, Mover};
+use weir_sim::mirrors::{EAST, Pair, WEST};
+use weir_wire::ErrorCode::{self, MirrorConflict, RemoteUnavailable};
+use weir_wire::WarningCode;
+
+use super::{MIB, check_is_exact, mirrored, new_pair, shape, try_change, write};
+use crate::metadata::restores::{back_up, restore};
+use crate::{SECOND, plain_client};
+
+const PROMOTE: MirrorChange = MirrorChange::Wish(Wish::Promote);
+const FAIL_BACK: MirrorChange = MirrorChange::Wish(Wish::FailBack);
+
+fn open_sites(pair: &Pair) -> [bool; 2] {
+    [EAST, WEST].map(|site| pair.wait("a client", pair.takes_clients(site)))
+}
+
+fn create(pair: &Pair, names: &[&str]) -> Result<(), ErrorCode> {
+    let (client, order) =
+        (&pair.sites[WEST].client, Pair::order(names.iter().map(|&it| it.into()).collect()));
+    pair.wait("a mirror", client.create_mirror(&client.new_request(), order))
+        .map(drop)
+        .map_err(|why| why.code)
+}
+
+fn accept_losses(pair: &Pair, site: usize) {
+    let cluster = &pair.sites[site].cluster;
+    cluster.wait_until("status to advise", || cluster.status().warns(WarningCode::LossAwaitsAcceptance));
+    for volume in cluster.volumes() {
+        cluster.ask(&AcceptLoss { gate: Gate::ALWAYS, request: 1, volume: volume.info.id }).unwrap();
+    }
+}
+
+#[test]
+fn a_promotion_is_refused_beside_a_primary_or_a_silent_site_and_does_not_happen_later() {
+    let pair = mirrored();
+    assert_eq!(try_change(&pair, WEST, PROMOTE), Err(MirrorConflict));
+    assert_eq!(try_change(&pair, EAST, FAIL_BACK), Err(MirrorConflict));
+    assert_eq!(open_sites(&pair), [true, false]);
+    try_change(&pair, EAST, Demote).unwrap();
+    pair.sites[EAST].cluster.process(Controller(0)).crash();
+    assert_eq!(try_change(&pair, WEST, PROMOTE), Err(RemoteUnavailable));
+    pair.sites[EAST].cluster.heal();
+    pair.sites[EAST].cluster.world.run_for(30 * SECOND);
+    assert_eq!(open_sites(&pair), [false, false]);
+}
+
+#[test]
+fn nothing_is_promoted_before_the_first_copy_is_whole() {
+    let pair = new_pair();
+    pair.sites[WEST].cluster.process(Mover(0)).crash();
+    assert_eq!(try_change(&pair, WEST, Force), Err(MirrorConflict));
+    try_change(&pair, WEST, End).unwrap();
+    assert!(!pair.wait("a client", pair.takes_clients(WEST)));
+    assert!(pair.sites[WEST].cluster.status().warns(WarningCode::RestoreFailed));
+}
+
+#[test]
+fn a_demotion_stops_a_guest_that_is_connected_and_can_be_taken_back() {
+    let pair = mirrored();
+    let guests = [0, 1].map(|gateway| plain_client(&pair.sites[EAST].cluster, gateway, "b"));
+    pair.wait("a write", guests[0].write(0, pair.wait("a read", guests[0].read(0, 4096)).unwrap())).unwrap();
+    try_change(&pair, EAST, Demote).unwrap();
+    for guest in &guests {
+        assert!(pair.wait("a write", guest.write(0, vec![1; 4096].into())).is_err());
+    }
+    check_is_exact(&pair);
+    try_change(&pair, EAST, PROMOTE).unwrap();
+    pair.disks.iter().for_each(|it| it.disconnect());
+    write(&pair, &pair.disks[1], 0, 4096);
+    assert_eq!(try_change(&pair, WEST, PROMOTE), Err(MirrorConflict));
+    pair.wait("a switchover", pair.switch_over());
+}
+
+#[test]
+fn a_shared_volume_is_demoted_only_without_clients() {
+    let sites = Pair::sites(0, [shape(), shape()]);
+    let disks = vec![sites[EAST].create_in(None, "a", 8 * MIB, true)];
+    let pair = Pair::new(sites, disks);
+    pair.wait("writes", pair.scribble(10));
+    assert_eq!(try_change(&pair, EAST, Demote), Err(ErrorCode::VolumeInUse));
+    pair.disks[0].disconnect();
+    pair.sites[EAST].cluster.world.run_for(SECOND);
+    pair.wait("a switchover", pair.switch_over());
+}
+
+#[test]
+fn both_sites_warn_while_both_take_writes() {
+    let pair = mirrored();
+    let warn = || pair.sites.each_ref().map(|it| it.cluster.status().warns(WarningCode::MirrorNeedsOperator));
+    let unsent = pair.wait("a failover", pair.fail_over());
+    pair.sites[EAST].cluster.wait_until("the warnings", || warn() == [true; 2]);
+    pair.wait("a failback", pair.fail_back(&unsent));
+    pair.sites[EAST].cluster.wait_until("the warnings to go", || warn() == [false; 2]);
+}
+
+#[test]
+fn metadata_from_before_a_switchover_revives_no_primary() {
+    let pair = mirrored();
+    let east = &pair.sites[EAST].cluster;
+    let backup = back_up(east);
+    pair.wait("a switchover", pair.switch_over());
+    pair.wait("writes", pair.scribble(5));
+    restore(east, backup);
+    east.heal();
+    accept_losses(&pair, EAST);
+    east.world.run_for(30 * SECOND);
+    assert_eq!(open_sites(&pair), [false, true]);
+    assert!(east.status().warning(WarningCode::MirrorNeedsOperator).unwrap().message.contains("failback"));
+    assert_eq!(try_change(&pair, EAST, PROMOTE), Err(MirrorConflict));
+    pair.wait("a failback", pair.change(EAST, FAIL_BACK)).unwrap();
+    check_is_exact(&pair);
+}
+
+#[test]
+fn a_restored_primary_serves_once_it_has_asked_and_the_standby_keeps_what_that_has_lost() {
+    let pair = mirrored();
+    let [east, west] = pair.sites.each_ref().map(|it| &it.cluster);
+    let backup = back_up(east);
+    pair.wait("writes", pair.scribble(5));
+    check_is_exact(&pair);
+    west.process(Mover(0)).crash();
+    let newest = pair.wait("a report", pair.report(WEST)).volumes.into_iter().map(|it| it.snapshot.unwrap());
+    let (newest, lost) = (Vec::from_iter(newest), pair.present_state());
+    west.process(Controller(0)).crash();
+    restore(east, backup);
+    east.heal();
+    accept_losses(&pair, EAST);
+    east.world.run_for(30 * SECOND);
+    assert!(!pair.wait("a client", pair.takes_clients(EAST)));
+
+    west.heal();
+    east.wait_until("the east to serve", || pair.wait("a report", pair.report(EAST)).part == Part::Primary);
+    pair.wait("a round", pair.catch_up());
+    assert!(pair.wait("a read", pair.read_surely(WEST, &newest)) == lost);
+}
+
+#[test]
+fn a_standby_whose_metadata_is_restored_catches_up() {
+    let pair = mirrored();
+    let west = &pair.sites[WEST].cluster;
+    let backup = back_up(west);
+    pair.wait("writes", pair.scribble(5));
+    check_is_exact(&pair);
+    pair.wait("writes", pair.scribble(5));
+    restore(west, backup);
+    west.heal();
+    accept_losses(&pair, WEST);
+    west.world.run_for(30 * SECOND);
+    check_is_exact(&pair);
+    pair.wait("a switchover", pair.switch_over());
+}
+
+#[test]
+fn a_mirror_that_ends_leaves_two_ordinary_volumes_and_no_snapshot() {
+    let pair = mirrored();
+    let remove =
+        || pair.wait("a removal", pair.sites[WEST].client.remove_remote("other")).map_err(|why| why.code);
+    assert_eq!(remove(), Err(ErrorCode::RemoteInUse));
+    try_change(&pair, WEST, End).unwrap();
+    assert!(pair.wait("a read", pair.read_volumes(WEST)) == pair.present_state());
+    for site in [EAST, WEST] {
+        let (cluster, client) = (&pair.sites[site].cluster, &pair.sites[site].client);
+        assert!(pair.wait("a list", client.list_mirrors()).unwrap().items.is_empty());
+        cluster.wait_until("the snapshots to go", || pair.wait("a list", pair.snapshots(site)).is_empty());
+    }
+    assert_eq!(remove(), Ok(()));
+}
+
+#[test]
+fn the_first_site_ends_a_mirror_alone_and_cannot_harm_the_standby_by_that() {
+    let pair = mirrored();
+    let west = &pair.sites[WEST].cluster;
+    west.process(Controller(0)).crash();
+    try_change(&pair, EAST, End).unwrap();
+    pair.sites[EAST]
+        .cluster
+        .wait_until("the snapshots to go", || pair.wait("a list", pair.snapshots(EAST)).is_empty());
+    west.heal();
+    west.wait_until("a warning", || west.status().warns(WarningCode::MirrorNeedsOperator));
+    assert_eq!(open_sites(&pair), [true, false]);
+    pair.wait("a failover", pair.fail_over());
+}
+
+#[test]
+fn a_creation_that_is_refused_leaves_nothing_behind() {
+    let pair = mirrored();
+    for name in ["c", "d"] {
+        pair.sites[EAST].create(name, MIB);
+    }
+    pair.sites[WEST].create("d", MIB);
+    assert_eq!(create(&pair, &["c", "none"]), Err(ErrorCode::NoSuchVolume));
+    assert_eq!(create(&pair, &["c", "a"]), Err(MirrorConflict));
+    assert_eq!(create(&pair, &["c", "c"]), Err(ErrorCode::InvalidRequest));
+    assert_eq!(create(&pair, &["c", "d"]), Err(ErrorCode::NameTaken));
+    assert_eq!(create(&pair, &["c"]), Ok(()));
+    let named = pair.wait("a list", pair.sites[WEST].client.mirrors_of(&["a".into()]));
+    assert_eq!(named.unwrap_err().code, ErrorCode::InvalidRequest);
+}
+
+#[test]
+fn a_remote_that_leads_to_another_cluster_with_the_same_names_is_never_copied_from() {
+    let pair = mirrored();
+    let (west, state) = (&pair.sites[WEST], pair.present_state());
+    let north = weir_sim::backups::Site::without_target(west.cluster.further_site("north", shape()));
+    for name in ["a", "b"] {
+        north.scribble(&north.create(name, 8 * MIB), 5);
+    }
+    let (right, wrong) = (Pair::remote(&shape(), "/"), Pair::remote(&shape(), "north/"));
+    let wrong_gateways = weir_commands::copies::Remote { gateways: wrong.gateways.clone(), ..right.clone() };
+    for remote in [wrong, wrong_gateways, Pair::remote(&shape(), "west/")] {
+        pair.wait("a remote", west.client.add_remote(remote)).unwrap();
+        west.cluster.world.run_for(20 * SECOND);
+        assert!(pair.wait("a report", pair.report(WEST)).is_overdue);
+        assert!(pair.wait("a drill", pair.drill()) == state);
+    }
+    pair.wait("a remote", west.client.add_remote(right)).unwrap();
+    pair.wait("writes", pair.scribble(5));
+    check_is_exact(&pair);
+}
