@@ -12,23 +12,6 @@ use crate::holds::SnapshotIdentity;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_REMOTE_BYTES: usize = 64 << 10;
 
-/// Why a volume takes no client but a mover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ClosedFor {
-    Restore,
-    Mirror,
-}
-
-impl ClosedFor {
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Restore => "restore",
-            Self::Mirror => "mirror",
-        }
-    }
-}
-
 /// A snapshot, as its own cell describes it to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Original {

@@ -9,7 +9,6 @@ use weir_wire::types::usage::{Caps, Usage};
 use weir_wire::types::writers::{Attachment, AttachmentId, Attachments, export_name_of};
 
 use crate::checks::{check_names, check_size, check_tenant};
-use crate::copies::ClosedFor;
 use crate::seen::Seen;
 
 /// Creates all of the named volumes, or none of them.
@@ -73,6 +72,23 @@ pub struct VolumeReport {
     /// What compression makes of the live data that it and its snapshots keep.
     pub compression: Added<11, Compression>,
     pub closed_for: Added<11, ClosedFor>,
+}
+
+/// Why a volume takes no client but a mover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClosedFor {
+    Restore,
+    Mirror,
+}
+
+impl ClosedFor {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Restore => "restore",
+            Self::Mirror => "mirror",
+        }
+    }
 }
 
 impl VolumeReport {

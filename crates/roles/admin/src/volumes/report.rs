@@ -2,9 +2,8 @@
 
 use serde::Serialize;
 use weir_commands::admin::ListClients;
-use weir_commands::copies::ClosedFor;
 use weir_commands::pages::{ListVolumePage, Window};
-use weir_commands::volumes::{Compression, VolumeReport};
+use weir_commands::volumes::{ClosedFor, Compression, VolumeReport};
 use weir_core::compat::Gate;
 use weir_core::{CellId, Policy, VolumeId};
 use weir_wire::types::usage::Caps;

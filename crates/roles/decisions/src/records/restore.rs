@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use weir_commands::copies::ClosedFor;
 use weir_commands::directory::Unsettled;
+use weir_commands::volumes::ClosedFor;
 use weir_core::compat::Added;
 use weir_core::{CellId, ExtentId, ExtentNumber, PieceId, TermNonce};
 use weir_metastore::Backup;

@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_commands::copies::{ClosedFor, Original};
+use weir_commands::copies::Original;
 use weir_commands::mirrors::MirrorId;
 use weir_commands::schedules::Plan;
 use weir_commands::shipments::{Backup, Place, ShipmentId, Target};
+use weir_commands::volumes::ClosedFor;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};

@@ -3,8 +3,7 @@
 use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::volumes::{Attachment, Volume};
-use weir_commands::copies::ClosedFor;
-use weir_commands::volumes::Compression;
+use weir_commands::volumes::{ClosedFor, Compression};
 use weir_core::size::Size;
 use weir_wire::types::nvme_hosts::NvmeHost;
 

@@ -1,12 +1,11 @@
 //! Volumes that take no client but a mover. One is closed in the step that creates it, or with a fence of all its writers.
 
 use rand::Rng;
-use weir_commands::copies::ClosedFor;
 use weir_commands::guarded::Revisions;
 use weir_commands::seen::Bearer;
 use weir_commands::shipments::{ClaimShipments, ShipmentId};
 use weir_commands::snapshots::{CreateSnapshots, Creation};
-use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments};
+use weir_commands::volumes::{AttachMode, AttachmentChange, ChangeAttachments, ClosedFor};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::AdminError;

@@ -3,12 +3,12 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use weir_commands::copies::ClosedFor;
 use weir_commands::shipments::{
     BackupScheduleReport, BackupsReport, Kind, ListShipments, PER_PAGE, ShipmentId, ShipmentReport,
     TargetReport,
 };
 use weir_commands::snapshots::volume_name_of;
+use weir_commands::volumes::ClosedFor;
 use weir_core::VolumeId;
 use weir_wire::{Warning, warning};
 

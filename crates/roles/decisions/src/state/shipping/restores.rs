@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use weir_commands::copies::ClosedFor;
 use weir_commands::shipments::ShipmentId;
+use weir_commands::volumes::ClosedFor;
 use weir_core::VolumeId;
 use weir_core::compat::Added;
 use weir_wire::{AdminError, refusal};

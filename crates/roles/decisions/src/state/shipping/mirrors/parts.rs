@@ -1,10 +1,10 @@
 //! Creates mirrors, and changes a site's part in one. A mirror's volumes are open only where it is the primary.
 
-use weir_commands::copies::ClosedFor;
 use weir_commands::mirrors::{
     ChangeMirror, CreateMirror, MAX_VOLUMES, MirrorChange, MirrorId, Part, Reply, Ticket, Wish, check_group,
     check_rpo,
 };
+use weir_commands::volumes::ClosedFor;
 use weir_core::CellId;
 use weir_core::compat::{Added, Gate};
 use weir_wire::{AdminError, refusal};
