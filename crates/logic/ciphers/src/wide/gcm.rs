@@ -2,6 +2,7 @@
 //! two use different parts of the processor.
 
 use std::arch::x86_64::__m128i;
+use std::hint::black_box;
 
 use bytes::BytesMut;
 
@@ -13,8 +14,6 @@ use crate::Nonce;
 
 /// The counter of blocks has 32 bits, and must not come round.
 const MAX_TEXT_BYTES: usize = u32::MAX as usize;
-/// Every key has so many rounds before its last.
-const COMMON_ROUNDS: usize = 9;
 
 pub struct Gcm {
     width: Width,
@@ -80,6 +79,8 @@ struct Progress<'a, V, const N: usize> {
     /// The next counter blocks, with their bytes reversed.
     counters: V,
     hash: __m128i,
+    /// This is `N`, hidden from the compiler.
+    vectors: usize,
 }
 
 impl<'a, V: Vector, const N: usize> Progress<'a, V, N> {
@@ -91,7 +92,7 @@ impl<'a, V: Vector, const N: usize> Progress<'a, V, N> {
         unsafe {
             let (first_counter, steps) = (__m128i::of(&block), V::load([1u128, 2, 3, 4].as_ptr().cast()));
             let hash = absorb_few::<true>(Vector::of_number(0), key.powers.key(), associated);
-            Self { key, first_counter, counters: V::splat(first_counter).reversed().add_words(steps), hash }
+            Self { key, first_counter, counters: V::splat(first_counter).reversed().add_words(steps), hash, vectors: black_box(N) }
         }
     }
 
@@ -110,16 +111,13 @@ impl<'a, V: Vector, const N: usize> Progress<'a, V, N> {
             let mut done = 0;
             if let Some(hashed) = hashed {
                 let mut sum = powers.times(0, load::<V, true>(hashed, 0).xor(V::first(self.hash)));
-                for nth in 1..N {
+                for nth in 1..self.vectors {
                     round(&mut states, keys.key(nth));
                     sum = sum.plus(powers.times(nth, load::<V, true>(hashed, nth)));
                 }
-                (self.hash, done) = (sum.reduced().fold(), N - 1);
+                (self.hash, done) = (sum.reduced().fold(), self.vectors - 1);
             }
-            for nth in done + 1..=COMMON_ROUNDS {
-                round(&mut states, keys.key(nth));
-            }
-            for nth in COMMON_ROUNDS + 1..keys.rounds {
+            for nth in done + 1..keys.rounds {
                 round(&mut states, keys.key(nth));
             }
             let last = keys.key::<V>(keys.rounds);

@@ -3,7 +3,8 @@
 //! Invariants: a [`Width`] exists only if the processor has its instructions, and every key holds one. No branch and no address
 //! depends on a key or on the text.
 //!
-//! Each loop is written once, for any [`Vector`](vector::Vector), and takes a *chunk* of 16 blocks at a time.
+//! Each loop is written once, for any [`Vector`](vector::Vector), and takes a *chunk* of 16 blocks at a time. The compiler must not know how many
+//! rounds there are. It would unroll them and take one vector through all before the next, which halves the speed.
 
 mod aes;
 mod gcm;

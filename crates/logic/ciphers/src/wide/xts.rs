@@ -6,7 +6,6 @@ use super::aes::RoundKeys;
 use super::vector::{Vector, bytes_of, prefetch_after};
 use super::{CHUNK_BYTES, Width, with_width};
 
-const ROUNDS: usize = 14;
 /// What x^128 is in the field of the tweaks.
 const OVERFLOW: u128 = 0x87;
 /// From one chunk to the next, a tweak is multiplied by x^16. These give the bytes that stay in it, and the two that overflow.
@@ -86,14 +85,14 @@ unsafe fn run<V: Vector, const N: usize, const ENCRYPTS: bool>(
             for (nth, state) in states.iter_mut().enumerate() {
                 *state = state.xor(V::load(from.add(nth * V::BYTES))).xor(keys.key(0));
             }
-            for round in 1..ROUNDS {
+            for round in 1..keys.rounds {
                 let key = keys.key(round);
                 for state in &mut states {
                     *state = if ENCRYPTS { state.encrypt_round(key) } else { state.decrypt_round(key) };
                 }
             }
             for (nth, (state, tweak)) in states.iter().zip(&mut tweaks).enumerate() {
-                let key = tweak.xor(keys.key(ROUNDS));
+                let key = tweak.xor(keys.key(keys.rounds));
                 let done =
                     if ENCRYPTS { state.last_encrypt_round(key) } else { state.last_decrypt_round(key) };
                 done.store(to.add(nth * V::BYTES));
