@@ -122,6 +122,10 @@ pub trait Platform: net::Network {
     /// which then send all that the turn has queued in one system call.
     fn run_last(&self) {}
 
+    /// Says that no client waits for the calling task. From now on it runs only after a turn's answers have been sent, in short
+    /// stretches, and leaves all but small transfers and checks to other threads.
+    fn run_behind(&self) {}
+
     /// A number that changes whenever the executor takes up a task, and never while one runs.
     fn step(&self) -> u64;
 

@@ -1,5 +1,5 @@
-//! The event loop. Each turn runs the tasks that are ready, those that send last. It [rests](crate::pacing), and then polls sockets, other threads'
-//! wake-ups and alarms.
+//! The event loop. Each turn runs the tasks that are ready, then those that send, and then a little background work. It [rests](crate::pacing),
+//! and then polls sockets, other threads' wake-ups and alarms.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -26,6 +26,8 @@ use crate::{relief, spare_blocks, wake};
 
 /// Tasks that keep each other ready are interrupted after this long, or after the period of the turns, so that the sockets are polled.
 const LONGEST_TURN: Duration = Duration::from_micros(500);
+/// Background work begins no step after it has had this much of a turn. So it gets a share of a thread that is overloaded, too.
+const LONGEST_BEHIND: Duration = Duration::from_micros(250);
 const BETWEEN_REVIEWS: Duration = Duration::from_secs(1);
 const POLLS_PER_CLOCK_READING: u32 = 16;
 /// By default Linux lets a sleep run 50 µs over, which is much of a pause.
@@ -99,8 +101,9 @@ impl EventLoop {
         wake::make_ready(task);
     }
 
-    pub fn run_last(&self) {
-        self.running.get().into_iter().for_each(|task| wake::set_stage(task, Stage::Last));
+    /// Moves the calling task to another part of the turns.
+    pub fn run_in(&self, stage: Stage) {
+        self.running.get().into_iter().for_each(|task| wake::set_stage(task, stage));
     }
 
     /// Runs the loop until `main` has ended, and then ends all other tasks.
@@ -129,7 +132,7 @@ impl EventLoop {
         };
         loop {
             let until = began + LONGEST_TURN.max(self.pacer.borrow().period());
-            for task in turn(until) {
+            for task in turn(until).chain(work_behind()) {
                 if let Poll::Ready(outcome) = run(task) {
                     return outcome;
                 }
@@ -164,7 +167,10 @@ impl EventLoop {
     fn find_work(&self, began: Instant) -> Instant {
         let now = clock::now();
         self.working_time.update(|time| time + (now - began));
-        self.admission.borrow_mut().end_turn(began, now, !wake::any_ready()).for_each(Waker::wake);
+        self.admission
+            .borrow_mut()
+            .end_turn(began, now, !wake::any_ready_for_clients())
+            .for_each(Waker::wake);
         let is_idle = !wake::any_ready() && !self.poller.has_yielded_tasks();
         let rest = is_idle.then(|| self.rest(began, now));
         if let Some(Rest::Pause(pause)) = rest {
@@ -228,10 +234,23 @@ fn turn(until: Instant) -> impl Iterator<Item = TaskId> {
     })
 }
 
+/// Yields the background tasks that end a turn.
+fn work_behind() -> impl Iterator<Item = TaskId> {
+    let mut began = None;
+    std::iter::from_fn(move || {
+        let may_go_on = wake::count_ready(Stage::Behind) > 0 && {
+            let now = clock::now();
+            now - *began.get_or_insert(now) < LONGEST_BEHIND
+        };
+        relief::note_work_behind(may_go_on);
+        may_go_on.then(|| wake::next_ready(Stage::Behind))?
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::sync::oneshot;
-    use weir_host::Host;
+    use weir_host::{Host, MAX_INLINE_BYTES, Signal};
 
     use super::*;
 
@@ -282,6 +301,35 @@ mod tests {
                 Poll::Pending
             }));
             assert!(outcome.await.unwrap() > 5);
+        };
+        crate::run(scenario).unwrap();
+    }
+
+    #[test]
+    fn background_work_follows_the_sends_keeps_little_to_itself_and_neither_starves_nor_is_starved() {
+        let scenario = async |host: Host| {
+            let (order, signal) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Signal::default()));
+            for stage in [Stage::Behind, Stage::Last, Stage::Work] {
+                let (host, order, signal) = (host.clone(), order.clone(), signal.clone());
+                host.clone().spawn(async move {
+                    EventLoop::current().unwrap().run_in(stage);
+                    signal.until(|| !order.borrow().is_empty()).await;
+                    order.borrow_mut().push((stage as u8, host.most_inline_bytes() < MAX_INLINE_BYTES));
+                    std::future::poll_fn(|cx| {
+                        cx.waker().wake_by_ref();
+                        Poll::<()>::Pending
+                    })
+                    .await
+                });
+            }
+            host.yield_now().await;
+            order.borrow_mut().push((0, false));
+            signal.raise();
+            while order.borrow().len() < 4 {
+                host.yield_now().await;
+            }
+            assert_eq!(order.borrow()[1..], [(0, false), (1, false), (2, true)]);
+            assert_eq!(host.most_inline_bytes(), MAX_INLINE_BYTES);
         };
         crate::run(scenario).unwrap();
     }

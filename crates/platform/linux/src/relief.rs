@@ -21,6 +21,8 @@ const STILL_FULL_ABOVE: f32 = 0.5;
 const MAX_INLINE_BYTES_WHILE_RELIEVED: usize = 32 << 10;
 /// The other thread would first have to wait for a core.
 const MAX_INLINE_BYTES_WHILE_CORES_ARE_SHORT: usize = 2 << 20;
+/// Any client's request that arrives meanwhile waits for this.
+const MAX_INLINE_BYTES_BEHIND: usize = 128 << 10;
 const CREW_LINGERS_FOR: Duration = Duration::from_micros(500);
 /// Most calls to nodes are no larger than this, and must not wait behind a client's answers.
 const SHORT_SEND_BYTES: usize = 16 << 10;
@@ -31,6 +33,7 @@ thread_local! {
     static CORES_ARE_SHORT: Cell<bool> = const { Cell::new(false) };
     static IS_FULL: Cell<bool> = const { Cell::new(false) };
     static IS_RELIEVED: Cell<bool> = const { Cell::new(false) };
+    static IS_WORKING_BEHIND: Cell<bool> = const { Cell::new(false) };
     /// Each socket has at most one job in these.
     static SHORT_SENDS: Lane = Lane::default();
     static LONGER_SENDS: Lane = Lane::default();
@@ -48,9 +51,15 @@ pub fn cores_are_short() -> bool {
 pub fn most_inline_bytes() -> usize {
     match (IS_RELIEVED.get(), cores_are_short() && !IS_FULL.get()) {
         (true, _) => MAX_INLINE_BYTES_WHILE_RELIEVED,
+        _ if IS_WORKING_BEHIND.get() => MAX_INLINE_BYTES_BEHIND,
         (false, true) => MAX_INLINE_BYTES_WHILE_CORES_ARE_SHORT,
         (false, false) => MAX_INLINE_BYTES,
     }
+}
+
+/// Says whether the calling loop's next task is one that no client waits for.
+pub fn note_work_behind(is_behind: bool) {
+    IS_WORKING_BEHIND.set(is_behind);
 }
 
 /// Whether it is worth a hand-off to move this many bytes.

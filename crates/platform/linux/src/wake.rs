@@ -18,17 +18,19 @@ thread_local!(static READY: RefCell<Ready> = const { RefCell::new(Ready::new(Non
 /// The queues of ready tasks, which hold each task at most once.
 struct Ready {
     owner: Option<LoopId>,
-    queues: [VecDeque<TaskId>; 2],
+    queues: [VecDeque<TaskId>; 3],
     tasks: Vec<Standing>,
 }
 
 /// Which part of a turn a task runs in.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Stage {
     #[default]
     Work,
     /// These send what the others have queued, so each connection has one send in a turn.
     Last,
+    /// No client waits for these, so they run when all that has been sent.
+    Behind,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -39,7 +41,7 @@ struct Standing {
 
 impl Ready {
     const fn new(owner: Option<LoopId>) -> Self {
-        Self { owner, queues: [VecDeque::new(), VecDeque::new()], tasks: Vec::new() }
+        Self { owner, queues: [const { VecDeque::new() }; 3], tasks: Vec::new() }
     }
 
     fn standing(&mut self, task: TaskId) -> &mut Standing {
@@ -85,6 +87,10 @@ pub fn count_ready(stage: Stage) -> usize {
 
 pub fn any_ready() -> bool {
     READY.with_borrow(|ready| ready.queues.iter().any(|queue| !queue.is_empty()))
+}
+
+pub fn any_ready_for_clients() -> bool {
+    count_ready(Stage::Work) + count_ready(Stage::Last) > 0
 }
 
 pub fn waker(owner: LoopId, task: TaskId) -> Waker {

@@ -55,6 +55,7 @@ pub(super) struct Connector {
     pub address: Rc<str>,
     pub addressee: Rc<RefCell<Option<Addressee>>>,
     pub relays: Option<Relays>,
+    pub runs_behind: bool,
     /// The relays could not reach the server either, so a refusal is believed until then.
     pub refusal_believed_until: Rc<Cell<Instant>>,
     /// Nothing has come back on the last connection, so the next carries no call before a pong.

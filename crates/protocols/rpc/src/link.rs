@@ -84,6 +84,7 @@ impl Link {
             address: address.into(),
             addressee: Rc::default(),
             relays: None,
+            runs_behind: false,
             refusal_believed_until: Rc::default(),
             is_unanswered: Rc::default(),
         };
@@ -98,6 +99,12 @@ impl Link {
 
     pub fn with_relays(mut self, relays: Relays) -> Self {
         self.connector.relays = Some(relays);
+        self
+    }
+
+    /// Has the link [give way](weir_host::Platform::run_behind) to the work that clients wait for.
+    pub fn running_behind(mut self) -> Self {
+        self.connector.runs_behind = true;
         self
     }
 
@@ -274,8 +281,16 @@ impl Driver {
         // The reader and the writer are separate tasks, so that a reply does not poll the writer, nor a call the
         // reader.
         let (shared, writing, writers_host) = (self.0.clone(), stream.clone(), host.clone());
+        let runs_behind = connector.runs_behind;
+        if runs_behind {
+            host.run_behind();
+        }
         let _writer = host.spawn_scoped(async move {
-            writers_host.run_last();
+            if runs_behind {
+                writers_host.run_behind()
+            } else {
+                writers_host.run_last()
+            }
             select(pin!(shared.unsent.feed(&shared.outbox)), pin!(shared.outbox.pump(&*writing))).await;
             writing.close();
         });

@@ -26,8 +26,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const REJECTION_LINGER: Duration = Duration::from_secs(1);
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 const MAX_CONNECTIONS: usize = 16_384;
-/// A gateway needs two for each of its threads. An operator's scripts may run many commands at once.
-const MAX_CONNECTIONS_PER_CALLER: usize = 64;
+/// A gateway needs three for each of its threads. An operator's scripts may run many commands at once.
+const MAX_CONNECTIONS_PER_CALLER: usize = 96;
 /// This is larger than any call to a node, so that those calls never wait for a permit.
 const LARGE_FRAME_BYTES: usize = 5 << 20;
 const LARGE_FRAMES_PER_CALLER: usize = 4;

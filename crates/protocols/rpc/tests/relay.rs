@@ -157,14 +157,14 @@ fn large_calls_that_a_dead_link_has_cut_short_give_their_turns_to_those_that_go_
 }
 
 #[test]
-fn a_gateway_may_have_a_link_to_another_for_each_thread_and_cell_but_no_more_than_64_for_one_cell() {
+fn a_gateway_may_have_a_link_to_another_for_each_thread_and_cell_but_no_more_than_96_for_one_cell() {
     let rig = Rig::new();
     rig.start_owner();
-    let cells = (0..8).flat_map(|cell| [cell; 24]).chain([0; 41]);
-    let links = rig.links_to_owner(8 * 24 + 41).into_iter().zip(cells);
+    let cells = (0..8).flat_map(|cell| [cell; 24]).chain([0; 73]);
+    let links = rig.links_to_owner(8 * 24 + 73).into_iter().zip(cells);
     let links =
         Vec::from_iter(links.map(|(link, cell)| link.meant_for(Addressee::in_cell_of(StoreId(cell)))));
     let (last, others) = links.split_last().unwrap();
     others.iter().for_each(|link| assert_eq!(rig.world.block_on(link.call(&Take)), Ok(false)));
-    assert!(rig.world.block_on(last.call(&Take)).unwrap_err().to_string().contains("64 connections"));
+    assert!(rig.world.block_on(last.call(&Take)).unwrap_err().to_string().contains("96 connections"));
 }

@@ -106,6 +106,10 @@ impl Platform for Secured {
         self.plain.note_streams(streams);
     }
 
+    fn run_behind(&self) {
+        self.plain.run_behind();
+    }
+
     fn run_last(&self) {
         self.plain.run_last();
     }

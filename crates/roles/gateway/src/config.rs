@@ -82,7 +82,7 @@ pub struct Threads(Option<RangeInclusive<usize>>);
 pub struct BadThreads;
 
 impl Threads {
-    /// Each thread has two connections to each node, and a node allows 64 for each caller.
+    /// Each thread has three connections to each node, and a node allows 96 for each caller.
     const MAX: usize = 24;
     /// This leaves more than half of those connections for relaying around dead links.
     const MAX_BY_DEFAULT: usize = 12;

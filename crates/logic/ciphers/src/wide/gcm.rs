@@ -92,7 +92,13 @@ impl<'a, V: Vector, const N: usize> Progress<'a, V, N> {
         unsafe {
             let (first_counter, steps) = (__m128i::of(&block), V::load([1u128, 2, 3, 4].as_ptr().cast()));
             let hash = absorb_few::<true>(Vector::of_number(0), key.powers.key(), associated);
-            Self { key, first_counter, counters: V::splat(first_counter).reversed().add_words(steps), hash, vectors: black_box(N) }
+            Self {
+                key,
+                first_counter,
+                counters: V::splat(first_counter).reversed().add_words(steps),
+                hash,
+                vectors: black_box(N),
+            }
         }
     }
 

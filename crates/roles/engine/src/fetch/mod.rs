@@ -365,7 +365,11 @@ impl ExtentReader {
                 flow: self.ownership.flow_of_reads(),
                 promotion,
             },
-            lane: if options.class == Class::Client { self.ownership.lane_for(count) } else { Lane::Bulk },
+            lane: match options.class {
+                Class::Client => self.ownership.lane_for(count),
+                Class::Background => self.ownership.lane_for_background(),
+                _ => Lane::Bulk,
+            },
             only_tags: options.only_tags,
         })
     }

@@ -70,6 +70,8 @@ impl Part {
 pub struct Pieces {
     /// See [`Put::is_urgent`].
     pub is_urgent: Added<10, ()>,
+    /// It must not change once a part has been sent, or the next could overtake that.
+    pub lane: Lane,
     scheme: Scheme,
     pieces: Vec<(PieceId, Rc<Node>)>,
     /// These two count the slots of one piece.
@@ -81,6 +83,7 @@ impl Pieces {
     pub fn new(layout: &Layout, capacity_slots: u32, nodes: &Nodes) -> Self {
         Self {
             is_urgent: Added::default(),
+            lane: Lane::Bulk,
             scheme: layout.scheme(),
             pieces: layout.pieces().iter().map(|piece| (piece.id, nodes.get(piece.node))).collect(),
             capacity_slots: layout.scheme().piece_slots(capacity_slots),
@@ -99,7 +102,7 @@ impl Pieces {
             let heat = if is_read { heat } else { Vec::new() };
             let put =
                 Put { piece: *piece, capacity_slots, at, last, class: Class::Background, heat, is_urgent };
-            let (node, answer) = (node.clone(), node.send_slots(Lane::Bulk, &put, unit));
+            let (node, answer) = (node.clone(), node.send_slots(self.lane, &put, unit));
             async move {
                 match node.while_responsive(answer).await {
                     Some(Ok((Ok(()), _))) => return Ok(()),

@@ -348,6 +348,7 @@ impl Replacer {
                     if (least_slots..=MAX_EXTENT_SLOTS).contains(&capacity_slots) =>
                 {
                     let mut pieces = Pieces::new(layout, capacity_slots, &cell.nodes);
+                    pieces.lane = self.ownership.lane_for_background();
                     if cell.space().crowding() > 0.0 {
                         pieces.is_urgent = Added::always(());
                     }

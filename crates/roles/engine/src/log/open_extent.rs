@@ -129,7 +129,7 @@ impl<C: Copies> OpenExtent<C> {
                 self.lane = if is_bulk() { Lane::Bulk } else { Lane::Urgent }
             }
             Lane::Urgent if is_bulk() => return 0,
-            Lane::Urgent | Lane::Bulk => {}
+            _ => {}
         }
         self.room()
     }

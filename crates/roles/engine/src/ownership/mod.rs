@@ -19,6 +19,7 @@ use std::time::Duration;
 use activity::RecentRequests;
 use futures::future::{Either, select};
 pub use limits::VolumeLimits;
+use weir_core::compat::Gate;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
@@ -249,6 +250,10 @@ impl Ownership {
     pub fn lane_for(&self, slots: u32) -> Lane {
         let share_of_all = self.reading_bytes.get() / (4 * BLOCK_BYTES as u64);
         Lane::for_slots(slots.max(u32::try_from(share_of_all).unwrap_or(u32::MAX)))
+    }
+
+    pub fn lane_for_background(&self) -> Lane {
+        Gate::<11>::open(self.cell.settings().cluster_version).map_or(Lane::Bulk, |_| Lane::Background)
     }
 
     pub fn flow_of_reads(&self) -> Flow {

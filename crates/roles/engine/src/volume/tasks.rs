@@ -43,6 +43,7 @@ pub async fn repeat_unsaved_seals(volume: Rc<Volume>) -> Result<(), IoError> {
 }
 
 pub async fn keep(volume: Rc<Volume>) -> Result<(), IoError> {
+    volume.ownership.host.run_behind();
     volume.keeper.run().await
 }
 

@@ -132,10 +132,10 @@ fn a_member_that_sends_half_frames_pins_little_and_starves_nobody() {
         let rogue = holding(host, &cluster.issue("gateway", "rogue"));
         let (version, bytes) = (weir_rpc::frame::VERSION, (64u32 << 20).to_le_bytes());
         let header = [&[0, 0, 0, 0, version, 1, 0, 0][..], &[0; 8], &bytes, &[0; 4]].concat();
-        // Taken in, these would pin 4 GiB.
+        // Taken in, these would pin 6 GiB.
         let nearly_a_frame = [header.into(), vec![1; 63 << 20].into()];
         let mut hoard = Vec::new();
-        for _ in 0..64 {
+        for _ in 0..96 {
             let stream = rogue.tls().unwrap().call(host.connect(&address).await.unwrap(), Role::Node).await;
             hoard.push(send(host, &stream.unwrap(), &nearly_a_frame));
         }
@@ -143,7 +143,7 @@ fn a_member_that_sends_half_frames_pins_little_and_starves_nobody() {
             host.sleep(Duration::from_millis(50)).await;
         }
         let refusal = Link::new(&rogue, &address).call(&Probe::Read).await.unwrap_err();
-        assert!(refusal.to_string().contains("64 connections"), "{refusal}");
+        assert!(refusal.to_string().contains("96 connections"), "{refusal}");
 
         let honest = Link::new(&holding(host, &cluster.issue("gateway", "honest")), &address);
         honest.call(&Probe::Append).await.unwrap().unwrap();

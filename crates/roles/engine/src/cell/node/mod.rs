@@ -43,12 +43,15 @@ const SLOWNESS_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 /// A node that has come up has been probed again by then.
 const REACHED_WITHIN: Duration = Duration::from_secs(10);
 
-/// A connection delivers in order, so there are two to each node, and small requests never queue behind megabytes.
+/// A connection delivers in order, so there are three to each node. Small requests never queue behind megabytes, nor any
+/// client's behind a merge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Urgent,
-    /// This is for large calls, for volumes that have much in flight, and for cleaning.
+    /// This is for large calls, and for volumes that have much in flight.
     Bulk,
+    /// This is for flushes and merges. A node of version 10 allows too few connections for it.
+    Background,
 }
 
 impl Lane {
@@ -63,6 +66,7 @@ impl Lane {
 struct Links {
     urgent: Link,
     bulk: Link,
+    background: Link,
 }
 
 /// One node of the cell, as one thread of this gateway sees it.
@@ -119,7 +123,7 @@ impl Drop for Appending {
 
 impl Links {
     fn new(link: impl Fn() -> Link) -> Self {
-        Self { urgent: link(), bulk: link() }
+        Self { urgent: link(), bulk: link(), background: link().running_behind() }
     }
 }
 
@@ -183,9 +187,8 @@ impl Node {
     }
 
     pub(super) fn close_idle_links(&self) {
-        let Links { urgent, bulk } = &*self.links.borrow();
-        urgent.close_if_idle();
-        bulk.close_if_idle();
+        let Links { urgent, bulk, background } = &*self.links.borrow();
+        [urgent, bulk, background].into_iter().for_each(Link::close_if_idle);
     }
 
     /// Ends the node's probes, which would otherwise keep this object alive for as long as the node is down.
@@ -291,7 +294,7 @@ impl Node {
     /// Whether more appends would only lengthen the node's queue, until it refused some and they were all sent
     /// again. The same goes for the queue of a link, which the windows of a few volumes together would overflow.
     pub fn is_window_full(&self, now: Instant) -> bool {
-        let Links { urgent, bulk } = &*self.links.borrow();
+        let Links { urgent, bulk, .. } = &*self.links.borrow();
         (self.unanswered_slots.get() >= LAGGING_WINDOW_SLOTS && self.is_lagging(now))
             || urgent.is_backed_up()
             || bulk.is_backed_up()
@@ -383,7 +386,12 @@ impl Node {
     }
 
     fn call_with<C: Call>(&self, lane: Lane, call: &C, payload: Bytes) -> Pending<C> {
-        let Links { urgent, bulk } = &*self.links.borrow();
-        if lane == Lane::Urgent { urgent } else { bulk }.call_with(call, payload)
+        let links = self.links.borrow();
+        let link = match lane {
+            Lane::Urgent => &links.urgent,
+            Lane::Bulk => &links.bulk,
+            Lane::Background => &links.background,
+        };
+        link.call_with(call, payload)
     }
 }

@@ -30,7 +30,8 @@ impl Node {
     }
 
     pub fn times_heard_on_both_links(&self) -> u64 {
-        self.times_heard() + self.links.borrow().bulk.times_heard()
+        let links = self.links.borrow();
+        self.times_heard() + links.bulk.times_heard() + links.background.times_heard()
     }
 
     /// Waits for a `probe` that has just been sent, and meanwhile notices if the node seems frozen.
