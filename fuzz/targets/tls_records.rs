@@ -74,7 +74,7 @@ struct Sent {
 impl Sent {
     fn seal(&mut self, kind: u8, content: &[u8]) {
         let content = &content[..content.len().min(MAX_CONTENT_BYTES)];
-        self.key.seal(kind.into(), &[content], &mut self.records);
+        self.key.seal(kind.into(), &mut self.records, |out| out.put_slice(content));
         let (kind, content) = match content.iter().rposition(|&byte| byte != 0) {
             Some(last) if kind == 0 && self.version == Version::Tls13 => (content[last], &content[..last]),
             _ => (kind, content),
@@ -107,7 +107,7 @@ impl Sent {
             Step::Forged(bytes) => {
                 // These take the place of a record. If there are none, it has been dropped.
                 self.is_tampered_with = true;
-                self.key.seal(0.into(), &[], &mut BytesMut::new());
+                self.key.seal(0.into(), &mut BytesMut::new(), |_| {});
                 self.records.put_slice(bytes);
             }
         }

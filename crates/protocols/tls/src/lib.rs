@@ -5,6 +5,7 @@
 //! [`secure`] gives a host credentials. The roles do not change: calls and NBD ask their host whether it has
 //! any, and a host without them runs none of this code. `docs/guide/security.md` says what is protected.
 
+mod aead;
 mod authority;
 mod buffer;
 mod certificate;

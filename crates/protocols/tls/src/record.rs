@@ -2,18 +2,18 @@
 //!
 //! Each interface that rustls has for records allocates and copies every byte two or three times, which costs several
 //! times what the cipher does. So it hands over its keys after the handshake, as it would to a kernel, and records are
-//! sealed and opened here, on their way from one buffer to the next. `journal/security.md` has the figures.
+//! sealed and opened here. `journal/security.md` has the figures.
 //!
 //! ```text
 //! 1.3  | 23   | 3 | 3 | length of the rest (16 bits) | encrypted: content, its type, any zeros | tag (16 bytes) |
 //! 1.2  | type | 3 | 3 | length of the rest (16 bits) | encrypted: content                      | tag (16 bytes) |
 //! ```
 
-use aws_lc_rs::aead;
-use bytes::BytesMut;
+use aws_lc_rs::aead::{self, NONCE_LEN};
+use bytes::{BufMut, BytesMut};
 use rustls::{ConnectionTrafficSecrets, ContentType, Error, InvalidMessage};
-use smallvec::SmallVec;
-use weir_ciphers::{AeadKey, Nonce, TAG_BYTES, Width};
+
+use crate::aead::{AeadKey, Library, TAG_BYTES};
 
 pub const HEADER_BYTES: usize = 5;
 pub const MAX_CONTENT_BYTES: usize = 1 << 14;
@@ -40,8 +40,8 @@ pub fn announced_bytes(records: &[u8]) -> Option<usize> {
 pub struct Opened {
     pub kind: ContentType,
     pub content_bytes: usize,
-    /// So much of the start of the content has been appended to the reader's buffer instead. It is less than all.
-    pub moved_bytes: usize,
+    /// Whether the content is data, and has been appended to the reader's buffer instead.
+    pub is_moved: bool,
     /// What is left of the record behind the content.
     pub trailer_bytes: usize,
 }
@@ -50,7 +50,7 @@ pub struct Opened {
 pub struct TrafficKey {
     version: Version,
     key: AeadKey,
-    iv: Nonce,
+    iv: [u8; NONCE_LEN],
     sequence: u64,
 }
 
@@ -81,7 +81,7 @@ impl TrafficKey {
         iv: &[u8],
         sequence: u64,
     ) -> Result<Self, Error> {
-        let key = AeadKey::new(algorithm, key, Width::widest()).ok_or_else(unsupported)?;
+        let key = AeadKey::new(algorithm, key, Library::quickest()).ok_or_else(unsupported)?;
         Ok(Self { version, key, iv: iv.try_into().map_err(|_| unsupported())?, sequence })
     }
 
@@ -89,27 +89,26 @@ impl TrafficKey {
         self.sequence
     }
 
-    /// Whether it pays to prefetch a whole record's content, or the room for it.
-    pub fn copies(&self) -> bool {
-        self.key.copies()
-    }
-
-    /// Adds a record to `out`, whose content is these parts.
-    pub fn seal(&mut self, kind: ContentType, content: &[&[u8]], out: &mut BytesMut) {
-        let content_bytes: usize = content.iter().map(|part| part.len()).sum();
-        assert!(content_bytes <= MAX_CONTENT_BYTES, "the content does not fit in a record");
-        let (mut header, kind) = ([0; HEADER_BYTES], [kind.into()]);
-        let mut inner = SmallVec::<[&[u8]; 16]>::from_slice(content);
-        header[..3].copy_from_slice(&HEADER_START);
+    /// Adds a record to `out`, whose content is what `write` appends.
+    pub fn seal(&mut self, kind: ContentType, out: &mut BytesMut, write: impl FnOnce(&mut BytesMut)) {
+        let start = out.len();
+        out.put_bytes(0, HEADER_BYTES);
+        write(out);
+        assert!(
+            out.len() - start - HEADER_BYTES <= MAX_CONTENT_BYTES,
+            "the content does not fit in a record"
+        );
+        out[start..][..3].copy_from_slice(&HEADER_START);
         match self.version {
-            Version::Tls12 => header[0] = kind[0],
-            Version::Tls13 => inner.push(&kind),
+            Version::Tls12 => out[start] = kind.into(),
+            Version::Tls13 => out.put_u8(kind.into()),
         }
-        let (inner_bytes, mut room) = (content_bytes + usize::from(self.version == Version::Tls13), [0; 13]);
-        header[3..].copy_from_slice(&((inner_bytes + TAG_BYTES) as u16).to_be_bytes());
-        out.extend_from_slice(&header);
-        let (associated, nonce) = (self.associated_data(&header, inner_bytes, &mut room), self.next_nonce());
-        self.key.seal(nonce, associated, &inner, out);
+        let (header, inner) = out[start..].split_at_mut(HEADER_BYTES);
+        header[3..].copy_from_slice(&((inner.len() + TAG_BYTES) as u16).to_be_bytes());
+        let mut room = [0; 13];
+        let (associated, nonce) = (self.associated_data(header, inner.len(), &mut room), self.next_nonce());
+        let tag = self.key.seal(nonce, associated, inner);
+        out.put_slice(&tag);
     }
 
     /// Returns the size of the record at the front of `records`, if all of it has arrived. A bad header is an error at once.
@@ -124,35 +123,34 @@ impl TrafficKey {
     }
 
     /// Decrypts the record at the front of `records`, if all of it has arrived. Any error must end the connection.
-    /// If it is data, some may go straight to the spare capacity of `into`.
+    /// If it is data, it may go straight to the spare capacity of `into`.
     pub fn open(&mut self, records: &mut [u8], into: &mut BytesMut) -> Result<Option<Opened>, Error> {
         let Some(record_bytes) = self.whole_record_bytes(records)? else { return Ok(None) };
         let ((header, body), mut room) = (records[..record_bytes].split_at_mut(HEADER_BYTES), [0; 13]);
         let (inner_bytes, before) = (body.len().saturating_sub(TAG_BYTES), into.len());
         let (associated, nonce) = (self.associated_data(header, inner_bytes, &mut room), self.next_nonce());
-        let mut moved_bytes =
-            self.key.open(nonce, associated, body, into).map_err(|_| Error::DecryptError)?;
-        let inner = &mut body[..inner_bytes];
-        let ends_as_data =
-            inner[moved_bytes..].last_chunk().is_some_and(|&[_, kind]| kind == HEADER_START[0]);
-        if !(self.version == Version::Tls13 && ends_as_data && inner_bytes <= MAX_CONTENT_BYTES + 1) {
-            // Only now is it known to be padded, or to be no data. Either is rare.
-            inner[..std::mem::take(&mut moved_bytes)].copy_from_slice(&into[before..]);
-            into.truncate(before);
+        let is_moved = self.key.open(nonce, associated, body, into).ok_or(Error::DecryptError)?;
+        let content = self.content_of(header, if is_moved { &into[before..] } else { &body[..inner_bytes] });
+        let (kind, content_bytes) = content.inspect_err(|_| into.truncate(before))?;
+        let stays = is_moved && kind == ContentType::ApplicationData && content_bytes > 0;
+        if is_moved && !stays {
+            body[..content_bytes].copy_from_slice(&into[before..][..content_bytes]);
         }
-        if inner_bytes > MAX_CONTENT_BYTES + usize::from(self.version == Version::Tls13) {
+        into.truncate(before + if stays { content_bytes } else { 0 });
+        let trailer_bytes = record_bytes - HEADER_BYTES - content_bytes;
+        Ok(Some(Opened { kind, content_bytes, is_moved: stays, trailer_bytes }))
+    }
+
+    /// Returns the type and the length of the content of a record that has been decrypted to `inner`.
+    fn content_of(&self, header: &[u8], inner: &[u8]) -> Result<(ContentType, usize), Error> {
+        if inner.len() > MAX_CONTENT_BYTES + usize::from(self.version == Version::Tls13) {
             return Err(Error::PeerSentOversizedRecord);
         }
-        let (content_bytes, kind) = match self.version {
-            Version::Tls12 => (inner_bytes, header[0]),
-            Version::Tls13 => {
-                let end =
-                    inner.iter().rposition(|&byte| byte != 0).ok_or(InvalidMessage::InvalidContentType)?;
-                (end, inner[end])
-            }
-        };
-        let trailer_bytes = record_bytes - HEADER_BYTES - content_bytes;
-        Ok(Some(Opened { kind: kind.into(), content_bytes, moved_bytes, trailer_bytes }))
+        if self.version == Version::Tls12 {
+            return Ok((header[0].into(), inner.len()));
+        }
+        let end = inner.iter().rposition(|&byte| byte != 0).ok_or(InvalidMessage::InvalidContentType)?;
+        Ok((inner[end].into(), end))
     }
 
     /// Returns what the next record's tag covers besides the `inner_bytes` that are encrypted.
@@ -166,7 +164,7 @@ impl TrafficKey {
         room
     }
 
-    fn next_nonce(&mut self) -> Nonce {
+    fn next_nonce(&mut self) -> [u8; NONCE_LEN] {
         let mut nonce = self.iv;
         nonce.iter_mut().rev().zip(self.sequence.to_le_bytes()).for_each(|(byte, count)| *byte ^= count);
         self.sequence = self.sequence.checked_add(1).expect("2^64 records would take centuries");
@@ -190,7 +188,7 @@ mod tests {
     fn sealed(contents: &[&[u8]]) -> BytesMut {
         let (mut key, mut records) = (key(), BytesMut::new());
         for content in contents {
-            key.seal(ContentType::ApplicationData, &[content], &mut records);
+            key.seal(ContentType::ApplicationData, &mut records, |out| out.put_slice(content));
         }
         records
     }
@@ -203,7 +201,7 @@ mod tests {
         let opened = Opened {
             kind: ContentType::ApplicationData,
             content_bytes: 4,
-            moved_bytes: 0,
+            is_moved: false,
             trailer_bytes: 17,
         };
         assert_eq!(key.open(&mut record, &mut BytesMut::new()), Ok(Some(opened)));
@@ -227,25 +225,19 @@ mod tests {
 
     #[test]
     fn only_data_reaches_the_readers_buffer_however_a_record_is_padded() {
-        let secret = || AeadKey::new(&aead::AES_256_GCM, &[7; 32], None).unwrap();
-        for (bytes, zeros) in [255, 256, 257, 1000, MAX_CONTENT_BYTES]
-            .into_iter()
-            .flat_map(|it| [0, 1, 700].map(|zeros| (it, zeros)))
+        for (bytes, zeros) in
+            [0, 1, 1000, MAX_CONTENT_BYTES - 2].into_iter().flat_map(|it| [0, 1].map(|zeros| (it, zeros)))
         {
             for kind in [ContentType::ApplicationData, ContentType::Alert] {
-                let (content, length) =
-                    (vec![23; bytes], ((bytes + 1 + zeros + TAG_BYTES) as u16).to_be_bytes());
-                let (header, mut into) = ([23, 3, 3, length[0], length[1]], BytesMut::with_capacity(20_000));
-                let mut record = BytesMut::from(&header[..]);
-                secret().seal([9; 12], &header, &[&content, &[kind.into()], &vec![0; zeros]], &mut record);
-                let Ok(Some(opened)) = key().open(&mut record, &mut into) else {
-                    assert!(bytes + zeros > MAX_CONTENT_BYTES && into.is_empty());
-                    continue;
-                };
-                assert_eq!((opened.kind, opened.moved_bytes), (kind, into.len()));
-                assert!(into.len() < bytes && (kind == ContentType::ApplicationData || into.is_empty()));
+                let (content, mut record, mut into) =
+                    (vec![23; bytes], BytesMut::new(), BytesMut::with_capacity(20_000));
+                let padded = [&content[..], &[kind.into()], &vec![0; zeros]].concat();
+                key().seal(0.into(), &mut record, |out| out.put_slice(&padded));
+                let opened = key().open(&mut record, &mut into).unwrap().unwrap();
+                assert_eq!((opened.kind, opened.content_bytes), (kind, bytes));
+                assert!(if opened.is_moved { kind == ContentType::ApplicationData } else { into.is_empty() });
                 assert_eq!(
-                    [&into[..], &record[HEADER_BYTES..][into.len()..opened.content_bytes]].concat(),
+                    if opened.is_moved { &into[..] } else { &record[HEADER_BYTES..][..bytes] },
                     content
                 );
             }

@@ -4,10 +4,9 @@ use std::io::IoSlice;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ContentType, Error, ExtractedSecrets, InvalidMessage};
-use smallvec::SmallVec;
 use weir_core::prefetch;
 
 use crate::record::{HEADER_BYTES, MAX_CONTENT_BYTES, Opened, TrafficKey, Version};
@@ -132,23 +131,22 @@ impl Sending {
             && (updates.is_requested.swap(false, Ordering::Relaxed)
                 || self.key.records() >= updates.records_per_key)
         {
-            self.key.seal(ContentType::Handshake, &[&KEY_UPDATE], records);
+            self.key.seal(ContentType::Handshake, records, |out| out.put_slice(&KEY_UPDATE));
             self.key = updates.schedule().next_sending_key()?;
         }
         let all_bytes = parts.iter().map(|part| part.len()).sum::<usize>().min(most_bytes);
         let (mut parts, mut part) = (parts.iter(), &[][..]);
         for start in (0..all_bytes).step_by(MAX_CONTENT_BYTES) {
-            let (mut content, mut missing) =
-                (SmallVec::<[&[u8]; 16]>::new(), MAX_CONTENT_BYTES.min(all_bytes - start));
-            while missing > 0 {
-                if part.is_empty() {
-                    part = parts.next().expect("their bytes have been counted");
+            self.key.seal(ContentType::ApplicationData, records, |out| {
+                let end = out.len() + MAX_CONTENT_BYTES.min(all_bytes - start);
+                while out.len() < end {
+                    if part.is_empty() {
+                        part = parts.next().expect("their bytes have been counted");
+                    }
+                    let (taken, rest) = part.split_at(part.len().min(end - out.len()));
+                    out.put_slice(taken);
+                    part = rest;
                 }
-                let taken = part.split_off(..part.len().min(missing)).expect("it is long enough");
-                missing -= taken.len();
-                content.push(taken);
-            }
-            if self.key.copies() {
                 // The next record's content arrives while this one is being encrypted.
                 let mut next_bytes =
                     (all_bytes - start).saturating_sub(MAX_CONTENT_BYTES).min(MAX_CONTENT_BYTES);
@@ -159,8 +157,7 @@ impl Sending {
                     prefetch(&next[..next.len().min(next_bytes)]);
                     next_bytes = next_bytes.saturating_sub(next.len());
                 }
-            }
-            self.key.seal(ContentType::ApplicationData, &content, records);
+            });
         }
         Ok(all_bytes)
     }
@@ -175,7 +172,7 @@ impl Sending {
             Some(Err(_)) => (FATAL, AlertDescription::UnexpectedMessage),
             Some(Ok(())) | None => (WARNING, AlertDescription::CloseNotify),
         };
-        self.key.seal(ContentType::Alert, &[&[level, description.into()]], records);
+        self.key.seal(ContentType::Alert, records, |out| out.put_slice(&[level, description.into()]));
     }
 }
 
@@ -212,18 +209,20 @@ impl Receiving {
 
     /// Decrypts the next record, and returns whether all of it had arrived.
     fn open_record(&mut self, records: &mut BytesMut, into: &mut BytesMut) -> Result<bool, Error> {
-        if self.key.copies() && records.len() > MAX_CONTENT_BYTES {
+        if records.len() > MAX_CONTENT_BYTES {
             // The room arrives while the record is being decrypted.
             prefetch(into.spare_capacity_mut().get(..MAX_CONTENT_BYTES).unwrap_or_default());
         }
-        let Some(Opened { kind, content_bytes, moved_bytes, trailer_bytes }) =
-            self.key.open(records, into)?
+        let Some(Opened { kind, content_bytes, is_moved, trailer_bytes }) = self.key.open(records, into)?
         else {
             return Ok(false);
         };
-        records.advance(HEADER_BYTES + moved_bytes);
+        records.advance(HEADER_BYTES);
         if kind == ContentType::ApplicationData && content_bytes > 0 {
-            (self.data_bytes, self.trailer_bytes) = (content_bytes - moved_bytes, trailer_bytes);
+            match is_moved {
+                true => records.advance(content_bytes + trailer_bytes),
+                false => (self.data_bytes, self.trailer_bytes) = (content_bytes, trailer_bytes),
+            }
             self.credit_bytes = (self.credit_bytes + content_bytes).min(MAX_CREDIT_BYTES);
         } else {
             self.take_message(kind, &records[..content_bytes])?;

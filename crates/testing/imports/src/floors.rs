@@ -13,7 +13,7 @@ const FLOORS: &[&[&str]] = &[
     &["rpc"],
     &["tls", "cache"],
     &["host", "placement", "format"],
-    &["erasure", "ciphers"],
+    &["erasure"],
     &["core"],
 ];
 /// Each of these is a part of one role. Only that role and the top floor may import it.

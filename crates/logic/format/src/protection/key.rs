@@ -8,12 +8,13 @@
 
 use std::num::NonZeroU64;
 
+use aws_lc_rs::aead::{AES_128_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
-use weir_ciphers::{SivKey, SivNonceKey, Width, XtsKey};
 use weir_core::compat::{Added, Gate};
 
 use super::volume_key::{KeyId, VolumeKey, derive};
+use super::xts::XtsKey;
 
 /// No node may learn it. The secret is never all zeros. A key that names no method is for HMAC-SHA256.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,15 +60,16 @@ impl ExtentKey {
     }
 
     pub(super) fn for_signing_and_encrypting(&self) -> (ExpandedKey, Option<XtsKey>) {
-        let siv = |key: &[u8; 16]| ExpandedKey(Expanded::AesGcmSiv(SivKey::new(key, Width::widest())));
+        let siv = |key: &[u8]| {
+            let key = UnboundKey::new(&AES_128_GCM_SIV, key).expect("it has 16 bytes");
+            ExpandedKey(Expanded::AesGcmSiv(LessSafeKey::new(key)))
+        };
         match self.1.get() {
             None => (ExpandedKey(Expanded::Hmac(Box::new(hmac::Key::new(hmac::HMAC_SHA256, &self.0)))), None),
             Some(SigningMethod::AesGcmSiv) => (siv(&self.0), None),
             Some(SigningMethod::Encrypted(_, volume_key)) => {
                 let keys: [u8; 80] = derive(&volume_key.0, &self.0, "weir extent keys");
-                let (encrypting, signing) = keys.split_first_chunk().expect("it is long enough");
-                let signing = signing.try_into().expect("the rest has 16 bytes");
-                (siv(signing), Some(XtsKey::new(encrypting, Width::widest())))
+                (siv(&keys[64..]), keys.first_chunk().copied())
             }
             Some(SigningMethod::Locked(..)) => panic!("a leader unlocks every key before it uses any"),
         }
@@ -75,7 +77,7 @@ impl ExtentKey {
 
     /// Signs the slots that a squeeze puts first. They are whole slots, unlike what the signature of a slot is made of.
     pub fn sign_bitmap(&self, slots: &[u8]) -> NonZeroU64 {
-        NonZeroU64::new(u64::from_le_bytes(self.expanded().at(None).sign(slots))).unwrap_or(NonZeroU64::MIN)
+        NonZeroU64::new(u64::from_le_bytes(self.expanded().sign(&[], slots))).unwrap_or(NonZeroU64::MIN)
     }
 }
 
@@ -88,51 +90,35 @@ impl std::fmt::Debug for ExtentKey {
 /// A key that is ready to sign with.
 pub struct ExpandedKey(Expanded);
 
-#[allow(clippy::large_enum_variant, reason = "nearly all keys are of the larger kind")]
 enum Expanded {
     /// It is boxed, since it has over a kibibyte.
     Hmac(Box<hmac::Key>),
-    AesGcmSiv(SivKey),
-}
-
-/// A key that is ready to sign for one place.
-#[allow(clippy::large_enum_variant, reason = "nearly all keys are of the larger kind")]
-pub(super) enum PlaceKey<'a> {
-    Hmac(&'a hmac::Key, Option<u32>),
-    AesGcmSiv(SivNonceKey<'a>),
+    AesGcmSiv(LessSafeKey),
 }
 
 impl ExpandedKey {
     /// Signs a part of the slot with this number. Parts of different lengths never share a signature.
     pub fn sign_slot<const BYTES: usize>(&self, number: u32, bytes: &[u8]) -> [u8; BYTES] {
-        self.at(Some(number)).sign(bytes)
+        self.sign(&number.to_le_bytes(), bytes)
     }
 
-    /// A bitmap has no number.
-    #[inline]
-    pub(super) fn at(&self, number: Option<u32>) -> PlaceKey<'_> {
-        match &self.0 {
-            Expanded::Hmac(key) => PlaceKey::Hmac(key, number),
-            Expanded::AesGcmSiv(key) => {
-                let mut nonce = [0; 12];
-                nonce[..4].copy_from_slice(&number.unwrap_or(0).to_le_bytes());
-                PlaceKey::AesGcmSiv(key.for_nonce(nonce))
-            }
-        }
-    }
-}
-
-impl PlaceKey<'_> {
-    pub fn sign<const BYTES: usize>(&self, bytes: &[u8]) -> [u8; BYTES] {
+    fn sign<const BYTES: usize>(&self, place: &[u8], bytes: &[u8]) -> [u8; BYTES] {
         let start_of = |signature: &[u8]| *signature.first_chunk().expect("it has 16 bytes or more");
-        match self {
-            Self::Hmac(key, number) => {
+        match &self.0 {
+            Expanded::Hmac(key) => {
                 let mut context = hmac::Context::with_key(key);
-                number.inspect(|number| context.update(&number.to_le_bytes()));
+                context.update(place);
                 context.update(bytes);
                 start_of(context.sign().as_ref())
             }
-            Self::AesGcmSiv(key) => start_of(&key.tag(bytes)),
+            Expanded::AesGcmSiv(key) => {
+                let mut nonce = [0; NONCE_LEN];
+                nonce[..place.len()].copy_from_slice(place);
+                // The name asks for more than this cipher needs.
+                let nonce = Nonce::assume_unique_for_key(nonce);
+                let tag = key.seal_in_place_separate_tag(nonce, Aad::from(bytes), &mut []);
+                start_of(tag.expect("there is nothing to encrypt").as_ref())
+            }
         }
     }
 }

@@ -14,6 +14,7 @@ mod signer;
 #[cfg(test)]
 mod tests;
 mod volume_key;
+mod xts;
 
 use bytes::Bytes;
 pub use key::{ExtentKey, SigningMethod};

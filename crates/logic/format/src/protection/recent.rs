@@ -1,7 +1,7 @@
 //! Keeps the keys that a thread has expanded, since that takes longer than decrypting a slot.
 //!
-//! They belong to the thread and not to the extent, because a cipher's state may change as it is used, and several
-//! threads read one extent at once.
+//! They belong to the thread and not to the extent, because the library changes a cipher's state as it uses it, and
+//! several threads read one extent at once.
 
 use std::cell::RefCell;
 

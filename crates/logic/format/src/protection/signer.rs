@@ -16,11 +16,11 @@
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use weir_ciphers::XtsKey;
-use weir_core::VolumeId;
 use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, SLOT_BYTES, TAG_BYTES, Tag};
+use weir_core::{VolumeId, prefetch};
 
-use super::key::{ExpandedKey, ExtentKey, PlaceKey};
+use super::key::{ExpandedKey, ExtentKey};
+use super::xts::{Cipher, Xts};
 use crate::record::kind;
 
 const SIGNED_BYTES: usize = BODY_BYTES - 4;
@@ -29,119 +29,123 @@ const ARGUMENT: Range<usize> = 5..8;
 const CREATOR: Range<usize> = 8..TAG_BYTES;
 const KINDS_WITHOUT_ARGUMENT: [u8; 3] = [kind::BLOCK, kind::PAGES, kind::SUMMARY];
 
-/// It has the second key if the extent is encrypted.
-pub struct Signer(ExpandedKey, Option<XtsKey>);
+/// It has a cipher if the extent is encrypted.
+pub struct Signer(ExpandedKey, Option<Cipher>);
 
 impl Signer {
     pub fn new(key: ExtentKey) -> Self {
         let (signing, encrypting) = key.for_signing_and_encrypting();
-        Self(signing, encrypting)
+        Self(signing, encrypting.as_ref().map(Cipher::new))
     }
 
     /// Encrypts and signs plain slots for their places in the extent, which begin at `first`. Shared ones go to a new buffer.
     pub fn sign(&mut self, first: u32, plain: Bytes) -> Bytes {
-        let (signing, is_encrypted) = (&self.0, self.1.is_some());
-        let finish = |number, slot: &mut [u8]| {
-            let (key, tag) = (signing.at(Some(number)), &mut slot[BLOCK_BYTES..BODY_BYTES]);
-            if let Some(signature) = signature_of_tag(&key, tag) {
-                tag[ARGUMENT].copy_from_slice(&signature);
-            }
-            if is_encrypted {
-                toggle_mask(&key, tag);
-            }
-            let signature: [u8; 4] = key.sign(&slot[..SIGNED_BYTES]);
-            slot[SIGNED_BYTES..BODY_BYTES].copy_from_slice(&signature);
-            slot::finish(slot);
-        };
-        match (plain.try_into_mut(), &mut self.1) {
-            (Err(shared), Some(cipher)) => {
-                let mut new = BytesMut::with_capacity(shared.len());
-                for (number, slot) in (first..).zip(shared.chunks_exact(SLOT_BYTES)) {
-                    let ((block, rest), start) =
-                        (slot.split_first_chunk().expect("slots are whole"), new.len());
-                    cipher.encrypt_to(number, block, &mut new);
-                    new.extend_from_slice(rest);
-                    finish(number, &mut new[start..]);
-                }
-                new.freeze()
-            }
-            (plain, cipher) => {
-                let mut own = plain.unwrap_or_else(BytesMut::from);
+        match plain.try_into_mut() {
+            Ok(mut own) => {
                 for (number, slot) in (first..).zip(own.chunks_exact_mut(SLOT_BYTES)) {
-                    if let Some(cipher) = cipher {
-                        cipher.encrypt(number, slot.first_chunk_mut().expect("slots are whole"));
+                    if let Some(cipher) = &mut self.1 {
+                        cipher.encrypting.apply(number, slot.first_chunk_mut().expect("slots are whole"));
                     }
-                    finish(number, slot);
+                    self.finish(number, slot);
                 }
                 own.freeze()
+            }
+            Err(shared) => {
+                let mut new = BytesMut::with_capacity(shared.len());
+                for (number, slot) in (first..).zip(slot::scan(&shared)) {
+                    let (block, tag) = slot.first_chunk().zip(slot::tag_of(slot)).expect("slots are whole");
+                    self.push(&mut new, number, block, tag);
+                }
+                new.freeze()
             }
         }
     }
 
+    /// Appends the slot with this number as it is to be stored.
+    pub fn push(&mut self, slots: &mut BytesMut, number: u32, block: &[u8; BLOCK_BYTES], tag: &Tag) {
+        let start = slots.len();
+        match &mut self.1 {
+            Some(cipher) => cipher.encrypting.append(number, block, slots),
+            None => slots.extend_from_slice(block),
+        }
+        slots.extend_from_slice(tag);
+        slots.resize(start + SLOT_BYTES, 0);
+        self.finish(number, &mut slots[start..]);
+    }
+
+    /// Takes a slot whose block is as it is to be stored, and whose tag is plain.
+    fn finish(&self, number: u32, slot: &mut [u8]) {
+        let tag = &mut slot[BLOCK_BYTES..BODY_BYTES];
+        if let Some(signature) = self.signature_of_tag(number, tag) {
+            tag[ARGUMENT].copy_from_slice(&signature);
+        }
+        if self.1.is_some() {
+            toggle_mask(&self.0, number, tag);
+        }
+        let signature: [u8; 4] = self.0.sign_slot(number, &slot[..SIGNED_BYTES]);
+        slot[SIGNED_BYTES..BODY_BYTES].copy_from_slice(&signature);
+        slot::finish(slot);
+    }
+
     /// Whether each of these slots was signed for its place.
     pub fn has_signed(&self, first: u32, slots: &[u8]) -> bool {
-        (first..)
-            .zip(slots.chunks(SLOT_BYTES))
-            .all(|(number, slot)| is_signed(&self.0.at(Some(number)), slot))
+        (first..).zip(slot::scan(slots)).all(|(number, slot)| is_signed(&self.0, number, slot))
     }
 
     /// Leaves the signatures in the tags, and the checksums as they were. Slots that are shared are decrypted into a new buffer, and
     /// others in place. If any was not signed for its number, all are returned as they were given.
     pub fn check_and_decrypt(&mut self, numbers: &[u32], stored: Bytes) -> Result<Bytes, Bytes> {
-        let Self(signing, Some(cipher)) = self else {
+        let Self(key, Some(cipher)) = self else {
             let are_true =
-                numbers.iter().zip(stored.chunks(SLOT_BYTES)).all(|(&at, it)| self.has_signed(at, it));
+                numbers.iter().zip(slot::scan(&stored)).all(|(&at, it)| is_signed(&self.0, at, it));
             return if are_true { Ok(stored) } else { Err(stored) };
         };
         let mut own = match stored.try_into_mut() {
             Ok(own) => own,
             Err(shared) => {
                 let mut new = BytesMut::with_capacity(shared.len());
-                for (&number, slot) in numbers.iter().zip(shared.chunks_exact(SLOT_BYTES)) {
-                    let (key, tag_at) = (signing.at(Some(number)), new.len() + BLOCK_BYTES);
-                    if !is_signed(&key, slot) {
-                        return Err(shared);
+                let are_true = numbers.iter().zip(slot::scan(&shared)).all(|(&number, slot)| {
+                    let (is_true, tag_at) = (is_signed(key, number, slot), new.len() + BLOCK_BYTES);
+                    if let Some((block, rest)) = slot.split_first_chunk().filter(|_| is_true) {
+                        cipher.decrypting.append(number, block, &mut new);
+                        new.extend_from_slice(rest);
+                        toggle_mask(key, number, &mut new[tag_at..]);
                     }
-                    let (block, rest) = slot.split_first_chunk().expect("slots are whole");
-                    cipher.decrypt_to(number, block, &mut new);
-                    new.extend_from_slice(rest);
-                    toggle_mask(&key, &mut new[tag_at..]);
-                }
-                return Ok(new.freeze());
+                    is_true
+                });
+                return if are_true { Ok(new.freeze()) } else { Err(shared) };
             }
         };
-        let first_false = numbers.iter().zip(own.chunks_exact_mut(SLOT_BYTES)).position(|(&number, slot)| {
-            let key = signing.at(Some(number));
-            let is_true = is_signed(&key, slot);
-            if let Some((block, tag)) = slot.split_first_chunk_mut().filter(|_| is_true) {
-                cipher.decrypt(number, block);
-                toggle_mask(&key, tag);
-            }
-            !is_true
-        });
-        let Some(decrypted) = first_false else { return Ok(own.freeze()) };
-        for (&number, slot) in numbers[..decrypted].iter().zip(own.chunks_exact_mut(SLOT_BYTES)) {
+        let toggle = |xts: &mut Xts, number, slot: &mut [u8]| {
             let (block, tag) = slot.split_first_chunk_mut().expect("slots are whole");
-            cipher.encrypt(number, block);
-            toggle_mask(&signing.at(Some(number)), tag);
+            xts.apply(number, block);
+            toggle_mask(key, number, tag);
+        };
+        for (nth, &number) in numbers.iter().enumerate() {
+            let (done, rest) = own.split_at_mut(nth * SLOT_BYTES);
+            let (slot, later) = rest.split_at_mut(SLOT_BYTES);
+            prefetch(later.get(..SLOT_BYTES).unwrap_or_default());
+            if !is_signed(key, number, slot) {
+                let decrypted = numbers.iter().zip(done.chunks_exact_mut(SLOT_BYTES));
+                decrypted.for_each(|(&number, slot)| toggle(&mut cipher.encrypting, number, slot));
+                return Err(own.freeze());
+            }
+            toggle(&mut cipher.decrypting, number, slot);
         }
-        Err(own.freeze())
+        Ok(own.freeze())
     }
 
     /// Makes a tag plain without its slot. That of a partial block cannot be checked without its bytes, and always fails.
     pub fn make_tag_plain(&mut self, number: u32, creator: VolumeId, tag: &mut Tag) -> bool {
-        let signature = {
-            let key = self.0.at(Some(number));
-            if self.1.is_some() {
-                toggle_mask(&key, tag);
-            }
-            signature_of_tag(&key, tag)
-        };
-        let is_signed = match signature {
+        if self.1.is_some() {
+            toggle_mask(&self.0, number, tag);
+        }
+        let is_signed = match self.signature_of_tag(number, tag) {
             Some(signature) => tag[ARGUMENT] == signature,
             // A trim's block is all zeros, so its slot can be made again.
             None if kind::of(tag) == kind::TRIM => {
-                let slot = self.sign(number, [&[0; BLOCK_BYTES][..], tag, &[0; 4]].concat().into());
+                let mut slot = BytesMut::with_capacity(SLOT_BYTES);
+                self.push(&mut slot, number, &[0; BLOCK_BYTES], tag);
                 slot[SIGNED_BYTES..BODY_BYTES] == tag[CREATOR]
             }
             None => false,
@@ -151,19 +155,22 @@ impl Signer {
         }
         is_signed
     }
+
+    fn signature_of_tag(&self, number: u32, tag: &[u8]) -> Option<[u8; 3]> {
+        KINDS_WITHOUT_ARGUMENT
+            .contains(&kind::of(tag))
+            .then(|| self.0.sign_slot(number, &tag[..ARGUMENT.start]))
+    }
 }
 
-fn is_signed(key: &PlaceKey, slot: &[u8]) -> bool {
-    slot.len() == SLOT_BYTES && slot[SIGNED_BYTES..BODY_BYTES] == key.sign::<4>(&slot[..SIGNED_BYTES])
-}
-
-fn signature_of_tag(key: &PlaceKey, tag: &[u8]) -> Option<[u8; 3]> {
-    KINDS_WITHOUT_ARGUMENT.contains(&kind::of(tag)).then(|| key.sign(&tag[..ARGUMENT.start]))
+fn is_signed(key: &ExpandedKey, number: u32, slot: &[u8]) -> bool {
+    slot.len() == SLOT_BYTES
+        && slot[SIGNED_BYTES..BODY_BYTES] == key.sign_slot::<4>(number, &slot[..SIGNED_BYTES])
 }
 
 /// The mask covers a tag's kind, address and argument. It is the signature of no bytes, which signs nothing else.
-fn toggle_mask(key: &PlaceKey, tag: &mut [u8]) {
-    tag.iter_mut().zip(key.sign::<8>(&[])).for_each(|(byte, mask)| *byte ^= mask);
+fn toggle_mask(key: &ExpandedKey, number: u32, tag: &mut [u8]) {
+    tag.iter_mut().zip(key.sign_slot::<8>(number, &[])).for_each(|(byte, mask)| *byte ^= mask);
 }
 
 pub fn remove_signatures(tag: &mut [u8], creator: VolumeId) {
