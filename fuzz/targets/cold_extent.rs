@@ -2,11 +2,13 @@
 #![no_main]
 
 use bytes::Bytes;
+use bytes::BytesMut;
 use libfuzzer_sys::fuzz_target;
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{ExtentId, ExtentNumber, Location, Scheme, VolumeId};
 use weir_format::extent::{
-    ColdExtent, Compressor, Decompressor, Directory, IndexPage, Key, Name, Packer, Shape, Unreadable,
+    ColdExtent, Compressor, Decompressor, Directory, Finished, IndexPage, Key, Name, Packer, Shape,
+    Unreadable,
 };
 use weir_format::protection::Protection;
 use weir_format::runs::FIRST_COLD_NUMBER;
@@ -22,7 +24,8 @@ struct Input<'a> {
 
 fuzz_target!(|input: Input| {
     let id = ExtentId { volume: VolumeId::default(), number: FIRST_COLD_NUMBER };
-    let (mut packer, mut compressor) = (Packer::new(id, Scheme::Copies(2), 200), Compressor::default());
+    let (mut packer, mut compressor) =
+        (Packer::new(id, Scheme::Copies(2), 200, Protection::of(None)), Compressor::default());
     let (mut address, mut written) = (0, Vec::new());
     for &(distance, extent, slot, bytes) in input.blocks.iter().take(100) {
         address += 1 + u64::from(distance);
@@ -31,7 +34,8 @@ fuzz_target!(|input: Input| {
         packer.push(name, if slot % 2 == 0 { &block } else { compressor.compress(&block) });
         written.push((name, block));
     }
-    let Some((shape, mut slots)) = packer.finish() else { return };
+    let Some(Finished { shape, rest, .. }) = packer.finish() else { return };
+    let mut slots = BytesMut::from(&rest[..]);
     for &(number, at, bytes) in &input.forgeries {
         let slot = &mut slots[usize::from(number) % shape.slots() as usize * SLOT_BYTES..][..SLOT_BYTES];
         slot[usize::from(at) % BLOCK_BYTES..BLOCK_BYTES]

@@ -16,7 +16,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_core::{ExtentId, ExtentNumber, Location, Scheme, VolumeId};
-use weir_format::extent::{Block, ColdExtent, Compressor, Decompressor, Directory, IndexPage, Name, Packer};
+use weir_format::extent::{
+    Block, ColdExtent, Compressor, Decompressor, Directory, Finished, IndexPage, Name, Packer,
+};
 use weir_format::protection::Protection;
 use weir_format::runs::FIRST_COLD_NUMBER;
 
@@ -68,12 +70,13 @@ fn names(count: usize, each: usize, extents: u64) -> Vec<Name> {
 
 fn pack(names: &[Name], stored: &[Vec<u8>], mut send: impl FnMut(&[u8])) -> ColdExtent {
     let id = ExtentId { volume: VolumeId::default(), number: FIRST_COLD_NUMBER };
-    let mut packer = Packer::new(id, Scheme::Stripe("8+2".parse().unwrap()), MAX_EXTENT_SLOTS);
+    let mut packer =
+        Packer::new(id, Scheme::Stripe("8+2".parse().unwrap()), MAX_EXTENT_SLOTS, Protection::of(None));
     for (names, stored) in names.chunks(256).zip(stored.chunks(256)) {
         names.iter().zip(stored).for_each(|(&name, bytes)| _ = packer.push(name, bytes));
         send(&packer.take_slots());
     }
-    let (shape, rest) = packer.finish().unwrap();
+    let Finished { shape, rest, .. } = packer.finish().unwrap();
     send(&rest);
     ColdExtent { id, shape }
 }

@@ -27,6 +27,6 @@ pub use compression::{Block, Compressor, Decompressor};
 pub use directory::Directory;
 pub use index::{IndexPage, Place};
 pub use name::{Key, Name, Subject};
-pub use packer::Packer;
+pub use packer::{Finished, Packer};
 pub use reader::{ColdExtent, Unreadable};
 pub use shape::Shape;

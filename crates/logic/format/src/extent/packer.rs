@@ -1,11 +1,12 @@
 //! Writes a cold extent. Slots can be taken and sent as they fill, so only the index and the summaries stay in memory.
 
-use bytes::BytesMut;
-use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS};
+use bytes::{Bytes, BytesMut};
+use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_core::{ExtentId, Scheme};
 
 use super::index::{FEWEST_IN_A_PAGE, IndexBuilder};
 use super::{Key, Name, Place, Shape, directory, reader};
+use crate::protection::{Protected, ProtectedRow, Protection};
 
 /// This is 16 GiB of blocks. It bounds the index, and the time between a merge's commits, however well they compress.
 const MAX_ENTRIES: u32 = 1 << 22;
@@ -14,8 +15,9 @@ pub struct Packer {
     id: ExtentId,
     scheme: Scheme,
     capacity_slots: u32,
+    protection: Protection,
     /// The slots that have been made and not taken.
-    slots: BytesMut,
+    slots: ProtectedRow,
     made_slots: u32,
     /// The bytes that are in no slot yet. They are less than a block until the summaries begin, which wait for the end.
     pending: Vec<u8>,
@@ -24,11 +26,31 @@ pub struct Packer {
     last: Option<Name>,
 }
 
+/// The end of an extent.
+pub struct Finished {
+    pub shape: Shape,
+    /// These are the slots that had not been taken.
+    pub rest: Protected,
+    /// These are the slots from the index on once more, but plain.
+    pub tail: Bytes,
+}
+
 impl Packer {
-    pub fn new(id: ExtentId, scheme: Scheme, capacity_slots: u32) -> Self {
+    pub fn new(id: ExtentId, scheme: Scheme, capacity_slots: u32, protection: Protection) -> Self {
         assert!(capacity_slots <= MAX_EXTENT_SLOTS, "no extent has {capacity_slots} slots");
         let (slots, pending, index) = Default::default();
-        Self { id, scheme, capacity_slots, slots, made_slots: 0, pending, index, entries: 0, last: None }
+        Self {
+            id,
+            scheme,
+            capacity_slots,
+            protection,
+            slots,
+            made_slots: 0,
+            pending,
+            index,
+            entries: 0,
+            last: None,
+        }
     }
 
     /// Returns a capacity that is enough for so many entries, of so many stored bytes in all. Summaries count twice in those.
@@ -79,13 +101,13 @@ impl Packer {
         self.enter(name, 0)
     }
 
-    /// Returns the plain slots that have been made since the last call. They have yet to be protected.
-    pub fn take_slots(&mut self) -> BytesMut {
-        std::mem::take(&mut self.slots)
+    /// Returns the slots that have been made since the last call.
+    pub fn take_slots(&mut self) -> Protected {
+        self.slots.take()
     }
 
     pub fn untaken_slots(&self) -> u32 {
-        slot::count(&self.slots)
+        (self.slots.bytes() / SLOT_BYTES) as u32
     }
 
     /// Makes room for so many more slots, which would otherwise be copied again and again as their buffer grows.
@@ -93,8 +115,8 @@ impl Packer {
         self.slots.reserve(slot::bytes_of(slots) as usize);
     }
 
-    /// Returns the extent's shape and the rest of its slots, or `None` if it has no entry and so is not stored.
-    pub fn finish(mut self) -> Option<(Shape, BytesMut)> {
+    /// Returns `None` if the extent has no entry and so is not stored.
+    pub fn finish(mut self) -> Option<Finished> {
         if !self.last?.key.is_of_summary() && !self.pending.is_empty() {
             self.make_slot_of_pending();
         }
@@ -104,12 +126,16 @@ impl Packer {
         let index_from = self.made_slots + (twinned.len() / BLOCK_BYTES) as u32;
         let shape = Shape::new(self.made_slots, index_from, firsts.len() as u32, self.scheme);
         twinned.extend(pages.into_iter().chain(directory::encode(&firsts)));
-        twinned.chunks(BLOCK_BYTES).for_each(|block| self.make_slot(block));
-        (0..shape.gap_slots()).for_each(|_| self.make_slot(&[]));
-        twinned.chunks(BLOCK_BYTES).for_each(|block| self.make_slot(block));
+        let (gap, mut tail) = (std::iter::repeat_n(&[][..], shape.gap_slots() as usize), BytesMut::new());
+        for block in twinned.chunks(BLOCK_BYTES).chain(gap).chain(twinned.chunks(BLOCK_BYTES)) {
+            if self.made_slots >= index_from {
+                slot::push(&mut tail, block, reader::tag(self.id, self.made_slots));
+            }
+            self.make_slot(block);
+        }
         assert_eq!(self.made_slots, shape.slots());
         assert!(self.made_slots <= self.capacity_slots, "an entry was pushed without room");
-        Some((shape, self.slots))
+        Some(Finished { shape, rest: self.slots.take(), tail: tail.freeze() })
     }
 
     fn enter(&mut self, name: Name, length: usize) -> Place {
@@ -123,12 +149,17 @@ impl Packer {
     }
 
     fn make_slot(&mut self, block: &[u8]) {
-        slot::push(&mut self.slots, block, reader::tag(self.id, self.made_slots));
+        self.protection.push(&mut self.slots, self.made_slots, block, reader::tag(self.id, self.made_slots));
         self.made_slots += 1;
     }
 
     fn make_slot_of_pending(&mut self) {
-        slot::push(&mut self.slots, &self.pending, reader::tag(self.id, self.made_slots));
+        self.protection.push(
+            &mut self.slots,
+            self.made_slots,
+            &self.pending,
+            reader::tag(self.id, self.made_slots),
+        );
         self.made_slots += 1;
         self.pending.clear();
     }

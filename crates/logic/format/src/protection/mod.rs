@@ -1,4 +1,4 @@
-//! A slot has one way to the nodes, [`Protection::protect`], and one way back, [`Protection::reveal`].
+//! A slot has one way to the nodes, [`Protection::protect`] or its form for a row, and one way back, [`Protection::reveal`].
 //!
 //! The engine sends nodes only what is [`Protected`], and gives clients only what is [`Plain`]. Each of the two types has
 //! one more constructor, for bytes that already are what it stands for. Clippy forbids both, so each use says why.
@@ -24,7 +24,7 @@ pub use revealed::{Plain, Revealed};
 use smallvec::SmallVec;
 pub use volume_key::{KeyId, RootKey, VolumeKey, WrappedKey};
 use weir_core::VolumeId;
-use weir_core::slot::{SLOT_BYTES, Tag};
+use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, Tag};
 
 /// What is done to the slots of one extent.
 pub struct Protection(Option<ExtentKey>);
@@ -53,6 +53,20 @@ impl Protection {
         assert!(plain.len().is_multiple_of(SLOT_BYTES), "slots are whole");
         let Some(key) = &self.0 else { return Protected(plain) };
         Protected(with_signer(key, |signer| signer.sign(first, plain)))
+    }
+
+    /// Appends the slot with this number to a row. A whole `block` is touched only once, and a short one is padded with zeros.
+    pub fn push(&self, row: &mut ProtectedRow, number: u32, block: &[u8], tag: Tag) {
+        let Some(key) = &self.0 else { return slot::push(&mut row.0, block, tag) };
+        let mut push = |block: &_| with_signer(key, |signer| signer.push(&mut row.0, number, block, &tag));
+        match block.try_into() {
+            Ok(whole) => push(whole),
+            Err(_) => {
+                let mut padded = [0; BLOCK_BYTES];
+                padded[..block.len()].copy_from_slice(block);
+                push(&padded);
+            }
+        }
     }
 
     /// Takes slots of an extent of `creator`, which should be those with these `numbers`. Unless they are signed, they must be intact.

@@ -53,11 +53,15 @@ impl From<Protected> for Bytes {
 
 /// Gathers protected slots into one buffer.
 #[derive(Default)]
-pub struct ProtectedRow(BytesMut);
+pub struct ProtectedRow(pub(super) BytesMut);
 
 impl ProtectedRow {
     pub fn with_capacity(bytes: usize) -> Self {
         Self(BytesMut::with_capacity(bytes))
+    }
+
+    pub fn reserve(&mut self, bytes: usize) {
+        self.0.reserve(bytes);
     }
 
     pub fn bytes(&self) -> usize {

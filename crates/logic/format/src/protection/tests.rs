@@ -3,7 +3,7 @@ use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 
-use super::{ExtentKey, Protection, RootKey, SigningMethod, VolumeKey};
+use super::{ExtentKey, ProtectedRow, Protection, RootKey, SigningMethod, VolumeKey};
 use crate::record::Record;
 
 const RECORDS: [Record; 5] =
@@ -133,6 +133,18 @@ fn slots_come_back_as_they_were_stored_if_any_is_false_and_are_protected_alike_w
             let refused = protection.reveal(volume(7), 9.., given).err().unwrap();
             assert_eq!((refused.positions, &refused.stored), (vec![nth], &shared));
         }
+    }
+}
+
+#[test]
+fn a_row_gets_the_slots_that_protecting_makes() {
+    for protection in [Protection::of(None), signing(), encrypting(2)] {
+        let (plain, mut row) = (plain_slots(volume(7)), ProtectedRow::default());
+        for (number, slot) in (9..).zip(plain.chunks(SLOT_BYTES)) {
+            let length = if number % 2 == 0 { BLOCK_BYTES } else { b"data".len() };
+            protection.push(&mut row, number, &slot[..length], *slot::tag_of(slot).unwrap());
+        }
+        assert_eq!(row.take()[..], protection.protect(9, plain)[..]);
     }
 }
 

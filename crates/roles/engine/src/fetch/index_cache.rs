@@ -223,7 +223,9 @@ impl IndexCache {
 mod tests {
     use weir_core::slot::BLOCK_BYTES;
     use weir_core::{ExtentNumber, Location, Scheme};
+    use weir_format::extent::Finished;
     use weir_format::extent::{ColdExtent, Packer};
+    use weir_format::protection::Protection;
     use weir_format::runs::FIRST_COLD_NUMBER;
 
     use super::*;
@@ -237,10 +239,10 @@ mod tests {
 
     fn add_extent(cache: &IndexCache, nth: u64, interest: Interest) -> ExtentId {
         let id = ExtentId { volume: VolumeId::default(), number: ExtentNumber(FIRST_COLD_NUMBER.0 + nth) };
-        let mut packer = Packer::new(id, Scheme::Copies(3), 1 << 15);
+        let mut packer = Packer::new(id, Scheme::Copies(3), 1 << 15, Protection::of(None));
         (0..BLOCKS).for_each(|block| _ = packer.push(name_of(block), &[1; BLOCK_BYTES / 64]));
-        let (shape, slots) = packer.finish().unwrap();
-        let (directory, pages) = decode_tail(ColdExtent { id, shape }, slots.freeze()).unwrap();
+        let Finished { shape, tail, .. } = packer.finish().unwrap();
+        let (directory, pages) = decode_tail(ColdExtent { id, shape }, tail).unwrap();
         cache.insert(
             id,
             &directory.into(),

@@ -1,11 +1,11 @@
 //! Turns entries into the parts of a cold extent. This is all the copying, protecting and encoding of a flush or a merge, and it
 //! runs on the pool. Nothing here does I/O.
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use weir_core::slot::{self, BLOCK_BYTES};
 use weir_core::{ExtentId, Heat, Scheme};
-use weir_format::extent::{Key, Name, Packer, Subject};
-use weir_format::protection::Protection;
+use weir_format::extent::{Finished, Key, Name, Packer, Subject};
+use weir_format::protection::{Protected, Protection};
 use weir_wire::types::Contents;
 
 use super::pieces::Part;
@@ -44,7 +44,6 @@ pub struct Packing {
 
 struct Parts {
     scheme: Scheme,
-    protection: Protection,
     /// The first slot that is in no part yet, and the heat of those from there on, as far as any has some.
     next_slot: u32,
     heat: Vec<Heat>,
@@ -61,8 +60,8 @@ pub struct Packed {
 
 impl Packing {
     pub fn new(id: ExtentId, scheme: Scheme, capacity_slots: u32, protection: Protection) -> Self {
-        let parts = Parts { scheme, protection, next_slot: 0, heat: Vec::new(), has_hot_slot: false };
-        let packer = Packer::new(id, scheme, capacity_slots);
+        let parts = Parts { scheme, next_slot: 0, heat: Vec::new(), has_hot_slot: false };
+        let packer = Packer::new(id, scheme, capacity_slots, protection);
         Self { packer, parts, capacity_slots, plain_bytes: 0, lost_entries: 0 }
     }
 
@@ -108,19 +107,15 @@ impl Packing {
 
     /// Returns `None` if no entry has been taken.
     pub fn finish(mut self, is_fresh: bool) -> Option<Packed> {
-        let (shape, mut slots) = self.packer.finish()?;
+        let Finished { shape, rest, tail } = self.packer.finish()?;
         // No hot block could be read from flash without its index.
         if self.parts.has_hot_slot {
             (shape.index_slots().start..shape.directory_slots().end)
                 .for_each(|it| self.parts.warm(it, Heat::HOTTEST));
         }
-        let before_index = slot::bytes_of(shape.index_slots().start - self.parts.next_slot) as usize;
-        let (tail, mut parts) = (Bytes::copy_from_slice(&slots[before_index..]), Vec::new());
-        let part_bytes = slot::bytes_of(Part::full_slots(self.parts.scheme)) as usize;
-        while slots.len() > part_bytes {
-            parts.push(self.parts.make(slots.split_to(part_bytes)));
-        }
-        parts.push(self.parts.make(slots));
+        let (count, most) = (slot::count(&rest), Part::full_slots(self.parts.scheme));
+        let part_from = |first| self.parts.make(rest.slice(first, most.min(count - first)));
+        let parts = (0..count).step_by(most as usize).map(part_from).collect();
         let Self { plain_bytes, lost_entries, .. } = self;
         Some(Packed { parts, contents: Contents { shape, plain_bytes, lost_entries, is_fresh }, tail })
     }
@@ -135,11 +130,11 @@ impl Parts {
         self.has_hot_slot |= heat > Heat::UNREAD;
     }
 
-    fn make(&mut self, slots: BytesMut) -> Part {
-        let (first, count) = (self.next_slot, slot::count(&slots));
+    fn make(&mut self, slots: Protected) -> Part {
+        let count = slot::count(&slots);
         self.next_slot += count;
         self.heat.resize(self.heat.len().max(count as usize), Heat::COLD);
         let heat = Vec::from_iter(self.heat.drain(..count as usize));
-        Part::of(self.scheme, self.protection.protect(first, slots.freeze()), &heat)
+        Part::of(self.scheme, slots, &heat)
     }
 }

@@ -250,7 +250,7 @@ impl Reader {
 #[cfg(test)]
 mod tests {
     use weir_core::{ExtentId, ExtentNumber, Scheme};
-    use weir_format::extent::{Compressor, Packer};
+    use weir_format::extent::{Compressor, Finished, Packer};
     use weir_format::protection::Protection;
     use weir_format::runs::FIRST_COLD_NUMBER;
 
@@ -269,7 +269,8 @@ mod tests {
     /// Packs the blocks below 40 but for 25, and has 35 as lost.
     fn packed(is_mixed: bool) -> (ColdExtent, Listing, Revealed) {
         let id = ExtentId { volume: VolumeId::default(), number: FIRST_COLD_NUMBER };
-        let (mut packer, mut compressor) = (Packer::new(id, Scheme::Copies(3), 100), Compressor::default());
+        let (mut packer, mut compressor) =
+            (Packer::new(id, Scheme::Copies(3), 100, Protection::of(None)), Compressor::default());
         let mut entries = Vec::new();
         for block in (0..40).filter(|&block| block != 25) {
             let name = Name::block(block, born(block));
@@ -281,8 +282,8 @@ mod tests {
             };
             entries.push((name, place));
         }
-        let (shape, slots) = packer.finish().unwrap();
-        let slots = Protection::of(None).reveal(id.volume, 0.., slots.freeze()).unwrap();
+        let Finished { shape, rest, .. } = packer.finish().unwrap();
+        let slots = Protection::of(None).reveal(id.volume, 0.., rest.into()).unwrap();
         (ColdExtent { id, shape }, Listing::Excerpt(entries.into()), slots)
     }
 

@@ -42,7 +42,8 @@ struct Stored {
 impl Stored {
     /// Packs the first entries, as many as fit, and takes them out of `entries`.
     fn pack_some(id: ExtentId, scheme: Scheme, capacity_slots: u32, entries: &mut &[Entry]) -> Option<Self> {
-        let (mut packer, mut slots) = (Packer::new(id, scheme, capacity_slots), Vec::new());
+        let (mut packer, mut slots) =
+            (Packer::new(id, scheme, capacity_slots, Protection::of(None)), Vec::new());
         for versions in entries.chunk_by(|one, next| one.0.key == next.0.key) {
             let bytes = versions.iter().map(|(_, bytes)| bytes.len()).sum();
             if !packer.has_room_for(versions[0].0.key, versions.len() as u32, bytes) {
@@ -54,7 +55,7 @@ impl Stored {
             slots.extend_from_slice(&packer.take_slots());
             *entries = &entries[versions.len()..];
         }
-        let (shape, rest) = packer.finish()?;
+        let Finished { shape, rest, .. } = packer.finish()?;
         slots.extend_from_slice(&rest);
         assert!(slot::are_intact(&slots, shape.slots()) && shape.slots() <= capacity_slots);
         Some(Self { extent: ColdExtent { id, shape }, slots, key: None })
@@ -189,7 +190,7 @@ fn compressed_blocks_share_slots_and_pass_through_a_merge_as_they_are() {
 
 #[test]
 fn an_extent_without_entries_is_not_stored() {
-    assert!(Packer::new(ID, Scheme::Copies(2), 100).finish().is_none());
+    assert!(Packer::new(ID, Scheme::Copies(2), 100, Protection::of(None)).finish().is_none());
 }
 
 #[test]
