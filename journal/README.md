@@ -60,7 +60,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [sorting-for-backups](sorting-for-backups.md): making backups of nightly snapshots fast, without copying what they share
 - [unaligned-writes](unaligned-writes.md): logging a part of a block, and filling it out later
 - [uses-and-names](uses-and-names.md): one record of uses that only a goodbye, an eviction or a takeover ends, URIs with an anchor, and held names
-- [wide-ciphers](wide-ciphers.md): TLS, XTS and signatures with VAES on any processor that has it, and without the copies around them
+- [wide-ciphers](wide-ciphers.md): what TLS, XTS and signatures cost for each byte, our own loops with VAES that were not kept, and what libraries give instead
 - [wide-volumes](wide-volumes.md): memory that follows the hot blocks, and a cleaner that chased its own checkpoints
 
 ## Nodes
