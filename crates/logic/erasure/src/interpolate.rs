@@ -5,7 +5,7 @@
 //! and decoding are thus the same step, Lagrange interpolation, and there is no matrix to invert or cache.
 
 use bytes::Bytes;
-use rustfs_erasure_codec::galois_8::{add, div, mul, mul_slice_xor};
+use rustfs_erasure_codec::galois_8::{add, div, mul, mul_slice, mul_slice_xor};
 use smallvec::SmallVec;
 use weir_core::Codec;
 use weir_core::slot::{self, BODY_BYTES, SLOT_BYTES};
@@ -14,30 +14,46 @@ use weir_core::slot::{self, BODY_BYTES, SLOT_BYTES};
 /// allocation.
 pub(crate) type Known<'a> = SmallVec<[(usize, &'a [u8]); 16]>;
 
+/// What each known piece is multiplied by, so that their sum is another piece.
+pub(crate) struct Weights(SmallVec<[u8; 16]>);
+
+impl Weights {
+    pub fn new(codec: Codec, known: &Known, wanted: usize) -> Self {
+        let (Codec::ReedSolomon8 | Codec::InLongUnits(_)) = codec;
+        Self(known.iter().map(|&(piece, _)| weight(known, piece, wanted)).collect())
+    }
+
+    /// Fills `sum` from the bytes of the known pieces that begin at `start`.
+    pub fn apply(&self, known: &Known, start: usize, sum: &mut [u8]) {
+        for (nth, (&weight, (_, term))) in self.0.iter().zip(known).enumerate() {
+            let multiply = if nth == 0 { mul_slice } else { mul_slice_xor };
+            multiply(weight, &term[start..start + sum.len()], sum);
+        }
+    }
+
+    /// Appends the next slot. It stays in the first-level cache from its first term to its checksum.
+    pub fn push_slot(&self, known: &Known, slots: &mut Vec<u8>) {
+        let start = slots.len();
+        slots.resize(start + SLOT_BYTES, 0);
+        self.apply(known, start, &mut slots[start..start + BODY_BYTES]);
+        slot::finish(&mut slots[start..]);
+    }
+}
+
 /// Returns the slots of piece `wanted`, from exactly k distinct pieces of equally many whole slots.
 pub(crate) fn interpolate(codec: Codec, known: &Known, wanted: usize) -> Bytes {
-    let (Codec::ReedSolomon8 | Codec::InLongUnits(_)) = codec;
-    let weights: SmallVec<[u8; 16]> = known.iter().map(|&(piece, _)| weight(known, piece, wanted)).collect();
-    let length = known[0].1.len();
+    let (weights, length) = (Weights::new(codec, known, wanted), known[0].1.len());
     let mut slots = Vec::with_capacity(length);
-    // This goes a slot at a time, so that the slot stays in the first-level cache from its first term to its
-    // checksum.
-    for start in (0..length).step_by(SLOT_BYTES) {
-        slots.resize(start + SLOT_BYTES, 0);
-        let sum = &mut slots[start..];
-        for (&weight, (_, term)) in weights.iter().zip(known) {
-            mul_slice_xor(weight, &term[start..start + BODY_BYTES], &mut sum[..BODY_BYTES]);
-        }
-        slot::finish(sum);
+    while slots.len() < length {
+        weights.push_slot(known, &mut slots);
     }
     slots.into()
 }
 
 /// Like [`interpolate`], but for any equally long parts of the slots' bodies.
 pub(crate) fn interpolate_bytes(codec: Codec, known: &Known, wanted: usize) -> Bytes {
-    let (Codec::ReedSolomon8 | Codec::InLongUnits(_)) = codec;
     let mut sum = vec![0; known[0].1.len()];
-    known.iter().for_each(|&(piece, term)| mul_slice_xor(weight(known, piece, wanted), term, &mut sum));
+    Weights::new(codec, known, wanted).apply(known, 0, &mut sum);
     sum.into()
 }
 

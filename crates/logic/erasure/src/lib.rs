@@ -9,5 +9,5 @@ mod interpolate;
 mod rebuild;
 mod row;
 
-pub use rebuild::{RebuildError, rebuild, rebuild_tags};
+pub use rebuild::{RebuildError, rebuild, rebuild_and_compare, rebuild_tags};
 pub use row::{cut_row, data_units};

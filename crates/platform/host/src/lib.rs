@@ -97,6 +97,9 @@ pub trait Platform: net::Network {
         false
     }
 
+    /// Says that no client waits for this thread. It keeps its share of the processors, but makes way for others that wake up.
+    fn work_in_background(&self) {}
+
     /// How many bytes this thread should copy or check by itself. They are fewer while it is full and other cores are idle,
     /// and more while cores are short.
     fn most_inline_bytes(&self) -> usize {

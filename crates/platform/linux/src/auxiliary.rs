@@ -10,7 +10,7 @@ pub fn with_runtime<T>(work: impl FnOnce() -> T) -> io::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .thread_name("pool")
-        .on_thread_start(give_up_preemption)
+        .on_thread_start(crate::background::make_way_for_others)
         .build()?;
     std::thread::scope(|scope| {
         let (_stop_when_dropped, stopped) = oneshot::channel::<()>();
@@ -21,15 +21,4 @@ pub fn with_runtime<T>(work: impl FnOnce() -> T) -> io::Result<T> {
         let _kept_alive = crate::pool::keep_alive();
         Ok(work())
     })
-}
-
-/// Linux often wakes a thread on its waker's core, but one of the pool must not interrupt the loop that has just handed it work.
-/// Its share of the processors stays the same. A thread that an operator has given another policy keeps that.
-fn give_up_preemption() {
-    // SAFETY: the parameters are valid for the length of the calls. If they fail, the thread is scheduled as before.
-    unsafe {
-        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
-            libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 });
-        }
-    }
 }

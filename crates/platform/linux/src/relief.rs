@@ -3,7 +3,8 @@
 //! One volume is served by one thread, which spends half of its time sending and waking the receivers. So a gateway's loop
 //! that is full has its [crew](crate::crew) do all its sends, and receive and check all but short messages. The volume's map and
 //! order stay on the loop. That pays only if a hand-off needs no wake-up, so the crew must linger between jobs. Both happen only
-//! while the [`Load`] leaves cores spare. While cores are short, a loop that is not full keeps even large transfers to itself.
+//! while the [`Load`] leaves cores spare. While cores are short, a gateway's loop that is not full keeps even large transfers to itself.
+//! A node's never does, since they are mostly background work, and all of its clients would wait.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -31,6 +32,7 @@ static IS_A_GATEWAY: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static CORES_ARE_SHORT: Cell<bool> = const { Cell::new(false) };
+    static IS_IN_BACKGROUND: Cell<bool> = const { Cell::new(false) };
     static IS_FULL: Cell<bool> = const { Cell::new(false) };
     static IS_RELIEVED: Cell<bool> = const { Cell::new(false) };
     static IS_WORKING_BEHIND: Cell<bool> = const { Cell::new(false) };
@@ -44,12 +46,21 @@ pub fn tune_for_a_gateway() {
     IS_A_GATEWAY.store(true, Ordering::Relaxed);
 }
 
+/// Says that no client waits for the calling loop.
+pub fn note_background() {
+    IS_IN_BACKGROUND.set(true);
+}
+
 pub fn cores_are_short() -> bool {
     CORES_ARE_SHORT.get()
 }
 
 pub fn most_inline_bytes() -> usize {
-    match (IS_RELIEVED.get(), cores_are_short() && !IS_FULL.get()) {
+    if IS_IN_BACKGROUND.get() && (cores_are_short() || !IS_FULL.get()) {
+        return usize::MAX;
+    }
+    let keeps_more = cores_are_short() && !IS_FULL.get() && IS_A_GATEWAY.load(Ordering::Relaxed);
+    match (IS_RELIEVED.get(), keeps_more) {
         (true, _) => MAX_INLINE_BYTES_WHILE_RELIEVED,
         _ if IS_WORKING_BEHIND.get() => MAX_INLINE_BYTES_BEHIND,
         (false, true) => MAX_INLINE_BYTES_WHILE_CORES_ARE_SHORT,
@@ -65,6 +76,11 @@ pub fn note_work_behind(is_behind: bool) {
 /// Whether it is worth a hand-off to move this many bytes.
 pub fn is_large(bytes: usize) -> bool {
     bytes > most_inline_bytes()
+}
+
+/// Whether enough of a large message has arrived to be worth a hand-off.
+pub fn is_large_part(arrived_bytes: usize) -> bool {
+    arrived_bytes > most_inline_bytes() / 4
 }
 
 /// Whether the calling loop should leave a send of this size to its crew.
@@ -113,6 +129,7 @@ mod tests {
 
     #[test]
     fn only_a_loop_with_time_to_spare_keeps_large_transfers_and_only_while_cores_are_short() {
+        tune_for_a_gateway();
         let keeps = |working, load| {
             review(working, true, Load(load));
             !is_large(2 * MAX_INLINE_BYTES)

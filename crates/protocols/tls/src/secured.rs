@@ -86,6 +86,10 @@ impl Platform for Secured {
         self.plain.cores_are_short()
     }
 
+    fn work_in_background(&self) {
+        self.plain.work_in_background();
+    }
+
     fn most_inline_bytes(&self) -> usize {
         self.plain.most_inline_bytes()
     }

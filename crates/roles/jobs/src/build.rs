@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::{Geometry, Row, Scheme, Stripe};
 use weir_wire::node::{Build, Digest, DryRun, JobError, MAX_CALL_SLOTS, Put};
 
-use crate::compute::Compute;
+use crate::compute::derive;
 use crate::contents::{Contents, is_repair};
 use crate::digest::Hasher;
 use crate::heat::CarriedHeat;
@@ -31,7 +31,7 @@ pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
     let reader = reader_for(shared, build);
     let contents = Contents::of(shared, build, &reader).await?;
     let rows = rows(build, contents.slots());
-    let made = stream::iter(rows).map(|row| make(&shared.compute, build, (&contents, &reader), row));
+    let made = stream::iter(rows).map(|row| make(build, (&contents, &reader), row));
     let mut made = pin!(made.buffered(if is_encoding(build) { ENCODED_ROWS_AHEAD } else { 1 }));
     let mut next = made.try_next().await?;
     // The heat is taken only after the first read, since a job that cannot read should leave the old pieces'
@@ -49,12 +49,10 @@ pub async fn dry_run(shared: &Shared, call: &DryRun) -> Result<Vec<Digest>, JobE
     let build = &call.build;
     let reader = reader_for(shared, build).comparing_pieces(call.compares_sources);
     let contents = Contents::of(shared, build, &reader).await?;
-    let mut hashers = Vec::from_iter(build.targets.iter().map(|_| Hasher::new(&shared.compute)));
+    let mut hashers = Vec::from_iter(build.targets.iter().map(|_| Hasher::default()));
     for row in rows(build, contents.slots()) {
-        let made = make(&shared.compute, build, (&contents, &reader), row).await?;
-        for (hasher, unit) in hashers.iter_mut().zip(made.units) {
-            hasher.add(&unit).await;
-        }
+        let made = make(build, (&contents, &reader), row).await?;
+        hashers = hashers.into_iter().zip(made.units).map(|(hasher, unit)| hasher.adding(&unit)).collect();
     }
     contents.finish()?;
     Ok(hashers.into_iter().map(Hasher::finish).collect())
@@ -84,18 +82,17 @@ fn rows(build: &Build, slots: u32) -> Vec<Row> {
 }
 
 async fn make(
-    compute: &Compute,
     build: &Build,
     (contents, reader): (&Contents<'_>, &Reader<'_>),
     row: Row,
 ) -> Result<Units, JobError> {
     let wanted: Vec<usize> = build.targets.iter().map(|target| target.index.into()).collect();
     let units = match build.scheme {
-        Scheme::Copies(_) => vec![contents.read(row.extent_slots, reader, compute).await?; wanted.len()],
+        Scheme::Copies(_) => vec![contents.read(row.extent_slots, reader).await?; wanted.len()],
         _ if is_repair(build) => reader.pieces(&wanted, row.piece_slots.clone()).await?,
         Scheme::Stripe(stripe) => {
-            let slots = contents.read(row.extent_slots, reader, compute).await?;
-            let all = encode(compute, stripe, slots).await?;
+            let slots = contents.read(row.extent_slots, reader).await?;
+            let all = encode(stripe, slots)?;
             wanted.iter().map(|&piece| all[piece].1.clone()).collect()
         }
     };
@@ -104,18 +101,17 @@ async fn make(
 
 /// Encodes one row. The copies will be deleted afterwards, so each parity unit is first tested by decoding a
 /// data unit with it.
-async fn encode(compute: &Compute, stripe: Stripe, row: Bytes) -> Result<Vec<(usize, Bytes)>, JobError> {
-    let mut units: Vec<_> = weir_erasure::data_units(stripe, row).into_iter().enumerate().collect();
-    for piece in stripe.data()..stripe.width() {
-        let mut have = units[..stripe.data()].to_vec();
-        let parity = (piece, compute.rebuild(stripe, &have, piece).await?);
-        let left_out = std::mem::replace(&mut have[piece % stripe.data()], parity.clone());
-        if !compute.agrees(stripe, &have, &left_out).await? {
-            return Err(JobError::Inconsistent);
-        }
-        units.push(parity);
+fn encode(stripe: Stripe, row: Bytes) -> Result<Vec<(usize, Bytes)>, JobError> {
+    let (scheme, parity) = (Scheme::Stripe(stripe), Vec::from_iter(stripe.data()..stripe.width()));
+    let data: Vec<_> = weir_erasure::data_units(stripe, row).into_iter().enumerate().collect();
+    let parity = Vec::from_iter(parity.iter().copied().zip(derive(scheme, &data, &parity)?));
+    for unit in &parity {
+        let mut have = data.clone();
+        let left_out = std::mem::replace(&mut have[unit.0 % stripe.data()], unit.clone());
+        have.push(left_out);
+        derive(scheme, &have, &[])?;
     }
-    Ok(units)
+    Ok([data, parity].concat())
 }
 
 async fn write(

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_core::{Geometry, PieceId, Scheme};
+use weir_erasure::RebuildError;
 use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, Source};
 
 use crate::shared::Shared;
@@ -26,8 +27,10 @@ pub async fn run(shared: &Shared, source: &Source) -> Result<Vec<PieceId>, JobEr
         let units: Vec<_> = reader.as_stored(&all, row.piece_slots).await?.into_iter().enumerate().collect();
         let (data, parity) = units.split_at(stripe.data());
         for unit in parity {
-            if !shared.compute.agrees(stripe, data, unit).await? {
-                wrong.insert(unit.0);
+            match weir_erasure::rebuild_and_compare(stripe, data, &[], std::slice::from_ref(unit)) {
+                Ok(_) => {}
+                Err(RebuildError::Disagrees { piece }) => _ = wrong.insert(piece),
+                Err(_) => return Err(JobError::Inconsistent),
             }
         }
     }

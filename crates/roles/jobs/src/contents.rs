@@ -7,7 +7,7 @@ use bytes::Bytes;
 use weir_core::{SlotBitmap, slot};
 use weir_wire::node::{Build, JobError, MAX_CALL_SLOTS, Selection};
 
-use crate::compute::Compute;
+use crate::compute::concat;
 use crate::salvage::Salvager;
 use crate::shared::Shared;
 use crate::source::Reader;
@@ -85,12 +85,7 @@ impl<'a> Contents<'a> {
         if let Self::Salvaged(salvager) = self { salvager.check_marks() } else { Ok(()) }
     }
 
-    pub async fn read(
-        &self,
-        range: Range<u32>,
-        reader: &Reader<'_>,
-        compute: &Compute,
-    ) -> Result<Bytes, JobError> {
+    pub async fn read(&self, range: Range<u32>, reader: &Reader<'_>) -> Result<Bytes, JobError> {
         let (bitmap, places, twin) = match self {
             Self::Salvaged(salvager) => return salvager.read(range).await,
             Self::Unchanged { .. } => return reader.extent(range).await,
@@ -115,10 +110,10 @@ impl<'a> Contents<'a> {
             let runs = together.chunk_by(|one, next| one + 1 == *next);
             let runs = runs.map(|run| slot::slice(&slots, run[0] - first, run.len() as u32));
             // The runs are copied now, so that the dead slots between them do not stay in memory.
-            parts.push(compute.concat(runs.collect()).await);
+            parts.push(concat(runs.collect()));
         }
         parts.push(slot::slice(twin, of_twin.start, of_twin.len() as u32));
-        Ok(compute.concat(parts).await)
+        Ok(concat(parts))
     }
 }
 

@@ -14,7 +14,6 @@ use crate::source::Reader;
 
 /// Heat only saves time, so it is not waited for long, and a failure to get it is ignored.
 const TIMEOUT: Duration = Duration::from_millis(500);
-const SLOTS_PER_TIME_SLICE: usize = 1024;
 
 /// The heat of each new piece's slots, as far as the last that is not cold. All copies share the first list.
 pub struct CarriedHeat {
@@ -34,13 +33,10 @@ impl CarriedHeat {
         let mut carried_heat = Self { scheme: build.scheme, slots: contents.slots(), pieces };
         let mut hottest = Heat::COLD;
         for (piece, warm) in join_all(heat_sources(build).into_iter().map(ask)).await.into_iter().flatten() {
-            for slice in warm.chunks(SLOTS_PER_TIME_SLICE) {
-                shared.compute.wait_for_time_slice().await;
-                for &(at, heat) in slice {
-                    if let Some(slot) = old_slot(build, piece, at).and_then(|old| contents.new_place(old)) {
-                        carried_heat.raise(slot, heat);
-                        hottest = hottest.max(heat);
-                    }
+            for (at, heat) in warm {
+                if let Some(slot) = old_slot(build, piece, at).and_then(|old| contents.new_place(old)) {
+                    carried_heat.raise(slot, heat);
+                    hottest = hottest.max(heat);
                 }
             }
         }

@@ -6,6 +6,7 @@
 //! A job reaches every node, its own too, by ordinary calls, and keeps nothing durable. It works through an
 //! extent a row at a time, so its memory does not grow with the extent. Dropping its future ends it, and what
 //! it had written is unreferenced, for the controller to delete. The node bounds how many run at once.
+//! A row takes milliseconds to decode, so the node gives jobs a thread of their own.
 
 mod build;
 mod check_parity;
@@ -29,7 +30,6 @@ use weir_core::{PieceId, StoreId};
 use weir_host::Host;
 use weir_wire::node::{Build, CheckParity, Digest, DryRun, JobError, Read, Source};
 
-use crate::compute::Compute;
 pub use crate::digest::Hasher;
 use crate::peers::Peers;
 use crate::shared::Shared;
@@ -40,12 +40,17 @@ pub struct Jobs(Rc<Shared>);
 
 impl Jobs {
     pub fn new(host: &Host) -> Self {
-        Self(Rc::new(Shared { host: host.clone(), peers: Peers::new(host), compute: Compute::new(host) }))
+        Self(Rc::new(Shared { host: host.clone(), peers: Peers::new(host) }))
     }
 
     /// From now on, jobs call only nodes of the cell that has this store.
     pub fn keep_to_cell_of(&self, store: StoreId) {
         self.0.peers.keep_to_cell_of(store);
+    }
+
+    /// A job does this itself. [`Self::read_spans`] goes by the last that were named, since only the controller names any.
+    pub fn use_relays(&self, source: &Source) {
+        self.0.peers.use_relays(&source.relays);
     }
 
     /// Builds new pieces, and returns once every one is durable.
@@ -58,10 +63,6 @@ impl Jobs {
     pub async fn dry_run(&self, call: &DryRun) -> Result<Vec<Digest>, JobError> {
         validate::build(&call.build)?;
         build::dry_run(&self.0, call).await
-    }
-
-    pub fn hasher(&self) -> Hasher<'_> {
-        Hasher::new(&self.0.compute)
     }
 
     /// Returns these `spans` of the piece that `read` names, in its class and flow. They are decoded if need be.

@@ -2,11 +2,9 @@
 
 use weir_host::Host;
 
-use crate::compute::Compute;
 use crate::peers::Peers;
 
 pub struct Shared {
     pub host: Host,
     pub peers: Peers,
-    pub compute: Compute,
 }

@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use weir_core::Scheme;
 use weir_wire::node::{Flow, JobError, Read, Source};
 
+use crate::compute::derive;
 use crate::shared::Shared;
 use crate::source::Reader;
 
@@ -36,11 +37,11 @@ pub async fn read(
     };
     let have =
         read_enough(shared, (&reader, read.flow), reader.readable_places(), stripe.data(), spans).await?;
-    let decode = async |nth: usize| {
+    let decode = |nth: usize| {
         let have: Vec<_> = have.iter().map(|(peer, spans)| (*peer, spans[nth].clone())).collect();
-        shared.compute.rebuild(stripe, &have, place).await
+        Ok(derive(source.scheme, &have, &[place])?.remove(0))
     };
-    try_join_all((0..spans.len()).map(decode)).await
+    (0..spans.len()).map(decode).collect()
 }
 
 /// Returns the spans of as many pieces as are `needed`, each with its place. It asks the `places` in order.

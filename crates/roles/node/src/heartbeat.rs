@@ -135,7 +135,7 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
             Ok(Ok(heartbeat_reply)) => {
                 store.heartbeat_reply(heartbeat_reply, &heartbeat);
                 node.accepted.set(Some((heartbeat.disk, heartbeat_reply.metadata_version.store)));
-                node.jobs.keep_to_cell_of(heartbeat_reply.metadata_version.store);
+                node.worker.keep_to_cell_of(heartbeat_reply.metadata_version.store);
                 if heartbeat_reply.is_provisional.get().is_some() {
                     echo = Added::always(heartbeat_reply.metadata_version);
                 }

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use weir_core::{DiskId, StoreId};
 use weir_device::Device;
 use weir_host::{Host, Instant};
-use weir_jobs::Jobs;
 use weir_rpc::Addressee;
 use weir_wire::control::Refusal;
 use weir_wire::types::NodeLoad;
@@ -19,6 +18,7 @@ use crate::jobs::JobQueue;
 use crate::reads::Reads;
 use crate::recorder_queue::RecorderQueue;
 use crate::store::Store;
+use crate::worker::Worker;
 
 pub struct Node {
     pub host: Host,
@@ -28,7 +28,7 @@ pub struct Node {
     pub store: RefCell<Rc<Store>>,
     pub cache: Rc<FlashCache>,
     pub reads: Rc<Reads>,
-    pub jobs: Jobs,
+    pub worker: Worker,
     pub announced: RefCell<Announced>,
     /// Repairs have their own queue, because other jobs get less of the disks and may run for a long time.
     pub repair_queue: JobQueue,

@@ -38,7 +38,7 @@ impl Node {
 
         let count: u32 = spans.iter().map(|span| span.end - span.start).sum();
         self.rewarming_slots.update(|slots| slots + count);
-        let fetched = self.jobs.read_spans(&call.source, read, &spans).await;
+        let fetched = self.worker.read_spans(&call.source, read, &spans).await;
         self.rewarming_slots.update(|slots| slots - count);
         let fetched = fetched?;
 

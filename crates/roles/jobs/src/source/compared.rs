@@ -5,11 +5,11 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use weir_core::{Geometry, Scheme, slot};
 use weir_wire::node::{JobError, MAX_CALL_SLOTS};
 
 use super::Reader;
+use crate::compute::{concat, derive};
 
 /// The same slots of k pieces, with which the others have agreed. A job asks for the units of a row one by one.
 #[derive(Clone, Default)]
@@ -36,12 +36,11 @@ impl Reader<'_> {
             let count = range.end.min(row.piece_slots.end) - range.start;
             let cut = |(piece, unit): &(usize, Bytes)| (*piece, slot::slice(unit, skipped, count));
             let have = Vec::from_iter(row.units.iter().map(cut));
-            for (parts, &piece) in parts.iter_mut().zip(wanted) {
-                parts.push(self.derive(&have, piece).await?);
-            }
+            let derived = derive(self.source.scheme, &have, wanted)?;
+            parts.iter_mut().zip(derived).for_each(|(parts, slots)| parts.push(slots));
             range.start += count;
         }
-        Ok(join_all(parts.into_iter().map(|parts| self.shared.compute.concat(parts))).await)
+        Ok(parts.into_iter().map(concat).collect())
     }
 
     async fn compare_row_with(&self, at: u32) -> Result<ComparedRow, JobError> {
@@ -59,19 +58,8 @@ impl Reader<'_> {
         }
         let slots = self.as_stored(&offered, piece_slots.clone()).await?;
         let mut units = Vec::from_iter(offered.into_iter().zip(slots));
-        self.check_agreement(&units).await?;
+        derive(scheme, &units, &[])?;
         units.truncate(scheme.data_pieces());
         Ok(ComparedRow { piece_slots, units })
-    }
-
-    /// Fails unless the pieces after the first k hold what those say that they should.
-    pub(super) async fn check_agreement(&self, units: &[(usize, Bytes)]) -> Result<(), JobError> {
-        let (needed, cross_checks) = units.split_at(self.source.scheme.data_pieces().min(units.len()));
-        for (piece, unit) in cross_checks {
-            if self.derive(needed, *piece).await? != unit {
-                return Err(JobError::Inconsistent);
-            }
-        }
-        Ok(())
     }
 }

@@ -18,6 +18,7 @@ use weir_wire::node::{Class, CrossCheck, Flow, JobError, MAX_CALL_SLOTS, NodeErr
 
 use self::choice::{Candidate, PieceState, ReadError};
 use self::compared::ComparedRow;
+use crate::compute::{concat, derive};
 use crate::peers::{Contact, PeerError};
 use crate::shared::Shared;
 
@@ -120,7 +121,7 @@ impl<'a> Reader<'a> {
             parts.extend(self.pieces(&[piece], at..at + count).await?);
             range.start += count;
         }
-        Ok(self.shared.compute.concat(parts).await)
+        Ok(concat(parts))
     }
 
     /// Reads the same range of each of the `wanted` pieces, decoding it where it cannot be copied.
@@ -191,15 +192,15 @@ impl<'a> Reader<'a> {
                 Some((candidate.piece, buffered[candidate.piece].as_ref()?.slice(at..end)))
             };
             let have: Vec<_> = chosen.iter().filter_map(slice).collect();
-            if self.cross_check.is_some() {
-                self.check_agreement(&have).await?;
-            }
-            for (parts, &piece) in parts.iter_mut().zip(wanted) {
-                parts.push(self.derive(&have, piece).await?);
-            }
+            let is_as_stored = self.cross_check.is_none() && have.iter().map(|(piece, _)| piece).eq(wanted);
+            let derived = match is_as_stored {
+                true => have.into_iter().map(|(_, slots)| slots).collect(),
+                false => derive(self.source.scheme, &have, wanted)?,
+            };
+            parts.iter_mut().zip(derived).for_each(|(parts, slots)| parts.push(slots));
             range.start = end;
         }
-        Ok(join_all(parts.into_iter().map(|parts| self.shared.compute.concat(parts))).await)
+        Ok(parts.into_iter().map(concat).collect())
     }
 
     /// Whether to give up a slot. Only damage counts against a piece that should be there, and no silence or error does.
@@ -234,14 +235,6 @@ impl<'a> Reader<'a> {
         in_turn.map(candidate).filter(|candidate| candidate.reach > range.start).collect()
     }
 
-    async fn derive(&self, have: &[(usize, Bytes)], wanted: usize) -> Result<Bytes, JobError> {
-        match (self.source.scheme, have.iter().find(|&&(piece, _)| piece == wanted)) {
-            (_, Some((_, itself))) => Ok(itself.clone()),
-            (Scheme::Copies(_), None) => Ok(have[0].1.clone()),
-            (Scheme::Stripe(stripe), None) => self.shared.compute.rebuild(stripe, have, wanted).await,
-        }
-    }
-
     /// Reads from a candidate, and remembers how that went.
     async fn read(&self, candidate: &Candidate, at: u32) -> Option<Run> {
         let asked = at..candidate.reach;
@@ -258,7 +251,7 @@ impl<'a> Reader<'a> {
     }
 
     async fn ask(&self, candidate: &Candidate, range: &Range<u32>) -> Result<Bytes, ReadError> {
-        let Shared { host, peers, compute, .. } = self.shared;
+        let Shared { host, peers } = self.shared;
         let (piece, _) = self.source.pieces[candidate.piece];
         let Some(node) = Contact::of_piece(self.source, candidate.piece) else {
             return Err(ReadError::Gone);
@@ -279,8 +272,8 @@ impl<'a> Reader<'a> {
             Read { piece, at: range.start, count, class: self.class, flow: self.flow, promotion: None };
         match peers.call(node, &read, Bytes::new(), limit).await {
             Ok((Ok(_), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
-                match compute.first_damaged(&slots).await {
-                    Some(within) => Err(ReadError::Damaged { at: range.start + within }),
+                match slot::first_damaged(&slots) {
+                    Some(within) => Err(ReadError::Damaged { at: range.start + within as u32 }),
                     None => Ok(slots),
                 }
             }

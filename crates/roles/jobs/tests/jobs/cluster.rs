@@ -7,7 +7,7 @@ use bytes::{Bytes, BytesMut};
 use weir_core::compat::{Added, Gate};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_core::{Heat, PieceId, Scheme, SlotBitmap, Stripe};
-use weir_jobs::Jobs;
+use weir_jobs::{Hasher, Jobs};
 use weir_wire::node::{
     Build, CheckParity, Class, CrossCheck, Digest, DryRun, JobError, Remnant, Salvage, Selection, Source,
     Target,
@@ -158,9 +158,7 @@ impl Cluster {
     }
 
     pub fn new_digest(&self, index: usize) -> Digest {
-        let (mut hasher, slots) = (self.jobs.hasher(), self.piece(NEW + index).clone());
-        self.world.block_on(hasher.add(&slots));
-        hasher.finish()
+        Hasher::default().adding(&self.piece(NEW + index)).finish()
     }
 
     pub fn repair(&self, indexes: &[usize]) -> Result<(), JobError> {

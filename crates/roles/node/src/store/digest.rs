@@ -15,11 +15,13 @@ const MAX_REFUSALS: u32 = 8;
 
 impl Store {
     /// This goes past the flash cache, which may have the slots of a piece that was never finished.
-    pub async fn digest(&self, call: DigestPiece, mut hasher: Hasher<'_>) -> Result<Digest, NodeError> {
+    pub async fn digest(&self, call: DigestPiece) -> Result<Digest, NodeError> {
         self.check_recovered()?;
         self.check_finished(&call)?;
+        let mut hasher = Hasher::default();
         for at in (0..call.slots).step_by(MAX_CALL_SLOTS as usize) {
-            hasher.add(&self.read_patiently(&call, at).await?).await;
+            let slots = self.read_patiently(&call, at).await?;
+            hasher = self.host.offload_if_large(slots.len(), move || hasher.adding(&slots)).await;
         }
         // The writer need not have waited for the piece's record to be durable.
         self.commit().await?;
