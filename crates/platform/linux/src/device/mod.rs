@@ -2,7 +2,7 @@
 //!
 //! Requests bypass the page cache. They go through the loop's io_uring if the kernel allows that, and to a pool of
 //! threads if it does not, so the loop never waits for a disk. A file in memory (tmpfs) has no disk to wait for, and
-//! its reads and small writes are done on the spot. A loop that is full hands the reads of any device to [`PollingThreads`].
+//! its short reads and writes are done on the spot. A loop that is full hands the reads of any device to [`PollingThreads`].
 
 mod huge_pages;
 mod mounts;
@@ -31,7 +31,7 @@ use self::open::{Backing, OpenDevice};
 use self::polling_threads::PollingThreads;
 use self::request::{Request, Wanted};
 use self::ring::{Ring, Submitter};
-use crate::crew::Lane;
+use crate::crew::{self, Lane};
 use crate::relief::most_inline_bytes;
 
 /// How requests reach the kernel.
@@ -120,20 +120,23 @@ impl RealDevice {
     /// Starts the request, whether or not the transfer is ever polled.
     fn start(&self, request: Request) -> Transfer {
         let device = &self.device;
-        let is_long_write = || {
-            matches!(request, Request::Write { .. })
-                && (request.remaining_bytes() >= most_inline_bytes() || self.writes.is_busy())
-        };
+        let is_write = matches!(request, Request::Write { .. });
+        let is_long = || request.remaining_bytes() >= most_inline_bytes();
         let outcome = || {
             let buffers = self.read_buffers.clone();
             move |request: Request| request.into_bytes(&buffers)
         };
         match (&self.rings, device.backing) {
-            (_, Backing::Memory) if is_long_write() => {
-                let ((done, written), device) = (oneshot::channel(), device.clone());
-                self.writes.push(move || _ = done.send(request.perform(&device.file)));
-                let written = async { written.await.map_err(io::Error::other)? };
-                Transfer::reading(Box::pin(written.map_ok(outcome())))
+            (_, Backing::Memory) if is_long() || is_write && self.writes.is_busy() => {
+                let ((done, performed), device) = (oneshot::channel(), device.clone());
+                let job = move || _ = done.send(request.perform(&device.file));
+                if is_write {
+                    self.writes.push(job)
+                } else {
+                    crew::run(job)
+                }
+                let performed = async { performed.await.map_err(io::Error::other)? };
+                Transfer::reading(Box::pin(performed.map_ok(outcome())))
             }
             (Some(rings), Backing::Memory)
                 if matches!(request, Request::Read { .. })

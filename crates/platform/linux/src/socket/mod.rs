@@ -141,7 +141,7 @@ impl Socket {
         relief::is_large(missing_bytes)
             && !self.bulk_receive.is_under_way()
             && rustix::io::ioctl_fionread(&self.watched.fd)
-                .is_ok_and(|bytes| relief::is_large(bytes as usize))
+                .is_ok_and(|bytes| relief::is_large_part(bytes as usize))
     }
 
     /// Repeats `attempt` whenever there may be room, until it has found some.

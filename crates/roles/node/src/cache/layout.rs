@@ -14,7 +14,9 @@ use std::ops::Range;
 
 use weir_cache::{Cache, SAVED_PAGE_BYTES};
 use weir_core::PieceId;
-use weir_core::slot::{BODY_BYTES, SLOT_BYTES, bytes_of};
+use weir_core::slot::{SLOT_BYTES, bytes_of};
+
+use crate::format::Mask;
 
 pub const PAGE: u64 = SAVED_PAGE_BYTES as u64;
 
@@ -61,11 +63,11 @@ impl Layout {
 
     /// Masks the checksums of plain slots, and unmasks those that are masked.
     pub fn toggle_mask(&self, piece: PieceId, first: u32, slots: &mut [u8]) {
-        let base = (self.hash_of(piece) as u32).wrapping_add(first);
-        for (nth, slot) in (0..).zip(slots.chunks_exact_mut(SLOT_BYTES)) {
-            let mask = base.wrapping_add(nth).to_le_bytes();
-            slot[BODY_BYTES..].iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
-        }
+        self.mask_of(piece).toggle(first, slots);
+    }
+
+    pub fn mask_of(&self, piece: PieceId) -> Mask {
+        Mask(self.hash_of(piece) as u32)
     }
 }
 

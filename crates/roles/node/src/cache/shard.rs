@@ -12,6 +12,7 @@ use weir_device::Device;
 use weir_host::{Host, Signal};
 
 use super::layout::Layout;
+use crate::format::Mask;
 use crate::store::{CacheRegion, Store};
 
 pub struct Shard {
@@ -75,8 +76,8 @@ impl Shard {
         (&self.region.device, self.layout.slot_offset(address))
     }
 
-    pub fn unmask(&self, piece: PieceId, first: u32, slots: &mut [u8]) {
-        self.layout.toggle_mask(piece, first, slots);
+    pub fn mask_of(&self, piece: PieceId) -> Mask {
+        self.layout.mask_of(piece)
     }
 
     /// Queues `reserved` runs to be written from unmasked `slots`, which start at index `first`. If there are

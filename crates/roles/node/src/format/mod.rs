@@ -20,6 +20,6 @@ pub use geometry::{FlashGeometry, PAGE, SpindleGeometry};
 pub use journal::{Address, JournalHeader, LoggedChange, PlacedRun, Run, ScannedFrame, SegmentContents};
 pub use label::{DeviceId, LABEL_BYTES, Label, LabelError};
 pub use record::{Change, Member, Membership, Record, SavedMetadataVersions, Span, Spans};
-pub use salt::{Mismatch, Salt, SaltedSlots};
+pub use salt::{Mask, Mismatch, Salt, SaltedSlots};
 pub use spare_page::SavedPage;
 pub use table::{Table, TableArea, TableBatch};

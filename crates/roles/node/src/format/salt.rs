@@ -69,6 +69,19 @@ impl SaltedSlots {
     }
 }
 
+/// The checksum of each slot of a piece is XORed with the sum of this and the slot's index.
+#[derive(Clone, Copy)]
+pub struct Mask(pub u32);
+
+impl Mask {
+    pub fn toggle(self, first: u32, slots: &mut [u8]) {
+        for (nth, slot) in (0..).zip(slots.chunks_exact_mut(SLOT_BYTES)) {
+            let sum = slot.last_chunk_mut().expect("a slot ends in its checksum");
+            *sum = (u32::from_le_bytes(*sum) ^ self.0.wrapping_add(first).wrapping_add(nth)).to_le_bytes();
+        }
+    }
+}
+
 impl Salt {
     /// Salts plain slots in place.
     pub fn apply(self, piece: PieceId, first: u32, mut slots: BytesMut) -> Bytes {
@@ -78,11 +91,11 @@ impl Salt {
 
     /// Salts slots that are plain, and makes plain those that are salted.
     pub fn toggle(self, piece: PieceId, first: u32, slots: &mut [u8]) {
-        let base = self.base(piece).wrapping_add(first);
-        for (nth, slot) in (0..).zip(slots.chunks_exact_mut(SLOT_BYTES)) {
-            let mask = base.wrapping_add(nth).to_le_bytes();
-            slot[BODY_BYTES..].iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
-        }
+        self.mask_of(piece).toggle(first, slots);
+    }
+
+    pub fn mask_of(self, piece: PieceId) -> Mask {
+        Mask(self.base(piece))
     }
 
     /// Checks a salted slot.

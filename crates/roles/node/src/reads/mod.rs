@@ -185,10 +185,26 @@ impl Reads {
     fn finish_arrived(self: &Rc<Self>) {
         while let Some((key, bytes)) = self.arrivals.pop() {
             let part = self.parts.borrow_mut().remove(key);
-            match bytes.and_then(|bytes| part.check(bytes)) {
-                Some(slots) => self.fill_place(part.place, Ok(slots)),
-                None => self.read_again(part),
+            match bytes {
+                Some(bytes) if bytes.len() > self.host.most_inline_bytes() => {
+                    let (this, check) = (self.clone(), part.check());
+                    self.host.spawn(async move {
+                        let slots = this.host.offload_if_large(bytes.len(), || check(bytes)).await;
+                        this.finish_part(part, slots);
+                    });
+                }
+                bytes => {
+                    let slots = bytes.and_then(part.check());
+                    self.finish_part(part, slots);
+                }
             }
+        }
+    }
+
+    fn finish_part(self: &Rc<Self>, part: Part, slots: Option<Bytes>) {
+        match slots {
+            Some(slots) => self.fill_place(part.place, Ok(slots)),
+            None => self.read_again(part),
         }
     }
 
@@ -219,12 +235,16 @@ impl Reads {
 }
 
 impl Part {
-    /// Returns the plain slots, if they are the ones that were wanted.
-    fn check(&self, mut bytes: BytesMut) -> Option<Bytes> {
-        match &self.cached {
-            Some((shard, _)) => shard.unmask(self.piece, self.slots.start, &mut bytes),
-            None => self.store.salt().toggle(self.piece, self.slots.start, &mut bytes),
+    /// The check may run on any thread. It returns the plain slots, if they are the ones that were wanted.
+    fn check(&self) -> impl FnOnce(BytesMut) -> Option<Bytes> + Send + use<> {
+        let mask = match &self.cached {
+            Some((shard, _)) => shard.mask_of(self.piece),
+            None => self.store.salt().mask_of(self.piece),
+        };
+        let slots = self.slots.clone();
+        move |mut bytes| {
+            mask.toggle(slots.start, &mut bytes);
+            slot::are_intact(&bytes, slots.len() as u32).then(|| bytes.freeze())
         }
-        slot::are_intact(&bytes, self.slots.len() as u32).then(|| bytes.freeze())
     }
 }

@@ -4,6 +4,9 @@
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
+use futures::channel::oneshot;
+use futures::future::{OptionFuture, join};
+use weir_core::slot;
 use weir_device::Device;
 use weir_wire::node::{NodeError, Put};
 
@@ -31,15 +34,26 @@ struct Part {
 }
 
 impl Store {
-    /// Writes one part of a piece, and returns the slots that it wrote. The part is accepted at once, so that
-    /// parts keep their order even if their writes overtake each other.
+    /// Writes one part of a piece, and returns the slots that it wrote. Parts are accepted in the order of the calls, even if
+    /// their checks or their writes overtake each other.
     pub fn put(
         self: &Rc<Self>,
         put: Put,
         slots: BytesMut,
     ) -> impl Future<Output = Result<SaltedSlots, NodeError>> + use<> {
-        let (store, accepted) = (self.clone(), self.accept_put(&put, slots));
+        let admitted = self.admit(&self.pending_puts, put.class.into(), slot::count(&slots));
+        // A part that is refused is not kept while it waits for its turn.
+        let slots = if admitted.is_ok() { slots } else { BytesMut::new() };
+        let (store, (turn, turn_has_ended)) = (self.clone(), oneshot::channel());
+        let turn_before = self.last_put.replace(Some(turn_has_ended));
         async move {
+            let (salt, piece, at) = (store.salt(), put.piece, put.at);
+            let checking = store.host.offload_if_large(slots.len(), move || {
+                receive(at, &slots).map(|_| salt.apply(piece, at, slots))
+            });
+            let (slots, _) = join(checking, OptionFuture::from(turn_before)).await;
+            let accepted = store.accept_put(&put, slots, admitted);
+            drop::<oneshot::Sender<()>>(turn);
             let Part { disk, permit, write, slots, in_flight } = accepted?;
             let written = write.perform((&disk, permit), put.class).await;
             drop(in_flight);
@@ -51,23 +65,26 @@ impl Store {
         }
     }
 
-    fn accept_put(&self, put: &Put, slots: BytesMut) -> Result<Part, NodeError> {
+    fn accept_put(
+        &self,
+        put: &Put,
+        salted: Result<Bytes, NodeError>,
+        admitted: Result<Admitted, NodeError>,
+    ) -> Result<Part, NodeError> {
         self.check_recovered()?;
         // Pages that look free may hold a piece whose only record is in that journal.
         if self.lacks_journal() {
             return Err(NodeError::DiskFailed);
         }
-        let count = receive(put.at, &slots)?;
-        let admitted = self.admit(&self.pending_puts, put.class.into(), count)?;
+        let (salted, admitted) = (salted?, admitted?);
         let mut catalog = self.catalog.borrow_mut();
         if put.is_urgent.get().is_some() {
             catalog.backlog.note_urgent_cleaning(self.host.now());
             self.disks.borrow().iter().flat_map(|disk| &disk.device).for_each(Device::hurry_background_work);
         }
-        let piece = catalog.accept_put(put, count)?;
+        let piece = catalog.accept_put(put, slot::count(&salted))?;
         let disk = self.disk_with(piece.spindle).expect("a piece's spindle is known");
-        let runs = vec![self.salt().apply(put.piece, put.at, slots)];
-        let slots = SaltedSlots { salt: self.salt(), piece: put.piece, first: put.at, runs };
+        let slots = SaltedSlots { salt: self.salt(), piece: put.piece, first: put.at, runs: vec![salted] };
 
         let fresh = || PutProgress { permit: disk.permit().ok(), last_slot: Bytes::new() };
         let PutProgress { permit, last_slot: slot_before } =

@@ -110,17 +110,22 @@ impl Store {
         let (mut last_mismatch, mut has_failed) = (None, false);
         loop {
             let plan = self.plan(piece, wanted.clone())?;
-            let mut slots = match read_parts(&plan, who, at_bad_sector).await {
-                Ok(slots) => slots,
+            let parts = match read_parts(&plan, who, at_bad_sector).await {
+                Ok(parts) => parts,
                 Err(_) if std::mem::replace(&mut has_failed, true) => return Err(NodeError::DiskFailed),
                 Err(error) => {
                     tracing::debug!(%piece, %error, "a read has failed");
                     continue;
                 }
             };
-            self.salt().toggle(piece, wanted.start, &mut slots);
-            let slots = slots.freeze();
-            let Some(nth) = slot::first_damaged(&slots) else {
+            let (salt, first) = (self.salt(), wanted.start);
+            let checking = self.host.offload_if_large(parts.iter().map(BytesMut::len).sum(), move || {
+                let mut slots = joined(parts);
+                salt.toggle(piece, first, &mut slots);
+                (slot::first_damaged(&slots), slots.freeze())
+            });
+            let (damaged, slots) = checking.await;
+            let Some(nth) = damaged else {
                 return Ok(Fetched { slots, damaged: None });
             };
             let (index, (disk, offset)) = (wanted.start + nth as u32, place_of(&plan, nth * SLOT_BYTES));
@@ -198,7 +203,7 @@ fn place_of(plan: &Plan, mut position: usize) -> (Option<&Rc<Disk>>, u64) {
     unreachable!("the position is within the read")
 }
 
-async fn read_parts(plan: &Plan, who: Priority, at_bad_sector: AtBadSector) -> io::Result<BytesMut> {
+async fn read_parts(plan: &Plan, who: Priority, at_bad_sector: AtBadSector) -> io::Result<Vec<BytesMut>> {
     let read = async |part: &Part| match &part.disk {
         Some(disk) => {
             let read =
@@ -207,9 +212,9 @@ async fn read_parts(plan: &Plan, who: Priority, at_bad_sector: AtBadSector) -> i
         }
         None => Ok(BytesMut::zeroed(part.bytes)),
     };
-    if let [only] = &plan[..] {
-        return read(only).await;
-    }
-    let parts = join_all(plan.iter().map(read)).await.into_iter().collect::<io::Result<Vec<_>>>()?;
-    Ok(Bytes::from(parts.concat()).into())
+    join_all(plan.iter().map(read)).await.into_iter().collect()
+}
+
+fn joined(mut parts: Vec<BytesMut>) -> BytesMut {
+    if parts.len() == 1 { parts.remove(0) } else { Bytes::from(parts.concat()).into() }
 }
