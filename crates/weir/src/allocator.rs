@@ -1,7 +1,7 @@
 //! Where memory comes from, and when it goes back.
 //!
 //! Memory that is returned must be faulted in again, which on a VM costs several microseconds a page. So a process
-//! keeps its free memory for ten seconds while it is working, and returns it all as soon as it falls idle.
+//! keeps its free memory for a minute while it is working, and returns it all as soon as it falls idle.
 //! That can take tens of milliseconds, so a thread of its own does it. `journal/neighbours.md` has the figures.
 //!
 //! The same thread maps a busy process's code with huge pages.
@@ -18,7 +18,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_BELOW: Duration = Duration::from_millis(40);
 /// It is worth huge pages if it has used more than this.
 const BUSY_ABOVE: Duration = Duration::from_millis(100);
-const KEPT_WHILE_BUSY_FOR_POLLS: u32 = 5;
+const KEPT_WHILE_BUSY_FOR_POLLS: u32 = 30;
 /// After this long, the allocator would have whichever thread comes by return the memory, which is mostly an event loop.
 const LEFT_TO_THE_PURGER_FOR: Duration = Duration::from_secs(3600);
 /// This is `mi_option_purge_delay`, in milliseconds, which the bindings do not name.
