@@ -26,7 +26,7 @@ impl Store {
             join_all(self.disks().iter().map(|disk| self.scrub_table(disk))).await;
         }
         let (pieces, resume_after) = self.next_to_scrub(scrub);
-        // Consecutive pieces tend to be on different spindles.
+        // Consecutive pieces tend to be on different spindles. Each gets a second read to go on with, while the first is checked.
         let spindles = self.catalog.borrow().space.writable_spindles().max(1);
         // They also tend to be neighbours there. Small ones are read together, so that they share a seek.
         let mut together_slots = 0;
@@ -38,7 +38,7 @@ impl Store {
         });
         let check = |&(id, length): &(PieceId, u32)| self.scrub_slots(id, 0..length);
         let checks = futures::stream::iter(groups).map(|group| join_all(group.iter().map(check)));
-        let outcomes: Vec<_> = checks.buffer_unordered(spindles).concat().await;
+        let outcomes: Vec<_> = checks.buffer_unordered(2 * spindles).concat().await;
         outcomes.into_iter().collect::<Result<(), _>>()?;
         let catalog = self.catalog.borrow();
         Ok(Scrubbed {
