@@ -30,6 +30,9 @@ const LITTLE_SLOTS: u32 = 32;
 /// A light flow waits for the batch that is being written, and then for its own. So while there is one, the heavy flows
 /// together get only this much of a batch, which flash writes in half a millisecond.
 const HEAVY_SLOTS_BESIDE_LIGHT: u32 = 60;
+/// Many heavy flows are not a flood but the node's ordinary load, which one small batch after another could not carry. So
+/// they get this much for each of them, if that is more.
+const SLOTS_PER_HEAVY_FLOW: u32 = 10;
 /// Where commits are slow, small batches would gain little and could not keep up. Heavy flows then get this
 /// many slots for each millisecond by which the last small write was slow. Flash transfers them in less than that
 /// time, so large batches shrink again.
@@ -75,6 +78,8 @@ pub struct AppendQueue<T> {
     calls: u32,
     gathering: Gathering,
     given_slots: FxHashMap<Flow, u32>,
+    /// How many of those were heavy when they were last halved.
+    heavy_flows: u32,
     halved_at: Instant,
     light_flow_seen_at: Option<Instant>,
     last_small_write_time: Duration,
@@ -90,6 +95,7 @@ impl<T> Default for AppendQueue<T> {
             gathering: Gathering::default(),
             slots: 0,
             given_slots: FxHashMap::default(),
+            heavy_flows: 0,
             halved_at: Instant::default(),
             light_flow_seen_at: None,
             last_small_write_time: Duration::ZERO,
@@ -216,7 +222,8 @@ impl<T: Waiting> AppendQueue<T> {
     fn most_heavy_slots_beside_light(&self) -> u32 {
         let slow_by = self.last_small_write_time.saturating_sub(SLOW_COMMIT_AFTER);
         let slots = slow_by.as_micros() * HEAVY_SLOTS_PER_MILLISECOND / 1000;
-        u32::try_from(slots).unwrap_or(u32::MAX).max(HEAVY_SLOTS_BESIDE_LIGHT)
+        let for_flows = self.heavy_flows * SLOTS_PER_HEAVY_FLOW;
+        u32::try_from(slots).unwrap_or(u32::MAX).max(HEAVY_SLOTS_BESIDE_LIGHT).max(for_flows)
     }
 
     fn given_to(&self, flow: Flow) -> u32 {
@@ -228,6 +235,8 @@ impl<T: Waiting> AppendQueue<T> {
             ((now - self.halved_at).as_millis() / HALF_LIFE.as_millis()).min(u32::BITS.into()) as u32;
         if halvings > 0 {
             self.halved_at = now;
+            let is_heavy = |&&given: &&u32| given >> (halvings - 1) >= HEAVY_SLOTS;
+            self.heavy_flows = self.given_slots.values().filter(is_heavy).count() as u32;
             self.given_slots.retain(|_, given| {
                 *given = given.checked_shr(halvings).unwrap_or(0);
                 *given > 0
@@ -334,6 +343,27 @@ mod tests {
         // One quick commit says nothing about a device whose queue is usually long.
         queue.note_write(4096, Duration::from_millis(8));
         assert_eq!(batch(&mut queue, AMPLE), [320, 0, 0]);
+    }
+
+    #[test]
+    fn many_heavy_flows_get_larger_batches_beside_a_light_one_until_they_have_ended() {
+        let mut queue = AppendQueue::default();
+        let mut taken_at = |millis, flows: std::ops::Range<u32>, slots| {
+            flows.for_each(|flow| push(&mut queue, flow, slots));
+            let mut taken = 0;
+            let room = BatchLimits { batch_slots: 100_000, free_slots: 200_000, limit_slots: 200_000 };
+            queue.fill_batch(room, Instant(0) + Duration::from_millis(millis), |Call(_, left), most| {
+                taken += most.min(*left);
+                *left -= most.min(*left);
+                true
+            });
+            taken
+        };
+        assert_eq!(taken_at(0, 1..31, 600), 18_000);
+        taken_at(250, 0..1, 1);
+        assert_eq!(taken_at(251, 1..31, 40), 300);
+        taken_at(2000, 0..1, 1);
+        assert_eq!(taken_at(2001, 1..31, 300), 60);
     }
 
     #[test]
