@@ -18,12 +18,6 @@ Their logs were read at 14bbf5b8, and only one has led to a change.
 | `660300015 --commands` | No read within 15 s of the last fault | The store was lost while two nodes waited for other disks, since an older store had turned theirs away. Its recovery waited for their copies. Seed 4 of `--bad-sectors` later showed the same, and a node now opens its disks again when no controller answers |
 | `660700119 --bad-sectors` | Blank disks were not added in 120 s | A node has a copy of another's flash, and is rightly turned away. The simulated operator does not erase it |
 
-## A snapshot that changed
-
-At 5bb3ce7b, seed 7100279 of `--tiny-blocks` fails with "register 2733 of v0@s20 has changed". It was the only such failure in 300 seeds. Four others failed because the new load took no refusal of a schedule for lack of room, which it now does.
-A blackout had destroyed two nodes, and the log was ended at an operator's word. A write of block 911 was acknowledged 1 ms after that takeover and before the snapshot's answer, so the snapshot may have either version.
-Its first reader got zeros, and a reader at another gateway 15 s later got the write. Later commits shift the seed.
-
 ## The outside checks
 
 With sorted runs, the tests' build of c12e5106 passes `compressible`, `snapshots`, `power-loss`, `one-writer`, `stolen-disk.py` and the scripts of L7, L16, S1 and S2. The other scripts of bugs were not run again.
@@ -40,6 +34,7 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 
 ## Leads
 
+- [A snapshot's checkpoint](bugs/checkpoint-of-a-snapshot.md) has no scenario of its own, and nobody has tried whether 0.3.1 has that bug.
 - Once, a use remained after `weir volume evict --all` had succeeded.
 - `weir volume undelete` under the volume's own name is refused while the name of one of its deleted snapshots is held.
 - After a restore with a dead node, a log waited for that node, and status advised no `weir go-on` within 120 s.

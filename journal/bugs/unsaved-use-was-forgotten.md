@@ -50,3 +50,4 @@ They are `what_a_closed_connection_had_queued_does_not_land_on_a_later_write`, `
 
 Where no disk takes writes, the recorders answer but can keep no note. A new client then waited for good, and `a_trim_is_refused_while_no_disk_takes_writes` failed. It needs an answer, and so do that client's reads.
 A recorder that refuses the write could count as having the note, since nothing could keep the use then. That is the next step, and it has not been tried.
+Five more scenarios failed with it, and the causes were not traced. Three were in `redundancy` and `gateways`, and two were the `no_more_...` of `space::full_cells`. Four passed again without it, and the one in `gateways` was not run again.

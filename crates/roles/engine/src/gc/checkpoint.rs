@@ -205,7 +205,7 @@ impl Checkpointer {
     fn is_due(&self) -> bool {
         let changed = self.map.borrow().changed_pages();
         let was_requested = self.is_requested.get() && changed > 0 && !self.puts_off_requests();
-        was_requested || self.would_be_long()
+        !self.ownership.info.is_snapshot && (was_requested || self.would_be_long())
     }
 
     /// Whether the next checkpoint or a replay would be. Pages also change without records, as when they are swept.
@@ -315,6 +315,12 @@ impl Checkpointer {
     }
 
     async fn checkpoint_under_lock(&self) -> Result<(), IoError> {
+        // A snapshot's pages change as they take in deferred blocks, and its log is closed. A checkpoint would fail halfway, and
+        // leave them to be evicted as if they had been stored.
+        if self.ownership.info.is_snapshot {
+            self.is_requested.set(false);
+            return Ok(());
+        }
         let mut uncommitted: Option<Commit> = None;
         loop {
             let permit = self.scheduler.admit_metadata(self.ownership.info.size_bytes).await;
@@ -494,7 +500,9 @@ impl Checkpointer {
         };
         let mut batches = stream::iter(std::iter::from_fn(next_batch)).map(encode).buffered(2);
         while let Some((slots, pages)) = batches.next().await {
-            let locations = self.append(slots, self.map.page_heat(), to).await?;
+            // The pages no longer count as changed, so nothing may ask the map after a failure, whenever the caller hears of it.
+            let appended = self.append(slots, self.map.page_heat(), to).await;
+            let locations = appended.inspect_err(|_| self.ownership.close())?;
             for PackedPage { key, stored_bytes, block_index } in pages {
                 self.map.borrow_mut().stored(
                     image,

@@ -1,0 +1,13 @@
+# A snapshot forgot its last writes when the map's memory was short
+
+**How it showed.** In the first 300 seeds of `--tiny-blocks`, at 5bb3ce7b, seed 7100279 read a block of a snapshot as zeros, and later with its data. Four others failed because the new load took no refusal of a schedule for lack of room, which it now does.
+
+**The cause.** A block that is written just before a cut may be deferred, so that the checkpoint has it beside its leaf. The snapshot's owner enters it when it reads the leaf, which has then changed and cannot be evicted.
+When memory was short, the gateway asked the volumes with changed pages for checkpoints, snapshots too. One then began beside a merge, took the leaf off the list of changed pages, and failed at the snapshot's closed log.
+The volume closes at that error, but only once the merge has ended, which took 87 ms. Meanwhile the leaf was evicted, and read again without the block. A merge that had asked for it then would have dropped it for good.
+
+**The wrong guess** was the checkpoint that a volume takes without controllers. That can reach a snapshot too, but it closes the volume at once.
+
+**The fix.** A snapshot begins no checkpoint, whoever asks. And any volume closes in the very step in which its pages fail to be stored.
+
+**The test.** With the first rule, that seed passes at that commit, and its snapshot begins no checkpoint. Later commits shift the seed. A scenario with a small cache and no controllers did not reach the bug, so only the random seeds cover it.
