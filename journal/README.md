@@ -195,6 +195,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [A client that took the gateways in turn had a cap at each (P46)](bugs/caps-in-turn.md)
 - [A snapshot kept for ever the cap that it was taken under (P46)](bugs/caps-of-snapshots.md)
 - [A cell that was gone could not be replaced under a running gateway](bugs/cell-gone-for-good.md)
+- [A snapshot forgot its last writes when the map's memory was short](bugs/checkpoint-of-a-snapshot.md)
 - [Maintenance and drains were approved unchecked (R4)](bugs/checks-without-facts.md)
 - [Calls at once for a multi-attach volume ended the wrong attachment, or none](bugs/cinder-calls-at-once.md)
 - [Cinder moved a guest onto an attachment that the guest's own write ended](bugs/cinder-doomed-attachment.md)
