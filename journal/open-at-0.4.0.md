@@ -34,7 +34,8 @@ The scripts of the older bugs were not run as a whole. Those for protocols will 
 
 ## Leads
 
-- [A snapshot's checkpoint](bugs/checkpoint-of-a-snapshot.md) has no scenario of its own, and nobody has tried whether 0.3.1 has that bug.
+- Nobody has tried whether a snapshot of 0.3.1 [can begin a checkpoint](bugs/checkpoint-of-a-snapshot.md).
+- Seed 7300043 of `--tiny-blocks` waits after a fault for a node without its disks, while status advises `weir go-on`. It has not been traced.
 - Once, a use remained after `weir volume evict --all` had succeeded.
 - `weir volume undelete` under the volume's own name is refused while the name of one of its deleted snapshots is held.
 - After a restore with a dead node, a log waited for that node, and status advised no `weir go-on` within 120 s.

@@ -10,4 +10,4 @@ The volume closes at that error, but only once the merge has ended, which took 8
 
 **The fix.** A snapshot begins no checkpoint, whoever asks. And any volume closes in the very step in which its pages fail to be stored.
 
-**The test.** With the first rule, that seed passes at that commit, and its snapshot begins no checkpoint. Later commits shift the seed. A scenario with a small cache and no controllers did not reach the bug, so only the random seeds cover it.
+**The test.** With the first rule, that seed passes at that commit, and its snapshot begins no checkpoint. Later commits shift the seed. A scenario with a small cache and no controllers did not reach the bug, so the beginning of a checkpoint asserts the rule. Without the fix, seed 0 of `clusters_with_tiny_blocks_holds_and_schedules_keep_every_promise` fails at that assertion.

@@ -380,6 +380,7 @@ impl Checkpointer {
             let runs = self.accounting.runs().into_iter().filter(|run| !run.has_log);
             runs.for_each(|run| self.map.borrow_mut().fold(gate, run.births));
         }
+        assert!(!self.ownership.info.is_snapshot, "a snapshot has no log to store its pages in");
         let (image, keeping) = (self.map.borrow_mut().image(), self.ownership.limits.keeping());
         self.unsaved_records.take();
         self.trimmed_leaves.take();
