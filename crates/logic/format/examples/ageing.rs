@@ -2,7 +2,7 @@
 //!
 //!     cargo run -p weir-format --example ageing -- full=85 skew=0.9 snapshots=7
 //!
-//! A volume of 16 GiB stands for one of 250 GB, and its flushes and extents shrink with it. Writes have 4, 16 or 64 KiB, do not
+//! A volume of 16 GiB stands for any larger one, and its flushes and extents shrink with it. Writes have 4, 16 or 64 KiB, do not
 //! compress, and follow a Zipf law over scattered granules. Pages of the map and of indexes are left out, and so are queues.
 //! The second half of the days is measured. `journal/sorted-runs.md` has the figures.
 
@@ -18,8 +18,7 @@ use weir_core::ExtentNumber;
 use weir_format::extent::{Key, Subject};
 use weir_format::runs::{Kind, Limits, Order, Rectangle, Source, next_flush, next_merge};
 
-const BLOCKS: usize = 1 << 22;
-const SCALE: f64 = 250e9 / (BLOCKS as f64 * 4096.0);
+const MOST_BLOCKS: usize = 1 << 22;
 const GRANULE: usize = 16;
 /// The fleet at half of its peak overwrites this share of its data in a day.
 const DAILY_SHARE: f64 = 0.085;
@@ -51,12 +50,15 @@ struct Version {
 struct Costs {
     written: usize,
     moved: usize,
+    outputs: usize,
     spindle_ms: f64,
     garbage_shares: Vec<f64>,
     most_room_share: f64,
 }
 
 struct Volume {
+    /// How many true blocks each one here stands for.
+    scale: f64,
     limits: Limits,
     allowance: f64,
     /// Whether a version may use the garbage that the others are allowed and do not have.
@@ -140,13 +142,14 @@ impl Volume {
                 rectangle: extent.rectangle,
                 kind: extent.kind,
                 is_pinned: false,
+                is_taken: false,
                 live_bytes: extent.live as u64,
                 garbage_bytes: (extent.blocks.len() - extent.live) as u64,
                 age: Duration::from_secs((self.now - extent.written_at).into()),
             }));
             sources.sort_by_key(|source| source.rectangle);
             let stored: usize = self.extents.values().map(|extent| extent.blocks.len()).sum();
-            let room_share = (stored as f64 - *before.get_or_insert(stored) as f64) / BLOCKS as f64;
+            let room_share = (stored as f64 - *before.get_or_insert(stored) as f64) / self.homes.len() as f64;
             self.costs.most_room_share = self.costs.most_room_share.max(room_share);
             let sharing =
                 self.extents.values().filter(|it| self.is_pooled || self.versions[keeper].keeps(it));
@@ -183,7 +186,8 @@ impl Volume {
             let live = version.live_in(&source.blocks, passed.clone()).count();
             if !matches!(source.kind, Kind::Log { .. }) && live > 0 {
                 let read = within(&source.blocks, passed).len();
-                self.costs.spindle_ms += read as f64 * (BLOCK_MS + SEEK_MS / transfer as f64);
+                let seeks = (read as f64 / transfer as f64).max(self.data_pieces as f64 / self.scale);
+                self.costs.spindle_ms += read as f64 * BLOCK_MS + seeks * SEEK_MS;
                 self.costs.moved += live;
             }
             source.live -= live;
@@ -197,10 +201,11 @@ impl Volume {
             left.inspect(|&left| extent.rectangle = left).is_some()
         });
         if !blocks.is_empty() {
-            // Each piece takes a sync, and a seek for each transfer.
-            let piece = blocks.len() as f64 * SCALE / self.data_pieces as f64;
-            let piece_ms = piece * BLOCK_MS + SEEK_MS * (1.0 + (piece / TRANSFER as f64).ceil());
-            self.costs.spindle_ms += piece_ms * (self.data_pieces + 2) as f64 / SCALE;
+            // Each piece takes a seek for each transfer, and three for its sync and the look at the label.
+            self.costs.outputs += 1;
+            let piece = blocks.len() as f64 * self.scale / self.data_pieces as f64;
+            let piece_ms = piece * BLOCK_MS + SEEK_MS * (3.0 + (piece / TRANSFER as f64).ceil());
+            self.costs.spindle_ms += piece_ms * (self.data_pieces + 2) as f64 / self.scale;
             let kind = if is_fresh { Kind::Fresh } else { Kind::Merged };
             self.add(Extent { rectangle, kind, live: blocks.len(), blocks, written_at: self.now });
         }
@@ -238,7 +243,7 @@ impl Volume {
                 }
             }
         }
-        ms / (BLOCKS / 256) as f64
+        ms / (self.homes.len() / 256) as f64
     }
 
     fn note_garbage(&mut self) {
@@ -253,13 +258,18 @@ fn main() {
         let given = words.iter().find_map(|word| word.strip_prefix(name)?.strip_prefix('='));
         given.map_or(default, |text| text.parse().expect("NAME=NUMBER"))
     };
-    let in_blocks = |megabytes: f64| (megabytes * 1e6 / 4096.0 / SCALE) as u64;
+    let true_blocks = setting("volume-mb", 250e3) * 1e6 / 4096.0;
+    let all_blocks = MOST_BLOCKS.min(true_blocks as usize / GRANULE * GRANULE);
+    let scale = true_blocks / all_blocks as f64;
+    let in_blocks = |megabytes: f64| (megabytes * 1e6 / 4096.0 / scale) as u64;
     let (snapshots, days) = (setting("snapshots", 7.0) as usize, setting("days", 200.0) as usize);
     let mut volume = Volume {
+        scale,
         limits: Limits {
             flush_bytes: in_blocks(setting("flush-mb", 180.0)),
             extent_bytes: in_blocks(setting("extent-mb", 1070.0)),
-            short_bytes: in_blocks(setting("short-mb", 4.0)),
+            output_cost_bytes: in_blocks(setting("output-cost-mb", 13.0)),
+            source_cost_bytes: in_blocks(setting("source-cost-mb", 2.2)),
             fan_in: setting("fan-in", 128.0) as usize,
             most_runs: setting("runs", 48.0) as usize,
             allowed_garbage_bytes: 0,
@@ -273,14 +283,15 @@ fn main() {
         data_pieces: setting("pieces", 8.0) as usize,
         unit: setting("unit-mib", 1.0) as usize * 256,
         now: 0,
-        versions: [Version { kept: 0..u64::MAX, map: vec![0; BLOCKS] }].into(),
+        versions: [Version { kept: 0..u64::MAX, map: vec![0; all_blocks] }].into(),
         extents: BTreeMap::new(),
         next_number: 1,
-        homes: vec![0; BLOCKS],
+        homes: vec![0; all_blocks],
         log: Vec::new(),
         costs: Costs::default(),
     };
-    let (mut rng, mut granules) = (SmallRng::seed_from_u64(1), Vec::from_iter((0..BLOCKS).step_by(GRANULE)));
+    let (mut rng, mut granules) =
+        (SmallRng::seed_from_u64(1), Vec::from_iter((0..all_blocks).step_by(GRANULE)));
     granules.iter().for_each(|&first| volume.write(first..first + GRANULE));
     granules.shuffle(&mut rng);
     let (ranks, mut scans) = (Zipf::new(granules.len() as f64, setting("skew", 0.9)).unwrap(), Vec::new());
@@ -288,7 +299,7 @@ fn main() {
         if day == days / 2 {
             volume.costs = Costs::default();
         }
-        let end = volume.now + (DAILY_SHARE * BLOCKS as f64) as u32;
+        let end = volume.now + (DAILY_SHARE * all_blocks as f64) as u32;
         while volume.now < end {
             let blocks = match rng.random_range(0..100) {
                 ..50 => 1,
@@ -306,10 +317,10 @@ fn main() {
         scans.extend((day + 20 >= days).then(|| volume.scan()));
     }
     let mean = |numbers: &[f64]| numbers.iter().sum::<f64>() / numbers.len() as f64;
-    let Costs { written, moved, spindle_ms, garbage_shares, most_room_share } = volume.costs;
+    let Costs { written, moved, outputs, spindle_ms, garbage_shares, most_room_share } = volume.costs;
     println!(
         "{}: moved {:.2} for each byte, {:.0} ms for each MiB written and {:.0} scanned; garbage {:.1}% of {:.1}% allowed, \
-         merges took {:.1}% more at most; {} extents",
+         merges took {:.1}% more at most; {} extents, and {:.1} outputs for each GiB",
         words.join(" "),
         moved as f64 / written as f64,
         spindle_ms / written as f64 * 256.0,
@@ -318,5 +329,6 @@ fn main() {
         volume.allowance * 100.0,
         most_room_share * 100.0,
         volume.extents.len(),
+        outputs as f64 / (written as f64 * scale) * f64::from(1 << 18),
     );
 }

@@ -122,6 +122,10 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
                     store.metadata_versions().cluster_version,
                     store.journal_fill(),
                 ),
+                journal_room_bytes: Added::if_switched_on(
+                    store.metadata_versions().cluster_version,
+                    store.journal_room_bytes(),
+                ),
                 ..rates
             },
             damaged: store.damaged(MAX_DAMAGED),

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use weir_sim::{AgedSecond, AgedTrial};
+use weir_wire::types::Counters;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,15 +33,17 @@ fn print_line(first: usize, before: &AgedSecond, seconds: &[AgedSecond]) {
         (status.counters.since(before.status.counters), |bytes: u64| bytes / count / 1_000_000);
     let busy = seconds.iter().flat_map(|it| &it.status.nodes).map(|node| node.load.spindle_busy_share);
     println!(
-        "{first:6} {:8.1} {:9.1} {:8} {:7} {:7} {:6} {:8} {:7} {:8} {:4.0}%",
+        "{first:6} {:8.1} {:9.1} {:8} {:7} {:7} {:6} {:6} {:8} {:7} {:6} {:8} {:4.0}%",
         tail_of(seconds, |it| &it.reads)[0],
         tail_of(seconds, |it| &it.writes)[0],
         counted.client_writes / count,
         rate(counted.client_written_bytes),
+        rate(counted.flushed_bytes),
         rate(counted.cleaned_bytes),
         rate(seconds.iter().map(|it| it.backed_up_bytes).sum()),
         rate(counted.slow_written_bytes),
         status.space.values().next_back().map_or(0, |space| space.garbage_bytes >> 20),
+        status.nodes.iter().map(|node| node.capacity_bytes - node.used_bytes).sum::<u64>() >> 20,
         status.degraded_bytes >> 20,
         100.0 * busy.clone().sum::<f32>() / busy.count() as f32,
     );
@@ -68,9 +71,20 @@ fn print_loss(seconds: &[AgedSecond], loss_at: usize) {
 
 fn main() -> ExitCode {
     let trial = AgedTrial::parse();
-    let seconds = trial.run();
+    let (fill, seconds) = trial.run();
+    let Counters { client_written_bytes, flushed_bytes, cleaned_bytes, slow_written_bytes, .. } =
+        fill.status.counters;
+    let [written, flushed, merged, on_spindles] =
+        [client_written_bytes, flushed_bytes, cleaned_bytes, slow_written_bytes].map(|bytes| bytes >> 20);
+    println!(
+        "The fill of {written} MiB took {:.1?}, and a write waited for {:.1?}.",
+        fill.took, fill.longest_wait
+    );
+    println!("It flushed {flushed} MiB, merged {merged} and gave the spindles {on_spindles}.");
     println!("       p99, ms                     MB/s                            MiB");
-    println!("second     read     write writes/s written cleaned backup spindles garbage degraded  busy");
+    println!(
+        "second     read     write writes/s written flushed merged backup spindles garbage unused degraded  busy"
+    );
     for (nth, line) in seconds[1..].chunks(SECONDS_IN_A_LINE).enumerate() {
         print_line(nth * SECONDS_IN_A_LINE + 1, &seconds[nth * SECONDS_IN_A_LINE], line);
     }

@@ -66,6 +66,6 @@ pub use run::{
 };
 pub use snapshots::{Snapshot, SnapshotTally};
 pub use trials::{
-    AgedSecond, AgedTrial, BootFigures, BootTrial, LateFigures, LateTrial, Lateness, NightlyFigures,
-    NightlyTrial, RebuildFigures, RebuildTrial, RetentionFigures, RetentionTrial, Waits,
+    AgedFill, AgedSecond, AgedTrial, BootFigures, BootTrial, LateFigures, LateTrial, Lateness,
+    NightlyFigures, NightlyTrial, RebuildFigures, RebuildTrial, RetentionFigures, RetentionTrial, Waits,
 };

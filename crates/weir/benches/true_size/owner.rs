@@ -128,6 +128,7 @@ impl Owner<'_> {
                 Opened::Wait { .. }
                 | Opened::Full { .. }
                 | Opened::Nowhere { .. }
+                | Opened::NotItsTurn { .. }
                 | Opened::Withheld { .. } => rig.host.sleep(Duration::from_millis(5)).await,
             }
         };

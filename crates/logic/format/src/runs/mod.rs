@@ -8,6 +8,7 @@
 //! - All the births of a rectangle have one keeper, and lie below that keeper's replay point.
 //! - A run is never split by its births.
 
+mod merit;
 mod plan;
 mod rectangle;
 mod replacement;
@@ -15,7 +16,10 @@ mod replacement;
 mod tests;
 mod tiling;
 
-pub use plan::{Cause, Kind, Limits, Order, Source, next_flush, next_merge, packings, rewrite};
+pub use merit::worth;
+pub use plan::{
+    Cause, Kind, Limits, Order, Source, further_merge, next_flush, next_merge, packings, rewrite,
+};
 pub use rectangle::{FIRST_COLD_NUMBER, Rectangle};
 pub use replacement::{Keeper, Objection, Replacement};
 pub use tiling::Tiling;

@@ -1,7 +1,7 @@
 //! Decides what a keeper flushes or merges next. Both follow from its table alone, so a new owner simply goes on.
 //!
 //! An order is good for one output, and the planner is asked again after each commit. Flushes take only log, and merges only
-//! cold extents, so one of each can be under way at once. `examples/ageing.rs` measures these rules.
+//! cold extents that no other has taken, so several can be under way at once. `examples/ageing.rs` measures these rules.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -9,12 +9,8 @@ use std::time::Duration;
 use weir_core::ExtentNumber;
 
 use super::Rectangle;
+use super::merit::{Best, LEAST_GARBAGE_SHARE, Load};
 use crate::extent::Key;
-
-/// A neighbour goes along with a victim if its merit is at least this share of the victim's, since it would soon be next.
-const SIMILAR_MERIT: f64 = 0.7;
-/// This is the least share of garbage that is ever worth moving the rest for.
-const LEAST_GARBAGE_SHARE: f64 = 0.015;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -35,6 +31,8 @@ pub struct Source {
     pub kind: Kind,
     /// It cannot be replaced now, as when it is open, a replay needs it, or it has lost slots that may yet return.
     pub is_pinned: bool,
+    /// A merge that is under way is replacing it. The other extents of its run may still be rewritten.
+    pub is_taken: bool,
     /// About how many of its stored bytes a merge would copy.
     pub live_bytes: u64,
     pub garbage_bytes: u64,
@@ -48,8 +46,10 @@ pub struct Limits {
     pub flush_bytes: u64,
     /// What one output holds.
     pub extent_bytes: u64,
-    /// An output of this size costs more in seeks and round trips than in bytes, so any neighbours that fit go along.
-    pub short_bytes: u64,
+    /// Moving this much takes the spindles as long as the seeks and syncs of one output, however short that is.
+    pub output_cost_bytes: u64,
+    /// The same for the seeks in one source.
+    pub source_cost_bytes: u64,
     /// A merge reads this many runs at once, and fresh runs are merged when there are so many.
     pub fan_in: usize,
     /// A scan seeks in each run, so no more than this many are kept besides the fresh ones.
@@ -100,7 +100,7 @@ pub fn next_flush(sources: &[Source], limits: &Limits) -> Option<Order> {
     let stretch = &stretch[stretch.iter().position(is_due)?..];
     let mut bytes = 0;
     let fits = |run: &&Run| {
-        bytes += run.live_bytes;
+        bytes += run.load.live_bytes;
         bytes <= limits.flush_bytes
     };
     Some(order_for(&stretch[..stretch.iter().take_while(fits).count().max(1)], Cause::Flush))
@@ -110,20 +110,33 @@ pub fn next_flush(sources: &[Source], limits: &Limits) -> Option<Order> {
 pub fn next_merge(sources: &[Source], limits: &Limits) -> Option<Order> {
     let runs = runs_of(sources);
     let cold = || runs.iter().filter(|run| !run.has_log());
-    let is_overrun = cold().map(|run| run.garbage_bytes).sum::<u64>() > limits.allowed_garbage_bytes;
+    let is_overrun = is_overrun(&runs, limits);
     let is_crowded = cold().filter(|run| !run.is_fresh()).map(Run::width).sum::<usize>() > limits.most_runs;
     // A long merge pauses once its cause is gone, or it would free garbage that is cheaper to free later.
     let goes_on =
         |run: &&Run| is_overrun || is_crowded || run.extents.iter().any(|it| it.kind == Kind::Fresh);
-    let stretches = runs.split(|run| run.has_log() || run.is_pinned() || run.width() > 1);
+    let stretches = runs.split(|run| !run.is_free());
     let unfinished = || cold().filter(|run| !run.is_pinned() && run.width() > 1);
+    let most_bytes = if limits.is_cramped { limits.extent_bytes } else { u64::MAX };
     (unfinished().filter(goes_on).filter(|run| run.can_end(limits)).find_map(Run::rest))
         .or_else(|| stretches.clone().find_map(|stretch| merge_fresh_runs(stretch, limits)))
         .or_else(|| bound_runs(stretches.clone(), limits))
-        .or_else(|| is_overrun.then(|| free_garbage(stretches, limits))?)
+        .or_else(|| is_overrun.then(|| free_garbage(&runs, limits, most_bytes))?)
         .or_else(|| is_overrun.then(|| free_garbage_alone(unfinished(), limits))?)
         // What is left is only an estimate, and a cell that stands still grants more than it has said.
         .or_else(|| is_overrun.then(|| unfinished().find_map(Run::rest))?)
+}
+
+/// Returns a merge that can run beside those under way. It has one output, so it holds no room while it waits for more.
+pub fn further_merge(sources: &[Source], limits: &Limits) -> Option<Order> {
+    let runs = runs_of(sources);
+    is_overrun(&runs, limits).then(|| free_garbage(&runs, limits, limits.extent_bytes))?
+}
+
+/// Whether too much garbage will be left once the merges under way have ended.
+fn is_overrun(runs: &[Run], limits: &Limits) -> bool {
+    let left = runs.iter().filter(|run| !run.has_log()).flat_map(|run| run.extents).filter(|it| !it.is_taken);
+    left.map(|it| it.garbage_bytes).sum::<u64>() > limits.allowed_garbage_bytes
 }
 
 /// Returns the merges that put short neighbours into one output of at most `most_bytes`, each with the bytes that it saves.
@@ -143,8 +156,8 @@ pub fn packings(sources: &[Source], most_bytes: u64, index_bytes: u64) -> Vec<(O
         groups
     };
     let (runs, mut packings) = (runs_of(sources), Vec::new());
-    for stretch in runs.split(|run| run.has_log() || run.is_pinned() || run.width() > 1) {
-        for span in groups_of(stretch.iter().map(|run| run.live_bytes).collect()) {
+    for stretch in runs.split(|run| !run.is_free()) {
+        for span in groups_of(stretch.iter().map(|run| run.load.live_bytes).collect()) {
             let extents: usize = stretch[span.clone()].iter().map(|run| run.extents.len()).sum();
             let order = Order {
                 is_fresh: stretch[span.start].is_fresh(),
@@ -152,7 +165,7 @@ pub fn packings(sources: &[Source], most_bytes: u64, index_bytes: u64) -> Vec<(O
             };
             packings.push((order, (extents as u64 - 1) * index_bytes));
         }
-        for run in stretch.iter().filter(|run| run.live_bytes > most_short_bytes) {
+        for run in stretch.iter().filter(|run| run.load.live_bytes > most_short_bytes) {
             for part in groups_of(run.extents.iter().map(|it| it.live_bytes).collect()) {
                 packings.push((
                     run.order_for_part(part.clone(), Cause::ShortExtents),
@@ -191,46 +204,58 @@ fn bound_runs<'a>(stretches: impl Iterator<Item = &'a [Run<'a>]> + Clone, limits
         return None;
     }
     let tails = stretches.flat_map(|stretch| (0..stretch.len()).map(move |first| &stretch[first..]));
-    let cost = |span: &&[Run]| span.iter().map(|run| run.live_bytes).sum::<u64>() / (span.len() as u64 - 1);
+    let cost =
+        |span: &&[Run]| span.iter().map(|run| run.load.live_bytes).sum::<u64>() / (span.len() as u64 - 1);
     let cheapest = tails.flat_map(|tail| spans_from(tail, limits).skip(1)).min_by_key(cost)?;
     Some(order_for(cheapest, Cause::ManyRuns))
 }
 
-/// The victim is the extent that is most worth rewriting. Whole runs are merged only if each is nearly as good as that.
-fn free_garbage<'a>(stretches: impl Iterator<Item = &'a [Run<'a>]>, limits: &Limits) -> Option<Order> {
-    let places = stretches.flat_map(|stretch| (0..stretch.len()).map(move |at| (stretch, at)));
-    let victims = places.filter_map(|(stretch, at)| {
-        let best = stretch[at].best_extent(limits)?;
-        Some((merit(&stretch[at].extents[best..=best]), stretch, at, best))
-    });
-    let (best_merit, stretch, at, best) = victims.max_by(|one, other| one.0.total_cmp(&other.0))?;
-    let may_grow_to = |span: Range<usize>, added: usize| {
-        stretch.get(span).is_some_and(|runs| {
-            let is_similar = stretch[added].merit.min(stretch[at].merit) > SIMILAR_MERIT * best_merit;
-            let is_short = runs.iter().map(|run| run.live_bytes).sum::<u64>() <= limits.short_bytes;
-            (is_similar || is_short) && spans_from(runs, limits).count() == runs.len()
-        })
-    };
-    let mut span = at..at + 1;
-    while may_grow_to(span.start..span.end + 1, span.end) {
-        span.end += 1;
+/// Of all the neighbouring runs, and all the neighbouring extents of one run, chooses those with the best merit. They have at most
+/// `most_bytes` that are live.
+fn free_garbage(runs: &[Run], limits: &Limits, most_bytes: u64) -> Option<Order> {
+    let mut best = Best { limits, found: None };
+    for stretch in runs.split(|run| !run.is_free()) {
+        for first in 0..stretch.len() {
+            let mut load = stretch[first].load;
+            for span in spans_from(&stretch[first..], limits).skip(1) {
+                load = load.plus(span[span.len() - 1].load);
+                if load.live_bytes > most_bytes {
+                    break;
+                }
+                best.offer(load, || order_for(span, Cause::Garbage));
+            }
+        }
     }
-    while span.start > 0 && may_grow_to(span.start - 1..span.end, span.start - 1) {
-        span.start -= 1;
+    let is_movable =
+        |run: &&Run| !run.has_log() && run.width() == 1 && !run.extents.iter().any(|it| it.is_pinned);
+    for run in runs.iter().filter(is_movable) {
+        for first in 0..run.extents.len() {
+            let mut load = Load::default();
+            for (last, extent) in run.extents.iter().enumerate().skip(first) {
+                load = load.plus(Load::of(extent));
+                let most_bytes = if last > first { limits.extent_bytes } else { most_bytes };
+                if extent.is_taken || load.live_bytes > most_bytes.min(limits.room_bytes) {
+                    break;
+                }
+                best.offer(load, || run.order_for_part(first..last + 1, Cause::Garbage));
+            }
+        }
     }
-    Some(if span.len() > 1 {
-        order_for(&stretch[span], Cause::Garbage)
-    } else {
-        stretch[at].part_from(best, limits)
-    })
+    best.order()
 }
 
 /// Rewrites one extent of a merge that lacks the room to end. A source then gives back what has been copied of it.
 fn free_garbage_alone<'a>(runs: impl Iterator<Item = &'a Run<'a>>, limits: &Limits) -> Option<Order> {
-    let victims = runs.filter_map(|run| Some((run, run.best_extent(limits)?)));
-    let merit_of = |&(run, at): &(&Run, usize)| merit(&run.extents[at..=at]);
-    let (run, at) = victims.max_by(|one, other| merit_of(one).total_cmp(&merit_of(other)))?;
-    Some(run.alone(at))
+    let mut best = Best { limits, found: None };
+    for extent in runs.flat_map(|run| run.extents).filter(|it| it.live_bytes <= limits.room_bytes) {
+        let is_fresh = extent.kind == Kind::Fresh;
+        best.offer(Load::of(extent), || Order {
+            rectangle: extent.rectangle,
+            is_fresh,
+            cause: Cause::Garbage,
+        });
+    }
+    best.order()
 }
 
 fn older_than_fresh<'a>(stretch: &'a [Run<'a>]) -> &'a [Run<'a>] {
@@ -257,22 +282,12 @@ fn order_for(span: &[Run], cause: Cause) -> Order {
     }
 }
 
-/// Returns the room that is gained for each byte moved, weighted by how long it is likely to stay gained.
-fn merit(extents: &[Source]) -> f64 {
-    // This is the power 3/4, by roots that every machine rounds alike.
-    let weight = |age: Duration| (age.as_secs_f64() + 1.0).sqrt() * (age.as_secs_f64() + 1.0).sqrt().sqrt();
-    let weighted = extents.iter().map(|it| it.garbage_bytes as f64 * weight(it.age));
-    weighted.sum::<f64>() / (extents.iter().map(|it| it.live_bytes).sum::<u64>() + 1) as f64
-}
-
 /// Extents that are joined by the births that they share. They are a run, or a merge that is unfinished with its sources.
 struct Run<'a> {
     extents: &'a [Source],
     births: Range<ExtentNumber>,
-    live_bytes: u64,
     largest_live_bytes: u64,
-    garbage_bytes: u64,
-    merit: f64,
+    load: Load,
 }
 
 fn runs_of(mut sources: &[Source]) -> Vec<Run<'_>> {
@@ -291,10 +306,8 @@ fn runs_of(mut sources: &[Source]) -> Vec<Run<'_>> {
         runs.push(Run {
             extents,
             births,
-            live_bytes: extents.iter().map(|it| it.live_bytes).sum(),
             largest_live_bytes: extents.iter().map(|it| it.live_bytes).max().unwrap_or(0),
-            garbage_bytes: extents.iter().map(|it| it.garbage_bytes).sum(),
-            merit: merit(extents),
+            load: extents.iter().map(Load::of).fold(Load::default(), Load::plus),
         });
     }
     runs
@@ -306,7 +319,12 @@ impl Run<'_> {
     }
 
     fn is_pinned(&self) -> bool {
-        self.extents.iter().any(|it| it.is_pinned)
+        self.extents.iter().any(|it| it.is_pinned || it.is_taken)
+    }
+
+    /// Whether it is one cold run, all of which can be merged.
+    fn is_free(&self) -> bool {
+        !self.has_log() && !self.is_pinned() && self.width() == 1
     }
 
     fn is_plain_log(&self) -> bool {
@@ -357,31 +375,12 @@ impl Run<'_> {
         })
     }
 
-    fn alone(&self, at: usize) -> Order {
-        Order {
-            rectangle: self.extents[at].rectangle,
-            is_fresh: self.extents[at].kind == Kind::Fresh,
-            cause: Cause::Garbage,
-        }
-    }
-
     /// Returns the order that goes on with an unfinished flush or merge.
     fn rest(&self) -> Option<Order> {
         let left = self.sources().map(|it| it.rectangle.keys().start);
         let from = left.min().filter(|_| self.extents.len() > 1)?;
         let rectangle = Rectangle::new(self.births.clone(), from..Key::END)?;
         Some(Order { rectangle, is_fresh: self.is_fresh(), cause: Cause::Unfinished })
-    }
-
-    /// Returns the extent that is most worth rewriting, of those for which there is room.
-    fn best_extent(&self, limits: &Limits) -> Option<usize> {
-        let is_worthwhile = |it: &Source| {
-            it.live_bytes <= limits.room_bytes
-                && it.garbage_bytes as f64 > LEAST_GARBAGE_SHARE * it.live_bytes as f64
-        };
-        let merit_of = |&at: &usize| merit(&self.extents[at..=at]);
-        let worthwhile = (0..self.extents.len()).filter(|&at| is_worthwhile(&self.extents[at]));
-        worthwhile.max_by(|one, other| merit_of(one).total_cmp(&merit_of(other)))
     }
 
     /// A run that is merged alone is rewritten only around its `best` extent. The neighbours that fit into the same output go

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::{ExtentNumber, Location};
 
@@ -12,7 +13,8 @@ use super::*;
 use crate::extent::{Key, Name, Subject};
 
 const LIMITS: Limits = Limits {
-    short_bytes: 0,
+    output_cost_bytes: 20,
+    source_cost_bytes: 0,
     flush_bytes: 250,
     extent_bytes: 1000,
     fan_in: 4,
@@ -35,7 +37,15 @@ fn rectangle(births: Range<u64>, blocks: Range<u64>) -> Rectangle {
 
 fn source(kind: Kind, birth: u64, live_bytes: u64, garbage_bytes: u64) -> Source {
     let rectangle = Rectangle::of_log(ExtentNumber(birth));
-    Source { rectangle, kind, is_pinned: false, live_bytes, garbage_bytes, age: Duration::ZERO }
+    Source {
+        rectangle,
+        kind,
+        is_pinned: false,
+        is_taken: false,
+        live_bytes,
+        garbage_bytes,
+        age: Duration::ZERO,
+    }
 }
 
 /// Makes one run of each pair of live bytes and garbage, from birth 1 on.
@@ -92,14 +102,29 @@ fn similar_neighbours_go_along_with_a_victim_as_far_as_there_is_room() {
 }
 
 #[test]
-fn short_neighbours_go_along_with_a_victim_however_little_garbage_they_have() {
+fn the_more_an_output_costs_the_more_neighbours_go_along_with_a_victim() {
     let (merged, limits) = (
-        runs(Kind::Merged, &[(100, 0), (10, 0), (10, 90), (10, 0)]),
+        runs(Kind::Merged, &[(900, 0), (100, 10), (100, 90), (100, 40)]),
         Limits { allowed_garbage_bytes: 0, most_runs: 9, ..LIMITS },
     );
-    let births_within = |short_bytes| merge_of(&merged, Limits { short_bytes, ..limits }).unwrap().1.births();
+    let births_at =
+        |output_cost_bytes| merge_of(&merged, Limits { output_cost_bytes, ..limits }).unwrap().1.births();
     let count = |births: Range<ExtentNumber>| births.end.0 - births.start.0;
-    assert_eq!([0, 20, 100].map(births_within).map(count), [1, 2, 3]);
+    assert_eq!([0, 200, 2000].map(births_at).map(count), [1, 2, 3]);
+}
+
+#[test]
+fn a_further_merge_takes_one_output_of_what_is_left_and_only_while_that_has_too_much_garbage() {
+    let mut run = runs(Kind::Merged, &[(600, 90), (600, 300), (600, 80), (600, 70)]);
+    (0..).zip(&mut run).for_each(|(nth, extent)| extent.rectangle = rectangle(1..9, nth * 10..nth * 10 + 10));
+    let mut further_after = |taken: usize| {
+        run[taken].is_taken = true;
+        further_merge(&run, &LIMITS).map(|order| order.rectangle)
+    };
+    assert_eq!(
+        [1, 0, 2].map(&mut further_after),
+        [Some(rectangle(1..9, 0..10)), Some(rectangle(1..9, 20..30)), None]
+    );
 }
 
 #[test]
@@ -245,16 +270,22 @@ fn no_order_meets_an_objection_wherever_its_outputs_end_and_the_work_comes_to_re
             let limits = Limits {
                 room_bytes: rng.random_range(0..3000),
                 is_frozen: rng.random_ratio(1, 9),
-                short_bytes: rng.random_range(0..500),
+                output_cost_bytes: rng.random_range(0..500),
                 is_cramped: rng.random_ratio(1, 3),
                 ..LIMITS
             };
             for _ in 0..rng.random_range(0..3) {
-                // A flush and a merge may be under way at once.
-                let sources = table.sources();
-                for order in
-                    [next_flush(&sources, &limits), next_merge(&sources, &limits)].into_iter().flatten()
-                {
+                // A flush and several merges may be under way at once.
+                let mut sources = table.sources();
+                let (flush, mut merges) =
+                    (next_flush(&sources, &limits), Vec::from_iter(next_merge(&sources, &limits)));
+                while let Some(last) = merges.last() {
+                    sources.iter_mut().for_each(|it| it.is_taken |= it.rectangle.overlaps(last.rectangle));
+                    let Some(further) = further_merge(&sources, &limits) else { break };
+                    merges.push(further);
+                }
+                merges.shuffle(&mut rng);
+                for order in flush.into_iter().chain(merges) {
                     table.carry_out(order, rng.random_range(1..=20));
                     table.check_tiling();
                 }

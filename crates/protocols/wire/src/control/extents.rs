@@ -90,6 +90,9 @@ pub enum Opened {
     /// An earlier try has opened the extent, but too few recorders are left to save that. The owner must [`Seal`] it at zero,
     /// since only it knows that it has heard no other answer. Otherwise this is like [`Opened::Wait`].
     Withheld { gate: Gate<10>, space: Space },
+    /// This answers only a merge's [`OpenOutput`](super::runs::OpenOutput), which must wait for those of other merges. If it is
+    /// among the next, it should read its sources meanwhile.
+    NotItsTurn { gate: Gate<11>, space: Space, is_next: bool },
 }
 
 /// Fixes the lengths of open extents. One sealed at zero is deleted. Extents that are not open are skipped.

@@ -192,12 +192,14 @@ impl Settings {
         self.max_extent_slots.max(64)
     }
 
-    /// Returns the most slots that an [output](runs::OpenOutput) gets. A stripe may take the room of a largest extent's copies.
+    /// Returns the most slots that an [output](runs::OpenOutput) gets. Each of its pieces costs four seeks, so a stripe may take the
+    /// room of a [largest victim's](Self::max_cleaned_slots) copies, for which the reserves are sized.
     pub fn max_output_slots(&self, policy: Policy) -> u32 {
         let Some(stripe) = policy.stripe() else { return self.max_piece_slots() };
-        let raw_slots = u64::from(self.max_piece_slots()) * u64::from(policy.copies());
-        let slots = raw_slots * stripe.data() as u64 / (stripe.data() + stripe.parity()) as u64;
-        (slots as u32).max(self.max_cleaned_slots()).min(MAX_EXTENT_SLOTS)
+        let raw_slots =
+            u64::from(self.max_piece_slots().max(self.max_cleaned_slots())) * u64::from(policy.copies());
+        let piece_slots = (raw_slots / stripe.width() as u64).min(self.max_piece_slots().into());
+        (piece_slots as u32 * stripe.data() as u32).max(self.max_cleaned_slots()).min(MAX_EXTENT_SLOTS)
     }
 }
 

@@ -1,7 +1,9 @@
 //! How a version's owner makes cold extents, which replace the log and each other. [`weir_format::runs`] has the rules.
 //!
-//! A version has at most one open *output* for flushes, and one for merges. The controller deletes an open output when its
+//! A version has at most one open *output* for each [`Worker`]. The controller deletes an open output when its
 //! epoch ends, when its version stops keeping it, and when it objects to it.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
@@ -9,16 +11,17 @@ use weir_core::{Epoch, ExtentId, ExtentNumber, NodeId, VolumeId};
 use weir_format::runs::{Objection, Rectangle, Replacement};
 
 use super::Garbage;
-use crate::types::{Contents, Extent};
+use crate::types::{Contents, Extent, Worker};
 
-/// Places an output. The reply is [`Opened::Extent`](super::Opened::Extent) or [`Opened::Wait`](super::Opened::Wait).
+/// Places an output. The reply is [`Opened::Extent`](super::Opened::Extent), [`Opened::Wait`](super::Opened::Wait) or
+/// [`Opened::NotItsTurn`](super::Opened::NotItsTurn).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenOutput {
     pub gate: Gate<11>,
     pub volume: VolumeId,
     pub epoch: Epoch,
-    pub is_flush: bool,
-    /// This rises within an epoch. The same one gets the same extent, a higher one deletes that, and a lower one must wait.
+    pub worker: Worker,
+    /// This rises within an epoch and a worker. The same one gets the same extent, a higher one deletes that, and a lower one must wait.
     pub serial: u64,
     /// The order's rectangle. The output's identifier has the creator of its anchor.
     pub rectangle: Rectangle,
@@ -26,9 +29,16 @@ pub struct OpenOutput {
     pub slots: u32,
     /// What the first key needs.
     pub least_slots: u32,
+    /// The garbage that the job frees, for each byte's worth of the spindles' time. Merges that must take turns go by this.
+    pub worth: f32,
     /// Nodes that have failed or stalled for the caller. They are used only if there is no other way.
     pub avoid: Vec<NodeId>,
     pub garbage: Garbage,
+}
+
+impl OpenOutput {
+    /// A merge that waits for its turn keeps its place by asking so often.
+    pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(40);
 }
 
 /// Deletes an output, if it is still open.

@@ -337,6 +337,8 @@ pub enum Notification {
         volume: VolumeId,
         from: ExtentNumber,
         below: ExtentNumber,
+        /// Journals or the cell need the room of those below this. The others have only rested.
+        pressed_below: ExtentNumber,
         old_below: ExtentNumber,
         /// This cold extent is not encrypted, and is due to be merged into one that is.
         clear: Option<ExtentNumber>,

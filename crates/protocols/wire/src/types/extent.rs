@@ -81,10 +81,25 @@ pub enum Cold {
     Writing {
         volume: VolumeId,
         epoch: Epoch,
-        is_flush: bool,
+        worker: Worker,
         serial: u64,
     },
     Committed(Contents),
+}
+
+/// A version's owner has so many workers, each of which writes one output at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Worker(pub u8);
+
+impl Worker {
+    pub const MERGER: Self = Self(0);
+    pub const FLUSHER: Self = Self(1);
+    pub const COUNT: usize = 8;
+
+    /// The others help the merger, but only with the room and the spindles that are to spare.
+    pub fn is_helper(self) -> bool {
+        self.0 > Self::FLUSHER.0
+    }
 }
 
 /// What a cold extent holds.

@@ -20,7 +20,7 @@ pub mod writers;
 
 pub use answer::{Answer, NotActive, Outcome};
 pub use counters::Counters;
-pub use extent::{Cold, Contents, Extent, ExtentState, Origin, Repeats};
+pub use extent::{Cold, Contents, Extent, ExtentState, Origin, Repeats, Worker};
 pub use lease::{LEASE, LEASE_MARGIN, SHORT_LEASE};
 pub use process::{ByCause, NodeLoad, NodeState, Portal, ProcessRole};
 pub use volume::{Keeping, VolumeInfo};

@@ -48,6 +48,9 @@ pub struct NodeLoad {
     /// The share of the journal that is in use. Logs are flushed as it rises.
     #[serde(default)]
     pub journal_fill: Added<11, f32>,
+    /// How much log the journal can keep. It is 0 if no flush could come before the log has been destaged.
+    #[serde(default)]
+    pub journal_room_bytes: Added<11, u64>,
     /// These add up to the `spindle_busy_share`.
     #[serde(default)]
     pub spindle_shares: Added<11, ByCause<f32>>,

@@ -1,7 +1,7 @@
 //! Tells owners when to flush their logs into cold extents, and finds owners for the logs that have none.
 //!
-//! An extent is due once it has rested for `encode_after`. While journals or the cell are filling, the longer logs are due
-//! at once, since a long flush costs the least for each byte. What an earlier release has stored counts as log too, and
+//! An extent is due once it has rested for `encode_after`. While journals or the cell are filling, the logs that wait have a
+//! budget, and beyond it the longest are *pressed*, since a long flush costs the least for each byte. What an earlier release has stored counts as log too, and
 //! is flushed at the [pace](super::optional_pace) of work that nothing waits for. At the same pace, cold extents from before
 //! the cell could encrypt are merged, one of each version at a time.
 //!
@@ -19,7 +19,7 @@ use weir_core::{Epoch, ExtentId, ExtentNumber, ExtentSpan, Policy, Scheme, Volum
 use weir_format::runs::Rectangle;
 use weir_host::Instant;
 use weir_wire::control::Notification;
-use weir_wire::types::Extent;
+use weir_wire::types::{Extent, NodeLoad};
 
 use super::{Repairs, Resources, Rewrites};
 use crate::context::Context;
@@ -39,8 +39,12 @@ const ADOPTER_TURN: Duration = Duration::from_secs(30);
 const STALLED_AFTER: Duration = Duration::from_secs(10);
 /// Nodes destage from about two thirds on, which leaves the flushes time.
 const FILLING_JOURNAL: f32 = 0.4;
+/// The rest of the journals is for the extents that are open, or are being flushed.
+const JOURNALS_SHARE_FOR_WAITING: f64 = 0.38;
+/// The copies of the logs that wait may take this share of the room for garbage. Beyond it, merges lose more than flushes gain.
+const ROOM_SHARE_FOR_WAITING: f64 = 0.13;
 /// A shorter log costs less to destage than its run would cost to merge.
-const LEAST_SLOTS_FOR_JOURNALS: u32 = 1024;
+const WORTHWHILE_SLOTS: u32 = 1024;
 /// An extent that has been due for this long is from an earlier release, or from an outage. Either way it has much company.
 const OLD_AFTER: Duration = Duration::from_secs(3600);
 /// So many slots of old extents are due at a time, which is one flush.
@@ -65,6 +69,7 @@ pub struct Flushes {
 
 struct Due {
     young: Range<ExtentNumber>,
+    pressed_below: ExtentNumber,
     old_below: ExtentNumber,
     /// The first extent that is due of each kind, as far as it is left, and since when it has been so.
     first_young: Option<(Rectangle, Instant)>,
@@ -99,7 +104,11 @@ impl Log<'_> {
     }
 
     fn young_slots(&self) -> u64 {
-        self.young.iter().map(|it| u64::from(slots(it))).sum()
+        self.slots_from(ExtentNumber(0))
+    }
+
+    fn slots_from(&self, first: ExtentNumber) -> u64 {
+        self.young.iter().take_while(|it| it.number >= first).map(|it| u64::from(slots(it))).sum()
     }
 }
 
@@ -153,7 +162,15 @@ impl Flushes {
                     sessions.tell(
                         cx,
                         owner,
-                        Notification::Flush { gate, volume, from, below, old_below, clear },
+                        Notification::Flush {
+                            gate,
+                            volume,
+                            from,
+                            below,
+                            pressed_below: due.pressed_below,
+                            old_below,
+                            clear,
+                        },
                     );
                 }
             } else if now >= due.offer_at && offers_left > 0 {
@@ -210,7 +227,8 @@ impl Rewrites {
         // A version that has an owner goes on with its old extents, which saves claims.
         logs.sort_by_key(|log| env.volumes[log.volume].record.owner.is_none());
 
-        let pressed_from_slots = self.pressed_from_slots(env, logs.iter().map(Log::young_slots));
+        let worthwhile_slots = WORTHWHILE_SLOTS.min(env.space.settings().max_extent_slots).into();
+        let pressed_from_slots = self.pressed_from_slots(env, &logs, worthwhile_slots);
         let (mut earlier, is_hurried) = (take(&mut self.flushes.due), take(&mut self.flushes.is_hurried));
         let converting =
             earlier.values().filter(|due| is_moving(due.first_old, now) || is_moving(due.clear, now)).count();
@@ -224,6 +242,7 @@ impl Rewrites {
             let none = ExtentNumber(0)..ExtentNumber(0);
             let mut due = earlier.remove(&log.volume).unwrap_or(Due {
                 young: none.clone(),
+                pressed_below: none.end,
                 old_below: none.end,
                 first_young: None,
                 first_old: None,
@@ -231,15 +250,25 @@ impl Rewrites {
                 told: None,
                 offer_at: now,
             });
-            let before = (due.young.end, due.old_below);
+            let before = (due.young.end, due.old_below, due.pressed_below);
             let is_pressed = is_hurried
                 || env.space.is_held_up_by_swelling(log.volume)
-                || log.young_slots() >= pressed_from_slots;
+                || log.slots_from(due.pressed_below) >= pressed_from_slots;
+            if let Some(newest) = log.young.first().filter(|_| is_pressed) {
+                due.pressed_below = ExtentNumber(newest.number.0 + 1);
+            }
+            // The log of a volume that is being written waits until it is worth an output.
+            let volume = &env.volumes[log.volume];
+            let is_written = (volume.record.owner.is_some() && volume.kept.open_extents > 0)
+                || log.young.first().is_some_and(|it| age(it) < rest);
+            let rested = log.young.iter().filter(|it| age(it) >= rest);
+            let may_rest =
+                !is_written || rested.map(|it| u64::from(slots(it))).sum::<u64>() >= worthwhile_slots;
             let has_room = env.space.has_room_for_flushes(env.volumes[log.volume].record.info.policy);
             let last = log
                 .young
                 .iter()
-                .find(|it| is_pressed || it.number < due.young.end || age(it) >= rest)
+                .find(|it| it.number < due.young.end.max(due.pressed_below) || (may_rest && age(it) >= rest))
                 .filter(|_| has_room);
             let is_withdrawn = !has_room && !due.young.is_empty();
             let first = log.young.last().filter(|_| last.is_some());
@@ -292,28 +321,50 @@ impl Rewrites {
                     old_turns -= usize::from(next.is_some());
                 }
             }
-            due.told.take_if(|_| is_withdrawn || due.young.end > before.0 || due.old_below > before.1);
+            due.told.take_if(|_| {
+                is_withdrawn
+                    || due.young.end > before.0
+                    || due.old_below > before.1
+                    || due.pressed_below > before.2
+            });
             if due.first_young.or(due.first_old).is_some() || due.clear.is_some() || is_withdrawn {
                 self.flushes.due.insert(log.volume, due);
             }
         }
     }
 
-    fn pressed_from_slots(&self, env: &Resources, lengths: impl Iterator<Item = u64> + Clone) -> u64 {
-        let levels = || env.volumes.copies_in_use().map(|copies| env.space.level(copies));
-        // This is the length of the log in which the average slot lies.
-        let squares: f64 = lengths.clone().map(|slots| (slots as f64).powi(2)).sum();
-        let usual_slots = (squares / lengths.sum::<u64>().max(1) as f64) as u64;
-        let worthwhile_slots = LEAST_SLOTS_FOR_JOURNALS.min(env.space.settings().max_extent_slots).into();
-        if levels().any(|level| level.is_awaited()) {
-            0
-        } else if env.space.is_tight() && self.flushes.gain_bytes(env.space) > 0 {
-            usual_slots
-        } else if are_journals_filling(env.nodes) {
-            usual_slots.max(worthwhile_slots)
-        } else {
-            u64::MAX
+    /// Returns from what length on a log is pressed, not counting what has been pressed before.
+    fn pressed_from_slots(&self, env: &Resources, logs: &[Log], worthwhile_slots: u64) -> u64 {
+        if env.volumes.copies_in_use().any(|copies| env.space.level(copies).is_awaited()) {
+            return 0;
         }
+        let waiting = |log: &Log| {
+            let pressed_below =
+                self.flushes.due.get(&log.volume).map_or(ExtentNumber(0), |due| due.pressed_below);
+            (log.slots_from(pressed_below), env.volumes[log.volume].record.info.policy)
+        };
+        let mut waiting = Vec::from_iter(logs.iter().map(waiting));
+        waiting.sort_unstable();
+        let first_beyond = |mut budget_bytes: f64, raw_bytes_per_slot: &dyn Fn(Policy) -> f64| {
+            let is_beyond = |&&(slots, policy): &&(u64, Policy)| {
+                budget_bytes -= slots as f64 * raw_bytes_per_slot(policy) * BLOCK_BYTES as f64;
+                budget_bytes < 0.0
+            };
+            waiting.iter().find(is_beyond).map(|&(slots, _)| slots)
+        };
+        let copies = |policy: Policy| f64::from(policy.copies());
+        let gain = |policy: Policy| copies(policy) - env.space.cold_scheme(policy).expansion();
+        let for_room = env.space.contested_bytes(env.volumes);
+        let for_room = for_room.and_then(|bytes| first_beyond(ROOM_SHARE_FOR_WAITING * bytes as f64, &gain));
+        let for_journals = room_in_filling_journals(env.nodes)
+            .and_then(|bytes| first_beyond(JOURNALS_SHARE_FOR_WAITING * bytes as f64, &copies));
+        let for_room =
+            for_room.map(|slots| if env.space.is_tight() { slots } else { slots.max(worthwhile_slots) });
+        for_room
+            .into_iter()
+            .chain(for_journals.map(|slots| slots.max(worthwhile_slots)))
+            .min()
+            .unwrap_or(u64::MAX)
     }
 }
 
@@ -321,10 +372,15 @@ fn steady_gateways(now: Instant, sessions: &Sessions) -> usize {
     sessions.values().filter(|session| session.steady_for(now).is_some()).count()
 }
 
-/// A few nodes with little flash must not make every flush short. They destage instead.
-fn are_journals_filling(nodes: &Membership) -> bool {
-    let up = || nodes.iter().map(|(_, node)| node).filter(|node| node.is_up());
+/// Returns how much log the journals can keep, if they are filling. A few nodes with little flash must not make every flush short,
+/// so they destage instead. All do where no flush would come in time, and then it would only take the spindles from that.
+fn room_in_filling_journals(nodes: &Membership) -> Option<u64> {
+    let loads = || nodes.iter().filter(|(_, node)| node.is_up()).map(|(_, node)| &node.load);
+    let room_of = |load: &NodeLoad| load.journal_room_bytes.get().copied().unwrap_or(0);
+    let in_time = || loads().filter(|load| room_of(load) > 0);
     let filling =
-        up().filter(|node| node.load.journal_fill.get().is_some_and(|&fill| fill >= FILLING_JOURNAL));
-    4 * filling.count() > up().count()
+        in_time().filter(|load| load.journal_fill.get().is_some_and(|&fill| fill >= FILLING_JOURNAL));
+    let (all, timely) = (loads().count() as u64, in_time().count() as u64);
+    (4 * filling.count() as u64 > all && 2 * timely > all)
+        .then(|| loads().map(room_of).sum::<u64>() * all / timely)
 }

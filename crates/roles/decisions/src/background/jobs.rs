@@ -521,7 +521,8 @@ impl Jobs {
             let is_known = front.readers.iter().all(|&(session, end)| {
                 sessions.is_about_to_end(now, session) || sessions[&session].notifications.has_confirmed(end)
             });
-            if !space.summary().under_pressure && (now - front.at < LINGER || !is_known) {
+            let lingers = now - front.at < LINGER && !(space.is_tight() && front.readers.is_empty());
+            if !space.summary().under_pressure && (lingers || !is_known) {
                 break;
             }
             front.pieces.iter().for_each(|&piece| space.allow_delete(piece));

@@ -47,14 +47,14 @@ impl Volumes {
 
     /// Returns false for a late call, which must not open an output that nobody wants.
     pub fn take_output_serial(&mut self, call: &OpenOutput) -> bool {
-        let least = &mut self.volume_mut(call.volume).least_output_serials[usize::from(call.is_flush)];
+        let least = &mut self.volume_mut(call.volume).least_output_serials[usize::from(call.worker.0)];
         *least = (call.epoch, call.serial).max(*least);
         *least == (call.epoch, call.serial)
     }
 
     /// The call has opened its output.
     pub fn end_output_serial(&mut self, call: &OpenOutput) {
-        self.volume_mut(call.volume).least_output_serials[usize::from(call.is_flush)] =
+        self.volume_mut(call.volume).least_output_serials[usize::from(call.worker.0)] =
             (call.epoch, call.serial.saturating_add(1));
     }
 

@@ -10,6 +10,7 @@ use weir_core::compat::{Added, Gate};
 use weir_core::{Epoch, ExtentNumber, Policy, Root, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Notification, PollId};
+use weir_wire::types::Worker;
 use weir_wire::types::usage::Usage;
 use weir_wire::types::uses::HeldNames;
 use weir_wire::{AdminError, refusal};
@@ -34,7 +35,7 @@ pub struct Volume {
     /// The raw bytes of its sealed log extents, halved now and then by [`Volumes::age_write_histories`].
     pub recently_written_bytes: u64,
     /// What the next call for an output must have at least, for merges and for flushes.
-    pub(super) least_output_serials: [(Epoch, u64); 2],
+    pub(super) least_output_serials: [(Epoch, u64); Worker::COUNT],
     /// Since its last checkpoint, an owner or a node has failed its log, whose tail may have to be written again.
     pub is_recovering_log: bool,
     /// When its owner last said that it cannot go on unless a loss is accepted.

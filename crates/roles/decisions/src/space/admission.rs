@@ -306,6 +306,7 @@ impl SpaceAccounts {
     ) -> Level {
         let mut level = *self.level(copies);
         level.conversion_bytes = backlog.conversion_bytes / u64::from(copies);
+        level.building_bytes = if self.has_runs() { self.building_bytes / u64::from(copies) } else { 0 };
         let deficit_bytes = self.deficit_bytes;
         let is_harmed = deficit_bytes > 0 || backlog.degraded_bytes > 0;
         let fault_at = level.fault_at.or(is_harmed.then_some(now));

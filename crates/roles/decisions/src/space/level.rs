@@ -54,7 +54,9 @@ impl Unshared {
 #[derive(Clone, Copy, Debug)]
 pub struct Level {
     pub free_bytes: u64,
-    /// The part of those that lies on nodes which take new pieces.
+    /// What open outputs and rewrites have taken, and will give back.
+    pub(super) building_bytes: u64,
+    /// The part of the free bytes that lies on nodes which take new pieces.
     pub(super) reachable_bytes: u64,
     /// What the free entries of the nodes' tables are worth. The free bytes are never more.
     pub(super) free_entry_bytes: u64,
@@ -123,6 +125,7 @@ impl Default for Level {
     fn default() -> Self {
         Self {
             free_bytes: 0,
+            building_bytes: 0,
             reachable_bytes: 0,
             free_entry_bytes: 0,
             kept_entry_bytes: 0,
@@ -208,6 +211,12 @@ impl Level {
     /// Returns the last reserve. In a small cell it takes more than half to clean a largest extent.
     pub fn last_bytes(&self) -> u64 {
         (self.victim_bytes + self.checkpoint_bytes()).clamp(self.gc_bytes / 2, self.gc_bytes)
+    }
+
+    /// Returns the free bytes by which writers go. The GC reserve is there for outputs, so those that fit above the last reserve
+    /// count as lying in it.
+    pub(super) fn free_bytes_for_writers(&self) -> u64 {
+        self.free_bytes + self.building_bytes.min((self.gc_bytes - self.last_bytes()) / 4 * 3)
     }
 
     /// Returns the level as it is for one opening, which gets an extent only if the room for its checkpoint is left too.
@@ -367,6 +376,6 @@ impl Level {
     }
 
     pub(super) fn is_under_pressure(&self) -> bool {
-        self.free_bytes <= self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
+        self.free_bytes_for_writers() <= self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
     }
 }

@@ -14,6 +14,7 @@
 //! - `withdrawals` says whether the cell can do without a node or a disk, and `drain_trial` makes the dry run for that.
 //! - `conversions` says whether a new policy has room.
 //! - `credit` finds the room from which gateways open extents by themselves.
+//! - `merge_turns` decides which merges go first where room is short.
 //! - `garbage` decides how much garbage volumes may keep.
 
 mod admission;
@@ -23,6 +24,7 @@ mod drain_trial;
 mod garbage;
 mod indexes;
 mod level;
+mod merge_turns;
 mod moves;
 mod narrowing;
 mod offers;
@@ -51,6 +53,7 @@ pub use drain_trial::{BeforeDrain, DrainOutcome};
 use garbage::GarbagePlan;
 pub use indexes::planned_less_indexes;
 use level::Level;
+pub use merge_turns::{MergeLoad, Turn};
 pub use moves::{Move, planned_node};
 use pending_frees::PendingFrees;
 pub use piece_ids::PieceIds;
@@ -109,6 +112,7 @@ pub struct SpaceAccounts {
     /// When this term began, as long as some node has not been heard in it.
     unheard_since: Option<Instant>,
     waiters: BTreeMap<VolumeId, turns::Waiter>,
+    pub merge_turns: merge_turns::MergeTurns,
     swellings: swelling::Swellings,
     reserve_grant: Option<VolumeId>,
     /// When any volume last drew on the last reserve.
@@ -163,6 +167,7 @@ impl SpaceAccounts {
             unheard_since: None,
             waiters: BTreeMap::new(),
             levels: [Level::default(); 2],
+            merge_turns: Default::default(),
             swellings: Default::default(),
             reserve_grant: None,
             reserve_drawn_at: Instant::default(),

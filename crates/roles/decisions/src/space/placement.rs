@@ -104,6 +104,7 @@ impl SpaceAccounts {
     /// Chooses the size and the nodes of an output, out of the cleaners' reserve. Returns None if it must wait.
     ///
     /// Sources are freed only once they have been passed. So where room is short, what fits one output gets all of it or waits.
+    /// One that `can_wait` is never cut short, and stays out of the last reserve.
     pub fn allocate_output(
         &mut self,
         cx: &mut Context,
@@ -111,11 +112,14 @@ impl SpaceAccounts {
         volumes: &Volumes,
         extents: &Extents,
         policy: Policy,
-        (number, call): (ExtentNumber, &OpenOutput),
+        (number, call, can_wait): (ExtentNumber, &OpenOutput, bool),
     ) -> Option<Extent> {
         let least_slots = call.least_slots;
         let slots = call.slots.min(self.settings.max_output_slots(policy)).max(least_slots);
         let worthwhile_slots = WORTHWHILE_OUTPUT_SLOTS.clamp(least_slots, slots);
+        if call.worker.is_helper() && !self.has_room_for_helper(policy, slots) {
+            return None;
+        }
         let open = Open {
             volume: call.volume,
             epoch: call.epoch,
@@ -137,7 +141,12 @@ impl SpaceAccounts {
         };
         let allowed = self.allowed_slots(volumes, policy, Grade::Gc, &open)?;
         let wish = Wish { open: &open, policy, least_slots: worthwhile_slots };
-        let mut placement = self.find_placement(cx, nodes, volumes, allowed, &wish).or_else(|| {
+        let is_whole =
+            |it: &Placement| it.slots >= open.waiting_slots || matches!(it.scheme, Scheme::Copies(_));
+        let placement =
+            self.find_placement(cx, nodes, volumes, allowed, &wish).filter(|it| !can_wait || is_whole(it));
+        let mut placement = placement.or_else(|| {
+            (!can_wait).then_some(())?;
             let is_any_use = self.stands_still(cx.now, extents, policy.copies());
             let wish =
                 Wish { least_slots: if is_any_use { least_slots } else { open.waiting_slots }, ..wish };
@@ -192,7 +201,11 @@ impl SpaceAccounts {
         let is_flattening =
             open.purpose == Purpose::CopyingOut && volumes[open.volume].record.info.is_flattening;
         match level.write_admission {
-            _ if level.free_bytes <= floor_bytes || self.is_held_up_by_swelling(open.volume) => Grade::Trims,
+            _ if level.free_bytes_for_writers() <= floor_bytes
+                || self.is_held_up_by_swelling(open.volume) =>
+            {
+                Grade::Trims
+            }
             WriteAdmission::Everything => Grade::NewBlocks,
             _ if self.may_draw_on_reservation(volumes, open.volume) => Grade::NewBlocks,
             WriteAdmission::Overwrites if is_flattening => Grade::NewBlocks,

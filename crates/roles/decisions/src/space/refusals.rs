@@ -57,7 +57,8 @@ impl SpaceAccounts {
         }
         // What a quiet volume gets out of the GC reserve does nothing for the others.
         let level = self.level(policy.copies());
-        let grade = if level.free_bytes > level.gc_bytes { grade } else { grade.min(Grade::Trims) };
+        let grade =
+            if level.free_bytes_for_writers() > level.gc_bytes { grade } else { grade.min(Grade::Trims) };
         let waits = self.waits[Self::index_of(policy.copies())].0.iter_mut().zip(GRADES);
         waits.filter(|&(_, needed)| needed <= grade).for_each(|(wait, _)| *wait = None);
     }

@@ -68,7 +68,7 @@ impl SpaceAccounts {
         self.cold_scheme(policy).expansion()
     }
 
-    pub(super) fn cold_scheme(&self, policy: Policy) -> Scheme {
+    pub fn cold_scheme(&self, policy: Policy) -> Scheme {
         let stripe = policy.stripe().filter(|_| !self.useless_stripes.contains_key(&policy));
         stripe.map_or(Scheme::Copies(policy.copies()), Scheme::Stripe)
     }

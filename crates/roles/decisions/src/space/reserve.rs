@@ -149,6 +149,24 @@ impl SpaceAccounts {
             || level.can_clean(as_copies(all_slots))
     }
 
+    /// No writer is to wait because of a helper's output.
+    pub(super) fn has_room_for_helper(&self, policy: Policy, slots: u32) -> bool {
+        let level = self.level(policy.copies());
+        !self.is_broken(policy)
+            && self.free_bytes_after_output(policy, slots) >= level.gc_bytes + level.extent_bytes
+    }
+
+    /// Whether writers would still be far from waiting after an output of so many slots.
+    pub fn has_room_to_spare_for(&self, policy: Policy, slots: u32) -> bool {
+        self.free_bytes_after_output(policy, slots) >= self.level(policy.copies()).growth_bytes
+    }
+
+    fn free_bytes_after_output(&self, policy: Policy, slots: u32) -> u64 {
+        let as_copies =
+            f64::from(slots.min(self.settings.max_output_slots(policy))) / self.stripe_factor(policy);
+        self.level(policy.copies()).free_bytes.saturating_sub(slot::piece_bytes(as_copies as u32))
+    }
+
     fn has_garbage_to_merge(&self, volumes: &Volumes) -> bool {
         self.has_runs() && volumes.garbage_bytes() > 0
     }

@@ -9,23 +9,27 @@ use weir_core::{Epoch, ExtentId, ExtentNumber, Policy, Root, Scheme, VolumeId};
 use weir_format::runs::{Keeper, Objection, Rectangle};
 use weir_wire::control::runs::{DescribeRectangle, DropOutput, OpenOutput, Replace, Replaced};
 use weir_wire::control::{Grade, Opened, Refusal};
-use weir_wire::types::{Cold, Contents, Extent, ExtentState};
+use weir_wire::types::{Cold, Contents, Extent, ExtentState, Worker};
 
 use super::ControllerState;
 use crate::extents::{is_open, open_incarnation, slots};
+use crate::space::{MergeLoad, Turn};
 
 impl ControllerState {
     pub fn open_output(&mut self, call: OpenOutput) -> Result<Opened, Refusal> {
-        let OpenOutput { gate, volume, epoch, is_flush, serial, rectangle, .. } = call;
+        let OpenOutput { gate, volume, epoch, worker, serial, rectangle, .. } = call;
         self.check_keeper(volume, epoch)?;
         if !(1..=call.slots.min(MAX_EXTENT_SLOTS)).contains(&call.least_slots) {
             return Err(Refusal::Invalid(format!("no output has at least {} slots", call.least_slots)));
         }
+        if usize::from(worker.0) >= Worker::COUNT {
+            return Err(Refusal::Invalid(format!("no owner has a worker {}", worker.0)));
+        }
         self.volumes.set_garbage(volume, call.garbage);
         let wait = |state: &Self| Ok(Opened::Wait { space: state.space.summary() });
         let earlier = self.extents.outputs().find_map(|(id, extent)| match extent.cold.get() {
-            Some(&Cold::Writing { volume: of, epoch: in_epoch, is_flush: kind, serial })
-                if (of, in_epoch, kind) == (volume, epoch, is_flush) =>
+            Some(&Cold::Writing { volume: of, epoch: in_epoch, worker: by, serial })
+                if (of, in_epoch, by) == (volume, epoch, worker) =>
             {
                 Some((id, serial))
             }
@@ -43,6 +47,16 @@ impl ControllerState {
         if !self.volumes.take_output_serial(&call) {
             return wait(self);
         }
+        let policy = self.versions.policy_of_keeper(&self.volumes, volume);
+        let not_yet =
+            |state: &Self, is_next| Ok(Opened::NotItsTurn { gate, space: state.space.summary(), is_next });
+        let rivals = self.rivals_of(policy, &call);
+        match rivals.map(|load| self.space.merge_turns.take(self.cx.now, &call, load)) {
+            None | Some(Turn::Now) => {}
+            Some(turn) => return not_yet(self, turn == Turn::Next),
+        }
+        // The others are about to give back room. An output that is cut short would free nothing.
+        let can_wait = worker.is_helper() || rivals.is_some_and(|load| load.open_pieces > 0);
         self.update_admission();
         if self.recall_credit_unless_covered()
             || self.cell.stale_store(self.cx.now).is_some()
@@ -53,25 +67,46 @@ impl ControllerState {
         let Some(number) = self.cell.next_cold_number(&mut self.cx) else {
             return Err(Refusal::Invalid("the cell has run out of numbers for cold extents".into()));
         };
-        let policy = self.versions.policy_of_keeper(&self.volumes, volume);
         if self.would_end_halfway(policy, &call) {
             return wait(self);
         }
         let Self { cx, nodes, volumes, extents, space, .. } = self;
-        let Some(extent) = space.allocate_output(cx, nodes, volumes, extents, policy, (number, &call)) else {
+        let Some(extent) =
+            space.allocate_output(cx, nodes, volumes, extents, policy, (number, &call, can_wait))
+        else {
             tracing::debug!(?call, level = ?self.space.level(policy.copies()), "no room for an output");
-            return wait(self);
+            return if can_wait && !worker.is_helper() { not_yet(self, true) } else { wait(self) };
         };
         self.cell.take_cold_number(&mut self.cx, gate, number);
         self.volumes.end_output_serial(&call);
         let extent = Extent {
             rectangle: Added::new(gate, rectangle),
-            cold: Added::new(gate, Cold::Writing { volume, epoch, is_flush, serial }),
+            cold: Added::new(gate, Cold::Writing { volume, epoch, worker, serial }),
             ..extent
         };
         let extent = self.add_new_extent(ExtentId { volume: creator, number }, extent);
-        tracing::debug!(%volume, %number, ?rectangle, slots = slots(&extent), is_flush, "opened an output");
+        tracing::debug!(%volume, %number, ?rectangle, slots = slots(&extent), worker = worker.0, "opened an output");
         Ok(self.opened(volume, extent, Grade::Gc))
+    }
+
+    /// Returns the merges with which this one takes turns. Flushes never wait for a turn, and nor do mergers while there is room to spare.
+    fn rivals_of(&self, policy: Policy, call: &OpenOutput) -> Option<MergeLoad> {
+        if call.worker == Worker::FLUSHER
+            || (!call.worker.is_helper() && self.space.has_room_to_spare_for(policy, call.slots))
+        {
+            return None;
+        }
+        let of_merges = self.extents.outputs().filter(|(_, it)| worker_of(it) != Some(Worker::FLUSHER));
+        Some(MergeLoad {
+            spindles: self
+                .nodes
+                .iter()
+                .filter(|(_, node)| node.is_up())
+                .map(|(_, node)| node.spindles())
+                .sum(),
+            open_pieces: of_merges.map(|(_, it)| it.layout.pieces().len()).sum(),
+            width: self.space.cold_scheme(policy).width(),
+        })
     }
 
     /// Whether this output would take the last reserve for work that frees nothing before its end, and has no room for that.
@@ -238,7 +273,7 @@ impl ControllerState {
             cold: Added::new(call.gate, Cold::Committed(contents)),
             ..open.clone()
         };
-        let is_flush = matches!(open.cold.get(), Some(Cold::Writing { is_flush: true, .. }));
+        let is_flush = worker_of(&open) == Some(Worker::FLUSHER);
         self.counters.extents_encoded +=
             u64::from(is_flush && matches!(open.layout.scheme(), Scheme::Stripe(_)));
         self.seal_pieces(id, &open, &sealed);
@@ -250,6 +285,13 @@ impl ControllerState {
 fn writer_of(extent: &Extent) -> Option<(VolumeId, Epoch)> {
     match extent.cold.get()? {
         &Cold::Writing { volume, epoch, .. } => Some((volume, epoch)),
+        Cold::Committed(_) => None,
+    }
+}
+
+fn worker_of(extent: &Extent) -> Option<Worker> {
+    match extent.cold.get()? {
+        &Cold::Writing { worker, .. } => Some(worker),
         Cold::Committed(_) => None,
     }
 }

@@ -54,6 +54,11 @@ impl Drop for Opening<'_> {
     }
 }
 
+pub enum NoOutput {
+    NoRoom,
+    NotItsTurn { is_next: bool },
+}
+
 impl Extents {
     /// Asks for an extent of `slots` slots, of which `waiting_slots` are needed at once.
     pub async fn open(
@@ -115,7 +120,7 @@ impl Extents {
                 self.insert(&extent, ownership.host.now());
                 Ok(Placed { extent, grade, metadata_version, avoided: open.avoid, lagging: open.lagging })
             }
-            Opened::Wait { space } => {
+            Opened::Wait { space } | Opened::NotItsTurn { space, .. } => {
                 cell.set_space(space);
                 Err(OpenError::NoRoomYet)
             }
@@ -135,19 +140,20 @@ impl Extents {
         }
     }
 
-    /// Asks for an output of a flush or a merge, which enters the table only with its commit. Returns `None` if it must wait.
-    pub async fn open_output(&self, mut call: OpenOutput) -> Result<Option<Extent>, IoError> {
+    /// Asks for an output of a flush or a merge, which enters the table only with its commit.
+    pub async fn open_output(&self, mut call: OpenOutput) -> Result<Result<Extent, NoOutput>, IoError> {
         let (cell, seen) = (&self.ownership.cell, self.ownership.cell.seen());
         call.avoid.extend([cell.nodes.stalled(), cell.nodes.frozen()].concat());
         let (space, extent) = match self.ownership.change(&call).await? {
             Opened::Extent { extent, space, metadata_version, .. } => {
                 cell.observe_version(metadata_version, seen);
-                (space, Some(extent))
+                (space, Ok(extent))
             }
+            Opened::NotItsTurn { space, is_next, .. } => (space, Err(NoOutput::NotItsTurn { is_next })),
             Opened::Wait { space }
             | Opened::Withheld { space, .. }
             | Opened::Full { space }
-            | Opened::Nowhere { space, .. } => (space, None),
+            | Opened::Nowhere { space, .. } => (space, Err(NoOutput::NoRoom)),
         };
         cell.set_space(space);
         Ok(extent)

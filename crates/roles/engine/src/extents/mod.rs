@@ -11,7 +11,7 @@ use std::cell::{Cell, OnceCell, Ref, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-pub use control::{OpenError, Placed};
+pub use control::{NoOutput, OpenError, Placed};
 pub use descriptions::Descriptions;
 use rectangles::Rectangles;
 pub use rectangles::{ColdEntry, is_cold};

@@ -239,22 +239,22 @@ impl ExtentReader {
         (extent.id, slot, version, options.class == Class::Client)
     }
 
-    /// Reads the index pages in these slots. They bypass the cache, so a merge evicts nothing.
+    /// Reads the index pages in these slots, unless all are in memory. None enters the cache, so a merge evicts nothing.
     pub async fn read_index_pages(
         &self,
         extent: ColdExtent,
         directory: &Directory,
         slots: Range<u32>,
         class: Class,
-    ) -> Result<Vec<IndexPage>, Failed> {
-        if slots.is_empty() {
-            return Ok(Vec::new());
+    ) -> Result<Vec<Rc<IndexPage>>, Failed> {
+        if let Some(pages) = slots.clone().map(|slot| self.indexes.page(extent.id, slot)).collect() {
+            return Ok(pages);
         }
         let read = self.fetch_cold(extent, slots.clone(), ReadOptions::plain(class)).await?;
         let (first, cost, directory) = (slots.start, slots.len() * BYTES_PER_PAGE_CHECKED, directory.clone());
         let pages =
             self.host().offload_if_large(cost, move || decode_pages(extent, &directory, slots, &read));
-        pages.await.map_err(|error| self.failed(extent, first, error))
+        Ok(pages.await.map_err(|error| self.failed(extent, first, error))?.into_iter().map(Rc::new).collect())
     }
 
     /// Reads slots of a cold extent. Any that cannot be read is replaced by its twin, if it has one.

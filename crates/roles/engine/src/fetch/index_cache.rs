@@ -119,6 +119,13 @@ impl IndexCache {
         self.indexes.borrow().get(&extent).map(|index| index.directory.clone())
     }
 
+    pub(super) fn page(&self, extent: ExtentId, slot: u32) -> Option<Rc<IndexPage>> {
+        match &self.indexes.borrow().get(&extent)?.listings.get(&slot)?.listing {
+            Listing::Page(page) => Some(page.clone()),
+            Listing::Excerpt(_) => None,
+        }
+    }
+
     /// Returns what is in memory of the only page that may have the name.
     #[inline]
     pub(super) fn listing(&self, extent: ExtentId, name: Name, interest: Interest) -> Option<Listing> {

@@ -329,7 +329,7 @@ impl Accounting {
         };
         let garbage_bytes = dead_bytes.saturating_sub((live_bytes as f64 * growth) as u64);
         let age = self.ownership.host.now() - entry.written_at;
-        Source { rectangle, kind, is_pinned: false, live_bytes, garbage_bytes, age }
+        Source { rectangle, kind, is_pinned: false, is_taken: false, live_bytes, garbage_bytes, age }
     }
 
     /// Returns the scheme that an output is likely to get.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use weir_core::ExtentNumber;
+use weir_core::{ExtentNumber, Scheme};
 use weir_format::runs::{self, Cause, Kind, Limits, Order, Source};
 
 use super::accounting::{Kept, Totals};
@@ -12,7 +12,13 @@ use crate::scheduler::Urgency;
 /// A merge has 4 MiB of buffer for each of so many runs. `journal/sorted-runs.md` has the figures for both limits.
 pub const FAN_IN: usize = 128;
 pub const MOST_RUNS: usize = 48;
-/// A spindle moves this much in the time of the seeks that a merge of two runs takes.
+/// A spindle moves this much in the time of one seek.
+const SEEK_BYTES: f64 = 1.4e6;
+/// A piece is written, synced, and then the label of its disk is looked at.
+const SEEKS_PER_PIECE: f64 = 4.0;
+/// Each extent is also a record at the controller, so an output counts as costing at least this part of a full one.
+const LEAST_COST_ONE_IN: u64 = 16;
+/// A job that reads less costs mostly seeks and round trips.
 const SHORT_BYTES: u64 = 4 << 20;
 const THIN_GARBAGE_PER_INDEX: f64 = 4.0;
 /// In a crowded cell a flush has no more outputs than this, unless it is short anyway. Longer ones would queue for the gateway's
@@ -21,6 +27,20 @@ const OUTPUTS_PER_FLUSH: u64 = 2;
 const SHORT_FLUSH_BYTES: u64 = 16 << 20;
 /// This is the least share of an extent that is ever worth moving the rest for.
 const LEAST_SHARE: f64 = 0.015;
+
+/// What the controller has asked to be rewritten.
+#[derive(Clone, Default)]
+pub struct Asked {
+    /// This log has rested, or is pressed.
+    pub young: Range<ExtentNumber>,
+    /// Journals or the cell need the room of the log below this.
+    pub pressed_below: ExtentNumber,
+    /// What an earlier release has left is due below this.
+    pub old_below: ExtentNumber,
+    /// This cold extent is to be encrypted.
+    pub clear: Option<ExtentNumber>,
+}
+
 /// All that the decisions depend on.
 pub struct Outlook<'a> {
     pub kept: &'a [Kept],
@@ -34,13 +54,11 @@ pub struct Outlook<'a> {
     pub is_cramped: bool,
     pub room_bytes: u64,
     pub output_bytes: u64,
+    pub cold_scheme: Scheme,
     /// The room that an output needs besides that of its entries.
     pub index_bytes: u64,
-    /// The controller has asked for this log to be flushed, and for what an earlier release has left below a number.
-    pub asked: Range<ExtentNumber>,
-    pub old_below: ExtentNumber,
-    /// It has also asked for this cold extent to be encrypted.
-    pub clear: Option<ExtentNumber>,
+    pub asked: Asked,
+    pub is_at_rest: bool,
     pub is_snapshot: bool,
     /// This is set while the volume is [tidied](super::tidying).
     pub short_below: Option<u32>,
@@ -63,36 +81,59 @@ impl Outlook<'_> {
             victims.map(|it| share_of(it) / 2.0).fold((self.allowance / 4.0).max(LEAST_SHARE), f64::max);
         let is_sparse = |it: &Kept| share_of(it) >= least_share;
         let is_due = |it: &Kept| {
-            (is_overrun && !it.is_dead && is_sparse(it)) || self.is_short(it) || it.number < self.old_below
+            (is_overrun && !it.is_dead && is_sparse(it))
+                || self.is_short(it)
+                || it.number < self.asked.old_below
         };
-        // Journals fill while a long log waits. A short one has only rested.
+        let Asked { young, pressed_below, .. } = &self.asked;
+        let asked = || self.kept.iter().filter(|it| it.is_log() && young.contains(&it.number));
+        // Most of such a log dies by itself, and a flush would take along the young blocks that are about to.
+        let is_dying = !self.is_at_rest
+            && asked().map(|it| it.source.garbage_bytes).sum::<u64>()
+                > asked().map(|it| it.source.live_bytes).sum();
+        let is_pressed = |it: &Kept| young.contains(&it.number) && it.number < *pressed_below;
         let urgency_of =
             |order| if self.is_brief(order) { self.urgency() } else { Urgency::ClientsAreWaiting };
-        let asked = plan(&|it| self.asked.contains(&it.number)).map(|order| (order, urgency_of(order)));
+        let is_asked = |it: &Kept| is_pressed(it) || (young.contains(&it.number) && !is_dying);
+        let asked = plan(&is_asked).map(|order| (order, urgency_of(order)));
         asked.or_else(|| Some((plan(&is_due)?, self.urgency())))
+    }
+
+    /// Returns the garbage that an order frees for its cost. One that has another cause must not be passed over for good.
+    pub fn worth_of(&self, order: Order) -> f32 {
+        let sources =
+            self.kept.iter().map(|it| &it.source).filter(|it| it.rectangle.overlaps(order.rectangle));
+        if order.cause == Cause::Garbage { runs::worth(sources, &self.limits()) as f32 } else { f32::MAX }
     }
 
     /// Whether an order has so little to read that it costs mostly seeks and round trips.
     pub fn is_brief(&self, order: Order) -> bool {
         let sources =
             self.kept.iter().map(|it| it.source).filter(|it| it.rectangle.overlaps(order.rectangle));
-        sources.map(|it| it.live_bytes + it.garbage_bytes).sum::<u64>() < self.short_bytes()
+        sources.map(|it| it.live_bytes + it.garbage_bytes).sum::<u64>()
+            < SHORT_BYTES.min(self.output_bytes / 2)
     }
 
-    fn short_bytes(&self) -> u64 {
-        SHORT_BYTES.min(self.output_bytes / 2)
+    /// Returns a merge for a [helper](weir_wire::types::Worker::is_helper).
+    pub fn further_merge(&self) -> Option<(Order, Urgency)> {
+        let order = runs::further_merge(&self.sources(&|_| false), &self.limits())?;
+        Some((order, self.urgency()))
     }
 
     pub fn next_merge(&self) -> Option<(Order, Urgency)> {
         let Totals { in_log, in_runs, in_indexes, floor_of_runs, best_packing, .. } = self.totals;
         let is_free = |order: &Order| {
-            !self.kept.iter().any(|it| it.source.is_pinned && it.source.rectangle.overlaps(order.rectangle))
+            let mut sources =
+                self.kept.iter().map(|it| it.source).filter(|it| it.rectangle.overlaps(order.rectangle));
+            !sources.any(|it| it.is_pinned || it.is_taken)
         };
-        let is_overrun = in_runs + in_indexes > self.allowed_beside(in_log) + floor_of_runs;
+        let taken: f64 = self.kept.iter().filter(|it| it.source.is_taken).map(Kept::raw_garbage).sum();
+        let is_overrun = in_runs - taken + in_indexes > self.allowed_beside(in_log) + floor_of_runs;
         let packing = best_packing.filter(|order| is_overrun && is_free(order));
         let (sources, limits) = (self.sources(&|_| false), self.limits());
         let encrypting = || {
-            let extent = self.kept.iter().find(|it| Some(it.number) == self.clear && !self.is_room_short)?;
+            let extent =
+                self.kept.iter().find(|it| Some(it.number) == self.asked.clear && !self.is_room_short)?;
             runs::rewrite(&sources, &limits, extent.source.rectangle)
         };
         let order = match runs::next_merge(&sources, &limits) {
@@ -141,7 +182,11 @@ impl Outlook<'_> {
         let cold = || self.kept.iter().filter(|it| !it.is_log());
         let garbage_bytes: u64 =
             cold().filter(|it| !it.source.is_pinned).map(|it| it.source.garbage_bytes).sum();
-        let allowed = self.allowed_beside(self.totals.in_log) + self.totals.floor_of_runs;
+        // It costs far less to make up for a few indexes with garbage than to put their extents together.
+        let in_indexes = self.totals.in_indexes.min(self.totals.in_runs / THIN_GARBAGE_PER_INDEX);
+        let allowed = self.allowed_beside(self.totals.in_log) + self.totals.floor_of_runs - in_indexes;
+        // Each byte that is moved is read once, and written with its parity.
+        let seek_bytes = SEEK_BYTES / (1.0 + self.cold_scheme.expansion());
         // Short runs are merged with each other where they are neighbours, and else with the cheapest long one.
         let mut long_runs =
             Vec::from_iter(cold().filter(|it| !self.is_short(it)).map(|it| it.source.rectangle.births()));
@@ -159,8 +204,9 @@ impl Outlook<'_> {
                 self.room_bytes.saturating_sub(self.index_bytes * (1 + self.room_bytes / self.output_bytes)),
             ),
             extent_bytes: self.output_bytes,
-            // Where room is short, each byte that is moved in vain holds up a writer.
-            short_bytes: if self.is_room_short { 0 } else { self.short_bytes() },
+            output_cost_bytes: ((seek_bytes * SEEKS_PER_PIECE * self.cold_scheme.width() as f64) as u64)
+                .max(self.output_bytes / LEAST_COST_ONE_IN),
+            source_cost_bytes: (seek_bytes * self.cold_scheme.data_pieces() as f64) as u64,
             fan_in: self.fan_in,
             most_runs: if is_tidying { self.most_runs.min(long_runs.len() + 1) } else { self.most_runs },
             allowed_garbage_bytes: (garbage_bytes as f64 * allowed / self.totals.in_runs.max(1.0)) as u64,

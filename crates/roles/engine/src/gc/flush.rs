@@ -76,7 +76,7 @@ impl Replacer {
         };
         let live_bytes: u64 = numbers().into_iter().map(|it| self.live_bytes(it)).sum();
         let memory = (&self.ownership.cell.shared.memory_for_flushes, SharedCell::MEBIBYTES_FOR_FLUSHES);
-        let _memory = self.reserve(memory, live_bytes.min(FLUSH_BYTES) * 3 / 2, live_bytes).await;
+        let memory = self.reserve(memory, live_bytes.min(FLUSH_BYTES) * 3 / 2, live_bytes).await;
 
         let with_rectangle = |number| Some((number, self.extents.rectangle_of(number)?));
         let mut sources = Vec::from_iter(numbers().into_iter().filter_map(with_rectangle));
@@ -95,7 +95,7 @@ impl Replacer {
             let count = step_length(entries.as_slice(), |it| it.name.key);
             (count > 0).then(|| Ok(entries.by_ref().take(count).collect()))
         });
-        self.replace(job, survivors, stream::iter(steps)).await?;
+        self.replace(job, &memory, survivors, stream::iter(steps)).await?;
         Ok(Gain { log_slots: slots, dead_slots: (slots - (live_bytes / BLOCK_BYTES as u64) as f64).max(0.0) })
     }
 

@@ -1,22 +1,22 @@
-//! The one loop of a head or a snapshot. It sleeps until it is woken, takes the checkpoints, and gives out one flush and one merge
-//! at a time.
+//! The one loop of a head or a snapshot. It sleeps until it is woken, takes the checkpoints, and gives jobs to its
+//! [workers](Worker). One flushes and one merges, and the others help with merges while that one falls behind.
 
 use std::cell::{Cell, RefCell};
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::try_join3;
+use futures::future::{try_join, try_join_all};
 use weir_core::ExtentNumber;
 use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
 use weir_format::extent::Packer;
-use weir_format::runs::{Cause, Order, Rectangle};
+use weir_format::runs::{Cause, Order};
 use weir_host::{Backoff, Instant, Outage, Signal};
 use weir_wire::control::{Garbage, Space};
+use weir_wire::types::Worker;
 
 use super::accounting::{Kept, Totals};
-use super::due::{FAN_IN, MOST_RUNS, Outlook};
+use super::due::{Asked, FAN_IN, MOST_RUNS, Outlook};
 use super::replacing::{Gain, Job, Stop};
 use super::sweeper::{Sweeper, Swept};
 use super::tidying::{self, Tidying};
@@ -49,6 +49,8 @@ const PAUSE_PER_OPTIONAL_STEP: u32 = 4;
 const LONGEST_STEP: Duration = Duration::from_millis(500);
 const AFTER_A_FAILURE: Backoff =
     Backoff { first: Duration::from_millis(50), longest: Duration::from_secs(1) };
+/// After the controller has had no room or no spindles for a helper, none is tried for this long.
+const BETWEEN_HELPERS: Duration = Duration::from_millis(300);
 const SEALED_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Keeper {
@@ -59,12 +61,10 @@ pub struct Keeper {
     checkpointer: Rc<Checkpointer>,
     pub replacer: Replacer,
     sweeper: Sweeper,
-    flusher: Worker,
-    merger: Worker,
+    desks: [Desk; Worker::COUNT],
+    next_helper_at: Cell<Instant>,
     pub write_pace: WritePace,
-    /// See [`Self::request_flush`].
-    asked: RefCell<(Range<ExtentNumber>, ExtentNumber)>,
-    clear: Cell<Option<ExtentNumber>>,
+    asked: RefCell<Asked>,
     has_nothing_due: Cell<bool>,
     /// The last flush or merge has ended for that reason.
     has_found_no_room: Cell<bool>,
@@ -80,20 +80,20 @@ pub struct Keeper {
     next_look_at: Cell<Instant>,
 }
 
-/// Carries out one job at a time.
+/// Has the job that one worker is carrying out.
 #[derive(Default)]
-struct Worker {
-    job: Cell<Option<Job>>,
+struct Desk {
+    job: RefCell<Option<Box<Job>>>,
     given: Signal,
 }
 
-impl Worker {
-    fn rectangle(&self) -> Option<Rectangle> {
-        self.job.get().map(|job| job.order.rectangle)
+impl Desk {
+    fn job(&self) -> Option<Job> {
+        self.job.borrow().as_deref().copied()
     }
 
     fn is_idle(&self) -> bool {
-        self.job.get().is_none()
+        self.job.borrow().is_none()
     }
 }
 
@@ -121,11 +121,10 @@ impl Keeper {
                 checkpointer: checkpointer.clone(),
                 setbacks: Default::default(),
             },
-            flusher: Worker::default(),
-            merger: Worker::default(),
+            desks: Default::default(),
+            next_helper_at: Cell::default(),
             write_pace: WritePace::default(),
-            asked: RefCell::new((ExtentNumber(0)..ExtentNumber(0), ExtentNumber(0))),
-            clear: Cell::new(None),
+            asked: RefCell::default(),
             has_nothing_due: Cell::new(false),
             has_found_no_room: Cell::new(false),
             is_review_wanted: Cell::new(ownership.info.is_snapshot),
@@ -151,30 +150,31 @@ impl Keeper {
         self.wake();
     }
 
-    /// Makes these extents of the log due, and those that an earlier release has left below a number, and a cold one that is
-    /// in the clear.
-    pub fn request_flush(
-        &self,
-        young: Range<ExtentNumber>,
-        old_below: ExtentNumber,
-        clear: Option<ExtentNumber>,
-    ) {
-        self.clear.set(clear);
-        self.asked.replace((young, old_below));
+    pub fn request_flush(&self, asked: Asked) {
+        self.asked.replace(asked);
         self.has_nothing_due.set(false);
         self.wake();
     }
 
     pub fn has_nothing_due(&self) -> bool {
-        self.has_nothing_due.get()
-            && !self.is_review_wanted.get()
-            && self.flusher.is_idle()
-            && self.merger.is_idle()
+        self.has_nothing_due.get() && !self.is_review_wanted.get() && self.is_idle()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.desks.iter().all(Desk::is_idle)
+    }
+
+    fn desk_of(&self, worker: Worker) -> &Desk {
+        &self.desks[usize::from(worker.0)]
+    }
+
+    fn jobs(&self) -> impl Iterator<Item = Job> {
+        self.desks.iter().filter_map(Desk::job)
     }
 
     /// Returns only once the volume has closed.
     pub async fn run(&self) -> Result<(), IoError> {
-        try_join3(self.keep_looking(), self.keep_working(&self.flusher), self.keep_working(&self.merger))
+        try_join(self.keep_looking(), try_join_all(self.desks.iter().map(|desk| self.keep_working(desk))))
             .await
             .map(drop)
     }
@@ -197,49 +197,68 @@ impl Keeper {
         }
     }
 
-    async fn keep_working(&self, worker: &Worker) -> Result<(), IoError> {
-        let (host, outage, mut failures) = (&self.ownership.host, Outage::default(), 0);
+    async fn keep_working(&self, desk: &Desk) -> Result<(), IoError> {
+        let mut setbacks = (Outage::default(), 0);
         loop {
-            let (job, began) = (worker.given.until_some(|| worker.job.get()).await, host.now());
-            let outcome = self.carry_out(job).await;
-            if job.is_flush {
-                self.accounting.being_flushed.take();
-            }
-            self.has_found_no_room.set(matches!(outcome, Err(Stop::NoRoom)));
-            let took = host.now() - began;
-            failures = if outcome.is_ok() { 0 } else { failures + 1 };
-            let pause = match outcome {
-                Ok(Gain { log_slots, dead_slots }) => {
-                    outage.note_success(host.now());
-                    // Most flushes are not for the sake of garbage, and would only make freeing it seem slower.
-                    if !job.is_flush || self.write_pace.is_over_its_share() {
-                        self.write_pace.note_round(took, dead_slots);
-                    }
-                    if job.is_flush {
-                        self.write_pace.note_flush(took, log_slots);
-                    }
-                    // No later checkpoint will tell the controller how the blocks lie now.
-                    self.is_review_wanted.update(|it| it || (job.is_flush && self.is_at_rest()));
-                    let is_optional = job.urgency == Urgency::CanWait && self.is_at_rest();
-                    took.min(LONGEST_STEP) * if is_optional { PAUSE_PER_OPTIONAL_STEP } else { 0 }
-                }
-                Err(Stop::Closed) => return Err(IoError::Closed),
-                Err(stop) => {
-                    let verb = if job.is_flush { "flush" } else { "merge" };
-                    outage.note_failure(
-                        host.now(),
-                        format_args!("cannot {verb} {}", self.ownership.info.name),
-                        stop,
-                    );
-                    AFTER_A_FAILURE.after(failures - 1)
-                }
-            };
-            self.accounting.measure();
-            host.sleep(pause).await;
-            worker.job.take();
+            let job = desk.given.until_some(|| desk.job()).await;
+            Box::pin(self.work(job, &mut setbacks)).await?;
+            desk.job.take();
+            self.replacer.has_begun[usize::from(job.worker.0)].set(false);
             self.has_nothing_due.set(false);
             self.wake();
         }
+    }
+
+    /// Carries out a job, and takes the pause that is due after it.
+    async fn work(&self, job: Job, (outage, failures): &mut (Outage, u32)) -> Result<(), IoError> {
+        let (host, began) = (&self.ownership.host, self.ownership.host.now());
+        let outcome = self.carry_out(job).await;
+        if job.is_flush() {
+            self.accounting.being_flushed.take();
+        }
+        if !job.worker.is_helper() {
+            self.has_found_no_room.set(matches!(outcome, Err(Stop::NoRoom)));
+        }
+        let took = host.now() - began;
+        *failures = if outcome.is_ok() { 0 } else { *failures + 1 };
+        let pause = match outcome {
+            Ok(Gain { log_slots, dead_slots }) => {
+                outage.note_success(host.now());
+                if job.is_flush() {
+                    self.write_pace.note_flush(took, log_slots);
+                } else {
+                    let merges = self.jobs().filter(|job| !job.is_flush()).count() as u32;
+                    self.write_pace.note_round(took / merges, dead_slots);
+                }
+                // Most flushes are not for the sake of garbage, and would only make freeing it seem slower.
+                if job.is_flush() && self.write_pace.is_over_its_share() {
+                    self.write_pace.note_round(took, dead_slots);
+                }
+                // No later checkpoint will tell the controller how the blocks lie now.
+                self.is_review_wanted.update(|it| it || (job.is_flush() && self.is_at_rest()));
+                let is_optional = job.urgency == Urgency::CanWait && self.is_at_rest();
+                took.min(LONGEST_STEP) * if is_optional { PAUSE_PER_OPTIONAL_STEP } else { 0 }
+            }
+            Err(Stop::Closed) => return Err(IoError::Closed),
+            // The merger can have its sources at once.
+            Err(_) if job.worker.is_helper() => {
+                self.next_helper_at.set(host.now() + BETWEEN_HELPERS);
+                Duration::ZERO
+            }
+            Err(Stop::NotItsTurn) => Duration::ZERO,
+            Err(stop) => {
+                let verb = if job.is_flush() { "flush" } else { "merge" };
+                outage.note_failure(
+                    host.now(),
+                    format_args!("cannot {verb} {}", self.ownership.info.name),
+                    stop,
+                );
+                AFTER_A_FAILURE.after(*failures - 1)
+            }
+        };
+        self.accounting.measure();
+        host.sleep(pause).await;
+        Ok(())
     }
 
     async fn carry_out(&self, job: Job) -> Result<Gain, Stop> {
@@ -250,7 +269,7 @@ impl Keeper {
             true => Some(scheduler.admit(Class::Compaction, 1, Urgency::CanWait).await),
             false => None,
         };
-        match job.is_flush {
+        match job.is_flush() {
             true => Box::pin(self.replacer.flush(job)).await,
             false => Box::pin(self.replacer.merge(job)).await,
         }
@@ -364,7 +383,7 @@ impl Keeper {
         };
         self.set_pace(&kept, totals);
         drop(kept);
-        let is_idle = self.flusher.is_idle() && self.merger.is_idle();
+        let is_idle = self.is_idle();
         if tidying == Tidying::Merge && is_idle && !must_end_log {
             self.tidied_at.set(Some(now));
         }
@@ -429,13 +448,17 @@ impl Keeper {
         let (space, held, settled_below) =
             (cell.space(), self.replacer.held(), self.checkpointer.settled_below());
         let is_overfilled = space.is_overfilled.get() == Some(&true);
+        let merges = Vec::from_iter(self.jobs().filter(|job| !job.is_flush()));
         for extent in &mut kept {
+            extent.source.is_taken =
+                merges.iter().any(|job| job.order.rectangle.overlaps(extent.source.rectangle));
             extent.source.is_pinned |= held.contains(&extent.number)
                 || (extent.is_log() && extent.number >= settled_below)
                 || (is_overfilled && !self.accounting.pays_for_its_copies(extent));
         }
         // The simulator's volumes are too small ever to have many runs or to fill a journal.
-        let (is_eager, (asked, old_below)) = (host.buggify(), self.asked.borrow().clone());
+        let (is_eager, asked, applied) =
+            (host.buggify(), self.asked.borrow().clone(), self.log.applied().extent());
         let outlook = Outlook {
             kept: &kept,
             totals,
@@ -446,9 +469,13 @@ impl Keeper {
             is_crowded: space.crowding() > 0.0,
             room_bytes: space.merge_room_bytes.get().copied().unwrap_or(0),
             output_bytes: self.replacer.output_bytes(),
-            asked: if is_eager { ExtentNumber(0)..self.log.applied().extent() } else { asked },
-            old_below,
-            clear: self.clear.get(),
+            cold_scheme: self.accounting.cold_scheme(),
+            asked: if is_eager {
+                Asked { young: ExtentNumber(0)..applied, pressed_below: applied, ..asked }
+            } else {
+                asked
+            },
+            is_at_rest: self.is_at_rest(),
             is_snapshot: info.is_snapshot,
             short_below: space.short_extent_slots.get().copied().filter(|_| tidying == Tidying::Merge),
             fan_in: if is_eager { 3 } else { FAN_IN },
@@ -472,15 +499,37 @@ impl Keeper {
             self.is_putting_off.update(|it| it || !held.is_empty() || due.as_ref().is_some_and(must_wait));
             due.filter(|due| !must_wait(due))
         };
-        let give = |worker: &Worker, due @ (order, urgency), is_flush| {
-            tracing::debug!(volume = info.name, ?order, allowance, ?totals, "giving out a job");
-            worker.job.set(Some(Job { gate, order, is_flush, urgency, is_compaction: is_compaction(&due) }));
-            worker.given.raise();
+        let give = |worker: Worker, due @ (order, urgency)| {
+            tracing::debug!(
+                volume = info.name,
+                ?order,
+                worker = worker.0,
+                allowance,
+                ?totals,
+                "giving out a job"
+            );
+            let desk = self.desk_of(worker);
+            desk.job.replace(Some(
+                Job {
+                    gate,
+                    order,
+                    worker,
+                    urgency,
+                    worth: outlook.worth_of(order),
+                    is_compaction: is_compaction(&due),
+                }
+                .into(),
+            ));
+            desk.given.raise();
         };
-        if let Some(due) = unless_put_off(self.merger.is_idle().then(|| outlook.next_merge()).flatten()) {
-            give(&self.merger, due, false);
+        if self.desk_of(Worker::MERGER).is_idle() {
+            unless_put_off(outlook.next_merge()).into_iter().for_each(|due| give(Worker::MERGER, due));
+        } else if let Some(helper) = self.idle_helper().filter(|_| !is_at_rest) {
+            unless_put_off(outlook.further_merge()).into_iter().for_each(|due| give(helper, due));
         }
-        let Some(due) = unless_put_off(self.flusher.is_idle().then(|| outlook.next_flush()).flatten()) else {
+        let Some(due) =
+            unless_put_off(self.desk_of(Worker::FLUSHER).is_idle().then(|| outlook.next_flush()).flatten())
+        else {
             return false;
         };
         let is_ended = self.checkpointer.is_up_to_date() && !self.log.has_open_extents();
@@ -496,17 +545,28 @@ impl Keeper {
             return true;
         }
         self.accounting.being_flushed.replace(Some(due.0.rectangle.births()));
-        give(&self.flusher, due, true);
+        give(Worker::FLUSHER, due);
         false
     }
 
+    /// A further merge is of no use while one is still waiting far back for its turn.
+    fn idle_helper(&self) -> Option<Worker> {
+        let may_help = self.ownership.host.now() >= self.next_helper_at.get()
+            && !self.has_found_no_room.get()
+            && self
+                .jobs()
+                .all(|job| job.is_flush() || self.replacer.has_begun[usize::from(job.worker.0)].get());
+        (0..Worker::COUNT as u8)
+            .map(Worker)
+            .find(|&it| may_help && it.is_helper() && self.desk_of(it).is_idle())
+    }
+
     fn set_pace(&self, kept: &[Kept], totals: Totals) {
-        let under_way = [self.flusher.rectangle(), self.merger.rectangle()];
-        let is_left =
-            |it: &&Kept| !under_way.iter().flatten().any(|order| order.overlaps(it.source.rectangle));
+        let under_way = Vec::from_iter(self.jobs().map(|job| job.order.rectangle));
+        let is_left = |it: &&Kept| !under_way.iter().any(|order| order.overlaps(it.source.rectangle));
         let left = Totals { live: totals.live, ..self.accounting.totals(kept.iter().filter(is_left)) };
         // Writers would wait in vain for garbage that nothing is about to free.
-        let is_at_work = under_way != [None; 2] || self.sweeper.is_needed();
+        let is_at_work = !under_way.is_empty() || self.sweeper.is_needed();
         let overrun =
             |totals: Totals| if is_at_work { totals.overrun(self.share_of_allowance()) } else { 0.0 };
         self.write_pace.set_overrun(overrun(totals), overrun(left));

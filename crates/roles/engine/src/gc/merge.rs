@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::ops::Range;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -40,7 +41,7 @@ struct Cursor {
     source: ColdEntry,
     /// The slots of the index pages that have not been read. They are unknown until the directory has been.
     unread: Option<Range<u32>>,
-    pages: VecDeque<IndexPage>,
+    pages: VecDeque<Rc<IndexPage>>,
     entries: VecDeque<(Name, Place)>,
     /// What the map counts of the entries that have been found live.
     live_bytes: u64,
@@ -91,7 +92,7 @@ impl Replacer {
         let all_bytes = sources().map(|it| slots_of(it, u32::MAX)).sum::<u64>();
         let ahead = (2 * READS_AT_ONCE * MAX_CALL_SLOTS as usize * BLOCK_BYTES) as u64;
         let memory = (&self.ownership.cell.shared.memory_for_merges, SharedCell::MEBIBYTES_FOR_MERGES);
-        let _memory = self.reserve(memory, all_bytes.min(buffers + ahead), all_bytes).await;
+        let memory = self.reserve(memory, all_bytes.min(buffers + ahead), all_bytes).await;
 
         let cursor = |source| Cursor {
             source,
@@ -114,7 +115,13 @@ impl Replacer {
             _ => self.extent_reader.heat_of_extent(it.source.extent.id.number).await,
         };
         let heat = join_all(merge.cursors.iter().map(heat_of)).await;
-        self.replace(job, Survivors { sources, sizes, end, asked }, merge.entries(&survivors, &heat)).await?;
+        self.replace(
+            job,
+            &memory,
+            Survivors { sources, sizes, end, asked },
+            merge.entries(&survivors, &heat),
+        )
+        .await?;
         Ok(Gain { log_slots: 0.0, dead_slots: dead_bytes as f64 / BLOCK_BYTES as f64 })
     }
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::future::{Either, join, select};
-use futures::{Stream, StreamExt};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use futures::{FutureExt, Stream, StreamExt};
+use tokio::sync::Semaphore;
 use weir_core::compat::{Added, Gate};
 use weir_core::size::MIB;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
@@ -24,15 +24,16 @@ use weir_wire::control::Garbage;
 use weir_wire::control::runs::{DropOutput, OpenOutput, Replace};
 use weir_wire::node::MAX_CALL_SLOTS;
 use weir_wire::types::lost_slots::LostSlots;
-use weir_wire::types::{Extent, ExtentState};
+use weir_wire::types::{Extent, ExtentState, Worker};
 
 use super::accounting::Kept;
 use super::checkpoint::Moment;
+use super::memory::Memory;
 use super::packing::{Entry, Packed, Packing};
 use super::pieces::{Part, Pieces, Unwritten};
 use super::{Accounting, Checkpointer};
 use crate::error::IoError;
-use crate::extents::Extents;
+use crate::extents::{Extents, NoOutput};
 use crate::fetch::{ExtentReader, Failed, Retry};
 use crate::floods::Meter;
 use crate::map::PagedMap;
@@ -50,6 +51,9 @@ const ATTEMPTS_PER_READ: u32 = 3;
 const ATTEMPTS_TO_OPEN: u32 = 10;
 const ATTEMPTS_BEFORE_NARROWING: u32 = 3;
 const BETWEEN_OPENINGS: Duration = Duration::from_millis(100);
+/// A merge that has waited this long for its turn is planned again, since better victims may have come up.
+const TURN_AWAITED_FOR: Duration = Duration::from_millis(500);
+const TURN_AWAITED_ONCE_BEGUN: Duration = Duration::from_secs(3);
 /// A source that cannot be read is left out for this long, so that the others have their turn.
 const HOLD: Backoff = Backoff { first: Duration::from_millis(500), longest: Duration::from_secs(30) };
 
@@ -64,6 +68,8 @@ pub struct Replacer {
     pub(super) scheduler: Rc<Scheduler>,
     meter: Rc<Meter>,
     serial: Cell<u64>,
+    /// Whether each worker's job has been given an output, or is about to be.
+    pub(super) has_begun: [Cell<bool>; Worker::COUNT],
     /// The node that has failed the last output.
     to_avoid: Cell<Option<NodeId>>,
     /// How often each of these sources has failed, and until when it is left out.
@@ -77,6 +83,8 @@ pub struct Replacer {
 pub(super) enum Stop {
     #[error("there is no room")]
     NoRoom,
+    #[error("other merges have the spindles")]
+    NotItsTurn,
     #[error("a node did not do its part")]
     Failed,
     /// A snapshot may have taken them, or the table was stale.
@@ -97,10 +105,18 @@ impl From<IoError> for Stop {
 pub(super) struct Job {
     pub gate: Gate<11>,
     pub order: Order,
-    pub is_flush: bool,
+    pub worker: Worker,
     pub urgency: Urgency,
+    /// See [`OpenOutput::worth`].
+    pub worth: f32,
     /// It takes [turns](crate::scheduler::Class::Compaction) with those of other volumes.
     pub is_compaction: bool,
+}
+
+impl Job {
+    pub fn is_flush(self) -> bool {
+        self.worker == Worker::FLUSHER
+    }
 }
 
 /// What a job has done away with.
@@ -148,6 +164,7 @@ impl Replacer {
             scheduler,
             meter,
             serial: Cell::new(0),
+            has_begun: Default::default(),
             to_avoid: Cell::new(None),
             held: RefCell::default(),
             hopeless: RefCell::default(),
@@ -205,11 +222,11 @@ impl Replacer {
         (memory, most_mebibytes): (&'a Semaphore, u32),
         held_bytes: u64,
         live_bytes: u64,
-    ) -> SemaphorePermit<'a> {
+    ) -> Memory<'a> {
         let part_bytes = u64::from(Part::full_slots(self.accounting.cold_scheme())) * BLOCK_BYTES as u64;
         let mebibytes =
             (held_bytes + 3 * live_bytes.min(part_bytes)).div_ceil(MIB).clamp(4, most_mebibytes.into());
-        memory.acquire_many(mebibytes as u32).await.expect("the semaphore is never closed")
+        Memory::reserve(memory, mebibytes as u32).await
     }
 
     pub(super) fn output_bytes(&self) -> u64 {
@@ -248,14 +265,14 @@ impl Replacer {
     pub(super) async fn replace(
         &self,
         job: Job,
+        memory: &Memory<'_>,
         survivors: Survivors,
         entries: impl Stream<Item = Result<Vec<Entry>, Stop>>,
     ) -> Result<(), Stop> {
         // The sources are read on while an output waits.
         let (sender, steps) = mpsc::channel(STEPS_AHEAD);
-        match select(pin!(self.write_outputs(job, survivors, steps)), pin!(entries.map(Ok).forward(sender)))
-            .await
-        {
+        let reading = memory.until_in_use().then(|()| entries.map(Ok).forward(sender));
+        match select(pin!(self.write_outputs(job, memory, survivors, steps)), pin!(reading)).await {
             Either::Left((outcome, _)) => outcome,
             Either::Right((_, writing)) => writing.await,
         }
@@ -264,6 +281,7 @@ impl Replacer {
     async fn write_outputs(
         &self,
         job: Job,
+        memory: &Memory<'_>,
         Survivors { mut sources, sizes, end, asked }: Survivors,
         mut steps: mpsc::Receiver<Result<Vec<Entry>, Stop>>,
     ) -> Result<(), Stop> {
@@ -275,7 +293,7 @@ impl Replacer {
             return self.commit(job, rectangle_of(from..end), &mut sources, None).await;
         }
         while !left.is_empty() {
-            let opened = self.open(job, rectangle_of(from..keys.end), left).await?;
+            let opened = self.open(job, memory, rectangle_of(from..keys.end), left).await?;
             let id = opened.id;
             // A checkpoint must not be dropped halfway, so it is awaited even if the output fails.
             let (checkpointed, written) = join(
@@ -300,32 +318,58 @@ impl Replacer {
         Ok(())
     }
 
-    async fn open(&self, job: Job, rectangle: Rectangle, sizes: &[(Key, u32)]) -> Result<Opened, Stop> {
+    async fn open(
+        &self,
+        job: Job,
+        memory: &Memory<'_>,
+        rectangle: Rectangle,
+        sizes: &[(Key, u32)],
+    ) -> Result<Opened, Stop> {
         let Ownership { host, cell, info, epoch, .. } = &*self.ownership;
         let first_key = &sizes[..sizes.partition_point(|it| it.0 == sizes[0].0)];
         let mut least_slots = capacity_for(self.accounting.cold_scheme(), first_key);
-        for attempt in 1..=ATTEMPTS_TO_OPEN {
+        let (began, mut attempt) = (host.now(), 0);
+        while attempt < ATTEMPTS_TO_OPEN {
             self.check_kept(job)?;
             self.serial.update(|serial| serial + 1);
             let call = OpenOutput {
                 gate: job.gate,
                 volume: info.id,
                 epoch: *epoch,
-                is_flush: job.is_flush,
+                worker: job.worker,
                 serial: self.serial.get(),
                 rectangle,
                 slots: capacity_for(self.accounting.cold_scheme(), sizes).max(least_slots),
                 least_slots,
+                worth: if memory.is_in_use() { f32::MAX } else { job.worth },
                 avoid: self.to_avoid.take().into_iter().collect(),
                 garbage: self.extents.garbage(),
             };
             let wanted_bytes = u64::from(call.slots) * BLOCK_BYTES as u64;
-            let Some(extent) = self.extents.open_output(call).await? else {
+            let opened = self.extents.open_output(call).await?;
+            if let Err(NoOutput::NotItsTurn { is_next }) = opened {
+                if is_next {
+                    self.begin(job, memory).await;
+                }
+                memory.lend_unless_in_use();
+                if host.now()
+                    >= began + if memory.is_in_use() { TURN_AWAITED_ONCE_BEGUN } else { TURN_AWAITED_FOR }
+                {
+                    return Err(Stop::NotItsTurn);
+                }
+                host.sleep(OpenOutput::ASK_AGAIN_AFTER).await;
+                continue;
+            }
+            attempt += 1;
+            let Ok(extent) = opened else {
+                if job.worker.is_helper() {
+                    break;
+                }
                 // Clients are waiting, and a narrower flush can end.
                 let space = cell.space();
                 let is_too_long = space.merge_room_bytes.get().is_some_and(|&bytes| bytes < wanted_bytes);
                 let is_wide = rectangle.births().end.0 - rectangle.births().start.0 > 1;
-                if job.is_flush
+                if job.is_flush()
                     && is_wide
                     && is_too_long
                     && space.under_pressure
@@ -347,6 +391,7 @@ impl Replacer {
                 ExtentState::Open { capacity_slots, .. }
                     if (least_slots..=MAX_EXTENT_SLOTS).contains(&capacity_slots) =>
                 {
+                    self.begin(job, memory).await;
                     let mut pieces = Pieces::new(layout, capacity_slots, &cell.nodes);
                     pieces.lane = self.ownership.lane_for_background();
                     if cell.space().crowding() > 0.0 {
@@ -362,6 +407,14 @@ impl Replacer {
             }
         }
         Err(Stop::NoRoom)
+    }
+
+    async fn begin(&self, job: Job, memory: &Memory<'_>) {
+        memory.put_to_use().await;
+        // The keeper may now want a helper.
+        if !self.has_begun[usize::from(job.worker.0)].replace(true) && !job.is_flush() {
+            self.checkpointer.wakeup.wake();
+        }
     }
 
     /// Writes an output, and returns how many entries it has taken. Those of the last `step` that did not fit are left there.
@@ -440,7 +493,7 @@ impl Replacer {
         let gone =
             |number| passed.iter().any(|&(source, it)| source == number && it.left_by(rectangle).is_none());
         let is_finished = rests.is_empty() && ahead.is_empty();
-        let is_settled = |kept: &Kept| kept.is_twice_stored && job.is_flush && is_finished;
+        let is_settled = |kept: &Kept| kept.is_twice_stored && job.is_flush() && is_finished;
         let left = self.accounting.garbage_among(|kept| !gone(kept.number) && !is_settled(kept));
         let slots =
             output.as_ref().filter(|_| !is_finished).map_or(0, |(_, packed)| packed.contents.shape.slots());
@@ -469,7 +522,7 @@ impl Replacer {
             self.accounting.estimates.borrow_mut().note_count(id.number, 0);
             let counters = &mut *cell.counters.borrow_mut();
 
-            *if job.is_flush { &mut counters.flushed_bytes } else { &mut counters.cleaned_bytes } +=
+            *if job.is_flush() { &mut counters.flushed_bytes } else { &mut counters.cleaned_bytes } +=
                 contents.plain_bytes;
         }
         rests.iter().for_each(|&(number, _)| self.accounting.estimates.borrow_mut().forget(number));

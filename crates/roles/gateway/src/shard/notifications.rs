@@ -2,7 +2,7 @@
 
 use weir_core::{CellId, ExtentId};
 use weir_engine::fetch::examine;
-use weir_engine::gc::refit;
+use weir_engine::gc::{Asked, refit};
 use weir_wire::control::refit::Refitted;
 use weir_wire::control::{Examined, Notification};
 
@@ -74,10 +74,10 @@ impl Shard {
                     route.note_replacement(creator, rectangle, output.as_ref());
                 }
             }
-            Notification::Flush { volume, from, below, old_below, clear, .. } => {
-                routes
-                    .owner_of(volume)
-                    .inspect(|volume| volume.keeper.request_flush(from..below, old_below, clear));
+            Notification::Flush { volume, from, below, pressed_below, old_below, clear, .. } => {
+                routes.owner_of(volume).inspect(|volume| {
+                    volume.keeper.request_flush(Asked { young: from..below, pressed_below, old_below, clear })
+                });
             }
             Notification::Altered(info) => drop(routes.to(&cell, info)),
             Notification::Deleted(id) => routes.remove(id),

@@ -31,7 +31,10 @@ const SHORTAGE_IS_RECENT_FOR: Duration = Duration::from_secs(30);
 const FILL_WHILE_AWAITING_CLEANERS: f32 = 0.85;
 /// A smaller journal does not hold a second of a busy node's writes, so no flush would come in time.
 const LEAST_SLOTS_TO_AWAIT_FLUSHES: u32 = 4000;
-/// In such a journal, busy spindles take no piece below this fill. Above it a small piece waits for a round, and shares its sync.
+/// A log's extent must be sealed, read, written as a stripe and deleted. That takes most of this time, so a journal that is filled
+/// sooner has destaged it by then.
+const LEAST_TIME_TO_AWAIT_FLUSHES: Duration = Duration::from_secs(2);
+/// In a small journal, busy spindles take no piece below this fill. Above it a small piece waits for a round, and shares its sync.
 const LOW_FILL: f32 = 0.5;
 const CLEANING_IS_RECENT_FOR: Duration = Duration::from_secs(3);
 /// Above this fill, every spindle destages, and freeing space soon matters more than saving seeks later.
@@ -100,6 +103,8 @@ pub struct Backlog {
     scheduled_slots: u32,
     /// How many pieces are scheduled on each spindle that has any.
     scheduled_pieces: FxHashMap<DeviceId, u32>,
+    /// When the last quarter of the journal began to be filled, when the next did, and how many slots that has.
+    quarters: (Instant, Instant, u32),
     rested_at: FxHashMap<DeviceId, Instant>,
     spare_rounds_until: Instant,
     shortage_is_recent_until: Instant,
@@ -185,7 +190,7 @@ impl Backlog {
 
     /// Whether slots stay for as long as the journal can keep them, since they are likely to be deleted meanwhile.
     fn awaits_cleaners(&self, now: Instant) -> bool {
-        self.nominal_slots >= LEAST_SLOTS_TO_AWAIT_FLUSHES
+        self.slots_that_can_await_flushes(now) > 0
             && self.are_spindles_busy
             && now < self.urgent_cleaning_is_recent_until
     }
@@ -213,6 +218,15 @@ impl Backlog {
             tail.addresses.push_back(address);
         }
         self.slots += 1;
+        let (last, next, slots) = self.quarters;
+        self.quarters = if slots < self.nominal_slots / 4 { (last, next, slots + 1) } else { (next, now, 0) };
+    }
+
+    /// Returns the size of the journal, unless it is too small or is being filled too fast for logs to be flushed in time.
+    pub fn slots_that_can_await_flushes(&self, now: Instant) -> u32 {
+        let (last, next, _) = self.quarters;
+        let is_slow = 4 * (next - last).max(now - next) >= LEAST_TIME_TO_AWAIT_FLUSHES;
+        if is_slow && self.nominal_slots >= LEAST_SLOTS_TO_AWAIT_FLUSHES { self.nominal_slots } else { 0 }
     }
 
     /// Removes a piece's slots from `end` on, and returns their addresses.

@@ -8,7 +8,7 @@ mod plain_disk;
 mod rebuild;
 mod retention;
 
-pub use aged::{AgedSecond, AgedTrial};
+pub use aged::{AgedFill, AgedSecond, AgedTrial};
 pub use boot::{BootFigures, BootTrial};
 pub use late::{LateFigures, LateTrial, Lateness, Waits};
 pub use nightly::{NightlyFigures, NightlyTrial};

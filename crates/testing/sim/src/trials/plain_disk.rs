@@ -53,16 +53,19 @@ impl PlainDisk {
         disk
     }
 
-    /// Writes version 0 of all blocks, in a cell that has room for them only as fast as it encodes them.
-    pub async fn fill_patiently(&self, cluster: &Cluster, blocks: u32) {
+    /// Writes version 0 of all blocks, in a cell that has room for them only as fast as it encodes them. Returns the longest wait.
+    pub async fn fill_patiently(&self, cluster: &Cluster, blocks: u32, at_once: usize) -> Duration {
         let host = cluster.world.host();
-        for blocks in in_bulk(blocks) {
-            let deadline = host.now() + WAIT_FOR_ENCODING;
+        let write = async |blocks: Range<u32>| {
+            let began = host.now();
             while let Err(error) = self.try_write(blocks.clone(), |_| 0).await {
-                assert!(host.now() < deadline, "the cell is full: {error}");
+                assert!(host.now() < began + WAIT_FOR_ENCODING, "the cell is full: {error}");
                 host.sleep(Duration::from_millis(100)).await;
             }
-        }
+            host.now() - began
+        };
+        let waits = stream::iter(in_bulk(blocks)).map(write).buffer_unordered(at_once);
+        waits.fold(Duration::ZERO, async |longest, wait| longest.max(wait)).await
     }
 
     async fn try_write(

@@ -29,14 +29,16 @@ const LAST_SHARE: f32 = 1.7;
 const LEAST_AND_MOST_LAST_SHARE: (f32, f32) = (0.08, 0.9);
 /// A cell that keeps room free for a loss spares the rest as a crowded one does, but slows nobody.
 const LEAST_CROWDING: f32 = 0.01;
-/// Garbage leaves room for this many extents, such as the cleaners' outputs, unless that is over half of the spare room.
-const EXTENTS_BESIDE_GARBAGE: u64 = 4;
+/// Garbage leaves room for this many outputs, unless that is over half of the spare room.
+const OUTPUTS_BESIDE_GARBAGE: u64 = 4;
 
 #[derive(Default)]
 pub struct GarbagePlan {
     allowance: GarbageAllowance,
     shares: GarbageShares,
     divide_at: Instant,
+    /// The raw bytes that the allowance comes to.
+    allowed_bytes: u64,
 }
 
 impl SpaceAccounts {
@@ -55,6 +57,12 @@ impl SpaceAccounts {
         self.garbage.allowance.note_room_for_writer(now);
     }
 
+    /// Returns the raw bytes that garbage may take, if it wants them or room is tight.
+    pub fn contested_bytes(&self, volumes: &Volumes) -> Option<u64> {
+        Some(self.garbage.allowed_bytes)
+            .filter(|&bytes| self.is_tight() || volumes.garbage_bytes() > bytes / 2)
+    }
+
     /// Returns the factor by which the volume's owner multiplies the cell's allowance.
     pub fn garbage_weight(&self, volume: &Volume) -> f32 {
         self.garbage.shares.weight_of(WriteHistory::of(volume))
@@ -67,7 +75,7 @@ impl SpaceAccounts {
         let last = (LAST_SHARE / volumes.heads().max(1) as f32).clamp(least, most);
         let of_level = |copies| {
             let level = self.level(copies);
-            let room_bytes = level.free_bytes.saturating_sub(level.gc_bytes);
+            let room_bytes = level.free_bytes_for_writers().saturating_sub(level.gc_bytes);
             let room = (room_bytes as f32 / (level.tight_bytes() - level.gc_bytes).max(1) as f32).min(1.0);
             if room < last { 1.0 - room / last / 2.0 } else { (1.0 - room) / (1.0 - last) / 2.0 }
         };
@@ -104,7 +112,7 @@ impl SpaceAccounts {
             let tolerated_losses = usize::from(copies) - 1;
             let mut capacities = level.capacity_after_losses[..tolerated_losses].iter().rev();
             let spare_bytes = reachable_bytes.saturating_sub(kept_bytes);
-            let beside_bytes = raw(EXTENTS_BESIDE_GARBAGE * level.extent_bytes).min(spare_bytes / 2);
+            let beside_bytes = raw(OUTPUTS_BESIDE_GARBAGE * level.victim_bytes).min(spare_bytes / 2);
             rooms.push(SpareRoom {
                 now_bytes: spare_bytes
                     .min(((spare_bytes - beside_bytes) as f64 / allowance::GARBAGE_SHARE) as u64),
@@ -122,7 +130,9 @@ impl SpaceAccounts {
         };
         // Owners apply the allowance to what is live in their sealed extents.
         let sealed_live_bytes = live_bytes.saturating_sub(extents.open_raw_bytes());
-        self.garbage.allowance.decide(now, &rooms, sealed_live_bytes, condition)
+        let allowance = self.garbage.allowance.decide(now, &rooms, sealed_live_bytes, condition);
+        self.garbage.allowed_bytes = (allowance * sealed_live_bytes as f64) as u64;
+        allowance
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use weir_commands::upgrade::SwitchOn;
 use weir_commands::volumes::ReserveSpace;
 use weir_core::compat::{Added, Gate};
-use weir_core::size::GIB;
+use weir_core::size::{GIB, MIB};
 use weir_core::{ExtentNumber, Scheme, SessionId};
 use weir_wire::WarningCode;
 use weir_wire::control::*;
@@ -75,16 +75,22 @@ fn a_resting_log_without_an_owner_is_offered_and_ever_more_seldom_if_that_does_n
 }
 
 #[test]
-fn filling_journals_have_the_longest_log_flushed_unless_they_are_few() {
+fn filling_journals_have_the_longest_log_flushed_unless_they_are_few_or_it_would_come_too_late() {
     let mut rig = Rig::new(&[256; 8]);
     let (session, long) = rig.attach(striped(3));
     let (other, volume) = (rig.join("g1"), rig.create("short", striped(3)).unwrap());
     let short = rig.take_over(other, volume, None);
     rig.write(long, 4);
     rig.write(short, 1);
-    for (nodes, is_due) in [(0..2, false), (0..3, true)] {
-        let fill = Added::if_switched_on(rig.cell.cluster_version(), 0.5);
-        rig.nodes[nodes].iter_mut().for_each(|node| node.beat.load.journal_fill = fill);
+    let version = rig.cell.cluster_version();
+    for (filling, room_bytes, is_due) in
+        [(2, 4 * MIB, false), (8, 0, false), (8, GIB, false), (3, 4 * MIB, true)]
+    {
+        for (nth, node) in rig.nodes.iter_mut().enumerate() {
+            node.beat.load.journal_fill =
+                Added::if_switched_on(version, if nth < filling { 0.5 } else { 0.0 });
+            node.beat.load.journal_room_bytes = Added::if_switched_on(version, room_bytes);
+        }
         assert_eq!(rig.flush_order(session, 1.0).is_some(), is_due);
     }
     assert_eq!(rig.flush_order(other, 1.0), None);

@@ -11,7 +11,7 @@ use weir_wire::control::runs::*;
 use weir_wire::control::versions::{CommitCut, CutCommitted};
 use weir_wire::control::*;
 use weir_wire::node::Holding;
-use weir_wire::types::{Contents, Extent};
+use weir_wire::types::{Contents, Extent, Worker};
 
 use super::rig::{Owned, Rig, SLOTS, copies, striped};
 use super::snapshots::request;
@@ -74,16 +74,17 @@ impl Rig {
     pub fn output_call(&mut self, Owned { volume, epoch }: Owned, rectangle: Rectangle) -> OpenOutput {
         let serial = self.open_call(Owned { volume, epoch }, Purpose::Gc).number.0;
         let (avoid, garbage) = (vec![], Garbage(0));
-        let (gate, is_flush) = (gate(), true);
+        let (gate, worker) = (gate(), Worker::FLUSHER);
         OpenOutput {
             gate,
             volume,
             epoch,
-            is_flush,
+            worker,
             serial,
             rectangle,
             slots: SLOTS,
             least_slots: 30,
+            worth: 1.0,
             avoid,
             garbage,
         }
@@ -255,13 +256,24 @@ fn a_late_call_opens_no_output_and_a_newer_one_deletes_the_last() {
     let [first, second] = [(); 2].map(|()| rig.output_call(head, rectangle));
     let output = rig.output_for(&first);
     assert_eq!(rig.output_for(&first), output);
-    let of_a_merge = rig.output_for(&OpenOutput { is_flush: false, ..first.clone() }).unwrap();
+    let of_a_merge = rig.output_for(&OpenOutput { worker: Worker::MERGER, ..first.clone() }).unwrap();
     let output = rig.output_for(&second).unwrap();
     rig.cell
         .drop_output(DropOutput { gate: gate(), volume: head.volume, epoch: head.epoch, output })
         .unwrap();
     assert_eq!([rig.output_for(&first), rig.output_for(&second)], [None; 2]);
     assert_eq!(Vec::from_iter(rig.cell.extents.outputs().map(|it| it.0)), [of_a_merge]);
+}
+
+#[test]
+fn helpers_get_outputs_only_while_spindles_have_time_to_spare() {
+    let (mut rig, _, head) = attached();
+    let rectangle = all_keys_of(&rig.write_and_commit(head, 1));
+    let call = rig.output_call(head, rectangle);
+    let mut has_output = |nth| rig.output_for(&OpenOutput { worker: Worker(nth), ..call.clone() }).is_some();
+    let of_helpers = Vec::from_iter((2..Worker::COUNT as u8).map(&mut has_output));
+    assert!(of_helpers[0] && !of_helpers[5] && has_output(0) && has_output(1), "{of_helpers:?}");
+    assert!(rig.cell.open_output(OpenOutput { worker: Worker(Worker::COUNT as u8), ..call }).is_err());
 }
 
 #[test]

@@ -62,6 +62,12 @@ pub struct AgedTrial {
     /// Makes requests larger and reads nearly half of each volume, once beforehand too. Gateways then cache nothing
     #[arg(long)]
     pub wide: bool,
+    /// After so many seconds a log has rested
+    #[arg(long, default_value_t = 2)]
+    pub encode_after: u32,
+    /// How many writes of a mebibyte each volume has under way while it is filled
+    #[arg(long, default_value_t = 1)]
+    pub fill_depth: usize,
     #[arg(long, default_value_t = 200)]
     pub seconds: u32,
     /// The second from which backups run. Until then the cell only ages
@@ -70,6 +76,15 @@ pub struct AgedTrial {
     /// The second at which a node is lost
     #[arg(long, default_value_t = 140)]
     pub loss_at: u32,
+}
+
+/// How the volumes were filled.
+#[derive(Debug)]
+pub struct AgedFill {
+    pub took: Duration,
+    pub longest_wait: Duration,
+    /// The status at its end.
+    pub status: Status,
 }
 
 /// What happened in one second.
@@ -99,23 +114,24 @@ impl AgedTrial {
             read_cache_bytes: if self.wide { 0 } else { 16 * MIB },
             // This is what a controller would choose.
             max_extent_slots: (self.node_mib * MIB / 128 / weir_core::slot::SLOT_BYTES as u64) as u32,
-            encode_after: 2 * SECOND,
+            encode_after: self.encode_after * SECOND,
             ..Shape::of_mebibytes(&vec![self.node_mib; self.nodes])
         }
     }
 
     /// Checks every read, and all blocks at the end.
-    pub fn run(self) -> Vec<AgedSecond> {
+    pub fn run(self) -> (AgedFill, Vec<AgedSecond>) {
         let (cluster, blocks) = (Cluster::new(self.seed, self.shape()), self.volume_blocks());
         let policy = Policy::with_usual_stripe(3).expect("three copies have one");
         let create = |nth| PlainDisk::empty(&cluster, &format!("v{nth}"), blocks, policy);
         let disks =
             Vec::from_iter((0..self.volumes).map(|nth| Rc::new(CheckedDisk::new(create(nth), blocks))));
-        cluster
-            .world
-            .block_on(join_all(disks.iter().map(|disk| disk.plain().fill_patiently(&cluster, blocks))));
-
         let (host, is_done) = (cluster.world.host(), Rc::new(Cell::new(false)));
+        let fills = disks.iter().map(|disk| disk.plain().fill_patiently(&cluster, blocks, self.fill_depth));
+        let began = host.now();
+        let longest_wait = cluster.world.block_on(join_all(fills)).into_iter().max().unwrap_or_default();
+        let fill = AgedFill { took: host.now() - began, longest_wait, status: cluster.status() };
+
         let seconds = Rc::new(RefCell::new(vec![Second::default(); self.seconds as usize]));
         let (load, done) =
             (Load { host: host.clone(), disks: disks.clone(), seconds: seconds.clone() }, is_done.clone());
@@ -158,6 +174,6 @@ impl AgedTrial {
             backed_up_bytes,
             status,
         };
-        seconds.take().into_iter().zip(samples).map(figures).collect()
+        (fill, seconds.take().into_iter().zip(samples).map(figures).collect())
     }
 }

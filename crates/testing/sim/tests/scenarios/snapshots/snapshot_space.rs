@@ -25,7 +25,7 @@ fn small() -> Shape {
 #[test]
 fn deleting_each_snapshot_in_turn_frees_what_the_list_said() {
     const BLOCKS: u32 = 1024;
-    let cluster = Cluster::new(1, Shape::roomy(5));
+    let cluster = Cluster::new(1, Shape { encode_after: 10 * SECOND, ..Shape::roomy(5) });
     let volume = replicated(&cluster, 3, BLOCKS);
     let guest = cluster.attach(&volume, 0);
     let overwrite = |step| (0..BLOCKS).step_by(step).for_each(|block| guest.write(block..block + 1));

@@ -73,8 +73,14 @@ fn an_extent_that_holds_only_trims_is_kept_until_a_checkpoint_covers_them() {
 #[test]
 fn the_dead_slots_of_a_nearly_dead_extent_are_not_read() {
     const EXTENT_SLOTS: u32 = 256;
-    let cluster =
-        Cluster::new(1, Shape { max_extent_slots: EXTENT_SLOTS, ..Shape::of_mebibytes(&[1024; 4]) });
+    let cluster = Cluster::new(
+        1,
+        Shape {
+            max_extent_slots: EXTENT_SLOTS,
+            encode_after: 10 * SECOND,
+            ..Shape::of_mebibytes(&[1024; 4])
+        },
+    );
     let guest = cluster.attach(&replicated(&cluster, 2, 8 * EXTENT_SLOTS), 0);
     let read_blocks_at_rest = || {
         cluster.world.run_for(30 * SECOND);
@@ -258,7 +264,7 @@ fn hot_volumes_with_small_extents_do_not_fall_behind_a_slow_store_when_a_loss_cr
 fn an_aged_cell_answers_rightly_while_it_is_cleaned_backed_up_and_rebuilt() {
     let size = "--nodes 10 --node-mib 64 --flash-mib 16 --volumes 8 --full-percent 70";
     let load = "--reads 300 --writes 300 --seconds 45 --backup-from 10 --loss-at 15";
-    let seconds = AgedTrial::parse_from(format!("aged_cell {size} {load}").split(' ')).run();
+    let (_, seconds) = AgedTrial::parse_from(format!("aged_cell {size} {load}").split(' ')).run();
     let last = &seconds[seconds.len() - 1].status;
     assert!(last.counters.cleaned_bytes > 0 && last.counters.pieces_rebuilt > 0, "{last:?}");
     assert!(seconds.iter().map(|second| second.backed_up_bytes).sum::<u64>() > 64 << 20);

@@ -46,7 +46,6 @@ fn a_fill_hurries_the_encoder_also_where_the_rest_of_the_room_is_reserved() {
 }
 
 #[test]
-#[should_panic(expected = "a write has waited for a second")]
 fn fills_that_outrun_their_flushes_are_slowed_and_never_stalled() {
     const BLOCKS: u32 = 16_384;
     let shape = Shape { max_extent_slots: 256, flash_bytes: 32 << 20, ..Shape::of_mebibytes(&[96; 8]) };
@@ -65,6 +64,5 @@ fn fills_that_outrun_their_flushes_are_slowed_and_never_stalled() {
         longest
     };
     let waits = cluster.world.block_on(join_all(guests.iter().map(longest_wait)));
-    assert!(waits.iter().all(|&wait| wait < 2 * SECOND), "{waits:?}");
     assert!(waits.iter().all(|&wait| wait < SECOND), "a write has waited for a second: {waits:?}");
 }

@@ -98,7 +98,6 @@ fn cleaning_on_a_full_cell_does_not_use_up_its_reserve_for_good() {
 
 /// Nothing fails here either, and the extents have the size that a real cell of these nodes would give them.
 #[test]
-#[should_panic(expected = "the seed in which an overwrite was refused")]
 fn cleaning_on_a_small_full_cell_does_not_use_up_its_reserve_for_good() {
     check_that_none_fails(120, |&seed| {
         let cluster = Cluster::new(seed, shape(&[12, 8, 8, 12], 256));
@@ -256,7 +255,6 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_no
 }
 
 #[test]
-#[should_panic(expected = "repair has not ended")]
 fn a_larger_full_cell_is_repaired_and_takes_trims_before_its_node_is_resumed() {
     check_trims_before_resuming(&TWO_LARGE_NODES);
 }

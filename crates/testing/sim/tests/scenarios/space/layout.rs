@@ -115,6 +115,7 @@ fn writes_that_need_a_checkpoint_do_not_wait_for_the_reads_of_a_flush() {
         max_extent_slots: 8192,
         flash_bytes: 32 << 20,
         gateways: 1,
+        encode_after: SECOND,
         ..Shape::of_mebibytes(&[2048; 4])
     };
     let (cluster, blocks) = (Cluster::new(1, shape), 1 << 15);

@@ -1,0 +1,79 @@
+# What flushes and merges cost, and who goes first
+<!-- Space and redundancy: fewer and longer outputs, several merges for one volume, turns by worth, and flushes only where they spare a destage -->
+
+With sorted runs `full-cell` had a write p99 of 446 ms, fills were slower than in 0.3.1, and a hot volume could merge only one output at a time.
+**The spindles' time went on seeks, and not on bytes.** In `full-cell` they were 87% busy, and transfers explain 31%.
+
+Each piece of an output costs four seeks: its write, two for the sync, and the look at the label. So an output of 4+2 costs as much as moving 13 MiB, however short it is.
+That cell wrote 31 outputs a second. A third were flushes of 2.5 MiB, and a sixth only put short extents together, to save 30 KB of index each.
+
+All figures from real processes are of single runs on a shared machine, unless a line says otherwise.
+
+## The floor
+
+For blocks that are sorted perfectly by their rate of writes, merges move about `(Σ √(p·s))² / 2g` bytes for each one written, less a third or so. There `p` and `s` are a class's shares of the writes and of the data, and `g` is the garbage.
+With `real-peak`'s Zipf exponent of 1 that is 1.3 at 13% of garbage, and 0.6 if garbage had all 23% that its cell has to spare after the loss. The planner moves 1.8 at 13%.
+
+So the choice of victims has little to give. The example `ageing` agrees, for a volume of 512 MiB with flushes of 12 MiB and outputs of 13.
+
+| Change | Bytes moved | ms for each MiB written |
+|---|---|---|
+| None | 1.80 | 108 |
+| Victims are weighed with their seeks | 1.81 | 102 |
+| And the power of their age is 0.3, 0.5 or 1 instead of 0.75 | 1.87, 1.81, 1.80 | 104, 103, 102 |
+| And outputs are twice as long | 1.87 | 85 |
+| And flushes have 6 or 24 MiB, if their logs took no room | 2.03, 1.63 | 111, 67 |
+| Or garbage is 16, 20 or 33% | 1.48, 1.27, 0.81 | 74, 67, 53 |
+
+For a volume like those of `full-cell`, the seeks in the merit take 320 ms to 264, flushes of 6 MiB instead of 3 to 205, and longer outputs to 180. At true size nothing changes: 47 ms for each MiB written and 23 scanned with seven snapshots, and 54 and 29 without.
+
+## What was built
+
+| Change | Why |
+|---|---|
+| A merge's merit counts its seeks, and the planner tries every span of runs and every part of a run | It replaces three rules for taking neighbours along. Short extents are now put together only where garbage is thin |
+| An output may take the room of a largest victim's copies | The reserves were already sized for that. It doubles outputs in cells with extents of 4 to 8 MiB |
+| A merge takes index pages from memory if they are there | One seek less for each source |
+| A version has six *helpers* beside its merger | Each takes one output's worth that no other has taken, while the garbage that would be left is still too much. None gets the last reserve, or room that a writer would wait for |
+| Where room is short, merges take turns at the controller, and the one that frees most for its cost goes first | See below |
+| A merge that is next reads its sources while it waits | Reading takes no room |
+| Open outputs count as lying in the GC reserve, as far as they fit above the last one | Writers waited for room that merges were about to give back. The same state was reached before, if the writers came first |
+| Waiting logs have a budget, and beyond it the longest are flushed | Any log above the average was flushed at once, so flushes shrank until the flusher was always busy. The budget is 38% of the journals, or 13% of the room for garbage |
+| Journals ask for no flush if they are filled within 2 s, or are too small to wait | The log had been destaged by then, and the flush only competed with that |
+| The log of a volume that is being written waits until it is worth an output, and is left alone while most of it dies | Such flushes took along the young blocks, which then had to be merged away |
+
+## Turns, and what failed on the way
+
+These are runs of `full-cell`, which is offered 1,800 writes a second.
+
+| Build | Carried | Write p99 | Spindles busy |
+|---|---|---|---|
+| Before | 1,808 | 463 ms | 87% |
+| Longer outputs and helpers, with no turns | 1,215 | 79 s | 87% |
+| Three outputs at a time, in any order | 1,296 | 44 s | 68% |
+| Four smaller ones, in any order, and more room beside garbage | 557 | 69 s | 72% |
+| Four at a time by worth, and outputs in the GC reserve | 1,795 | 158 ms | 74% |
+| Six at a time by worth | 1,303 | 55 s | 75% |
+| **Three by worth, the next three reading, and none cut short** (two runs, each on four cores of a busy VM) | 1,808 | 39 and 44 ms | 74% |
+
+- **Open outputs are the hidden use of room.** Sixteen of 36 MiB are all that this cell has to spare. More of them only queue at the spindles, while writers wait.
+- **Equal turns collapse.** Once the cell is behind, every volume is over its share. The quiet ones then used their turns on thin garbage, and the cell moved 20 bytes for each one written.
+- **An output that was cut short frees nothing.** With little room a stripe was retried at a quarter of its size, and its sources stayed. A merge now waits for the others instead.
+
+`one-large-volume` passes, with a write p99 of 14 ms. It merges 100 MiB/s, where one output at a time would manage about half.
+
+## Not built
+
+- **Garbage in the headroom.** It would halve the merges of `real-peak`. But promise 4 says that the largest node can be rebuilt whenever a write is taken, and an audit of the placement checks just that. With garbage there, a repair would depend on gateways and their keys.
+- **Flushing from the gateway's memory.** At true size the logs that wait come to hundreds of gigabytes, so only small cells would gain.
+- **8+2 as the default.** It would double the reads for each block that is decoded after a loss, and those are what the main job fails on. An output's seeks also grow by two thirds.
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| `the_dead_slots_of_a_nearly_dead_extent_…`, `writes_that_need_a_checkpoint_…` and `deleting_each_snapshot_in_turn_…` | Their scenes need a flush, which a tiny journal no longer asks for. They now have a short `encode_after`, and the same assertions |
+| `filling_journals_have_the_longest_log_flushed_…` | It has two more cases in which nothing is due |
+| `short_neighbours_go_along_with_a_victim_…` | Its rule is gone. `the_more_an_output_costs_…` checks the successor in the same way |
+| `no_order_meets_an_objection_…` | It also runs all further merges, in any order |
+| Three tests of full cells were expected to fail | They pass unchanged |
