@@ -105,6 +105,7 @@ Each key decision has an entry with the problem, the options with their numbers,
 - [cold-reads](cold-reads.md): how a name is found in a cold extent with one call to a node, and what the first design missed
 - [jobs](jobs.md): which piece a job reads, and how it keeps out of clients' way
 - [lost-slots](lost-slots.md): one bad slot stopped the repair of its extent, and a lost page of the map could never be mended
+- [merge-turns](merge-turns.md): fewer and longer outputs, several merges for one volume, turns by worth, and flushes only where they spare a destage
 - [narrowing](narrowing.md): turning stripes back into copies when too few failure domains are left
 - [placement](placement.md): choosing among unequal nodes, and admitting only what could be rebuilt
 - [rebalancing](rebalancing.md): moving only what frees stranded space
