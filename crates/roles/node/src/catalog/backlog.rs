@@ -27,6 +27,12 @@ const HIGH_FILL: f32 = 0.68;
 /// which costs four tenths more seeks, and spares compaction seven tenths of its moves.
 const HIGH_FILL_AFTER_SHORTAGE: f32 = 0.38;
 const SHORTAGE_IS_RECENT_FOR: Duration = Duration::from_secs(30);
+/// If pieces have this many slots in the journal on average, a seek for each costs little beside its transfer.
+const LONG_TAIL_SLOTS: usize = 128;
+/// It is then cheaper to destage them above this fill than to compact segments that have more than one live slot in so many.
+/// Compaction would also fall behind, and appends would wait for it. This holds for as long as a shortage does.
+const HIGH_FILL_OF_LONG_TAILS: f32 = 0.33;
+const COSTLY_ABOVE_ONE_IN: usize = 10;
 /// A crowded cell's cleaners delete a log's extents within seconds. Busy spindles then destage only above this fill.
 const FILL_WHILE_AWAITING_CLEANERS: f32 = 0.85;
 /// A smaller journal does not hold a second of a busy node's writes, so no flush would come in time.
@@ -108,6 +114,7 @@ pub struct Backlog {
     rested_at: FxHashMap<DeviceId, Instant>,
     spare_rounds_until: Instant,
     shortage_is_recent_until: Instant,
+    costly_compaction_is_recent_until: Instant,
     urgent_cleaning_is_recent_until: Instant,
     next_look_for_spare_rounds: Instant,
     /// The pieces that are leaving, and are ready for their next step. Some may have been deleted since.
@@ -180,7 +187,11 @@ impl Backlog {
         is_there
     }
 
-    pub fn note_compaction(&mut self, now: Instant) {
+    /// Notes that this many slots are being moved, out of segments that hold `among`.
+    pub fn note_compaction(&mut self, moved: usize, among: usize, now: Instant) {
+        if moved * COSTLY_ABOVE_ONE_IN > among {
+            self.costly_compaction_is_recent_until = now + SHORTAGE_IS_RECENT_FOR;
+        }
         self.spare_rounds_until = now + COMPACTION_IS_RECENT_FOR;
     }
 
@@ -322,7 +333,9 @@ impl Backlog {
     /// Frees journal space by scheduling a round of destages on each idle spindle. Choosing before a spindle
     /// is idle would queue small pieces ahead of those that have grown large by the time that it is free.
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
+        let are_tails_long = self.slots as usize >= self.tails.len() * LONG_TAIL_SLOTS;
         let high = match () {
+            _ if are_tails_long && now < self.costly_compaction_is_recent_until => HIGH_FILL_OF_LONG_TAILS,
             // To destage more after a shortage would slow the cleaners, and so cause the next.
             _ if self.awaits_cleaners(now) => FILL_WHILE_AWAITING_CLEANERS,
             _ if now < self.shortage_is_recent_until => HIGH_FILL_AFTER_SHORTAGE,

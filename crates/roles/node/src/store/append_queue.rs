@@ -23,6 +23,8 @@ const HALF_LIFE: Duration = Duration::from_millis(250);
 const HEAVY_SLOTS: u32 = 256;
 /// Heavy flows leave this share of the journal to the others.
 const RESERVED_PERCENT: u32 = 10;
+/// A large journal needs less. This many slots, or this share if that is more, last until the next destage has ended.
+const AMPLE_RESERVE: (u32, u32) = (1024, 2);
 /// When more slots than this are waiting, only pieces with few waiting may add more, and only up to twice
 /// this total.
 const MAX_WAITING_SLOTS: u32 = 16 << 10;
@@ -56,6 +58,19 @@ pub struct BatchLimits {
     /// `free_slots` is what the journal has free, and `limit_slots` is its nominal size.
     pub free_slots: u32,
     pub limit_slots: u32,
+    /// How many of the free slots need no compaction first, and how many a segment has.
+    pub ready_slots: u32,
+    pub segment_slots: u32,
+}
+
+impl BatchLimits {
+    /// Returns what a flow may take, given the `slots` that it has lately had and now wants. A heavy one also leaves the last
+    /// segment, or light ones would wait for compaction.
+    fn left_to(self, slots: u32) -> u32 {
+        let reserve = reserve_from(slots, self);
+        let ready = self.ready_slots.saturating_sub(reserve.min(self.segment_slots));
+        ready.min(self.free_slots.saturating_sub(reserve))
+    }
 }
 
 struct PieceQueue<T> {
@@ -143,9 +158,7 @@ impl<T: Waiting> AppendQueue<T> {
 
     /// Whether a batch would take anything.
     pub fn can_go_on(&self, room: BatchLimits, now: Instant) -> bool {
-        self.pieces
-            .values()
-            .any(|queue| room.free_slots > reserve_from(self.given_to(queue.flow) + queue.demand(now), room))
+        self.pieces.values().any(|queue| room.left_to(self.given_to(queue.flow) + queue.demand(now)) > 0)
     }
 
     /// Chooses the appends of one batch, and returns the calls of which nothing is left.
@@ -176,9 +189,7 @@ impl<T: Waiting> AppendQueue<T> {
                 self.light_flow_seen_at = Some(now);
             }
             let is_beside_light = self.light_flow_seen_at.is_some_and(|at| now - at < 4 * HALF_LIFE);
-            let mut most = room
-                .batch_slots
-                .min(room.free_slots.saturating_sub(reserve_from(*given + queue.demand(now), room)));
+            let mut most = room.batch_slots.min(room.left_to(*given + queue.demand(now)));
             if is_heavy && is_beside_light {
                 most = most.min(*allowance);
             }
@@ -194,6 +205,7 @@ impl<T: Waiting> AppendQueue<T> {
             // A call that nobody wants any more is dropped whole, so it may count for more than there was room for.
             room.batch_slots -= taken.min(most);
             room.free_slots -= taken.min(most);
+            room.ready_slots -= taken.min(most);
             if queue.calls.is_empty() {
                 let left = self.pieces.remove(&piece).map(|queue| queue.calls);
                 self.spare_lists.extend(left.filter(|list| list.capacity() <= LITTLE_SLOTS as usize));
@@ -278,7 +290,8 @@ impl<T: Waiting> PieceQueue<T> {
 
 /// How much of the journal a flow must leave free, given the `slots` that it has lately had and now wants.
 fn reserve_from(slots: u32, room: BatchLimits) -> u32 {
-    let most = u64::from(room.limit_slots) * u64::from(RESERVED_PERCENT) / 100;
+    let share = |percent: u32| u64::from(room.limit_slots) * u64::from(percent) / 100;
+    let most = share(RESERVED_PERCENT).min(share(AMPLE_RESERVE.1).max(AMPLE_RESERVE.0.into()));
     // A heavy flow that is new to the node counts as light at first. In a small journal, that must end before
     // it has taken half of the reserve.
     let heavy_slots = (most / 2).clamp(1, HEAVY_SLOTS.into());
@@ -289,7 +302,13 @@ fn reserve_from(slots: u32, room: BatchLimits) -> u32 {
 mod tests {
     use super::*;
 
-    const AMPLE: BatchLimits = BatchLimits { batch_slots: 1024, free_slots: 10_000, limit_slots: 10_000 };
+    const AMPLE: BatchLimits = BatchLimits {
+        batch_slots: 1024,
+        free_slots: 10_000,
+        limit_slots: 10_000,
+        ready_slots: 200_000,
+        segment_slots: 300,
+    };
 
     /// Its flow, and the slots that are left of it.
     struct Call(u32, u32);
@@ -351,7 +370,8 @@ mod tests {
         let mut taken_at = |millis, flows: std::ops::Range<u32>, slots| {
             flows.for_each(|flow| push(&mut queue, flow, slots));
             let mut taken = 0;
-            let room = BatchLimits { batch_slots: 100_000, free_slots: 200_000, limit_slots: 200_000 };
+            let room =
+                BatchLimits { batch_slots: 100_000, free_slots: 200_000, limit_slots: 200_000, ..AMPLE };
             queue.fill_batch(room, Instant(0) + Duration::from_millis(millis), |Call(_, left), most| {
                 taken += most.min(*left);
                 *left -= most.min(*left);
@@ -399,6 +419,14 @@ mod tests {
         push(&mut queue, 2, 1);
         assert!(queue.can_go_on(tight, Instant(0)));
         assert_eq!(batch(&mut queue, tight), [0, 0, 1]);
+    }
+
+    #[test]
+    fn a_flood_leaves_the_last_segment_however_much_compaction_could_free() {
+        let mut queue = AppendQueue::default();
+        (0..8).for_each(|_| push(&mut queue, 0, 256));
+        assert_eq!(batch(&mut queue, BatchLimits { ready_slots: 600, ..AMPLE }), [300, 0, 0]);
+        assert!(!queue.can_go_on(BatchLimits { ready_slots: 300, ..AMPLE }, Instant(0)));
     }
 
     #[test]

@@ -136,5 +136,7 @@ fn batch_limits_of(segments: &Segments) -> BatchLimits {
         // Compaction begins only when few segments are free, so those alone would hold up heavy flows every time.
         free_slots: segments.room_after_compaction(),
         limit_slots: segments.nominal_slots(),
+        ready_slots: segments.room_for_appends(),
+        segment_slots: segments.segment_slots(),
     }
 }
