@@ -100,6 +100,9 @@ pub trait Platform: net::Network {
     /// Says that no client waits for this thread. It keeps its share of the processors, but makes way for others that wake up.
     fn work_in_background(&self) {}
 
+    /// Says whether this thread has more work than it can do, so that it should leave all but short copies and checks to others.
+    fn share_work(&self, _is_sharing: bool) {}
+
     /// How many bytes this thread should copy or check by itself. They are fewer while it is full and other cores are idle,
     /// and more while cores are short.
     fn most_inline_bytes(&self) -> usize {

@@ -35,6 +35,7 @@ thread_local! {
     static IS_IN_BACKGROUND: Cell<bool> = const { Cell::new(false) };
     static IS_FULL: Cell<bool> = const { Cell::new(false) };
     static IS_RELIEVED: Cell<bool> = const { Cell::new(false) };
+    static IS_SHARING: Cell<bool> = const { Cell::new(false) };
     static IS_WORKING_BEHIND: Cell<bool> = const { Cell::new(false) };
     /// Each socket has at most one job in these.
     static SHORT_SENDS: Lane = Lane::default();
@@ -60,7 +61,7 @@ pub fn most_inline_bytes() -> usize {
         return usize::MAX;
     }
     let keeps_more = cores_are_short() && !IS_FULL.get() && IS_A_GATEWAY.load(Ordering::Relaxed);
-    match (IS_RELIEVED.get(), keeps_more) {
+    match (IS_RELIEVED.get() || IS_SHARING.get(), keeps_more) {
         (true, _) => MAX_INLINE_BYTES_WHILE_RELIEVED,
         _ if IS_WORKING_BEHIND.get() => MAX_INLINE_BYTES_BEHIND,
         (false, true) => MAX_INLINE_BYTES_WHILE_CORES_ARE_SHORT,
@@ -100,6 +101,13 @@ pub fn hand_off(bytes: usize, job: impl FnOnce() + Send + 'static) {
 pub fn relieve(is_relieved: bool) {
     IS_RELIEVED.set(is_relieved);
     crew::linger_for(if is_relieved { CREW_LINGERS_FOR } else { Duration::ZERO });
+}
+
+/// Does the same for a loop whose role has found it full, and has moved its connections itself.
+pub fn share_work(is_sharing: bool) {
+    if IS_SHARING.replace(is_sharing) != is_sharing {
+        crew::linger_for(if is_sharing { CREW_LINGERS_FOR / 10 } else { Duration::ZERO });
+    }
 }
 
 /// Decides for the calling loop. `working` is the share of its time in which it had work.

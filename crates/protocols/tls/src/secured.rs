@@ -90,6 +90,10 @@ impl Platform for Secured {
         self.plain.work_in_background();
     }
 
+    fn share_work(&self, is_sharing: bool) {
+        self.plain.share_work(is_sharing);
+    }
+
     fn most_inline_bytes(&self) -> usize {
         self.plain.most_inline_bytes()
     }

@@ -1,7 +1,8 @@
 //! Lends a node's connections to as many other threads as their load needs.
 //!
 //! Sockets and TLS take more of a read's time than the store does, and they need none of its state. But a hand-over
-//! costs two wake-ups, so a node that is not busy keeps its connections, and starts no thread.
+//! costs two wake-ups, so a node that is not busy keeps its connections, and starts no thread. One that lends them
+//! also leaves the checks of all but short reads to other threads.
 
 mod pipe;
 mod staffing;
@@ -108,6 +109,7 @@ impl Connections {
             }
         }
         self.borrowers.set(wanted.min(threads.len()));
+        self.host.share_work(self.borrowers.get() > 0);
     }
 
     /// There must be a borrower.
