@@ -3,7 +3,7 @@ use proptest::prelude::*;
 use rustfs_erasure_codec::galois_8::ReedSolomon;
 use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_core::{Geometry, Stripe, checksum};
-use weir_erasure::{RebuildError, cut_row, rebuild, rebuild_tags};
+use weir_erasure::{RebuildError, cut_row, rebuild, rebuild_and_compare, rebuild_tags};
 
 /// The golden vectors depend on this, so it uses no library's generator.
 fn slots(count: usize, mut seed: u32) -> Bytes {
@@ -123,5 +123,26 @@ proptest! {
     fn interpolation_agrees_with_the_usual_vandermonde_matrix(stripe in any_stripe(), seed: u32) {
         let units: Vec<_> = cut_row(stripe, slots(stripe.data(), seed)).iter().map(bodies).collect();
         prop_assert!(ReedSolomon::new(stripe.data(), stripe.parity()).unwrap().verify(&units).unwrap());
+    }
+}
+
+#[test]
+fn one_pass_rebuilds_several_pieces_and_notices_any_that_is_false_or_damaged() {
+    let units = Vec::from_iter(cut_row(stripe("4+3"), slots(12, 1)).into_iter().enumerate());
+    let decode =
+        |units: &[(usize, Bytes)]| rebuild_and_compare(stripe("4+3"), &units[2..6], &[1, 0], &units[6..]);
+    assert_eq!(decode(&units), Ok(vec![units[1].1.clone(), units[0].1.clone()]));
+    for (piece, has_good_checksum) in (2..7).flat_map(|piece| [(piece, true), (piece, false)]) {
+        let (mut changed, mut unit) = (units.clone(), units[piece].1.to_vec());
+        unit[2 * SLOT_BYTES + BODY_BYTES - 1] ^= 1;
+        if has_good_checksum {
+            slot::finish(&mut unit[2 * SLOT_BYTES..]);
+        }
+        changed[piece].1 = unit.into();
+        let expected = match has_good_checksum || piece == 6 {
+            true => RebuildError::Disagrees { piece: 6 },
+            false => RebuildError::Damaged { piece, at: 2 },
+        };
+        assert_eq!(decode(&changed), Err(expected));
     }
 }

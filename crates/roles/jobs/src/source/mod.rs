@@ -18,7 +18,7 @@ use weir_wire::node::{Class, CrossCheck, Flow, JobError, MAX_CALL_SLOTS, NodeErr
 
 use self::choice::{Candidate, PieceState, ReadError};
 use self::compared::ComparedRow;
-use crate::compute::{concat, derive};
+use crate::compute::{concat, derive, verified};
 use crate::peers::{Contact, PeerError};
 use crate::shared::Shared;
 
@@ -46,7 +46,7 @@ pub struct Reader<'a> {
     absent: Option<&'a [PieceId]>,
 }
 
-/// Slots that have been read from one piece.
+/// Slots that have been read from one piece, and have yet to be verified.
 struct Run {
     at: u32,
     slots: Bytes,
@@ -193,14 +193,33 @@ impl<'a> Reader<'a> {
             };
             let have: Vec<_> = chosen.iter().filter_map(slice).collect();
             let is_as_stored = self.cross_check.is_none() && have.iter().map(|(piece, _)| piece).eq(wanted);
-            let derived = match is_as_stored {
-                true => have.into_iter().map(|(_, slots)| slots).collect(),
-                false => derive(self.source.scheme, &have, wanted)?,
-            };
-            parts.iter_mut().zip(derived).for_each(|(parts, slots)| parts.push(slots));
+            let derived =
+                if is_as_stored { verified(&have) } else { derive(self.source.scheme, &have, wanted) };
+            if derived.is_err() && self.rule_out_damage(&have, at..end, &mut buffered) {
+                continue;
+            }
+            parts.iter_mut().zip(derived?).for_each(|(parts, slots)| parts.push(slots));
             range.start = end;
         }
         Ok(parts.into_iter().map(concat).collect())
+    }
+
+    /// Returns whether any of these slots is damaged. They are not checked as they arrive, since decoding reads them anyway.
+    fn rule_out_damage(
+        &self,
+        have: &[(usize, Bytes)],
+        range: Range<u32>,
+        buffered: &mut [Option<Run>],
+    ) -> bool {
+        let mut has_found = false;
+        for (piece, slots) in have {
+            if let Some(within) = slot::first_damaged(slots) {
+                let error = ReadError::Damaged { at: range.start + within as u32 };
+                self.states.borrow_mut()[*piece].learn(&range, error);
+                (buffered[*piece], has_found) = (None, true);
+            }
+        }
+        has_found
     }
 
     /// Whether to give up a slot. Only damage counts against a piece that should be there, and no silence or error does.
@@ -271,12 +290,7 @@ impl<'a> Reader<'a> {
         let read =
             Read { piece, at: range.start, count, class: self.class, flow: self.flow, promotion: None };
         match peers.call(node, &read, Bytes::new(), limit).await {
-            Ok((Ok(_), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
-                match slot::first_damaged(&slots) {
-                    Some(within) => Err(ReadError::Damaged { at: range.start + within as u32 }),
-                    None => Ok(slots),
-                }
-            }
+            Ok((Ok(_), slots)) if slots.len() as u64 == slot::bytes_of(count) => Ok(slots),
             Ok((Err(NodeError::Damaged { at }), _)) => Err(ReadError::Damaged { at }),
             Ok((Err(NodeError::Short { slots }), _)) => Err(ReadError::Short { slots }),
             Ok((Err(NodeError::Busy), _)) => Err(ReadError::Slow),
