@@ -15,6 +15,8 @@ still make a whole one. A property test checks that a job fails exactly when som
 
 ## Sharing the thread
 
+Jobs have since got [a thread of their own](bulk-work-in-nodes.md), and the short turns are gone.
+
 Jobs run on the thread that answers clients. Measured over loopback: 1 GiB encoded to 4+2 against nodes that
 answer from memory, so flat out, while another thread timed an empty call to the job's thread. The machine was
 busy (load 6 to 14 on 32 cores), and ranges are over repeated runs.

@@ -137,6 +137,23 @@ fn sealing_cuts_gives_back_and_can_be_repeated() {
     }
 }
 
+/// Long parts are checked on other threads, which finish in any order.
+#[test]
+fn parts_of_a_put_that_are_sent_together_keep_their_order_and_a_damaged_one_is_refused() {
+    for seed in 0..8 {
+        let rig = Rig::new(seed, config(64, 2048, false));
+        let parts = [0..300, 300..301, 301..400, 400..500].map(|part| rig.send_put(1, 700, part, false));
+        let mut damaged = slots(1, 500..700).to_vec();
+        damaged[150 * slot::SLOT_BYTES] ^= 1;
+        let (piece, class, heat, is_urgent) = (PieceId(1), Class::Background, Vec::new(), Default::default());
+        let last = Put { piece, capacity_slots: 700, at: 500, last: true, class, heat, is_urgent };
+        let [bad, good] = [damaged.into(), slots(1, 500..700)].map(|slots| rig.link.call_with(&last, slots));
+        assert_eq!(parts.map(|part| rig.wait(part)), [Ok(()); 4]);
+        assert_eq!([bad, good].map(|part| rig.wait(part)), [Err(NodeError::Damaged { at: 650 }), Ok(())]);
+        rig.read(1, 0..700).unwrap();
+    }
+}
+
 #[test]
 fn an_unfinished_put_is_listed_but_does_not_survive_a_restart() {
     let mut rig = Rig::small(1);
