@@ -20,7 +20,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub enum Use {
-    /// One that is answered sooner than a spindle could has come from flash, and costs only its time.
+    /// One that is answered within half a seek has needed none, and costs only its bytes.
     Reading,
     /// Flash answers it, and the spindles of all its copies pay later. They take a log in large pieces, however it was written.
     Writing { copies: u8 },
@@ -31,8 +31,8 @@ pub enum Use {
 #[derive(Default)]
 pub struct Pace {
     spindles: Cell<Option<f32>>,
-    /// The share of a spindle's time that recent reads have not needed.
-    discount: Cell<f32>,
+    /// The share of recent reads that have needed no seek.
+    quick_share: Cell<f32>,
     /// Only the next request has a time, so a new share counts at once.
     next: Mutex<Instant>,
 }
@@ -44,29 +44,29 @@ impl Pace {
 
     /// Makes the `request` when its turn has come.
     pub async fn run<T>(&self, host: &Host, kind: Use, bytes: u32, request: impl AsyncFnOnce() -> T) -> T {
-        let seconds = SEEK_SECONDS + bytes as f32 / BYTES_PER_SECOND;
-        self.admit(host, kind, seconds).await;
+        self.admit(host, kind, bytes).await;
         let (began, answer) = (host.now(), request().await);
         if let Use::Reading = kind {
-            let discount = (1.0 - (host.now() - began).as_secs_f32() / seconds).max(0.0);
-            self.discount.update(|average| average + (discount - average) * WEIGHT_OF_READ);
+            let beyond_bytes = (host.now() - began).as_secs_f32() - bytes as f32 / BYTES_PER_SECOND;
+            let is_quick = f32::from(u8::from(beyond_bytes < SEEK_SECONDS / 2.0));
+            self.quick_share.update(|average| average + (is_quick - average) * WEIGHT_OF_READ);
         }
         answer
     }
 
-    async fn admit(&self, host: &Host, kind: Use, seconds: f32) {
+    async fn admit(&self, host: &Host, kind: Use, bytes: u32) {
         let mut next = self.next.lock().await;
         let Some(spindles) = self.spindles.get() else { return };
         if *next > host.now() {
             host.sleep_until(*next).await;
         }
-        let bytes_seconds = seconds - SEEK_SECONDS;
-        let times = match kind {
-            Use::Reading => 1.0 - self.discount.get(),
-            Use::Writing { copies } => f32::from(copies) * bytes_seconds * (1.0 + SEEKS_PER_STREAM) / seconds,
+        let streaming = bytes as f32 / BYTES_PER_SECOND;
+        let seconds = match kind {
+            Use::Reading => streaming + SEEK_SECONDS * (1.0 - self.quick_share.get()),
+            Use::Writing { copies } => f32::from(copies) * streaming * (1.0 + SEEKS_PER_STREAM),
             Use::Trimming => 0.0,
         };
-        let gap = Duration::try_from_secs_f32(seconds * times / spindles);
+        let gap = Duration::try_from_secs_f32(seconds / spindles);
         let earliest = Instant(host.now().0.saturating_sub(CATCH_UP.as_nanos() as u64));
         *next = (*next).max(earliest) + gap.map_or(LONGEST_GAP, |gap| gap.min(LONGEST_GAP));
     }

@@ -1,7 +1,8 @@
 //! How much of the cell's spindles shipments may use.
 //!
 //! With no guest and no repair they are not paced at all. Otherwise they start slowly, speed up for as long as guests feel
-//! nothing, and fall back when they do. They never stop, since a backup that is put off for ever is none.
+//! nothing, and fall back when they do. They never stop, since a backup that is put off for ever is none. Nor is a mirror that
+//! falls ever further behind, so one whose RPO is in danger gets what its volumes' writes need, unless data is being repaired.
 
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ const GATEWAYS_PER_READER: usize = 3;
 const LEAST_SHARE: f32 = 0.02;
 const FIRST_SHARE: f32 = 0.1;
 const MOST_SHARE: f32 = 0.5;
+/// A changed block may take a seek to read, and a late mirror must gain on its guests.
+const SPINDLE_SECONDS_PER_LATE_WRITE: f32 = 0.016;
 const STEP_UP: f32 = 0.05;
 const STEP_DOWN: f32 = 0.5;
 /// This share of slow requests is half of what the goal for the 99th percentile allows.
@@ -42,8 +45,11 @@ impl ControllerState {
             _ if !has_guests => None,
             None => Some(FIRST_SHARE),
             Some(_) if now < next_review => return,
-            Some(share) if self.are_guests_slow() => Some((share * STEP_DOWN).max(LEAST_SHARE)),
-            Some(share) => Some((share + STEP_UP).min(MOST_SHARE)),
+            Some(share) => {
+                let wanted = if self.are_guests_slow() { share * STEP_DOWN } else { share + STEP_UP };
+                let needed = self.late_mirrored_writes() * SPINDLE_SECONDS_PER_LATE_WRITE / self.spindles();
+                Some(wanted.max(needed).clamp(LEAST_SHARE, MOST_SHARE))
+            }
         };
         self.shipping.pace = Pace { share: new, next_review: now + WINDOW };
         if new != share {
@@ -80,7 +86,10 @@ impl ControllerState {
     pub(super) fn spindles_for_shipments(&mut self, count: usize) -> Option<f32> {
         self.review_pace();
         let share = count as f32 / (self.shipping.leases.len() + self.shipping.readers.len()).max(1) as f32;
-        let spindles: usize = self.nodes.survivors(self.cx.now).map(|(_, node)| node.spindles()).sum();
-        Some(self.shipping.pace.share? * share * spindles.max(1) as f32)
+        Some(self.shipping.pace.share? * share * self.spindles())
+    }
+
+    fn spindles(&self) -> f32 {
+        self.nodes.survivors(self.cx.now).map(|(_, node)| node.spindles()).sum::<usize>().max(1) as f32
     }
 }

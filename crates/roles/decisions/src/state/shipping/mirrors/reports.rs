@@ -41,6 +41,19 @@ impl ControllerState {
         self.lag_or_age(record) > record.rpo()
     }
 
+    /// Returns the writes a second to the volumes whose standbys are fetching, and have used up half of their RPO.
+    pub(in crate::state::shipping) fn late_mirrored_writes(&self) -> f32 {
+        let is_late = |Mirror { record, .. }: &Mirror| {
+            record.points.len() > 1 && self.lag_or_age(record) > record.rpo() / 2
+        };
+        let late =
+            self.shipping.mirrors.live().filter(|(_, it)| it.record.part == Part::Primary && is_late(it));
+        let usages = late
+            .flat_map(|(id, _)| self.heads_of_mirror(id))
+            .filter_map(|it| self.volumes.usage_of(self.cx.now, it));
+        usages.map(|it| it.writes.ops_per_second).sum()
+    }
+
     pub fn list_mirrors(&self, from: MirrorId) -> Vec<MirrorReport> {
         let later = self.shipping.mirrors.all.range(from..).filter(|(_, it)| it.record.part != Part::Ended);
         later.take(PER_PAGE).map(|(&id, _)| self.report_on_mirror(id)).collect()
