@@ -9,7 +9,7 @@ Backups were recipes with `qemu-img`. They had no checksum, schedule or catalogu
 | Question | Chosen | Rejected |
 |---|---|---|
 | Who reaches the bucket? | Only movers. A list or a look-up is passed to one by the leader, and is not stored | The command: it and every API server would need the keys and the mount. A port on the mover: one more server to secure |
-| Where are the keys? | In the target's record, sealed in the nodes' copies like other secrets | Files on each mover, as first planned: a mover is then no longer stateless, and one with an old file fails at night |
+| Where are the keys? | In the target's record. With a root key, that is sealed under a key of its own, which is stored, replaced and erased like a volume's | Files on each mover, as first planned: a mover is then no longer stateless, and one with an old file fails at night |
 | Are leases stored? | No. The bucket is safe from two movers, and a restored volume has the fence. A new leader gives everything out again | An epoch in the record. It would guard nothing, since a bucket cannot check it |
 | Who takes the snapshot? | The leader, as for a schedule, with the hold in the same step | The mover: it would need the right to take and delete snapshots |
 | Is the base held? | No. It is opened by its anchor, so it is that snapshot or none. If it is gone, the backup is a full one | A hold, as first planned: it would stop every deletion of a volume that has ever been backed up |
@@ -81,7 +81,6 @@ Data that compresses by half took 0.54 of its size, and an increment 0.48 of wha
 - A deletion reads every table of its family. With thousands of clones of one template and a deletion for each backup, that grows with the square. It has not been measured.
 - Reads are in the order of addresses, not of the log. They count against the snapshot's caps, and are a client's reads if another gateway owns the snapshot. A restore's writes are a client's, held back only by the pace.
 - A mover that is killed while it writes to a folder leaves a partial file, whose name ends with `#1`. Nothing removes it. Packs that arrive after their family's last deletion stay too.
-- The keys of targets are not under the root key.
 - A volume's disks are not backed up at one instant, and there is no schedule for a whole tenant.
 
 ## Replaced tests

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::hkdf::{HKDF_SHA256, KeyType, Salt};
 use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,23 @@ pub(super) fn derive<const BYTES: usize>(secret: &[u8], salt: &[u8], purpose: &s
 impl VolumeKey {
     pub fn id(&self) -> KeyId {
         KeyId(derive(&self.0, &[], "weir volume key: name"))
+    }
+
+    /// Encrypts a record for which this key has been made, so no nonce is needed.
+    pub fn seal_record(&self, mut record: Vec<u8>) -> Vec<u8> {
+        let (cipher, nonce) = self.cipher_of_record();
+        cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut record).expect("it is short enough");
+        record
+    }
+
+    pub fn open_record(&self, sealed: &[u8]) -> Option<Vec<u8>> {
+        let (cipher, nonce) = self.cipher_of_record();
+        Some(cipher.open_in_place(nonce, Aad::empty(), &mut sealed.to_vec()).ok()?.to_vec())
+    }
+
+    fn cipher_of_record(&self) -> (LessSafeKey, Nonce) {
+        let key = UnboundKey::new(&AES_256_GCM_SIV, &derive::<32>(&self.0, &[], "weir volume key: record"));
+        (LessSafeKey::new(key.expect("it has 256 bits")), Nonce::assume_unique_for_key([0; 12]))
     }
 }
 

@@ -57,7 +57,14 @@ impl Keys {
                 key.filter(|key| key.id() == *id).ok_or(RecordError::Malformed(Key::VolumeKey(volume)))?;
             keys.insert(volume, key, wrapped.root);
         }
-        Ok(keys)
+        let (shipping, key_of) = (&records.shipping, |id| keys.of(id));
+        let targets = shipping.targets.iter().filter(|(_, it)| it.target.open(key_of).is_none());
+        let remotes = shipping.remotes.iter().filter(|(_, it)| it.remote.open(key_of).is_none());
+        let mut shut = targets.map(|(&it, _)| Key::Target(it)).chain(remotes.map(|(&it, _)| Key::Remote(it)));
+        match shut.next() {
+            Some(key) => Err(RecordError::Malformed(key)),
+            None => Ok(keys),
+        }
     }
 
     /// Gives extents the keys that their records name. Those must have passed [`Records::check`].
@@ -65,6 +72,10 @@ impl Keys {
         for (id, extent) in extents.iter_mut().filter(|(_, it)| it.lock().is_some()) {
             extent.encrypt_with(self.of(id.volume).expect("the records have been checked"));
         }
+    }
+
+    pub fn has_root(&self) -> bool {
+        !self.roots.list().all.is_empty()
     }
 
     pub fn of(&self, creator: VolumeId) -> Option<VolumeKey> {

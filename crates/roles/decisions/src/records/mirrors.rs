@@ -10,10 +10,12 @@ use weir_commands::shipments::ShipmentId;
 use weir_core::compat::Gate;
 use weir_core::{CellId, VolumeId};
 
+use super::Locked;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemoteRecord {
     pub gate: Gate<11>,
-    pub remote: Remote,
+    pub remote: Locked<Remote>,
 }
 
 /// Each of the two sites has one.

@@ -5,7 +5,7 @@ use weir_host::bucket::Address;
 use weir_wire::types::Extent;
 use weir_wire::types::writers::AttachmentId;
 
-use super::{CreditRecord, Key, KeyRecord, RemoteRecord, TargetRecord, UsesRecord, VolumeRecord};
+use super::{CreditRecord, Key, KeyRecord, Locked, RemoteRecord, TargetRecord, UsesRecord, VolumeRecord};
 
 /// Returns the record after `change` has been shown each of its secrets, in a fixed order. It is None if there are none.
 fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u8])) -> Option<Vec<u8>> {
@@ -45,15 +45,17 @@ fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u
         }
         Key::Target(_) => {
             let mut record: TargetRecord = compat::decode(value).ok()?;
-            change(&mut record.target.key.0);
-            if let Address::S3 { access, .. } = &mut record.target.address {
+            let Locked::Clear(target) = &mut record.target else { return None };
+            change(&mut target.key.0);
+            if let Address::S3 { access, .. } = &mut target.address {
                 change(&mut access.secret);
             }
             Some(compat::encode(&record))
         }
         Key::Remote(_) => {
             let mut record: RemoteRecord = compat::decode(value).ok()?;
-            change(&mut record.remote.credentials.as_mut()?.key);
+            let Locked::Clear(remote) = &mut record.remote else { return None };
+            change(&mut remote.credentials.as_mut()?.key);
             Some(compat::encode(&record))
         }
         _ => None,

@@ -14,7 +14,7 @@ use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_wire::{AdminError, refusal};
 
-use super::{MirrorRecord, RemoteRecord};
+use super::{Locked, MirrorRecord, RemoteRecord};
 
 #[derive(Clone, Debug, Default)]
 pub struct ShippingRecords {
@@ -56,7 +56,7 @@ impl Closed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TargetRecord {
     pub gate: Gate<11>,
-    pub target: Target,
+    pub target: Locked<Target>,
 }
 
 /// It stays for a while after its end, and a backup's for as long as its snapshot does.

@@ -192,7 +192,7 @@ impl ControllerState {
             roster_ticket: None,
             metadata_room: Default::default(),
             timetable: Default::default(),
-            shipping: shipping::Shipping::new(records.shipping),
+            shipping: shipping::Shipping::new(records.shipping, &keys),
             recovery: RecoveryState::new(sure_history, backup),
             lacked_versions: BTreeMap::new(),
             cx,

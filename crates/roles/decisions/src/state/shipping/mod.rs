@@ -8,6 +8,7 @@ mod closed;
 mod copies;
 mod inquiries;
 mod leases;
+mod locks;
 mod mirrors;
 mod pace;
 mod remotes;
@@ -18,7 +19,6 @@ mod schedules;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rand::Rng;
 use weir_commands::copies::Remote;
 use weir_commands::shipments::{Order, ShipmentId, ShipmentReport, StartShipment, Target, check_backup_name};
 use weir_commands::snapshots::CreateSnapshots;
@@ -28,8 +28,10 @@ use weir_host::Instant;
 use weir_host::bucket::Address;
 use weir_wire::{AdminError, refusal};
 
+use self::locks::{Shelf, unlock};
 use super::ControllerState;
-use crate::records::{BackupScheduleRecord, Job, Key, ShipmentRecord, ShippingRecords, TargetRecord};
+use crate::keys::Keys;
+use crate::records::{BackupScheduleRecord, Job, Key, ShipmentRecord, ShippingRecords};
 
 const MAX_TARGETS: usize = 64;
 /// A command is refused while this many have not ended.
@@ -43,9 +45,9 @@ const SAVE_CLOCK_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Shipping {
-    /// These three have the numbers in their records' keys.
-    remotes: BTreeMap<String, (u64, Remote)>,
-    targets: BTreeMap<String, (u64, Target)>,
+    remotes: BTreeMap<String, (Shelf, Remote)>,
+    targets: BTreeMap<String, (Shelf, Target)>,
+    /// Each has the number in its record's key.
     schedules: BTreeMap<(VolumeId, String), (u64, BackupScheduleRecord)>,
     records: BTreeMap<ShipmentId, ShipmentRecord>,
     /// The shipments that have not ended. Each is in one of the next four too.
@@ -83,17 +85,16 @@ fn time_in_name(unix_seconds: u64) -> String {
 }
 
 impl Shipping {
-    pub fn new(ShippingRecords { targets, shipments, schedules, remotes, mirrors }: ShippingRecords) -> Self {
+    pub fn new(
+        ShippingRecords { targets, shipments, schedules, remotes, mirrors }: ShippingRecords,
+        keys: &Keys,
+    ) -> Self {
+        let remotes = remotes.iter().map(|(&number, it)| unlock(keys, number, &it.remote));
+        let targets = targets.iter().map(|(&number, it)| unlock(keys, number, &it.target));
         let mut shipping = Self {
-            remotes: remotes
-                .into_iter()
-                .map(|(key, it)| (it.remote.name.clone(), (key, it.remote)))
-                .collect(),
+            remotes: remotes.map(|it| (it.1.name.clone(), it)).collect(),
+            targets: targets.map(|it| (it.1.name.clone(), it)).collect(),
             mirrors: mirrors::Mirrors::new(mirrors),
-            targets: targets
-                .into_iter()
-                .map(|(key, it)| (it.target.name.clone(), (key, it.target)))
-                .collect(),
             schedules: schedules
                 .into_iter()
                 .map(|(key, it)| ((it.volume, it.target.clone()), (key, it)))
@@ -147,17 +148,15 @@ impl ControllerState {
         let (gate, name) = (self.gate_of_shipping()?, target.name.clone());
         target.check()?;
         let is_same_place = |old: &Address| old.to_string() == target.address.to_string();
-        let key = match self.shipping.targets.get(&name) {
-            Some((key, old)) if old.key == target.key && is_same_place(&old.address) => *key,
-            Some(_) => return Err(refusal!(NameTaken, "target '{name}' exists, with another URL or key")),
-            None if self.shipping.targets.len() >= MAX_TARGETS => {
-                return Err(refusal!(LimitReached, "there are {MAX_TARGETS} targets already"));
+        match self.shipping.targets.get(&name) {
+            Some((_, old)) if old.key != target.key || !is_same_place(&old.address) => {
+                Err(refusal!(NameTaken, "target '{name}' exists, with another URL or key"))
             }
-            None => self.cx.rng.random(),
-        };
-        self.cx.put(Key::Target(key), &TargetRecord { gate, target: target.clone() });
-        self.shipping.targets.insert(name, (key, target));
-        Ok(())
+            None if self.shipping.targets.len() >= MAX_TARGETS => {
+                Err(refusal!(LimitReached, "there are {MAX_TARGETS} targets already"))
+            }
+            _ => self.store_target(gate, target),
+        }
     }
 
     pub fn remove_target(&mut self, name: &str) -> Result<(), AdminError> {
@@ -172,8 +171,8 @@ impl ControllerState {
             ));
         }
         self.give_up_bases(name, |_| true);
-        if let Some((key, _)) = self.shipping.targets.remove(name) {
-            self.cx.delete(Key::Target(key));
+        if let Some((shelf, _)) = self.shipping.targets.remove(name) {
+            self.clear_shelf(Key::Target, shelf);
         }
         Ok(())
     }
@@ -267,6 +266,7 @@ impl ControllerState {
     pub fn follow_shipments(&mut self, unix_seconds: u64) {
         self.shipping.unix_seconds = unix_seconds;
         let Some(gate) = self.gate_of_shipping().ok().filter(|_| self.takes_commands()) else { return };
+        self.lock_clear_ones(gate);
         self.watch_movers();
         self.watch_inquiries();
         if !self.shipping.schedules.is_empty() {

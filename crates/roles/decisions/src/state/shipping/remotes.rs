@@ -1,6 +1,5 @@
 //! The other clusters that this one knows.
 
-use rand::Rng;
 use weir_commands::copies::{Remote, RemoteReport};
 use weir_commands::mirrors::{
     DescribeForMirror, Description, InquireAtRemote, MirrorId, TryRemote, check_group,
@@ -9,7 +8,7 @@ use weir_commands::shipments::{Found, Question};
 use weir_wire::{AdminError, refusal};
 
 use super::{ControllerState, Shipping};
-use crate::records::{Key, RemoteRecord};
+use crate::records::Key;
 
 const MAX_REMOTES: usize = 16;
 
@@ -24,16 +23,10 @@ impl ControllerState {
     pub fn add_remote(&mut self, remote: Remote) -> Result<(), AdminError> {
         let gate = self.gate_of_shipping()?;
         remote.check()?;
-        let key = match self.shipping.remotes.get(&remote.name) {
-            Some(&(key, _)) => key,
-            None if self.shipping.remotes.len() >= MAX_REMOTES => {
-                return Err(refusal!(LimitReached, "there are {MAX_REMOTES} remotes already"));
-            }
-            None => self.cx.rng.random(),
-        };
-        self.cx.put(Key::Remote(key), &RemoteRecord { gate, remote: remote.clone() });
-        self.shipping.remotes.insert(remote.name.clone(), (key, remote));
-        Ok(())
+        if self.shipping.remotes.len() >= MAX_REMOTES && !self.shipping.remotes.contains_key(&remote.name) {
+            return Err(refusal!(LimitReached, "there are {MAX_REMOTES} remotes already"));
+        }
+        self.store_remote(gate, remote)
     }
 
     pub fn remove_remote(&mut self, name: &str) -> Result<(), AdminError> {
@@ -44,8 +37,8 @@ impl ControllerState {
                 "remote '{name}' is in use (mirrors: {count}): see `weir mirror list`"
             ));
         }
-        if let Some((key, _)) = self.shipping.remotes.remove(name) {
-            self.cx.delete(Key::Remote(key));
+        if let Some((shelf, _)) = self.shipping.remotes.remove(name) {
+            self.clear_shelf(Key::Remote, shelf);
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod damage;
 mod increments;
+mod keys;
 mod kills;
 mod pace;
 mod schedules;
