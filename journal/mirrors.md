@@ -44,6 +44,24 @@ A standby deletes its newest state only if the other site has had that too. This
 A stalled mirror kept its snapshot while the guest's writes were refused for good. The rule for giving up asked whether room was tight, and that leaves out promised room, so refusals began first.
 Backups had the same rule. Both now ask whether new blocks are about to be refused.
 
+Tests by somebody else found three more, none of which needed a fault:
+
+- **A promotion at a site that had missed a forced one succeeded at once,** and said that it had every write. The model had no wish at a primary. A primary now asks too.
+- **A client that only read stayed connected after a demotion,** and read old bytes. Closing a volume now disconnects every recorded client, and the fence waits for that.
+- **A new tenant's writes reached the old tenant's standby.** A mirrored volume now keeps its tenant.
+
+## Keeping up
+
+Two volumes of 512 MiB took 800 scattered writes and 200 reads a second, on eight throttled nodes of four spindles, with an RPO of 10 s. These are single runs.
+
+| Pace | Longest lag | Guests' read p99 | Their write p99 |
+|---|---|---|---|
+| As for backups | 21 s, and rising | 22.3 ms | 8.4 ms |
+| With both changes below | 5.4 s | 22.0 ms | 6.1 ms |
+
+The guests read from spindles, so they were slow by themselves and the share stayed at its least. A read from flash was also charged its whole latency. Now a read that takes under half a seek costs only its bytes,
+and a mirror that has used half of its RPO gets two seeks for each of its volumes' writes, up to half of the spindles. The two were not measured apart. The floor of the lag is the interval of 3.3 s.
+
 ## What remains
 
 - A round without a common base crosses the link whole.

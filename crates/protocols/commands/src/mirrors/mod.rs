@@ -109,6 +109,9 @@ pub struct Founding {
     /// Their lasting identifiers there.
     #[serde(deserialize_with = "crate::bounded::list")]
     pub volumes: Vec<VolumeId>,
+    /// Those that their standbys have been given to.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub tenants: Vec<Option<String>>,
 }
 
 /// Its standbys are the volumes that the caller creates next, each by the [request](MirrorId::request_for) of its place.

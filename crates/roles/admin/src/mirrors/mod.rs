@@ -66,7 +66,8 @@ impl Client {
             given => given,
         };
         let cell = self.cell_numbered(number.unwrap_or_default()).await?;
-        let founding = Founding { store, volumes: volumes.iter().map(|it| it.lasting_id).collect() };
+        let (ids, tenants) = volumes.iter().map(|it| (it.lasting_id, it.tenant.clone())).unzip();
+        let founding = Founding { store, volumes: ids, tenants };
         // The cell must know of the mirror first, so that it closes each volume in the step that creates it.
         cell.order(&CreateMirror { gate, mirror, remote, rpo_seconds, names: names.clone(), founding })
             .await?;

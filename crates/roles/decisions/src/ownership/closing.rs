@@ -1,16 +1,30 @@
 //! Marks the volumes that take no client but a mover.
 
+use std::collections::BTreeSet;
+
 use weir_core::VolumeId;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 
 use super::{Sessions, Volumes};
 use crate::context::Context;
-use crate::records::Closed;
+use crate::records::{Closed, SessionsOfFormerHosts};
 
 impl Volumes {
     pub fn set_closed(&mut self, cx: &mut Context, id: VolumeId, closed: Added<11, Closed>) {
         self.volume_mut(id).record.closed = closed;
         self.save_volume(cx, id);
+    }
+
+    /// Has every client of a volume that has just been closed disconnected, as a former host is. A reader would see old bytes.
+    pub fn evict_from_closed(&mut self, cx: &mut Context, sessions: &Sessions, id: VolumeId) {
+        let record = &mut self.volume_mut(id).record;
+        let earlier = record.former_hosts.get().into_iter().flat_map(|it| it.sessions.iter().copied());
+        let (gate, all) = (Gate::ALWAYS, BTreeSet::from_iter(sessions.users_of(id).chain(earlier)));
+        if !all.is_empty() {
+            record.former_hosts = Added::new(gate, SessionsOfFormerHosts { gate, sessions: all });
+            self.save_volume(cx, id);
+            self.canvass_for_former_hosts(cx, sessions, id);
+        }
     }
 
     /// Ends every attachment and every connection's right to write, and demands the fence.

@@ -12,7 +12,7 @@ use weir_wire::types::writers::{Attachment, Attachments, FormerHosts, Whom};
 use super::canvass::Canvass;
 use super::{Sessions, Volumes};
 use crate::context::Context;
-use crate::records::SessionsOfFormerHosts;
+use crate::records::{Contents, SessionsOfFormerHosts};
 
 impl Volumes {
     /// Call this in the step that has changed the volume's attachments from what they were `before`.
@@ -36,23 +36,26 @@ impl Volumes {
         let all = theirs.chain(earlier).copied().collect();
         record.former_hosts = Added::new(gate, SessionsOfFormerHosts { gate, sessions: all });
         self.save_volume(cx, id);
-        self.canvass_for_former_hosts(cx, id);
+        self.canvass_for_former_hosts(cx, sessions, id);
         self.pursue_former_hosts_of(cx, sessions, id);
     }
 
     /// Takes up what the last leader had begun.
-    pub fn resume_former_hosts(&mut self, cx: &mut Context) {
+    pub fn resume_former_hosts(&mut self, cx: &mut Context, sessions: &Sessions) {
         let begun = self.iter().filter(|(_, volume)| volume.record.former_hosts.get().is_some());
         for id in Vec::from_iter(begun.map(|(id, _)| id)) {
-            self.canvass_for_former_hosts(cx, id);
+            self.canvass_for_former_hosts(cx, sessions, id);
         }
     }
 
-    fn canvass_for_former_hosts(&mut self, cx: &mut Context, id: VolumeId) {
+    pub(super) fn canvass_for_former_hosts(&mut self, cx: &mut Context, all: &Sessions, id: VolumeId) {
         let (opened_before, record) = (self.issue_fencing_token(cx), &self[id].record);
         let Some(SessionsOfFormerHosts { gate, sessions }) = record.former_hosts.get() else { return };
         let lasting = record.writers.attachments.all().map(|it| it.id).collect();
-        let whom = Whom::FormerHosts(*gate, FormerHosts { opened_before, lasting });
+        let whom = match record.closed.get().is_some_and(|it| it.contents == Contents::AsClosed) {
+            true => Whom::Connections(all.uses_of(id).iter().map(|it| it.user.id.fencing_token).collect()),
+            false => Whom::FormerHosts(*gate, FormerHosts { opened_before, lasting }),
+        };
         let versions = vec![record.info.clone()];
         let canvass = Canvass::new(PollId(opened_before.0), versions, Some(whom), sessions.iter().copied());
         self.former_hosts.insert(id, canvass);

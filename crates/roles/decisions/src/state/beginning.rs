@@ -50,7 +50,7 @@ impl ControllerState {
         }
         self.volumes.doubt_inherited_owners(self.cx.now);
         self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);
-        self.volumes.resume_former_hosts(&mut self.cx);
+        self.volumes.resume_former_hosts(&mut self.cx, &self.sessions);
         self.versions.work_out_shared_policies(&self.volumes);
         self.space.evaluate_stripes(&self.volumes, &self.versions);
     }

@@ -26,6 +26,14 @@ impl ControllerState {
         if info.tenant == call.tenant {
             return self.reaffirm_settings(&call.name);
         }
+        if self.mirror_of(record.lasting_id()).is_some() {
+            let why = refusal!(
+                MirrorConflict,
+                "the other site of '{}' would keep its tenant: end the mirror first",
+                info.name
+            );
+            return Err(why.volume(&info.name));
+        }
         let is_a_right = |it: &Attachment| it.is_right_by_itself(self.cx.config.checks_jobs);
         if info.tenant.is_some() && record.writers.attachments.all().any(is_a_right) {
             let why = refusal!(

@@ -258,7 +258,7 @@ impl Sessions {
         one.session.is_some_and(|id| self.all.contains_key(&id))
     }
 
-    fn uses_of(&self, volume: VolumeId) -> &[Use] {
+    pub(in crate::ownership) fn uses_of(&self, volume: VolumeId) -> &[Use] {
         self.uses.get(&volume).map_or(&[], |record| &record.uses)
     }
 

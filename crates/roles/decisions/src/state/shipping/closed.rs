@@ -42,6 +42,7 @@ impl ControllerState {
         );
         self.volumes.end_all_writers(&mut self.cx, &self.sessions, head);
         self.note_former_hosts(head, &writers.attachments);
+        self.volumes.evict_from_closed(&mut self.cx, &self.sessions, head);
         self.enforce_fence(head);
     }
 

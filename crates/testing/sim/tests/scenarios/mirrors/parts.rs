@@ -223,3 +223,43 @@ fn a_remote_that_leads_to_another_cluster_with_the_same_names_is_never_copied_fr
     pair.wait("writes", pair.scribble(5));
     check_is_exact(&pair);
 }
+
+#[test]
+fn a_site_that_has_missed_a_forced_promotion_is_not_told_that_it_has_every_write() {
+    for demoted in [EAST, WEST] {
+        let pair = mirrored();
+        assert_eq!(try_change(&pair, EAST, PROMOTE), Ok(()));
+        pair.wait("a failover", pair.fail_over());
+        pair.wait("writes", pair.scribble(3));
+        try_change(&pair, demoted, Demote).unwrap();
+        assert_eq!(try_change(&pair, 1 - demoted, PROMOTE), Err(MirrorConflict));
+    }
+}
+
+#[test]
+fn a_demotion_disconnects_readers_also_at_a_gateway_that_is_cut_off() {
+    for is_cut_off in [false, true] {
+        let pair = mirrored();
+        let east = &pair.sites[EAST].cluster;
+        let readers = [0, 1].map(|gateway| plain_client(east, gateway, "b"));
+        readers.iter().for_each(|it| drop(pair.wait("a read", it.read(0, 4096)).unwrap()));
+        if is_cut_off {
+            east.partition(weir_sim::Machine::Gateway(0), Controller(0));
+        }
+        pair.wait("a demotion", pair.change(EAST, Demote)).unwrap();
+        for reader in readers {
+            assert!(!matches!(east.world.try_block_on(SECOND, reader.read(0, 4096)), Some(Ok(_))));
+        }
+    }
+}
+
+#[test]
+fn a_mirrored_volume_keeps_its_tenant_at_both_sites() {
+    let pair = mirrored();
+    let call = weir_commands::tenants::SetTenant {
+        name: "a".into(),
+        tenant: Some("red".into()),
+        seen: Default::default(),
+    };
+    pair.sites.iter().for_each(|it| assert_eq!(it.cluster.ask(&call).unwrap_err().code, MirrorConflict));
+}

@@ -62,6 +62,8 @@ struct Wanted {
     wish: Wish,
     request: u64,
     asked_at: Instant,
+    /// That this site is the primary does not show that it has every write.
+    is_granted: bool,
     refusal: Option<AdminError>,
 }
 
@@ -69,7 +71,7 @@ impl Mirror {
     fn wish(&self, now: Instant) -> Option<Wish> {
         self.wish
             .as_ref()
-            .filter(|it| it.refusal.is_none() && now - it.asked_at < WISH_LASTS)
+            .filter(|it| it.refusal.is_none() && !it.is_granted && now - it.asked_at < WISH_LASTS)
             .map(|it| it.wish)
     }
 

@@ -119,7 +119,8 @@ impl ControllerState {
     fn wish_for(&mut self, id: MirrorId, wish: Wish, request: u64) -> Result<bool, AdminError> {
         let (now, mirror) = (self.cx.now, self.mirror_mut(id));
         let (part, wanted) = (mirror.record.part, mirror.wish.take().filter(|it| it.request == request));
-        if wish == Wish::Promote && part == Part::Primary || wish == Wish::FailBack && part.receives() {
+        let is_granted = wanted.as_ref().is_some_and(|it| it.is_granted) && part == Part::Primary;
+        if is_granted || wish == Wish::FailBack && part.receives() {
             return Ok(true);
         }
         if let Some(why) = wanted.as_ref().and_then(|it| it.refusal.clone()) {
@@ -130,7 +131,8 @@ impl ControllerState {
             return Err(refusal!(NoSuchRemote, "{why}{}", advice_on_force(wish)));
         }
         self.check_has_mover()?;
-        self.mirror_mut(id).wish = Some(Wanted { wish, request, asked_at: now, refusal: None });
+        self.mirror_mut(id).wish =
+            Some(Wanted { wish, request, asked_at: now, is_granted: false, refusal: None });
         if wanted.is_none() {
             self.write_soon(id);
             self.write_if_due(id);
@@ -141,7 +143,7 @@ impl ControllerState {
     /// Whether a wish has been neither granted nor refused, or the first try to tell of the end is under way.
     pub fn is_pending_at(&self, id: MirrorId) -> bool {
         self.shipping.mirrors.all.get(&id).is_some_and(|it| match it.wish(self.cx.now) {
-            Some(Wish::Promote) => it.record.part != Part::Primary,
+            Some(Wish::Promote) => true,
             Some(Wish::FailBack) => !it.record.part.receives(),
             None => {
                 let can_tell = !self.shipping.movers.is_empty() && !self.remotes_for(&it.record).is_empty();
@@ -174,6 +176,11 @@ impl ControllerState {
         let why = match (wish, new, other) {
             _ if check.is_err() => return check.unwrap_or_else(|why| self.mirror_mut(id).refuse_wish(why)),
             (None, ..) | (Some(Wish::FailBack), Part::Rejoining, _) => None,
+            (Some(Wish::Promote), Part::Primary, _) if !other.receives() && other != Part::Rejoining => {
+                let why = "both sites have been the primary, so each may lack writes of the other. Give `weir mirror \
+                           failback` at the site that is to follow";
+                return self.mirror_mut(id).refuse_wish(refusal!(MirrorConflict, "{why}"));
+            }
             (Some(Wish::Promote), Part::Primary | Part::Claiming(_), _)
             | (Some(Wish::Promote), Part::Standby, Part::Demoted) => None,
             (Some(Wish::Promote), _, Part::Primary) => Some("the other site is the primary: demote it first"),
@@ -188,6 +195,8 @@ impl ControllerState {
         if let Some((why, wish)) = why.zip(wish) {
             self.mirror_mut(id).refuse_wish(refusal!(MirrorConflict, "{why}{}", advice_on_force(wish)));
         }
+        let is_granted = wish == Some(Wish::Promote) && new == Part::Primary;
+        self.mirror_mut(id).wish.iter_mut().for_each(|it| it.is_granted |= is_granted);
         self.set_part(id, new);
     }
 

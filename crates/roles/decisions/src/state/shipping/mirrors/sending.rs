@@ -67,10 +67,18 @@ impl ControllerState {
             return Err(refusal!(NoSuchMirror, "it is another cluster than the one that had the volumes"));
         }
         self.check_can_record(1)?;
-        let members = founding.volumes.iter().map(|&volume| {
+        let members = founding.volumes.iter().enumerate().map(|(nth, &volume)| {
             let head = self.present_head(volume)?;
             self.check_can_mirror(letter.mirror, head)?;
             let record = &self.volumes[head].record;
+            self.volumes.check_keeps_tenant(&record.info.name)?;
+            if founding.tenants.get(nth) != Some(&record.info.tenant) {
+                return Err(refusal!(
+                    MirrorConflict,
+                    "volume '{}' has got another tenant: make the mirror again",
+                    record.info.name
+                ));
+            }
             Ok(Member { name: record.info.name.clone(), volume: Some(record.lasting_id()), shipped_bytes: 0 })
         });
         let members = members.collect::<Result<Vec<_>, AdminError>>()?;
