@@ -138,6 +138,18 @@ tests:
             exp_annotations:
               summary: Reads take over 10 ms at p99. Look at the flash hit ratio, and for a slow node.
 
+  - name: a volume that stays slow is named with the cause
+    interval: 15s
+    input_series:
+      - { series: 'weir_cell_slow_volume{instance="c0", volume="db", cause="misses"}', values: "1x20" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: WeirSlowVolume }
+      - eval_time: 3m
+        alertname: WeirSlowVolume
+        exp_alerts:
+          - exp_labels: { severity: ticket, volume: db, cause: misses }
+            exp_annotations: { summary: "Volume db is slow, and the cause is misses. `weir status` says more." }
+
   - name: a disk is named when its errors mount, and when it fails
     interval: 1m
     input_series:

@@ -128,6 +128,13 @@ groups:
         annotations:
           summary: Reads take over 10 ms at p99. Look at the flash hit ratio, and for a slow node.
 
+      - alert: WeirSlowVolume
+        expr: max without (instance) (weir_cell_slow_volume) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Volume {{ $labels.volume }} is slow, and the cause is {{ $labels.cause }}. `weir status` says more."
+
       - alert: WeirCredentialDue
         expr: max without (instance) (weir_credential_due) == 1
         labels: { severity: ticket }

@@ -44,7 +44,7 @@ impl Volumes {
 
 impl From<VolumeReport> for Volume {
     fn from(mut report: VolumeReport) -> Self {
-        let Usage { reads, writes, capped_share } = report.usage.unwrap_or_default();
+        let Usage { reads, writes, capped_share, .. } = report.usage.unwrap_or_default();
         Self {
             name: report.info.name,
             tenant: report.info.tenant,

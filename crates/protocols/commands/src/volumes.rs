@@ -72,6 +72,8 @@ pub struct VolumeReport {
     /// What compression makes of the live data that it and its snapshots keep.
     pub compression: Added<11, Compression>,
     pub closed_for: Added<11, ClosedFor>,
+    /// Whether some of the data that it can refer to lacks its full redundancy.
+    pub is_degraded: Added<11, bool>,
 }
 
 /// Why a volume takes no client but a mover.

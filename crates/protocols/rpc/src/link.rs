@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
 use weir_core::StoreId;
-use weir_host::{Host, Inbox, Outbox, Signal, Task};
+use weir_host::{Host, Inbox, Instant, Outbox, Signal, Task};
 
 use super::connect::{Connector, Path, Relays};
 use super::frame::{self, Frame, FrameError, Head, Kind, LARGE_PING, Parsed};
@@ -65,6 +65,7 @@ struct Connection {
     awaiting: Cell<bool>,
     sent: Signal,
     times_heard: Cell<u64>,
+    heard_at: Cell<Option<Instant>>,
     peer_version: Cell<Option<u8>>,
     failure: RefCell<Option<LinkError>>,
     is_relayed: Cell<bool>,
@@ -149,6 +150,11 @@ impl Link {
     /// Returns a count that changes whenever something arrives.
     pub fn times_heard(&self) -> u64 {
         self.current.borrow().as_ref().map_or(0, |(connection, _)| connection.times_heard.get())
+    }
+
+    /// Returns when something last arrived over the present connection.
+    pub fn heard_at(&self) -> Option<Instant> {
+        self.current.borrow().as_ref()?.0.heard_at.get()
     }
 
     /// Returns the version of the peer's release, once it has answered on the present connection.
@@ -295,7 +301,7 @@ impl Driver {
             writing.close();
         });
         let (replies, silence) = (
-            pin!(connection.take_replies(Inbox::new(stream), &connector.is_unanswered)),
+            pin!(connection.take_replies(host, Inbox::new(stream), &connector.is_unanswered)),
             pin!(connection.watch(host)),
         );
         connection.fail(select(replies, silence).await.factor_first().0);
@@ -309,9 +315,9 @@ impl Drop for Driver {
 }
 
 impl Connection {
-    async fn take_replies(&self, mut inbox: Inbox, is_unanswered: &Cell<bool>) -> LinkError {
+    async fn take_replies(&self, host: &Host, mut inbox: Inbox, is_unanswered: &Cell<bool>) -> LinkError {
         loop {
-            let received = self.receive(&mut inbox).await;
+            let received = self.receive(host, &mut inbox).await;
             is_unanswered.set(false);
             let Frame { head, sender, message, payload } = match received {
                 Ok(frame) => frame,
@@ -341,13 +347,14 @@ impl Connection {
     }
 
     /// Counts each part of a frame as a sign of life, since a large one may take long to arrive.
-    async fn receive(&self, inbox: &mut Inbox) -> Result<Frame, FrameError> {
+    async fn receive(&self, host: &Host, inbox: &mut Inbox) -> Result<Frame, FrameError> {
         loop {
             match frame::parse(&mut inbox.buffer)? {
                 Parsed::Frame(frame) => return Ok(frame),
                 Parsed::NeedsBytes(bytes) => inbox.fill_towards(bytes).await?,
             }
             self.times_heard.set(self.times_heard.get() + 1);
+            self.heard_at.set(Some(host.recently()));
         }
     }
 

@@ -60,13 +60,13 @@ pub async fn lap_over<T>(host: &Host, stage: Stage, work: impl Future<Output = T
     outcome
 }
 
-/// Whether the request has spent at least that long in the network, which is all the time that no other stage claims.
-pub fn has_been_in_network_for(least: Duration, now: Instant) -> bool {
-    let in_network = |watch: &Stopwatch| {
-        Duration::from_micros(watch.micros[Stage::Network as usize].get().into())
-            + (now - watch.last_lap.get())
+/// Returns how long the request has spent in a stage. The network has all the time that no other stage claims.
+pub fn time_in(stage: Stage, now: Instant) -> Duration {
+    let time = |watch: &Stopwatch| {
+        let unclaimed = if stage == Stage::Network { now - watch.last_lap.get() } else { Duration::ZERO };
+        Duration::from_micros(watch.micros[stage as usize].get().into()) + unclaimed
     };
-    STOPWATCH.try_with(in_network).is_ok_and(|time| time >= least)
+    STOPWATCH.try_with(time).unwrap_or_default()
 }
 
 /// Returns the request's stages, or `None` if it was not slow.

@@ -101,6 +101,14 @@ fn warnings(metrics: &mut MetricSet, warnings: &[Warning]) {
     }
     let help = "1 for each warning that weir status shows, by its code and whom it is about.";
     metrics.gauges("cell_warning", help, ["code", "about"], series.into_iter().map(|labels| (labels, 1.0)));
+
+    let slow =
+        warnings.iter().filter(|warning| warning.code == WarningCode::VolumesSlow).flat_map(|warning| {
+            let cause = warning.names(Subject::Cause).next().unwrap_or_default();
+            warning.names(Subject::Volume).map(move |volume| ([volume, cause], 1.0))
+        });
+    let help = "1 for each volume that weir status names as slow, with the cause.";
+    metrics.gauges("cell_slow_volume", help, ["volume", "cause"], slow);
 }
 
 fn space(metrics: &mut MetricSet, status: &Status) {

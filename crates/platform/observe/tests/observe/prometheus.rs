@@ -65,7 +65,8 @@ fn the_alerts_fire_when_they_should_and_use_metrics_that_exist() {
     promtool("check rules alerts.yml", "");
     promtool("test rules alerts.test.yml", "");
     let rules = std::fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap();
-    let warnings = vec![weir_wire::warning!(StandbyDown, "It is down.")];
+    let slow = weir_wire::warning!(VolumesSlow, "It is slow.").volume("disk");
+    let warnings = vec![weir_wire::warning!(StandbyDown, "It is down."), slow];
     let text = scrape(active(&Status { warnings, ..status(8) })) + &scrape_lonely_directory();
     for name in
         rules.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("weir_"))

@@ -111,6 +111,25 @@ pub struct Usage {
     pub writes: Traffic,
     /// The share of the requests that a cap kept waiting, from 0 to 1.
     pub capped_share: f32,
+    /// The rule that has kept requests waiting longest before they began, if any has.
+    pub held_by: Added<11, Hold>,
+}
+
+/// Why a gateway holds a volume's requests back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hold {
+    Recoveries,
+    Cap,
+    Flood,
+    Room,
+    Checkpoints,
+    Backlog,
+}
+
+impl Hold {
+    pub const ALL: [Self; 6] =
+        [Self::Recoveries, Self::Cap, Self::Flood, Self::Room, Self::Checkpoints, Self::Backlog];
 }
 
 /// Latency runs from a request's arrival at the owner to its answer, and includes waiting for a cap.

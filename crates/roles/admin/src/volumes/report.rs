@@ -76,6 +76,8 @@ pub struct Volume {
     pub flattening: bool,
     /// It is being restored, or its restore has failed. Nobody can use it.
     pub closed_for: Option<ClosedFor>,
+    /// Whether some of its data lacks its full redundancy. It is null until an upgrade from 0.3 is finished.
+    pub degraded: Option<bool>,
     pub converting_bytes: u64,
     /// How much of what it and its snapshots can refer to is not encrypted yet. It is null if its cell does not encrypt.
     pub clear_bytes: Option<u64>,
@@ -156,6 +158,7 @@ impl Volume {
                 .and_then(|runs| runs.checked_div(report.stored_bytes.div_ceil(1 << 20)))
                 .map(|runs| runs.min(256)),
             origin: report.origin,
+            degraded: report.is_degraded.get().copied(),
             closed_for: report.closed_for.get().copied(),
             inherited_bytes: report.inherited_bytes,
             flattening: report.info.is_flattening,

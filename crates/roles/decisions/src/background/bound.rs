@@ -103,12 +103,13 @@ impl Repairs {
     }
 
     fn degraded_extents<'a>(&self, extents: &'a Extents) -> SuspectExtents<'a> {
-        let Repairs { pending, open, degraded_bytes, degraded_count, .. } = self;
+        let Repairs { pending, open, degraded_bytes, .. } = self;
+        let degraded_count = self.degraded.len();
         // A sample of all pending repairs could miss the few degraded ones among those of a drain. The order of the
         // table is as good as random.
         let degraded = pending.iter().filter(|(_, repair)| repair.degraded_bytes > 0);
-        let count = MAX_SAMPLED_EXTENTS.min(*degraded_count);
-        let weight = *degraded_count as f64 / count as f64;
+        let count = MAX_SAMPLED_EXTENTS.min(degraded_count);
+        let weight = degraded_count as f64 / count as f64;
         let sample = degraded.take(count).map(|(id, _)| (*id, &extents[id], weight)).collect();
         SuspectExtents { degraded_bytes: *degraded_bytes, has_open: !open.is_empty(), sample }
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use weir_core::compat::Gate;
-use weir_core::{ExtentId, Layout, NodeId, slot};
+use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Layout, Lineage, NodeId, slot};
 use weir_host::Instant;
 use weir_placement::Nodes;
 
@@ -26,7 +26,7 @@ use super::{Job, Resources};
 use crate::context::Context;
 use crate::extents::{is_open, is_output, slots};
 use crate::membership::Membership;
-use crate::records::{Dispute, Key};
+use crate::records::{Dispute, Key, anchor_of};
 use crate::space::Move;
 
 impl Move {
@@ -42,6 +42,8 @@ pub type Moves = SmallVec<[Move; 2]>;
 pub struct PendingRepair {
     /// This is zero while all pieces are good and apart, as in a drain.
     pub degraded_bytes: u64,
+    /// Where it is listed as degraded.
+    anchor: Option<ExtentId>,
     /// How many more good pieces the extent could lose. It is negative if the extent may be unreadable already.
     pub redundancy: i8,
     pub moves: Moves,
@@ -109,7 +111,8 @@ pub struct Repairs {
     /// The extents whose pieces a job has found to disagree. Sooner or later a retry would then find the true one slow or
     /// away, so none goes on without a cross-check that may yet answer. They are on record.
     pub(super) disputed: BTreeSet<ExtentId>,
-    pub(super) degraded_count: usize,
+    /// Each degraded extent, behind its anchor.
+    pub(super) degraded: BTreeSet<(ExtentId, ExtentId)>,
     pub(super) repaired_bytes: u64,
     /// The extents that are still open, and since when.
     pub(super) open: BTreeMap<ExtentId, Instant>,
@@ -143,7 +146,7 @@ pub struct Repairs {
 impl Repairs {
     /// Whether there is a repair that other work should wait for. An extent with too few good pieces may never get one.
     pub fn is_repairing(&self) -> bool {
-        self.degraded_count > self.critical.len()
+        self.degraded.len() > self.critical.len()
     }
 
     /// This is like [`Self::is_repairing`], but moves count too.
@@ -184,6 +187,14 @@ impl Repairs {
     /// Whether the space map counts the extent at other nodes than its own.
     pub fn has_moves(&self, id: ExtentId) -> bool {
         self.pending.get(&id).is_some_and(|repair| !repair.moves.is_empty())
+    }
+
+    /// Whether any extent is degraded that a version with this lineage can refer to.
+    pub fn has_degraded_in(&self, lineage: &Lineage) -> bool {
+        lineage.spans().map(ExtentSpan::ids).any(|ids| {
+            let first = ExtentId { number: ExtentNumber(0), ..ids.start };
+            self.degraded.range((ids.start, first)..).next().is_some_and(|(anchor, _)| ids.contains(anchor))
+        })
     }
 
     pub(super) fn is_degraded(&self, id: ExtentId) -> bool {
@@ -326,7 +337,12 @@ impl Repairs {
         repair.checked_after = self.rechecks.changes;
         self.degraded_bytes = self.degraded_bytes - repair.degraded_bytes + degraded_bytes;
         let was_whole = repair.degraded_bytes == 0;
-        self.degraded_count = self.degraded_count + usize::from(degraded_bytes > 0) - usize::from(!was_whole);
+        if let Some(anchor) =
+            std::mem::replace(&mut repair.anchor, (degraded_bytes > 0).then(|| anchor_of(id, extent)))
+        {
+            self.degraded.remove(&(anchor, id));
+        }
+        self.degraded.extend(repair.anchor.map(|anchor| (anchor, id)));
         if was_whole && degraded_bytes > 0 {
             (repair.failures, repair.not_before) = (0, env.cx.now);
             self.failing.remove(&id);
@@ -371,9 +387,9 @@ impl Repairs {
             return false;
         }
         self.set_moves(env, id, Moves::new());
-        let degraded_bytes = self.pending.remove(&id).map_or(0, |repair| repair.degraded_bytes);
-        self.degraded_bytes -= degraded_bytes;
-        self.degraded_count -= usize::from(degraded_bytes > 0);
+        let repair = self.pending.remove(&id).unwrap_or_default();
+        self.degraded_bytes -= repair.degraded_bytes;
+        repair.anchor.inspect(|&anchor| _ = self.degraded.remove(&(anchor, id)));
         for set in [&mut self.critical, &mut self.crowded, &mut self.unplaceable] {
             set.remove(&id);
         }

@@ -54,7 +54,7 @@ use policy_check::LongCheck;
 use rand::rngs::{SmallRng, StdRng};
 pub use recorders::RecorderEvent;
 use recovery::RecoveryState;
-use status::{Expiries, Ledger, SlowDisks, Spares};
+use status::{Expiries, Ledger, SlowDisks, SlowVolumes, Spares};
 use weir_core::compat::Gate;
 use weir_core::{MetadataVersion, Restoration, Term, VolumeId};
 use weir_host::{Instant, Outage};
@@ -147,6 +147,7 @@ pub struct ControllerState {
     growth: Option<Growth>,
     spares: Spares,
     slow_disks: SlowDisks,
+    slow_volumes: SlowVolumes,
     /// Why the failure domain is not the one that this controller was started with.
     failure_domain_warning: Option<Warning>,
 }
@@ -229,6 +230,7 @@ impl ControllerState {
             growth: records.growth,
             spares: Spares::default(),
             slow_disks: SlowDisks::default(),
+            slow_volumes: SlowVolumes::default(),
             failure_domain_warning,
         };
         state.rewrites.flushes.is_switched_on = Gate::<11>::open(state.cell.cluster_version()).is_ok();
@@ -262,6 +264,7 @@ impl ControllerState {
         self.trash.begin_tick();
         self.watch_nodes();
         self.watch_disk_latencies();
+        self.slow_volumes.tick(self.cx.now);
         self.watch_recorders();
         self.watch_saves();
         self.nodes.review_grace_period(&mut self.cx, &self.cell);

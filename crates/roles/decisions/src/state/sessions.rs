@@ -79,6 +79,9 @@ impl ControllerState {
                 if self.is_validated() {
                     self.volumes.pass_lost_revision(&mut self.cx, activity.volume, activity.revision);
                 }
+                if self.volumes[activity.volume].record.is_for_guests() {
+                    self.slow_volumes.note(activity.volume, &activity.usage);
+                }
                 self.volumes.note_activity(&mut self.cx, &mut self.sessions, activity);
             }
         }

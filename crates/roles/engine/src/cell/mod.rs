@@ -1,21 +1,19 @@
-//! One thread's client of one cell: its copy of the gateway's lease, each node's health, and what it has heard of
+//! One thread's client of one cell: its copy of the gateway's lease, its verdict on each node, and what it has heard of
 //! the cell's space.
 //!
 //! This module is the lowest layer of the gateway, and knows nothing of volumes.
 
 mod controllers;
 mod hedge_budget;
-mod late_nodes;
 mod latency;
 mod lease;
 mod node;
 mod nodes;
 mod reach;
-mod reference_probe;
-mod rtt;
 mod shared;
 mod unsaved_grants;
 mod wallet;
+mod yardstick;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -25,7 +23,7 @@ use std::time::Duration;
 pub use controllers::ControllerProxy;
 pub use latency::LatencyRecorder;
 pub use lease::Lease;
-pub use node::{Appending, HeatListener, Lane, Listening, Node};
+pub use node::{Appending, HeatListener, Lane, Listening, Node, Verdict};
 pub use nodes::Nodes;
 pub use shared::SharedCell;
 pub use wallet::{Account, Wish};
@@ -35,6 +33,7 @@ use weir_host::{Host, Instant, Signal};
 use weir_rpc::Call;
 use weir_wire::control::{Settings, Space, WriteAdmission};
 use weir_wire::types::{Answer, Counters};
+pub use yardstick::LATE_AFTER;
 
 /// A leader answers renewals more often than this, even when it has to find out that its recorders cannot save.
 const CONTROLLERS_AWAY_AFTER: Duration = Duration::from_millis(1600);

@@ -11,28 +11,23 @@ use futures::stream::FuturesUnordered;
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use weir_core::{Labels, NodeId, StoreId};
-use weir_host::{Host, Signal};
+use weir_host::Host;
 use weir_rpc::{Relays, Role};
 use weir_wire::control::NodeView;
 use weir_wire::node::Probe;
 use weir_wire::types::NodeState;
 use weir_wire::{Warning, warning};
 
-use super::Node;
 use super::hedge_budget::HedgeBudget;
-use super::late_nodes::LateNodes;
 use super::reach::Reach;
-use super::reference_probe::ReferenceProbe;
-use super::rtt::RttEstimator;
+use super::yardstick::Yardstick;
+use super::{Node, Verdict};
 
 /// Reads that are merely slow may add this share to the load, as requests to other pieces.
 const HEDGE_SHARE: f32 = 0.002;
 /// Reads that will probably miss flash may add this share, by asking two copies at once. Where many more miss,
 /// that could not save the p99.
 const IMMEDIATE_HEDGE_SHARE: f32 = 0.01;
-/// It is unlikely that more disks than this hang at once.
-const MOST_HUNG_DISKS: usize = 2;
-const STUCK_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 const RELAYS_TRIED: usize = 3;
 const IN_REACH_WITHIN: Duration = Duration::from_secs(1);
 
@@ -42,11 +37,7 @@ pub struct Nodes {
     known: RefCell<FxHashMap<NodeId, Rc<Node>>>,
     /// The addresses of the nodes that are up.
     possible_relays: Rc<RefCell<Vec<String>>>,
-    rtt: Rc<RttEstimator>,
-    reference: Rc<ReferenceProbe>,
-    /// This is raised when a node may have been ejected.
-    ejections: Rc<Signal>,
-    late_nodes: Rc<LateNodes>,
+    yardstick: Rc<Yardstick>,
     reach: Reach,
     pub hedges: HedgeBudget,
     pub immediate_hedges: HedgeBudget,
@@ -59,10 +50,7 @@ impl Nodes {
             here,
             known: RefCell::default(),
             possible_relays: Rc::default(),
-            rtt: Rc::default(),
-            reference: Rc::default(),
-            ejections: Rc::default(),
-            late_nodes: Rc::default(),
+            yardstick: Rc::new(Yardstick::new(host)),
             reach: Reach::default(),
             hedges: HedgeBudget::new(HEDGE_SHARE),
             immediate_hedges: HedgeBudget::new(IMMEDIATE_HEDGE_SHARE),
@@ -72,16 +60,8 @@ impl Nodes {
     /// Returns the node with this identifier. Calls to it fail until the controller's view includes it.
     pub fn get(&self, id: NodeId) -> Rc<Node> {
         let unknown = || {
-            let (rtt, reference) = (self.rtt.clone(), self.reference.clone());
-            let node = Rc::new(Node::new(
-                &self.host,
-                id,
-                rtt,
-                reference,
-                self.ejections.clone(),
-                self.late_nodes.clone(),
-            ));
-            self.reference.add(&node);
+            let node = Rc::new(Node::new(&self.host, id, self.yardstick.clone()));
+            self.yardstick.add(&node);
             node
         };
         self.known.borrow_mut().entry(id).or_insert_with(unknown).clone()
@@ -92,7 +72,7 @@ impl Nodes {
         self.possible_relays.replace(up.map(|view| view.address.clone()).collect());
         let relays = self.relays();
         views.into_iter().for_each(|view| self.get(view.id).update(store, view, &self.here, &relays));
-        self.ejections.raise();
+        self.yardstick.changed.raise();
     }
 
     /// Returns the relays with which to go around a dead link to a node or to another gateway.
@@ -120,9 +100,9 @@ impl Nodes {
     pub fn review_reach(&self, is_view_fresh: bool) {
         let known = self.known.borrow();
         let up = || known.values().filter(|node| node.is_up());
-        let times_heard = known.values().map(|node| node.times_heard_on_both_links()).sum();
-        let is_any_overdue = up().any(|node| node.has_late_read_probe() || node.is_unresponsive());
-        if self.reach.review(times_heard, is_any_overdue, is_view_fresh) && is_view_fresh {
+        let heard_at = known.values().map(|node| node.heard_at()).max().unwrap_or_default();
+        let is_any_overdue = up().any(|node| node.is_busy() || node.is_unresponsive());
+        if self.reach.review(heard_at, is_any_overdue, is_view_fresh) && is_view_fresh {
             up().for_each(|node| drop(node.call(&Probe::Read)));
         }
     }
@@ -158,7 +138,7 @@ impl Nodes {
         let newly_away = || -> Vec<NodeId> {
             self.known.borrow().values().filter(|node| node.announce_away()).map(|node| node.id).collect()
         };
-        self.ejections.until_some(|| Some(newly_away()).filter(|nodes| !nodes.is_empty())).await
+        self.yardstick.changed.until_some(|| Some(newly_away()).filter(|nodes| !nodes.is_empty())).await
     }
 
     /// Returns the nodes that have come back since the last call.
@@ -166,13 +146,20 @@ impl Nodes {
         self.known.borrow().values().filter(|node| node.announce_return()).map(|node| node.id).collect()
     }
 
-    /// Returns the nodes that new extents should not be on.
-    pub fn stalled(&self) -> Vec<NodeId> {
-        self.known.borrow().values().filter(|node| node.is_known_stalled(self)).map(|node| node.id).collect()
-    }
-
-    pub fn frozen(&self) -> Vec<NodeId> {
-        self.known.borrow().values().filter(|node| node.seems_frozen()).map(|node| node.id).collect()
+    /// Returns the nodes that new extents should not be on, and those to go around only if that costs no room. Late nodes are
+    /// among the first if there is `ample_room`. If many are behind, there is nowhere better to go.
+    pub fn to_avoid(&self, has_ample_room: bool) -> (Vec<NodeId>, Vec<NodeId>) {
+        let (mut avoided, mut lagging, most_keep_up) = (Vec::new(), Vec::new(), self.most_keep_up());
+        for node in self.known.borrow().values() {
+            match node.verdict(Probe::Append) {
+                Verdict::Away | Verdict::Silent => avoided.push(node.id),
+                Verdict::Late if has_ample_room => avoided.push(node.id),
+                Verdict::Late => lagging.push(node.id),
+                Verdict::Behind if most_keep_up => lagging.push(node.id),
+                Verdict::Behind | Verdict::Prompt => {}
+            }
+        }
+        (avoided, lagging)
     }
 
     /// Returns the nodes that keep answering later than the others.
@@ -180,53 +167,28 @@ impl Nodes {
         self.known.borrow().values().filter(|node| node.is_late()).map(|node| node.id).collect()
     }
 
-    /// Decides which nodes are late. It must be called once in each `period`. In an overload none is, since going round
-    /// it would only move its queue.
+    /// Decides which nodes are late. It must be called once in each `period`.
     pub fn review_lateness(&self, period: Duration) {
-        let nodes = Vec::from_iter(self.known.borrow().values().cloned());
-        match self.are_overloaded() {
-            true => nodes.iter().for_each(|node| node.forget_lags()),
-            false => self.late_nodes.review(&self.host, &nodes, period),
-        }
-    }
-
-    /// Returns the nodes that are behind with their appends, unless so many are that there is nowhere better to go.
-    pub fn lagging(&self) -> Vec<NodeId> {
-        let (now, most_keep_up) = (self.host.now(), self.most_keep_up());
-        self.known
-            .borrow()
-            .values()
-            .filter(|node| most_keep_up && node.is_lagging(now))
-            .map(|node| node.id)
-            .collect()
+        self.yardstick.review(period);
     }
 
     /// Whether most nodes keep up with their appends. If not, the cell is overloaded, and there is nowhere better to go.
     pub fn most_keep_up(&self) -> bool {
-        let (known, now) = (self.known.borrow(), self.host.now());
-        3 * known.values().filter(|node| node.is_up() && node.is_lagging(now)).count() <= known.len()
+        self.yardstick.most_keep_up()
     }
 
     /// Whether networks or processors are so full that many nodes are late even with probes of their reads.
     pub fn are_overloaded(&self) -> bool {
-        self.reference.is_panic_mode()
+        self.yardstick.is_overloaded()
     }
 
-    /// Whether reads are stuck at so many nodes that the cause must be long queues at their spindles.
-    pub fn have_long_queues(&self) -> bool {
-        let known = self.known.borrow();
-        let stuck = known.values().filter(|node| node.has_had_stuck_read_within(STUCK_REMEMBERED_FOR));
-        stuck.filter(|node| !node.is_ejected()).count() > MOST_HUNG_DISKS
+    /// Returns how long the queues at spindles may be, going by those of recent reads.
+    pub fn longest_queue(&self) -> Duration {
+        self.yardstick.longest_queue()
     }
 
-    /// Returns how long a copy may take over an append before its node is probed.
-    pub fn append_late_after(&self) -> Duration {
-        self.rtt.late_after()
-    }
-
-    pub fn note_append(&self, took: Duration) {
-        self.rtt.note_append(took);
-        self.late_nodes.note_use();
+    pub fn note_append(&self) {
+        self.yardstick.note_use();
     }
 
     pub fn note_read(&self) {
@@ -241,7 +203,7 @@ impl Nodes {
     /// Forgets all nodes, because we have left the cell. If we come back, we get to know them afresh.
     pub fn dismiss(&self) {
         self.known.take().values().for_each(|node| node.dismiss());
-        self.reference.dismiss();
+        self.yardstick.dismiss();
     }
 
     pub fn send_invalidations(&self) {

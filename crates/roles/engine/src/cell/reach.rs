@@ -2,12 +2,14 @@
 
 use std::cell::Cell;
 
+use weir_host::Instant;
+
 /// A controller takes less than this many seconds to miss nodes that are really down.
 const SILENT_REVIEWS: u32 = 3;
 
 #[derive(Default)]
 pub struct Reach {
-    times_heard: Cell<u64>,
+    heard_at: Cell<Instant>,
     silent_reviews: Cell<u32>,
 }
 
@@ -16,10 +18,10 @@ impl Reach {
         self.silent_reviews.get() >= SILENT_REVIEWS
     }
 
-    /// Call this once a second. `times_heard` is the sum for all nodes, which falls when a connection is replaced. Returns
+    /// Call this once a second. `heard_at` is the latest for all nodes, which falls when a connection is replaced. Returns
     /// whether the nodes are silent, in which case all should be asked.
-    pub fn review(&self, times_heard: u64, is_any_overdue: bool, is_view_fresh: bool) -> bool {
-        let is_silent = times_heard <= self.times_heard.replace(times_heard) && is_any_overdue;
+    pub fn review(&self, heard_at: Instant, is_any_overdue: bool, is_view_fresh: bool) -> bool {
+        let is_silent = heard_at <= self.heard_at.replace(heard_at) && is_any_overdue;
         self.silent_reviews
             .update(|count| if is_silent { count.saturating_add(is_view_fresh.into()) } else { 0 });
         is_silent

@@ -70,10 +70,8 @@ impl Extents {
         apart_from: Vec<NodeId>,
     ) -> Result<Placed, OpenError> {
         let (ownership, cell) = (&self.ownership, &self.ownership.cell);
-        avoid.extend(cell.nodes.stalled());
-        avoid.extend(cell.nodes.frozen());
-        let mut lagging = cell.nodes.lagging();
-        if ownership.has_ample_room() { &mut avoid } else { &mut lagging }.extend(cell.nodes.late());
+        let (failing, lagging) = cell.nodes.to_avoid(ownership.has_ample_room());
+        avoid.extend(failing);
         let (volume, epoch, number) = (ownership.info.id, ownership.epoch, self.take_number());
         if let Purpose::Cleaning { .. } | Purpose::CopyingOut = purpose {
             self.above_cleaners_outputs.set(self.next_number());
@@ -143,7 +141,7 @@ impl Extents {
     /// Asks for an output of a flush or a merge, which enters the table only with its commit.
     pub async fn open_output(&self, mut call: OpenOutput) -> Result<Result<Extent, NoOutput>, IoError> {
         let (cell, seen) = (&self.ownership.cell, self.ownership.cell.seen());
-        call.avoid.extend([cell.nodes.stalled(), cell.nodes.frozen()].concat());
+        call.avoid.extend(cell.nodes.to_avoid(false).0);
         let (space, extent) = match self.ownership.change(&call).await? {
             Opened::Extent { extent, space, metadata_version, .. } => {
                 cell.observe_version(metadata_version, seen);

@@ -11,7 +11,8 @@ use weir_wire::types::LEASE;
 
 use super::control::Opening;
 use super::{Extents, OpenError, Placed};
-use crate::cell::{Account, Wish};
+use crate::cell::{Account, Verdict, Wish};
+use weir_wire::node::Probe;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -29,10 +30,11 @@ impl Extents {
         let (ownership, nodes, number) = (&self.ownership, &self.ownership.cell.nodes, self.next_number());
         let dislike_of = |id| {
             let node = Some(nodes.get(id)).filter(|node| node.is_up() && !node.is_unresponsive())?;
-            Some(match () {
-                _ if avoid.contains(&id) || node.is_known_stalled(nodes) || node.seems_frozen() => 100,
-                _ if node.is_late() || node.is_lagging(ownership.host.now()) => 10,
-                _ => apart_from.contains(&id).into(),
+            Some(match node.verdict(Probe::Append) {
+                _ if avoid.contains(&id) => 100,
+                Verdict::Away | Verdict::Silent => 100,
+                Verdict::Late | Verdict::Behind => 10,
+                Verdict::Prompt => apart_from.contains(&id).into(),
             })
         };
         let wish = Wish {
@@ -44,13 +46,7 @@ impl Extents {
             dislike_of: &dislike_of,
         };
         if let Some(account) = self.account_for(&wish) {
-            return self
-                .draw(
-                    &account,
-                    &wish,
-                    [&avoid[..], &nodes.stalled(), &nodes.late(), &nodes.frozen()].concat(),
-                )
-                .await;
+            return self.draw(&account, &wish, [&avoid[..], &nodes.to_avoid(true).0].concat()).await;
         }
         let has_credit = async {
             while self.account_for(&wish).is_none() {
@@ -100,7 +96,7 @@ impl Extents {
             }
             if is_saved {
                 self.insert(&extent, host.now());
-                let lagging = self.ownership.cell.nodes.lagging();
+                let (_, lagging) = self.ownership.cell.nodes.to_avoid(true);
                 return Ok(Placed { extent, grade: Grade::NewBlocks, metadata_version, avoided, lagging });
             }
         }

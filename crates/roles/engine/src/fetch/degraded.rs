@@ -9,11 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, select};
 use weir_core::{Heat, Scheme};
-use weir_wire::node::Class;
+use weir_wire::node::{Class, Probe};
 use weir_wire::types::slow::Stage;
 
 use super::{ExtentReader, Failure, PieceRead};
-use crate::cell::Node;
 use crate::extents::{ExtentLayout, Location};
 use crate::stopwatch;
 
@@ -23,8 +22,6 @@ const MAX_HEDGED_TEMPLATE_SLOTS: u32 = 8;
 /// After this long, a node that is ejected is not waited for any more in this attempt.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 pub(super) const STUCK_AFTER: Duration = Duration::from_millis(400);
-/// While many spindles have long queues, a read is waited for this much longer before it counts as stuck.
-const LONGEST_QUEUE: Duration = Duration::from_secs(4);
 /// A cleaner's read goes last at a busy spindle, and may wait this long there. To decode it would only make four more.
 const BACKGROUND_QUEUE: Duration = Duration::from_secs(2);
 
@@ -48,15 +45,15 @@ impl ExtentReader {
         let cost = self.extent_for(first, piece_read)?.layout.scheme().data_pieces();
         let is_time = async {
             if self.may_hedge(first, piece_read) && self.nodes().hedges.spend(cost) {
-                piece_read.node.suspect();
+                piece_read.node.suspect(Probe::Read);
             } else {
                 let is_stuck = async {
                     if piece_read.read.class == Class::Background {
                         self.host().sleep(BACKGROUND_QUEUE).await;
                     }
-                    self.until_stuck(&piece_read.node).await;
+                    self.until_stuck().await;
                 };
-                select(pin!(piece_read.node.found_frozen_or_unresponsive()), pin!(is_stuck)).await;
+                select(pin!(piece_read.node.found_unresponsive()), pin!(is_stuck)).await;
             }
         };
         self.read_hedged(first, piece_read, direct, is_time).await
@@ -69,14 +66,12 @@ impl ExtentReader {
                 || !self.extents.is_template(first.extent()))
     }
 
-    /// One disk can hang while its node answers every probe, and a read that has waited this long for `node` is taken to
-    /// be on such a disk. That is not so while many nodes are slow, which more reads would only make worse.
-    pub(super) async fn until_stuck(&self, node: &Node) {
+    /// One disk can hang while its node answers every probe, and a read that waits far longer than others do is taken to be
+    /// on such a disk. That is not so while many nodes are slow, which more reads would only make worse.
+    pub(super) async fn until_stuck(&self) {
+        let began = self.host().now();
         self.host().sleep(STUCK_AFTER).await;
-        node.note_stuck_read();
-        let queued_until = self.host().now() + LONGEST_QUEUE;
-        let is_queued = || self.host().now() < queued_until && self.nodes().have_long_queues();
-        while self.nodes().are_overloaded() || is_queued() {
+        while self.nodes().are_overloaded() || self.host().now() - began < self.nodes().longest_queue() {
             self.host().sleep(STUCK_AFTER).await;
         }
     }
@@ -196,9 +191,7 @@ impl ExtentReader {
         cause: DegradedCause,
     ) -> Result<Bytes, Failure> {
         let mut peers = self.peers_of(&extent.layout, piece_read);
-        let is_unavailable = cause == DegradedCause::Unavailable
-            || piece_read.node.is_ejected()
-            || piece_read.node.seems_frozen();
+        let is_unavailable = cause == DegradedCause::Unavailable || piece_read.node.is_ejected();
         match extent.layout.scheme() {
             Scheme::Copies(_) => {
                 // A hedge must not leave a second copy on flash.

@@ -50,8 +50,8 @@ use squeezed::Numbering;
 use weir_core::slot::{Tag, are_intact, bytes_of};
 use weir_core::{BitmapShape, ExtentNumber, Geometry, Heat, Promotion, VolumeId};
 use weir_format::protection::Revealed;
-use weir_host::{Host, Instant};
-use weir_rpc::{Call, LinkError, Pending};
+use weir_host::{Backoff, Host, Instant};
+use weir_rpc::{Call, LinkError};
 use weir_wire::node::{Class, NodeError, Read, ReadTags};
 
 use crate::cell::{Lane, Node, Nodes};
@@ -65,6 +65,7 @@ pub const LATE_AFTER: Duration = Duration::from_millis(30);
 /// Long reads are cut up at multiples of this, so that each part lies in one unit of a stripe.
 pub const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
 
+const WHILE_BUSY: Backoff = Backoff { first: Duration::from_millis(20), longest: Duration::from_millis(320) };
 /// This is enough to be promoted, and the node counts the clones' reads from then on.
 const TEMPLATE_MAP_HEAT: Heat = Heat::of_reads(8);
 
@@ -152,16 +153,16 @@ impl PieceRead {
     ) -> impl Future<Output = Result<Bytes, Failure>> + use<> {
         let (node, read) = (self.node.clone(), self.read);
         if self.only_tags {
-            Either::Left(self.send(&ReadTags(read)).map(move |answer| match answer {
+            Either::Left(self.send(ReadTags(read)).map(move |answer| match answer {
                 Ok((Ok(tags), _)) if tags.len() == read.count as usize => Ok(tags.into_flattened().into()),
                 other => Err(failure_of(&node, other)),
             }))
         } else {
             let sent_at = (self.lane == Lane::Urgent).then(|| node.host().now());
-            Either::Right(self.send(&read).map(move |answer| match answer {
+            Either::Right(self.send(read).map(move |answer| match answer {
                 Ok((Ok(served), slots)) if are_good(&slots, read.count) => {
                     stopwatch::lap_for_read(node.host(), served);
-                    sent_at.inspect(|&sent_at| node.note_served(sent_at, served));
+                    node.note_served(sent_at, served);
                     Ok(slots)
                 }
                 other => Err(failure_of(&node, other)),
@@ -174,8 +175,22 @@ impl PieceRead {
         if self.read.class == Class::Client { self.node.is_read_around() } else { self.node.is_ejected() }
     }
 
-    fn send<C: Call>(&self, call: &C) -> Pending<C> {
-        self.node.call_in(self.lane, call)
+    /// A node whose queue is full is asked again, and so counts as late. To decode its piece would fill the others' too.
+    fn send<T, C: Call<Reply = Result<T, NodeError>>>(
+        &self,
+        call: C,
+    ) -> impl Future<Output = Result<(C::Reply, Bytes), LinkError>> + use<T, C> {
+        let (node, lane, mut pending) = (self.node.clone(), self.lane, self.node.call_in(self.lane, &call));
+        async move {
+            let mut refusals = 0;
+            loop {
+                match pending.await {
+                    Ok((Err(NodeError::Busy), _)) => node.host().sleep(WHILE_BUSY.after(refusals)).await,
+                    answer => return answer,
+                }
+                (pending, refusals) = (node.call_in(lane, &call), refusals + 1);
+            }
+        }
     }
 }
 

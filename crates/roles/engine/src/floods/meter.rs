@@ -8,8 +8,8 @@ use weir_host::Instant;
 
 use super::Report;
 
-/// A volume that keeps this much in flight on average is a flood. With less it can make no long queue, and a volume of
-/// small requests is then never held back, however busy it is or however far it has fallen behind.
+/// A volume that keeps this much in flight on average is a flood. With less it can make no long queue. What waits in the
+/// gateway or for a journal does not count, so a volume of small requests is not held back however far it has fallen behind.
 const FLOOD_BYTES_IN_FLIGHT: f64 = (4 << 20) as f64;
 /// A volume is quiet if the heaviest flood moves this many times as much.
 const FLOOD_PER_QUIET: f64 = 8.0;
@@ -30,11 +30,12 @@ pub struct Meter {
 #[derive(Clone, Copy, Default)]
 struct Period {
     network_bytes: u64,
-    /// The sum of each request's bytes times its latency.
+    /// The sum of each request's bytes times its time in flight.
     byte_seconds: f64,
     timed_requests: u32,
     delayed_requests: u32,
-    has_background: bool,
+    /// Whether the limit has held anything back.
+    was_held: bool,
 }
 
 impl Meter {
@@ -63,6 +64,7 @@ impl Meter {
             _ => self.next_start.get(),
         };
         self.next_start.set(start + Duration::from_secs_f64(network_bytes as f64 / bytes_per_second));
+        self.period.update(|period| Period { was_held: period.was_held || start > now, ..period });
         start
     }
 
@@ -70,28 +72,24 @@ impl Meter {
         let is_timed = bytes <= MAX_TIMED_BYTES;
         self.period.update(|period| Period {
             network_bytes: period.network_bytes + network_bytes,
-            byte_seconds: period.byte_seconds + bytes as f64 * took.as_secs_f64(),
+            byte_seconds: period.byte_seconds + bytes.max(network_bytes) as f64 * took.as_secs_f64(),
             timed_requests: period.timed_requests + u32::from(is_timed),
             delayed_requests: period.delayed_requests + u32::from(is_timed && was_delayed),
             ..period
         });
     }
 
-    /// Counts what a flush or a merge has moved while the volume was limited.
+    /// Counts what a flush or a merge has moved.
     pub fn count_background(&self, network_bytes: u64) {
-        self.period.update(|period| Period {
-            network_bytes: period.network_bytes + network_bytes,
-            has_background: true,
-            ..period
-        });
+        self.period.update(|period| Period { network_bytes: period.network_bytes + network_bytes, ..period });
     }
 
     pub(super) fn take_report(&self, heaviest_rate: f64, now: Instant) -> Report {
         let (period, elapsed) = (self.period.take(), now - self.since.replace(now));
         let seconds = elapsed.max(Duration::from_millis(1)).as_secs_f64();
         let rate = period.network_bytes as f64 / seconds;
-        // A flood's writes may wait for its flush for a whole period, and that must not free the flush of the limit.
-        self.is_flood.set(period.byte_seconds / seconds >= FLOOD_BYTES_IN_FLIGHT || period.has_background);
+        // The limit keeps little in flight, and that must not free the flood of it.
+        self.is_flood.set(period.byte_seconds / seconds >= FLOOD_BYTES_IN_FLIGHT || period.was_held);
         match self.is_flood.get() {
             true => Report { floods: 1, total_rate: rate, heaviest_rate: rate, ..Report::default() },
             false if rate * FLOOD_PER_QUIET < heaviest_rate => Report {

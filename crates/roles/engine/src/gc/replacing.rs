@@ -190,8 +190,8 @@ impl Replacer {
         let host = &self.ownership.host;
         if self.meter.is_limited() {
             host.sleep_until(self.meter.take_turn(bytes, host.now())).await;
-            self.meter.count_background(bytes);
         }
+        self.meter.count_background(bytes);
     }
 
     /// Tries a read a few times, and then holds its source.

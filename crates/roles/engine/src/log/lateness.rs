@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use weir_core::NodeId;
 
-/// A node that seems frozen is waited for this long, so that a machine may pause for 50 ms and lose no log.
-pub const FROZEN_WAITED_FOR: Duration = Duration::from_millis(55);
+use crate::cell::Verdict;
+
 /// A node that is working through a backlog is waited for this long.
 const BACKLOG_WAITED_FOR: Duration = Duration::from_millis(700);
 /// A queue in the network is waited for this long.
@@ -20,28 +20,15 @@ const PREPARE_TO_LEAVE_AFTER: Duration = Duration::from_millis(150);
 #[derive(Clone, Copy, Debug)]
 pub struct Straggler {
     pub node: NodeId,
-    pub cause: Cause,
+    pub verdict: Verdict,
+    /// Whether its probes of reads wait too, which points to a queue in the network.
+    pub is_busy: bool,
     /// Whether another extent is likely to be placed without it.
     pub can_be_avoided: bool,
 }
 
-/// Why a node is late, as far as its probes tell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cause {
-    /// The node has failed a probe that others passed, or cannot be reached.
-    Unresponsive,
-    /// Nothing at all has come from the node since it was probed, while another node has answered.
-    SeemsFrozen,
-    /// The node's read probes are late too, but so are those of other nodes.
-    Network,
-    /// The node has acknowledged no append for a long time, while most nodes keep up.
-    StalledJournal,
-    /// The node is busy, or has not been probed yet.
-    Backlog,
-}
-
 #[derive(Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum Action {
     Wait,
     /// Open an extent without these nodes, and go on waiting. The controller and its store are then off the path of a
     /// move. If the nodes answer after all, that extent is simply the next.
@@ -60,28 +47,27 @@ pub struct Lateness {
 }
 
 impl Lateness {
-    pub fn judge(&self, stragglers: &[Straggler]) -> Verdict {
+    pub fn judge(&self, stragglers: &[Straggler]) -> Action {
         let nodes_where = |holds: &dyn Fn(&Straggler) -> bool| {
             let nodes: Vec<NodeId> = stragglers.iter().filter(|it| holds(it)).map(|it| it.node).collect();
             Some(nodes).filter(|nodes| !nodes.is_empty())
         };
         let may_be_given_up = |straggler: &Straggler| {
             straggler.can_be_avoided
-                && (straggler.cause == Cause::SeemsFrozen
+                && (straggler.verdict == Verdict::Silent
                     || (self.waited >= PREPARE_TO_LEAVE_AFTER && !self.is_every_copy_late))
         };
         match nodes_where(&|straggler| self.waited >= self.limit_for(straggler) * self.timeout_factor) {
-            Some(failed_nodes) => Verdict::Leave(failed_nodes),
-            None => nodes_where(&may_be_given_up).map_or(Verdict::Wait, Verdict::PrepareToLeave),
+            Some(failed_nodes) => Action::Leave(failed_nodes),
+            None => nodes_where(&may_be_given_up).map_or(Action::Wait, Action::PrepareToLeave),
         }
     }
 
     fn limit_for(&self, straggler: &Straggler) -> Duration {
-        match (straggler.cause, straggler.can_be_avoided) {
-            (Cause::Unresponsive | Cause::StalledJournal, true) => Duration::ZERO,
-            (Cause::SeemsFrozen, true) => FROZEN_WAITED_FOR,
-            (Cause::Network, _) => NETWORK_WAITED_FOR,
-            (Cause::Backlog, _) if self.is_overloaded && self.is_every_copy_late => NETWORK_WAITED_FOR,
+        match straggler.verdict {
+            Verdict::Away if straggler.can_be_avoided => Duration::ZERO,
+            Verdict::Away | Verdict::Silent => BACKLOG_WAITED_FOR,
+            _ if straggler.is_busy || (self.is_overloaded && self.is_every_copy_late) => NETWORK_WAITED_FOR,
             _ => BACKLOG_WAITED_FOR,
         }
     }
@@ -93,29 +79,29 @@ mod tests {
 
     const NODE: NodeId = NodeId(7);
 
-    fn verdict(cause: Cause, can_be_avoided: bool, waited_ms: u64) -> Verdict {
+    fn action(verdict: Verdict, is_busy: bool, can_be_avoided: bool, waited_ms: u64) -> Action {
         let waited = Duration::from_millis(waited_ms);
         Lateness { waited, timeout_factor: 1, is_every_copy_late: false, is_overloaded: false }
-            .judge(&[Straggler { node: NODE, cause, can_be_avoided }])
+            .judge(&[Straggler { node: NODE, verdict, is_busy, can_be_avoided }])
     }
 
     #[test]
-    fn a_replacement_is_opened_as_soon_as_a_node_seems_frozen_and_used_only_after_50_ms() {
-        assert_eq!(verdict(Cause::Backlog, true, 50), Verdict::Wait);
-        assert_eq!(verdict(Cause::SeemsFrozen, true, 50), Verdict::PrepareToLeave(vec![NODE]));
-        assert_eq!(verdict(Cause::SeemsFrozen, true, 55), Verdict::Leave(vec![NODE]));
+    fn a_replacement_is_opened_as_soon_as_a_node_is_silent_and_used_only_once_that_is_away() {
+        assert_eq!(action(Verdict::Prompt, false, true, 50), Action::Wait);
+        assert_eq!(action(Verdict::Silent, false, true, 50), Action::PrepareToLeave(vec![NODE]));
+        assert_eq!(action(Verdict::Away, false, true, 55), Action::Leave(vec![NODE]));
     }
 
     #[test]
     fn a_queue_in_the_network_is_waited_for_longer_than_a_backlog_at_the_node() {
-        assert_eq!(verdict(Cause::Backlog, true, 700), Verdict::Leave(vec![NODE]));
-        assert_eq!(verdict(Cause::Network, true, 700), Verdict::PrepareToLeave(vec![NODE]));
-        assert_eq!(verdict(Cause::Network, true, 3000), Verdict::Leave(vec![NODE]));
+        assert_eq!(action(Verdict::Behind, false, true, 700), Action::Leave(vec![NODE]));
+        assert_eq!(action(Verdict::Behind, true, true, 700), Action::PrepareToLeave(vec![NODE]));
+        assert_eq!(action(Verdict::Behind, true, true, 3000), Action::Leave(vec![NODE]));
     }
 
     #[test]
     fn a_node_that_the_next_extent_would_be_on_too_is_not_left_in_haste() {
-        assert_eq!(verdict(Cause::Unresponsive, false, 600), Verdict::Wait);
-        assert_eq!(verdict(Cause::Unresponsive, true, 20), Verdict::Leave(vec![NODE]));
+        assert_eq!(action(Verdict::Away, false, false, 600), Action::Wait);
+        assert_eq!(action(Verdict::Away, false, true, 20), Action::Leave(vec![NODE]));
     }
 }

@@ -27,7 +27,7 @@ pub trait Copies {
     fn nodes(&self) -> impl Iterator<Item = NodeId>;
 
     /// Whether more appends would only lengthen the queue at one of them.
-    fn is_window_full(&self, now: Instant) -> bool;
+    fn is_window_full(&self) -> bool;
 }
 
 pub struct OpenExtent<C> {

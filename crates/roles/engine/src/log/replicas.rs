@@ -21,7 +21,7 @@ use super::OpenCopy;
 use super::open_extent::{Copies, OpenExtent};
 use super::patience::Patience;
 use super::state::{MAX_SHARED_APPEND_SLOTS, Sent};
-use crate::cell::{Appending, Lane, Node, Nodes};
+use crate::cell::{Appending, Lane, Node, Nodes, Verdict};
 use crate::extents::Placed;
 
 /// The controller may have placed an extent by newer knowledge than our view of the nodes has.
@@ -46,8 +46,8 @@ impl Copies for Replicas {
         self.copies.iter().map(|copy| copy.node.id)
     }
 
-    fn is_window_full(&self, now: Instant) -> bool {
-        self.copies.iter().any(|copy| copy.node.is_window_full(now))
+    fn is_window_full(&self) -> bool {
+        self.copies.iter().any(|copy| copy.node.is_window_full())
     }
 }
 
@@ -98,24 +98,31 @@ impl OpenExtent<Replicas> {
     }
 
     /// Whether the log would do better in another extent, even if it has to wait for one.
-    pub fn is_unhealthy(&self, nodes: &Nodes, now: Instant) -> bool {
+    pub fn is_unhealthy(&self, now: Instant) -> bool {
         let view_is_newer = now - self.opened_at > VIEW_LAG;
         self.copies.copies.iter().any(|OpenCopy { node, incarnation, .. }| {
-            (self.could_avoid(node.id) && node.is_known_stalled(nodes))
-                || (node.is_late() && self.could_avoid_for_free(node.id))
-                || (view_is_newer && !node.takes_appends_as(*incarnation))
+            let is_better_left = match node.verdict(Probe::Append) {
+                Verdict::Away => self.could_avoid(node.id),
+                Verdict::Late => self.could_avoid_for_free(node.id),
+                _ => false,
+            };
+            is_better_left || (view_is_newer && !node.takes_appends_as(*incarnation))
         })
     }
 
     /// Whether a node is behind with its appends, and others would do better.
-    pub fn has_lagging_copy(&self, nodes: &Nodes, now: Instant) -> bool {
-        let lags =
-            |OpenCopy { node, .. }: &OpenCopy| node.is_lagging(now) && self.could_avoid_for_free(node.id);
+    pub fn has_lagging_copy(&self, nodes: &Nodes) -> bool {
+        let lags = |OpenCopy { node, .. }: &OpenCopy| {
+            node.verdict(Probe::Append) == Verdict::Behind && self.could_avoid_for_free(node.id)
+        };
         self.copies.copies.iter().any(lags) && nodes.most_keep_up()
     }
 
-    pub fn has_frozen_copy(&self) -> bool {
-        self.copies.copies.iter().any(|copy| copy.node.seems_frozen() && self.could_avoid(copy.node.id))
+    pub fn has_silent_copy(&self) -> bool {
+        self.copies
+            .copies
+            .iter()
+            .any(|copy| copy.node.verdict(Probe::Append) == Verdict::Silent && self.could_avoid(copy.node.id))
     }
 
     /// Sends consecutive entries as one append. A large one is first signed on another thread. It leaves only when its

@@ -28,6 +28,9 @@ const MIN_WINDOW_SLOTS: u32 = 8;
 const WINDOW_SLOTS_AFTER_FAILURE: u32 = 32;
 /// It grows again by each append that has spent less than this on the network, which is far from being late.
 const PROMPT: Duration = Duration::from_millis(200);
+/// It shrinks while appends queue for longer than this. Records that have been sent cannot be dropped when their client
+/// leaves, and a longer queue carries no more.
+const LONGEST_QUEUE: Duration = Duration::from_millis(50);
 
 /// Consecutive records that have been given their place in the log.
 pub struct Sent {
@@ -66,6 +69,8 @@ pub struct LogState<C> {
     unacknowledged_slots: u32,
     /// No more slots than this may be unacknowledged.
     window_slots: u32,
+    /// How long an append takes that waits behind no other of this log.
+    unqueued_time: Duration,
     /// When records were last acknowledged.
     progressed_at: Instant,
     /// How many times appends have been abandoned since the last acknowledgement.
@@ -87,6 +92,7 @@ impl<C> Default for LogState<C> {
             in_flight: VecDeque::new(),
             unacknowledged_slots: 0,
             window_slots: WINDOW_SLOTS,
+            unqueued_time: Duration::MAX,
             progressed_at: Instant::default(),
             failures: 0,
             refusals: 0,
@@ -199,7 +205,7 @@ impl<C: Copies> LogState<C> {
     ) -> Option<&Sent> {
         let (entry, index) = loop {
             let current = self.extents.iter().position(|extent| extent.room() > 0);
-            let destination = current.map(|index| self.destination(index, queue, now));
+            let destination = current.map(|index| self.destination(index, queue));
             match queue.next(destination, write_admission).zip(current) {
                 Some(next) => break next,
                 None if self.make_way(queue, write_admission) => {}
@@ -228,9 +234,9 @@ impl<C: Copies> LogState<C> {
         }
     }
 
-    fn destination(&mut self, index: usize, queue: &Queue, now: Instant) -> Destination {
+    fn destination(&mut self, index: usize, queue: &Queue) -> Destination {
         let (extent, unacknowledged) = (&mut self.extents[index], self.unacknowledged_slots);
-        let most = match extent.copies.is_window_full(now) {
+        let most = match extent.copies.is_window_full() {
             // More than this may have been sent before the node's window filled.
             true => MIN_WINDOW_SLOTS.saturating_sub(unacknowledged),
             false if self.window_slots < WINDOW_SLOTS => {
@@ -259,8 +265,15 @@ impl<C: Copies> LogState<C> {
     /// Acknowledges the oldest entry in flight, which every copy must have by now. The slowest node took `at_node` over it.
     pub fn acknowledge(&mut self, now: Instant, at_node: Duration) -> Acknowledgement {
         let sent = self.in_flight.pop_front().expect("only an append in flight is answered");
-        if (now - sent.sent_at).saturating_sub(at_node) < PROMPT {
-            self.window_slots = WINDOW_SLOTS.min(self.window_slots + sent.entry.count());
+        let (took, count) = (now - sent.sent_at, sent.entry.count());
+        let has_not_queued = self.window_slots == WINDOW_SLOTS_AFTER_FAILURE
+            || sent.sent_at >= self.progressed_at && self.in_flight.is_empty();
+        self.unqueued_time = if has_not_queued { took } else { took.min(self.unqueued_time) };
+        if took > 2 * self.unqueued_time + LONGEST_QUEUE {
+            self.window_slots =
+                WINDOW_SLOTS_AFTER_FAILURE.max(self.window_slots.saturating_sub(count.div_ceil(2)));
+        } else if took.saturating_sub(at_node) < PROMPT {
+            self.window_slots = WINDOW_SLOTS.min(self.window_slots + count);
         }
         let index = self.index_of(&sent);
         self.extents[index].acknowledge(sent.entry.count());
@@ -329,7 +342,7 @@ mod tests {
             self.map(NodeId).into_iter()
         }
 
-        fn is_window_full(&self, _: Instant) -> bool {
+        fn is_window_full(&self) -> bool {
             false
         }
     }
@@ -386,7 +399,7 @@ mod tests {
             std::iter::empty()
         }
 
-        fn is_window_full(&self, _: Instant) -> bool {
+        fn is_window_full(&self) -> bool {
             self.sent_slots >= 64
         }
     }

@@ -7,15 +7,11 @@ use std::cell::{Cell, Ref, RefCell};
 use std::time::Duration;
 
 use weir_core::Policy;
-use weir_host::{Host, Instant, Signal};
+use weir_host::{Instant, Signal};
 use weir_wire::types::usage::Caps;
 use weir_wire::types::{Keeping, VolumeInfo};
 
 use super::bucket::Bucket;
-use crate::wait_queue::WaitQueue;
-
-/// A request that waits for a cap looks this often whether it is still wanted.
-const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct VolumeLimits {
@@ -23,10 +19,9 @@ pub struct VolumeLimits {
     learnt_at: Cell<Instant>,
     may_have_been_lost: Cell<bool>,
     caps: Cell<Caps>,
-    changed: Signal,
+    pub(crate) changed: Signal,
     /// The first bucket is for requests, and the second for bytes.
     buckets: Cell<[Bucket; 2]>,
-    queue: WaitQueue,
 }
 
 impl VolumeLimits {
@@ -103,49 +98,23 @@ impl VolumeLimits {
         self.info().is_deleted
     }
 
-    /// Whether requests must go through [`Self::admit`]. After a cap is lifted they do until the queue is empty.
     pub fn is_capped(&self) -> bool {
-        self.caps.get().limit_anything() || !self.queue.is_empty()
+        self.caps.get().limit_anything()
     }
 
-    /// Waits until the caps allow `ops` requests of `bytes` in all, or that is no longer wanted. Returns whether it waited.
-    pub async fn admit(&self, host: &Host, ops: u64, bytes: u64, is_wanted: impl Fn() -> bool) -> bool {
-        let is_behind_others = !self.queue.is_empty();
-        self.queue.go_through(self.pay(host, ops, bytes, is_wanted)).await || is_behind_others
-    }
-
-    /// A request waits for its own tokens. A debt would stay behind when the volume moved to another gateway.
-    async fn pay(&self, host: &Host, ops: u64, bytes: u64, is_wanted: impl Fn() -> bool) -> bool {
-        let has_waited = self.wait_out_debt(host, &is_wanted).await;
-        let (now, caps, [for_ops, for_bytes]) = (host.now(), self.caps.get(), self.buckets.get());
-        self.buckets.set([
-            for_ops.drawn(now, ops, caps.ops_per_second),
-            for_bytes.drawn(now, bytes, caps.bytes_per_second),
-        ]);
-        // A request that is given up costs nothing.
-        let mut is_paid = scopeguard::guard(false, |is_paid| {
-            if !is_paid && self.caps.get() == caps {
-                self.buckets.set([for_ops, for_bytes]);
-            }
-        });
-        let has_waited = self.wait_out_debt(host, &is_wanted).await || has_waited;
-        *is_paid = is_wanted();
-        has_waited
-    }
-
-    async fn wait_out_debt(&self, host: &Host, is_wanted: impl Fn() -> bool) -> bool {
-        let mut has_waited = false;
-        while is_wanted() {
-            let (caps, [for_ops, for_bytes]) = (self.caps.get(), self.buckets.get());
-            let pause =
-                for_ops.pause(host.now(), self.burst()).max(for_bytes.pause(host.now(), self.burst()));
-            if pause.is_zero() {
-                break;
-            }
-            has_waited = true;
-            let _ = host.timeout(pause.min(LOOK_AGAIN), self.changed.until(|| self.caps.get() != caps)).await;
+    /// Returns when the caps allow so many requests and bytes, which have been next in line `since` then. They are charged
+    /// only if that is `now`. So a request that is given up costs nothing, and no debt stays behind when the volume moves.
+    pub fn try_to_pay(&self, (ops, bytes): (u64, u64), since: Instant, now: Instant) -> Instant {
+        let (caps, [for_ops, for_bytes]) = (self.caps.get(), self.buckets.get());
+        let drawn = [
+            for_ops.drawn(since, ops, caps.ops_per_second),
+            for_bytes.drawn(since, bytes, caps.bytes_per_second),
+        ];
+        let pause = drawn[0].pause(now, self.burst()).max(drawn[1].pause(now, self.burst()));
+        if pause.is_zero() {
+            self.buckets.set(drawn);
         }
-        has_waited
+        now + pause
     }
 
     /// Call this when the volume is granted, since its last owner may have used all but the time for which it has `rested`.

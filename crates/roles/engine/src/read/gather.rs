@@ -138,6 +138,7 @@ impl Reader {
         let mut checked = pin!(async {
             let Ok((Ok(served), stored)) = reply.await else { return None };
             stopwatch::lap_for_read(host, served);
+            node.note_served(None, served);
             let bytes = stored.len().max(wanted.iter().map(|it| it.span.decompressed_bytes()).sum());
             let wanted = wanted.clone();
             let check = move || blocks_in(&stored, slots, &wanted).map(|blocks| Gathered { stored, blocks });
@@ -145,7 +146,7 @@ impl Reader {
         });
         let mut answered = host.timeout(LATE_AFTER, &mut checked).await.ok();
         if answered.is_none() && !patience.is_zero() {
-            let has_stopped = Box::pin(node.found_frozen_or_unresponsive());
+            let has_stopped = Box::pin(node.found_unresponsive());
             if let Ok(Either::Left((all, _))) =
                 host.timeout(patience, select(&mut checked, has_stopped)).await
             {

@@ -3,6 +3,7 @@
 //! A volume puts together a log, a map, a reader and a keeper, and passes on what each has to say to the
 //! others. Its life begins in [`recover`] and ends in [`leave`]. Every read and write starts in [`request`].
 
+mod admission;
 mod backpressure;
 mod block_status;
 mod fill_out;
@@ -13,6 +14,7 @@ mod outline;
 mod partial_budget;
 mod range_locks;
 mod read_summary;
+mod read_window;
 mod recover;
 mod repeats;
 mod replay;
@@ -31,6 +33,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use admission::Admission;
 use backpressure::Backpressure;
 pub use last_writers::LastWriters;
 use partial_budget::PartialBudget;
@@ -39,6 +42,7 @@ use repeats::ReplayedWrites;
 pub use request::{ExecuteError, Reply, Request};
 use stats::IoStats;
 use weir_cache::volume::ReadCounts;
+use weir_core::compat::Added;
 use weir_core::{CellId, ExtentNumber, SessionId, VolumeId};
 pub use weir_format::runs::Rectangle;
 use weir_host::{Host, Instant, Signal};
@@ -130,6 +134,7 @@ pub struct Volume {
     cutter: Cutter,
     scheduler: Rc<Scheduler>,
 
+    admission: Admission,
     backpressure: Backpressure,
     pub write_serializer: WriteSerializer,
     replayed: RefCell<ReplayedWrites>,
@@ -231,6 +236,7 @@ impl Volume {
                 checkpointer.clone(),
                 scheduler.clone(),
             ),
+            admission: Admission::default(),
             backpressure: Backpressure::default(),
             write_serializer: WriteSerializer::new(last_writers),
             replayed: RefCell::default(),
@@ -308,8 +314,10 @@ impl Volume {
     pub fn activity(&self, elapsed: Duration) -> Option<Activity> {
         let ownership = &self.ownership;
         // The leader passes a lost revision only once it has heard of it.
-        let usage =
+        let mut usage =
             self.stats.take(elapsed).or(ownership.limits.may_have_been_lost().then(Default::default))?;
+        let (hold, version) = (self.admission.take_chief_hold(), ownership.cell.settings().cluster_version);
+        usage.held_by = hold.map(|hold| Added::if_switched_on(version, hold)).unwrap_or_default();
         Some(Activity { volume: ownership.info.id, revision: ownership.limits.revision(), usage })
     }
 
@@ -344,6 +352,7 @@ impl Volume {
     /// Does what is due through the passing of time alone. It is called a few times a second.
     pub fn tick(self: &Rc<Self>) {
         self.ownership.recent_requests.decay(self.ownership.host.now());
+        self.admission.reads.tick();
         self.reader.expire_read_ahead();
         self.reader.keep_up_flash();
         let superseded = self.map.borrow_mut().take_superseded();

@@ -67,7 +67,7 @@ pub async fn recover_and_serve(
     // An owner that hands over in good order seals its log. Its clients have not waited long, and have little to catch up on.
     let follows_a_failure =
         grant.extents.iter().any(|extent| matches!(extent.state, ExtentState::Open { .. }));
-    volume.backpressure.awaits_first_write.set(follows_a_failure);
+    volume.admission.awaits_first_write.set(follows_a_failure);
     let recovery = recover(&volume, grant, warm);
     let recovered = match follows_a_failure {
         true => volume.scheduler.run_first(Class::Recovery, recovery).await,

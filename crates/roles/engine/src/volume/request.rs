@@ -1,4 +1,4 @@
-//! The path of a request through a volume. It waits for recovery and for the caps, is carried out, and then waits
+//! The path of a request through a volume. It is [admitted](super::admission), is carried out, and then waits
 //! for the lease.
 //!
 //! Nothing is answered without checking the lease. Nodes let anyone read sealed extents, so only that check stops an
@@ -10,14 +10,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::{RwLockReadGuard, SemaphorePermit};
 use weir_format::protection::Plain;
 use weir_host::Instant;
 use weir_wire::forward::outline::Source;
 use weir_wire::forward::{Operation, Payment, Span, Writer};
 use weir_wire::types::slow::{SLOW, Stage};
+use weir_wire::types::usage::Hold;
 
 use super::Volume;
+use super::admission::Charge;
 use super::range_locks::RangeLock;
 use super::write_serializer::NotQueued;
 use crate::blocks::{Parts, cut_at_multiples};
@@ -25,7 +26,6 @@ use crate::caller::Caller;
 use crate::error::IoError;
 use crate::extents::Location;
 use crate::floods::Meter;
-use crate::ownership::Phase;
 use crate::scheduler::Class;
 use crate::stopwatch;
 
@@ -53,22 +53,6 @@ impl Request {
 
 fn parts_of_zeroing(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     cut_at_multiples(range, Plain::MAX_ZEROS as u64)
-}
-
-/// What is charged to the volume's caps and limits.
-#[derive(Clone, Copy)]
-pub(super) struct Charge {
-    pub operation: Operation,
-    pub requests: u64,
-    pub bytes: u64,
-}
-
-/// What a request keeps from when it may begin until it has been carried out.
-#[derive(Default)]
-pub(super) struct Passage<'a> {
-    pub capped_for: Duration,
-    _early: Option<RwLockReadGuard<'a, ()>>,
-    _beside_recoveries: Option<SemaphorePermit<'a>>,
 }
 
 pub enum Reply {
@@ -164,11 +148,11 @@ impl Volume {
         let arrived = self.ownership.host.now();
         let work = pin!(self.run_request(request, caller, arrived));
         let running = stopwatch::time(arrived, work);
-        if !request.operation.writes() || !self.backpressure.awaits_first_write.get() {
+        if !request.operation.writes() || !self.admission.awaits_first_write.get() {
             return running.await;
         }
         let outcome = Box::pin(self.scheduler.run_first(Class::Recovery, running)).await;
-        self.backpressure.awaits_first_write.set(false);
+        self.admission.awaits_first_write.set(false);
         outcome
     }
 
@@ -204,41 +188,6 @@ impl Volume {
         stopwatch::time(arrived, work).await
     }
 
-    /// Whether a request might have to [wait](Self::wait_to_pass) before it begins.
-    fn hinders(&self, operation: Operation) -> bool {
-        self.ownership.phase() != Phase::Serving
-            || self.is_yielding()
-            || self.ownership.limits.is_capped()
-            || self.is_flood_limited()
-            || (operation.writes() && (self.holds_writes_back() || self.is_paced_by_cleaner()))
-    }
-
-    /// Returns once a request may begin.
-    pub(super) async fn pass(&self, charge: Charge, caller: &dyn Caller) -> Result<Passage<'_>, IoError> {
-        match self.hinders(charge.operation) {
-            true => Box::pin(self.wait_to_pass(charge, caller)).await,
-            false => Ok(Passage::default()),
-        }
-    }
-
-    async fn wait_to_pass(&self, charge: Charge, caller: &dyn Caller) -> Result<Passage<'_>, IoError> {
-        let (host, mut passage) = (&self.ownership.host, Passage::default());
-        if self.ownership.is_recovering() {
-            passage._early = self.ownership.early_requests.try_read().ok();
-            caller.while_waiting(host, pin!(self.ownership.wait_for_recovery())).await??;
-            caller.check_waiting()?;
-        }
-        if self.is_yielding() {
-            passage._beside_recoveries = caller.while_waiting(host, pin!(self.yield_to_recoveries())).await?;
-        }
-        if self.ownership.limits.is_capped() && charge.requests > 0 {
-            passage.capped_for = self.wait_for_caps(charge.requests, charge.bytes, caller).await?;
-        }
-        let network_bytes = self.network_bytes(charge.operation, charge.bytes);
-        self.wait_out_backpressure(charge.operation, network_bytes, caller).await?;
-        Ok(passage)
-    }
-
     pub(super) fn note_request(&self, bytes: u32, arrived: Instant) {
         self.used_at.set(arrived);
         self.ownership.recent_requests.note(bytes);
@@ -260,10 +209,18 @@ impl Volume {
         capped_for: Duration,
     ) {
         let now = self.ownership.cell.latency.last_reading();
-        let was_delayed = now - arrived >= Meter::DELAYED_AFTER
-            && stopwatch::has_been_in_network_for(Meter::DELAYED_AFTER, now);
-        self.meter.count(bytes, self.network_bytes(operation, bytes), now - arrived, was_delayed);
+        self.count_traffic(operation, bytes, now - arrived, now);
         self.count_latency(operation == Operation::Read, bytes, arrived, capped_for);
+    }
+
+    fn count_traffic(&self, operation: Operation, bytes: u64, took: Duration, now: Instant) {
+        let (mut on_the_way, mut was_delayed) = (took, false);
+        if took >= Meter::DELAYED_AFTER {
+            let time_in = |stage| stopwatch::time_in(stage, now);
+            on_the_way = took.saturating_sub(time_in(Stage::Queue) + time_in(Stage::Flash));
+            was_delayed = time_in(Stage::Network) >= Meter::DELAYED_AFTER;
+        }
+        self.meter.count(bytes, self.network_bytes(operation, bytes), on_the_way, was_delayed);
     }
 
     fn count_latency(&self, is_read: bool, bytes: u64, arrived: Instant, capped_for: Duration) {
@@ -288,7 +245,8 @@ impl Volume {
         arrived: Instant,
     ) -> Result<Reply, IoError> {
         if let Payment::Only { bytes } = request.payment {
-            return Box::pin(self.wait_for_caps(1, bytes.into(), &*caller)).await.map(|_| Reply::Done);
+            let charge = Charge { operation: request.operation, bytes: 0, capped: Some((1, bytes.into())) };
+            return Box::pin(self.wait_in_line(Hold::Cap, charge, &*caller)).await.map(|_| Reply::Done);
         }
         // Block status is not a guest's I/O, and is left out of the figures.
         let moved_bytes = match request.operation {
@@ -300,13 +258,10 @@ impl Volume {
             request.operation == Operation::Zero && parts_of_zeroing(request.range()).count() > 1;
         // Its parts pay for their bytes as they go. A debt for gigabytes would stop the volume long after it had ended.
         let paid_bytes = if is_long_zeroing { 0 } else { moved_bytes.unwrap_or(0) };
-        let charge = Charge {
-            operation: request.operation,
-            requests: u64::from(!request.is_probe() && request.payment == Payment::Due),
-            bytes: paid_bytes,
-        };
+        let capped = (!request.is_probe() && request.payment == Payment::Due).then_some((1, paid_bytes));
+        let charge = Charge { operation: request.operation, bytes: paid_bytes, capped };
         let is_capped = self.ownership.limits.is_capped();
-        let passage = self.pass(charge, &*caller).await?;
+        let passage = self.admit(charge, &*caller).await?;
         self.note_request(request.bytes, arrived);
         let (range, mut capped_for) = (request.range(), passage.capped_for);
         let outcome = match request.operation {
@@ -334,35 +289,11 @@ impl Volume {
         outcome
     }
 
-    fn network_bytes(&self, operation: Operation, bytes: u64) -> u64 {
+    pub(super) fn network_bytes(&self, operation: Operation, bytes: u64) -> u64 {
         match operation.writes() {
             true => bytes * u64::from(self.ownership.limits.policy().copies()),
             false => self.reader.stored_bytes_of(bytes),
         }
-    }
-
-    async fn wait_out_backpressure(
-        &self,
-        operation: Operation,
-        network_bytes: u64,
-        caller: &dyn Caller,
-    ) -> Result<(), IoError> {
-        if self.is_flood_limited() {
-            let mut turn = Box::pin(self.keep_to_flood_limit(network_bytes));
-            caller.while_waiting(&self.ownership.host, turn.as_mut()).await?;
-        }
-        if operation.writes() && self.is_paced_by_cleaner() {
-            let bytes = network_bytes / u64::from(self.ownership.limits.policy().copies());
-            caller
-                .while_waiting(&self.ownership.host, Box::pin(self.keep_to_cleaners_pace(bytes)).as_mut())
-                .await?;
-        }
-        if operation.writes() && self.holds_writes_back() {
-            caller
-                .while_waiting(&self.ownership.host, Box::pin(self.let_checkpoints_catch_up()).as_mut())
-                .await?;
-        }
-        self.ownership.takes_requests().then_some(()).ok_or(IoError::Closed)
     }
 
     /// Each part is held back, and measured, as a write of its own would be.
@@ -374,11 +305,10 @@ impl Volume {
     ) -> Result<(), IoError> {
         for part in parts_of_zeroing(request.range()) {
             let (began, bytes) = (self.ownership.host.now(), part.end - part.start);
-            if self.ownership.limits.is_capped() && request.payment == Payment::Due {
-                *capped_for += self.wait_for_caps(0, bytes, &**caller).await?;
-            }
+            let capped = (request.payment == Payment::Due).then_some((0, bytes));
+            *capped_for +=
+                self.admit(Charge { operation: Operation::Zero, bytes, capped }, &**caller).await?.capped_for;
             let network_bytes = self.network_bytes(Operation::Zero, bytes);
-            self.wait_out_backpressure(Operation::Zero, network_bytes, &**caller).await?;
             self.write_zeros(part, caller).await?;
             self.meter.count(bytes, network_bytes, self.ownership.host.now() - began, false);
         }
@@ -396,7 +326,11 @@ impl Volume {
         }
         let (reading, bytes) = (&self.ownership.reading_bytes, range.end - range.start);
         reading.update(|all| all + bytes);
-        let _done = scopeguard::guard((), |()| reading.update(|all| all - bytes));
+        self.admission.reads.begin(bytes);
+        let _done = scopeguard::guard(self.ownership.host.recently(), |began| {
+            reading.update(|all| all - bytes);
+            self.admission.note_read_ended(bytes, self.ownership.host.recently() - began);
+        });
         let parts = match self.overlay_for(&range) {
             None => self.reader.read(range.clone(), caller).await?,
             Some(overlay) => Box::pin(self.read_overlaid(overlay, caller)).await?,
@@ -409,20 +343,5 @@ impl Volume {
         let mut counters = self.ownership.cell.counters.borrow_mut();
         counters.client_reads += 1;
         counters.client_read_bytes += range.end - range.start;
-    }
-
-    /// Waits until the volume's caps allow the request, and returns how long that took.
-    async fn wait_for_caps(&self, ops: u64, bytes: u64, caller: &dyn Caller) -> Result<Duration, IoError> {
-        let (began, mut waited) = (self.ownership.host.now(), Duration::ZERO);
-        let is_wanted = || self.ownership.takes_requests() && !caller.has_hung_up();
-        let admitted = pin!(self.ownership.limits.admit(&self.ownership.host, ops, bytes, is_wanted));
-        let has_waited = caller.while_waiting(&self.ownership.host, admitted).await?;
-        if has_waited {
-            let now = self.ownership.host.now();
-            stopwatch::lap(Stage::Queue, now);
-            waited = now - began;
-        }
-        caller.check_waiting()?;
-        self.ownership.takes_requests().then_some(waited).ok_or(IoError::Closed)
     }
 }

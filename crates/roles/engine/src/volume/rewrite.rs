@@ -20,7 +20,11 @@ use weir_wire::control::WriteAdmission;
 use weir_wire::control::versions::FinishFlatten;
 use weir_wire::{node, warning};
 
+use weir_wire::forward::Operation;
+use weir_wire::types::usage::Hold;
+
 use super::Volume;
+use super::admission::Charge;
 use super::range_locks::RangeLock;
 use crate::blocks::BLOCK;
 use crate::caller::Caller;
@@ -59,6 +63,14 @@ struct Impatient {
 impl Caller for Impatient {
     fn has_hung_up(&self) -> bool {
         self.host.now() >= self.deadline && self.lock.as_ref().is_none_or(RangeLock::is_contended)
+    }
+}
+
+struct Patient;
+
+impl Caller for Patient {
+    fn has_hung_up(&self) -> bool {
+        false
     }
 }
 
@@ -142,7 +154,8 @@ impl Volume {
             read.chunk_by(|((one, _), _), ((next, _), _)| one / BLOCKS_PER_LOCK == next / BLOCKS_PER_LOCK)
         {
             self.wait_for_room().await?;
-            self.let_checkpoints_catch_up().await;
+            let charge = Charge { operation: Operation::Write, bytes: 0, capped: None };
+            self.wait_in_line(Hold::Checkpoints, charge, &Patient).await.ok()?;
             self.append_again(part).await;
             unsaved_blocks.update(|blocks| blocks + part.len() as u32);
             if unsaved_blocks.get() >= self.ownership.max_extent_slots() {

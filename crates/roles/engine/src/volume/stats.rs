@@ -78,6 +78,7 @@ impl IoStats {
             reads: window.reads.over(elapsed),
             writes: window.writes.over(elapsed),
             capped_share: window.capped as f32 / requests.max(1) as f32,
+            ..Usage::default()
         })
     }
 
@@ -123,7 +124,7 @@ mod tests {
         (1..=200).for_each(|ms| {
             stats.count(true, 4096, Duration::from_millis(ms), None, Duration::from_millis(ms / 151))
         });
-        let Usage { reads, writes, capped_share } = stats.take(Duration::from_secs(2)).unwrap();
+        let Usage { reads, writes, capped_share, .. } = stats.take(Duration::from_secs(2)).unwrap();
         assert_eq!((reads.ops_per_second, reads.bytes_per_second), (100.0, 409_600.0));
         assert!((95.0..105.0).contains(&reads.p50_ms) && (190.0..230.0).contains(&reads.p99_ms), "{reads:?}");
         assert_eq!((writes, capped_share), (Traffic::default(), 0.25));

@@ -13,8 +13,8 @@ use weir_format::record::Record;
 use weir_host::Instant;
 use weir_wire::forward::Operation;
 
+use super::admission::Charge;
 use super::range_locks::RangeLock;
-use super::request::Charge;
 use super::{Request, Volume};
 use crate::blocks::{BLOCK, blocks_of};
 use crate::caller::Caller;
@@ -87,7 +87,7 @@ impl Volume {
             && request.bytes <= MAX_WRITE_BYTES
             && (request.offset | u64::from(request.bytes)).is_multiple_of(BLOCK)
             && !self.ownership.info.shared
-            && !self.backpressure.awaits_first_write.get()
+            && !self.admission.awaits_first_write.get()
             && self.ownership.takes_new_blocks()
     }
 
@@ -95,9 +95,10 @@ impl Volume {
     pub async fn write_group(&self, group: &mut WriteGroup, caller: Rc<dyn Caller>) -> Result<(), IoError> {
         let (arrived, bytes) = (group.writes[0].arrived, group.blocks() as u64 * BLOCK);
         let (slots, writes) = (std::mem::take(&mut group.slots).freeze(), &mut group.writes[..]);
-        let charge = Charge { operation: Operation::Write, requests: writes.len() as u64, bytes };
+        let charge =
+            Charge { operation: Operation::Write, bytes, capped: Some((writes.len() as u64, bytes)) };
         let work = pin!(async {
-            let passage = self.pass(charge, &*caller).await?;
+            let passage = self.admit(charge, &*caller).await?;
             writes.iter().for_each(|write| self.note_request(write.bytes(), write.arrived));
             let mut locks: SmallVec<[_; 2]> =
                 writes.iter().map(|write| self.locks.enqueue(write.blocks.clone(), false)).collect();

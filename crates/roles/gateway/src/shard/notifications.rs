@@ -82,7 +82,7 @@ impl Shard {
             Notification::Altered(info) => drop(routes.to(&cell, info)),
             Notification::Deleted(id) => routes.remove(id),
             Notification::Examine(..) | Notification::Refit(_) => unreachable!("these are errands"),
-            Notification::TryNode(_, id) => cell.nodes.get(id).suspect(),
+            Notification::TryNode(_, id) => cell.nodes.get(id).suspect(weir_wire::node::Probe::Read),
             Notification::ListClients(..) => {
                 unreachable!("the main thread gathers the list from every shard")
             }

@@ -162,5 +162,6 @@ fn protection(volume: &Volume) -> String {
         Some(ClosedFor::Restore) => ", NOT RESTORED YET",
         Some(ClosedFor::Mirror) => ", STANDBY",
     };
-    format!("{}{converting}{}{closed}", volume.policy, if volume.shared { ", shared" } else { "" })
+    let degraded = if volume.degraded == Some(true) { ", DEGRADED" } else { "" };
+    format!("{}{converting}{}{closed}{degraded}", volume.policy, if volume.shared { ", shared" } else { "" })
 }

@@ -22,6 +22,8 @@ pub enum Subject {
     /// A controller or a directory process, by its name or else by its address.
     Controller,
     EtcdMember,
+    /// What slow requests wait for, in one word.
+    Cause,
 }
 
 impl Subject {
@@ -35,6 +37,7 @@ impl Subject {
             Self::Tenant => "tenants",
             Self::Controller => "controllers",
             Self::EtcdMember => "etcd_members",
+            Self::Cause => "causes",
         }
     }
 }

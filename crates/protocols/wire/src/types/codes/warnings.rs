@@ -103,6 +103,8 @@ codes! {
         LogCopyUnplaced = "log_copy_unplaced",
         /// Reads of a volume wait for nodes that are out of reach.
         ReadsWait = "reads_wait",
+        /// Volumes keep missing the goal for their latency.
+        VolumesSlow = "volumes_slow",
         /// A gateway cannot recover a volume, so it cannot be attached.
         VolumeCannotOpen = "volume_cannot_open",
         /// A volume cannot be flattened until there is more free space.

@@ -15,6 +15,7 @@ mod node_states;
 mod recorders;
 mod shut_outs;
 mod slow_disks;
+mod slow_volumes;
 mod spares;
 mod usage;
 mod volumes;
@@ -24,6 +25,7 @@ use std::collections::BTreeMap;
 
 pub use expiries::Expiries;
 pub use slow_disks::SlowDisks;
+pub use slow_volumes::SlowVolumes;
 pub use spares::Spares;
 pub use usage::Ledger;
 use weir_commands::status::{ClientLoad, NO_BOUND_SECONDS, NodeReport, NodeSpace, SpaceReport, Status};

@@ -80,6 +80,10 @@ impl ControllerState {
             snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),
             converting_bytes: self.rewrites.converting_bytes(Some(self.versions.tree()[id].lineage())),
             clear_bytes: self.clear_bytes_of(id),
+            is_degraded: Added::if_switched_on(
+                self.cell.cluster_version(),
+                self.repairs.has_degraded_in(self.versions.tree()[id].lineage()),
+            ),
             usage: self.volumes.usage_of(self.cx.now, id),
         }
     }

@@ -81,6 +81,7 @@ impl ControllerState {
         warnings.extend(self.root_key_warning());
         warnings.extend(self.dead_link_warning());
         warnings.extend(self.late_node_warnings());
+        warnings.extend(self.slow_volume_warnings());
         warnings.extend(self.expiries.warnings(self.cx.now));
         warnings.extend(self.striping_warning());
         warnings.extend(self.go_on_warning(&warnings));

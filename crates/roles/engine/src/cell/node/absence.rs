@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_host::Instant;
 
-use super::Node;
+use super::{Node, Verdict};
 
 /// A node that keeps coming and going is not taken to be back in between.
 const BACK_AFTER: Duration = Duration::from_millis(500);
@@ -55,7 +55,7 @@ impl Node {
     }
 
     fn watch_absence(&self) {
-        if self.is_away() || self.seems_frozen() {
+        if self.is_away() || self.probes.verdict_on_reads() == Verdict::Silent {
             self.absence.seen_away_at.set(Some(self.host.now()));
         }
     }

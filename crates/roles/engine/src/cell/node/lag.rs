@@ -15,7 +15,7 @@ use super::Node;
 use super::punctuality::{Lags, Punctuality};
 
 const WATCHED_FOR_REVIEWS: u32 = 2;
-/// A node that takes longer is left to the probes of its [health](super::health).
+/// A node that takes longer is left to its own [probes](super::probing).
 const LONGEST_PROBE: Duration = Duration::from_secs(1);
 /// A node is not believed if it says that it has gathered for longer.
 const LONGEST_GATHERING: Duration = Duration::from_millis(5);
@@ -38,7 +38,7 @@ pub struct LagAccounts {
 
 impl Node {
     /// Whether logs should keep off the node.
-    pub fn is_late(&self) -> bool {
+    pub(in crate::cell) fn is_late(&self) -> bool {
         self.lag.reads.record.get().is_late() || self.lag.appends.record.get().is_late()
     }
 
@@ -50,9 +50,15 @@ impl Node {
         if kind == Probe::Read { &self.lag.reads } else { &self.lag.appends }
     }
 
-    /// Notes the answer to a small read.
-    pub fn note_served(&self, sent_at: Instant, served: Served) {
-        self.late_nodes.note_read(self, sent_at, served);
+    /// Notes the answer to a read. Only of a small one is it said when it was sent, since large ones queue on the way.
+    pub fn note_served(&self, sent_at: Option<Instant>, served: Served) {
+        if served.used_spindle {
+            self.yardstick.note_spindle_wait(served.took);
+        }
+        if let Some(sent_at) = sent_at {
+            self.probes.newest_served.update(|newest| newest.max(sent_at));
+            self.yardstick.note_read(self, sent_at, served);
+        }
     }
 
     pub(in crate::cell) fn note_lag(&self, kind: Probe, lag: Duration) {
@@ -79,20 +85,24 @@ impl Node {
         self.lag.reviews_to_watch.set(WATCHED_FOR_REVIEWS);
     }
 
-    pub(in crate::cell) fn lags(&self, kind: Probe) -> Lags {
-        self.account(kind).lags.get()
+    pub(in crate::cell) fn usual_lag_seconds(&self, kind: Probe) -> f32 {
+        let Account { lags, record } = self.account(kind);
+        record.get().usual_seconds_with(lags.get())
     }
 
-    pub(in crate::cell) fn review(&self, kind: Probe, all: Lags, may_become_late: bool) {
+    pub(in crate::cell) fn review(&self, kind: Probe, others_seconds: f32, may_become_late: bool) {
         let Account { lags, record } = self.account(kind);
         // A crowded journal is a matter of load. Logs go round it too, but not at the cost of room.
-        let is_excused = kind == Probe::Append && self.host.now() < self.above_watermark_until.get();
-        let before =
-            record.replace(record.get().after_review(lags.take(), all, may_become_late && !is_excused));
+        let is_excused = kind == Probe::Append && self.has_crowded_journal();
+        let before = record.replace(record.get().after_review(
+            lags.take(),
+            others_seconds,
+            may_become_late && !is_excused,
+        ));
         if before.is_late() != record.get().is_late() {
             let is_late = record.get().is_late();
             tracing::info!(node = self.name(), ?kind, is_late, "a node's lag behind the others has changed");
-            self.ejections.raise();
+            self.yardstick.changed.raise();
         }
     }
 
@@ -125,7 +135,7 @@ impl Node {
     pub(in crate::cell) fn feign_lateness(&self) {
         while !self.is_late_with_reads() {
             self.note_lag(Probe::Read, LONGEST_PROBE);
-            self.review(Probe::Read, self.lags(Probe::Read), true);
+            self.review(Probe::Read, 0.0, true);
         }
     }
 

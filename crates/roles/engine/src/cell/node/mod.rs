@@ -1,13 +1,12 @@
 //! One node as this gateway sees it: what the controller says of it, the links to it, and whether to read from it
-//! or append to it. The gateway's own judgement is its [`health`].
+//! or append to it. The gateway's own judgement is its [`verdict`].
 
 mod absence;
-pub(super) mod health;
 mod invalidations;
 mod lag;
 mod probing;
 pub(super) mod punctuality;
-mod silence;
+pub(super) mod verdict;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -15,10 +14,11 @@ use std::time::Duration;
 
 use absence::Absence;
 use bytes::Bytes;
-use health::Health;
 use invalidations::DeadRange;
 pub use invalidations::{HeatListener, Listening};
 use lag::LagAccounts;
+use probing::Probes;
+pub use verdict::Verdict;
 use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId, StoreId, slot};
 use weir_format::protection::Protected;
 use weir_host::{Host, Instant, Signal};
@@ -28,18 +28,12 @@ use weir_wire::node::log_end::Awaited;
 use weir_wire::node::{Append, JournalRoom};
 use weir_wire::types::NodeState;
 
-use super::Nodes;
-use super::late_nodes::LateNodes;
-use super::reference_probe::ReferenceProbe;
-use super::rtt::RttEstimator;
+use super::yardstick::Yardstick;
 
 /// A journal that was above its high watermark is taken to stay so for this long, unless a later append says otherwise.
 const ABOVE_WATERMARK_FOR: Duration = Duration::from_millis(200);
 /// A lagging node's window is full while it owes this gateway answers for this many slots.
 const LAGGING_WINDOW_SLOTS: u32 = 256;
-/// Reading around a slow node in an overload only moves its queue to others, so they may never all be slow at once.
-/// A node that was read around therefore counts towards panic mode for this long.
-const SLOWNESS_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 /// A node that has come up has been probed again by then.
 const REACHED_WITHIN: Duration = Duration::from_secs(10);
 
@@ -77,19 +71,11 @@ pub struct Node {
     view: RefCell<Option<NodeView>>,
     distance: Cell<Distance>,
     links: RefCell<Links>,
-    health: Cell<Health>,
-    /// How many times the node has been found to be late.
-    times_late: Cell<u64>,
-    /// When the node was last ejected although it was only slow.
-    ejected_while_slow_at: Cell<Option<Instant>>,
-    /// When a read last waited for the node so long that a disk might have hung.
-    stuck_at: Cell<Option<Instant>>,
+    probes: Probes,
     absence: Absence,
     lag: LagAccounts,
     awaited: RefCell<Awaited>,
     is_dismissed: Cell<bool>,
-    /// How often the node had been heard from when it was found to [seem frozen](Self::seems_frozen).
-    times_heard_when_frozen: Cell<Option<u64>>,
     /// The incarnation in which the controller last listed it as up. The signal is raised when that changes.
     last_up_as: Cell<Option<Incarnation>>,
     restarted: Signal,
@@ -98,11 +84,7 @@ pub struct Node {
     appended_at: Cell<Instant>,
     above_watermark_until: Cell<Instant>,
     unanswered_slots: Cell<u32>,
-    /// This and the next three are shared by the cell's nodes.
-    ejections: Rc<Signal>,
-    rtt: Rc<RttEstimator>,
-    reference: Rc<ReferenceProbe>,
-    late_nodes: Rc<LateNodes>,
+    yardstick: Rc<Yardstick>,
     dead_ranges: RefCell<Vec<DeadRange>>,
 }
 
@@ -128,14 +110,7 @@ impl Links {
 }
 
 impl Node {
-    pub(super) fn new(
-        host: &Host,
-        id: NodeId,
-        rtt: Rc<RttEstimator>,
-        reference: Rc<ReferenceProbe>,
-        ejections: Rc<Signal>,
-        late_nodes: Rc<LateNodes>,
-    ) -> Self {
+    pub(super) fn new(host: &Host, id: NodeId, yardstick: Rc<Yardstick>) -> Self {
         Self {
             id,
             host: host.clone(),
@@ -143,25 +118,18 @@ impl Node {
             view: RefCell::new(None),
             distance: Cell::new(Distance::Far),
             links: RefCell::new(Links::new(|| Link::new(host, ""))),
-            health: Cell::default(),
-            times_late: Cell::new(0),
-            ejected_while_slow_at: Cell::new(None),
+            probes: Probes::default(),
             appended_at: Cell::default(),
             above_watermark_until: Cell::default(),
             unanswered_slots: Cell::new(0),
-            stuck_at: Cell::new(None),
             absence: Absence::default(),
             lag: LagAccounts::default(),
             awaited: RefCell::default(),
             is_dismissed: Cell::new(false),
-            times_heard_when_frozen: Cell::new(None),
             last_up_as: Cell::new(None),
             restarted: Signal::default(),
             up_since: Cell::default(),
-            ejections,
-            rtt,
-            reference,
-            late_nodes,
+            yardstick,
             dead_ranges: RefCell::default(),
         }
     }
@@ -255,7 +223,7 @@ impl Node {
     /// Whether nothing has come over the newest connection, which its probes keep making.
     pub(super) fn is_unreached(&self) -> bool {
         let has_just_come_up = self.is_up() && !self.has_been_up_for(REACHED_WITHIN);
-        self.is_unresponsive() && self.times_heard() == 0 && !has_just_come_up
+        self.is_unresponsive() && self.links.borrow().urgent.heard_at().is_none() && !has_just_come_up
     }
 
     pub fn is_forgotten(&self) -> bool {
@@ -273,10 +241,6 @@ impl Node {
         })
     }
 
-    pub(super) fn health(&self) -> Health {
-        self.health.get()
-    }
-
     pub fn note_appended(&self, room: JournalRoom, now: Instant) {
         self.appended_at.set(now);
         self.above_watermark_until.set(if room == JournalRoom::Crowded {
@@ -286,29 +250,17 @@ impl Node {
         });
     }
 
-    /// Whether the node's appends are late, or soon will be.
-    pub fn is_lagging(&self, now: Instant) -> bool {
-        self.health().avoided_since().is_some() || now < self.above_watermark_until.get()
+    fn has_crowded_journal(&self) -> bool {
+        self.host.recently() < self.above_watermark_until.get()
     }
 
     /// Whether more appends would only lengthen the node's queue, until it refused some and they were all sent
     /// again. The same goes for the queue of a link, which the windows of a few volumes together would overflow.
-    pub fn is_window_full(&self, now: Instant) -> bool {
+    pub fn is_window_full(&self) -> bool {
         let Links { urgent, bulk, .. } = &*self.links.borrow();
-        (self.unanswered_slots.get() >= LAGGING_WINDOW_SLOTS && self.is_lagging(now))
+        (self.unanswered_slots.get() >= LAGGING_WINDOW_SLOTS && self.is_behind_with_appends())
             || urgent.is_backed_up()
             || bulk.is_backed_up()
-    }
-
-    /// Whether an append that has been waiting `since` then would do better elsewhere. If most nodes are behind,
-    /// that takes more than a stalled disk.
-    pub fn is_stalled(&self, since: Instant, nodes: &Nodes) -> bool {
-        let has_stalled = || self.host.now() - since.max(self.appended_at.get()) > self.rtt.stalled_after();
-        self.is_unresponsive() || (has_stalled() && !self.has_late_read_probe() && nodes.most_keep_up())
-    }
-
-    pub fn is_known_stalled(&self, nodes: &Nodes) -> bool {
-        self.health().avoided_since().is_some_and(|since| self.is_stalled(since, nodes))
     }
 
     pub fn append(self: &Rc<Self>, lane: Lane, call: &Append, slots: Protected) -> Appending {
@@ -317,50 +269,10 @@ impl Node {
         Appending { node: self.clone(), answer: self.send_slots(lane, call, slots), count }
     }
 
-    pub fn note_stuck_read(&self) {
-        self.stuck_at.set(Some(self.host.now()));
-    }
-
-    pub(super) fn has_had_stuck_read_within(&self, period: Duration) -> bool {
-        self.stuck_at.get().is_some_and(|at| self.host.now() - at < period)
-    }
-
-    /// Whether reads should avoid this node and start elsewhere.
-    pub fn is_ejected(&self) -> bool {
-        self.health().is_unresponsive() || !(self.is_up() || self.is_spared_by_panic_mode())
-    }
-
-    /// Whether clients' reads should start elsewhere. A node that is only late can still be asked for its hot blocks.
-    pub fn is_read_around(&self) -> bool {
-        self.is_ejected() || self.is_late_with_reads()
-    }
-
-    /// Whether the node has failed a probe that others passed, or cannot be reached.
-    pub fn is_unresponsive(&self) -> bool {
-        self.health().is_unresponsive()
-    }
-
-    pub fn has_late_read_probe(&self) -> bool {
-        self.health().has_late_read_probe()
-    }
-
-    /// Whether the node is late even with read probes, and yet is heard from.
-    fn is_slow(&self) -> bool {
-        self.health().is_slow()
-    }
-
-    pub(super) fn counts_towards_panic_mode(&self) -> bool {
-        let is_recent = |at| self.host.now() - at < SLOWNESS_REMEMBERED_FOR;
-        self.is_slow() || self.ejected_while_slow_at.get().is_some_and(is_recent)
-    }
-
-    fn times_heard(&self) -> u64 {
-        self.links.borrow().urgent.times_heard()
-    }
-
-    /// The heartbeats of a slow node may well be late too, so in panic mode the controller is not believed about it.
-    fn is_spared_by_panic_mode(&self) -> bool {
-        self.is_slow() && self.reference.is_panic_mode()
+    /// Returns when anything last came from the node.
+    pub(super) fn heard_at(&self) -> Instant {
+        let Links { urgent, bulk, background } = &*self.links.borrow();
+        urgent.heard_at().max(bulk.heard_at()).max(background.heard_at()).unwrap_or_default()
     }
 
     pub fn distance(&self) -> Distance {

@@ -1,25 +1,53 @@
-//! Probes a suspect node, and updates its [`Health`](super::health::Health) with the results.
+//! Probes a node from which an answer is late, for its [`Verdict`]. A probe of reads needs only flash, and one of appends
+//! only the journal, so neither waits for a spindle.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{Either, join, select};
-use weir_rpc::Pending;
+use futures::future::{Either, select};
+use weir_host::{Instant, Outage};
 use weir_wire::node::Probe;
 
-use super::Node;
-use super::health::{Event, PROBE_INTERVAL, ReadProbe, WHILE_SLOW};
+use super::verdict::{SILENT_AFTER, Wait};
+use super::{Node, Verdict};
+use crate::cell::yardstick::LATE_AFTER;
 
-const LONGEST_PROBE: Duration = Duration::from_millis(100);
-/// A node that the controller does not list as up is probed no more often than this.
+/// A probe is sent again after this long. If no other node has answered either, lateness is not the reason.
+pub const LONGEST_PROBE: Duration = Duration::from_secs(2);
+/// A node that is heard from, or refuses its probes, is probed no more often than this.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Nor is one that the controller does not list as up.
 const PROBE_INTERVAL_WHILE_DOWN: Duration = Duration::from_millis(500);
+/// A journal that has been behind must pass this many probes in a row.
+const PROBES_TO_CATCH_UP: u32 = 3;
+
+#[derive(Default)]
+pub struct Probes {
+    of_reads: Cell<Verdict>,
+    /// Whether probes of each kind are under way.
+    are_running: [Cell<bool>; 2],
+    /// Until then the last probe of each kind still holds, unless the node falls silent.
+    hold_until: [Cell<Instant>; 2],
+    /// When the newest small read that the node has answered was sent.
+    pub(super) newest_served: Cell<Instant>,
+    /// When it last answered a probe that had been given up on.
+    pub(super) false_alarm_at: Cell<Option<Instant>>,
+    pub(super) appends_fail_since: Cell<Option<Instant>>,
+}
+
+impl Probes {
+    pub fn verdict_on_reads(&self) -> Verdict {
+        self.of_reads.get()
+    }
+}
 
 impl Node {
     /// Waits for `answer` as long as the node passes its probes. A busy disk is no reason to give up.
     pub async fn while_responsive<T>(self: &Rc<Self>, answer: impl Future<Output = T>) -> Option<T> {
         let watch = async {
-            self.host.sleep(self.rtt.timeout()).await;
+            self.host.sleep(self.yardstick.deadline()).await;
             self.found_unresponsive().await;
         };
         match select(pin!(answer), pin!(watch)).await {
@@ -28,142 +56,175 @@ impl Node {
         }
     }
 
-    /// Returns once the node has failed a probe of its reads, or is silent. Call it when an answer is late already.
+    /// Returns once the node is [unresponsive](Self::is_unresponsive). Call it when an answer is late already.
     pub async fn found_unresponsive(self: &Rc<Self>) {
-        self.probe_until(Self::is_unresponsive).await;
-    }
-
-    /// Like [`Self::found_unresponsive`], but it returns as soon as the node seems frozen, which may be a mere pause.
-    pub async fn found_frozen_or_unresponsive(self: &Rc<Self>) {
-        self.probe_until(|node| node.is_unresponsive() || node.seems_frozen()).await;
-    }
-
-    async fn probe_until(self: &Rc<Self>, holds: impl Fn(&Self) -> bool) {
+        let mut pause = LATE_AFTER;
         loop {
-            self.suspect();
-            let found = self.ejections.until(|| holds(self));
-            if self.host.timeout(PROBE_INTERVAL, found).await.is_ok() {
+            self.suspect(Probe::Read);
+            if self.host.timeout(pause, self.yardstick.changed.until(|| self.is_unresponsive())).await.is_ok()
+            {
                 return;
             }
+            pause = PROBE_INTERVAL.min(2 * pause);
         }
     }
 
-    /// Notes that an answer from the node is late. This is unrelated to the controller's state of a suspect node.
-    pub fn suspect(self: &Rc<Self>) {
-        self.times_late.update(|times| times + 1);
-        self.observe_trouble(Event::Late);
+    /// Notes that an answer of this kind is late. This is unrelated to the controller's state of a suspect node.
+    pub fn suspect(self: &Rc<Self>, kind: Probe) {
+        if kind == Probe::Append {
+            self.suspect(Probe::Read);
+        }
+        let now = self.host.now();
+        if now >= self.probes.hold_until[kind as usize].get() || now - self.heard_at() >= LATE_AFTER {
+            self.start_probing(kind);
+        }
     }
 
     pub fn lost_contact(self: &Rc<Self>) {
-        self.observe_trouble(Event::Disconnected);
+        self.conclude(Verdict::Away);
+        self.start_probing(Probe::Read);
     }
 
-    fn observe_trouble(self: &Rc<Self>, event: Event) {
-        let was_healthy = self.health().is_healthy();
-        self.observe(event);
-        if was_healthy && !self.health().is_healthy() {
-            let node = self.clone();
-            self.host.spawn(async move {
-                select(pin!(node.probe_until_healthy()), pin!(node.watch_for_silence())).await;
-            });
+    fn start_probing(self: &Rc<Self>, kind: Probe) {
+        if self.probes.are_running[kind as usize].replace(true) {
+            return;
         }
-    }
-
-    /// This is the only place where the node's health changes.
-    pub(super) fn observe(&self, event: Event) {
-        let (before, after) = (self.health(), self.health().after(event, self.host.now()));
-        self.health.set(after);
-        if after.is_slow() && after.is_unresponsive() {
-            self.ejected_while_slow_at.set(Some(self.host.now()));
-        }
-        if before.avoided_since().is_none() && after.avoided_since().is_some() {
-            tracing::debug!(node = self.name(), "opening no extents on a node that is late with appends");
-        }
-        if !before.is_unresponsive() && after.is_unresponsive() {
-            tracing::info!(node = self.name(), ?event, "going around a node that does not answer in time");
-            self.ejections.raise();
-        } else if before.is_unresponsive() && !after.is_unresponsive() {
-            self.note_responsive_again();
-        }
-    }
-
-    async fn probe_until_healthy(&self) {
-        loop {
-            let incarnation = self.last_up_as.get();
-            let restarted = self.restarted.until(|| self.last_up_as.get() != incarnation);
-            match select(pin!(self.probe_in_rounds()), pin!(restarted)).await {
-                Either::Left(_) => return,
-                Either::Right(_) => {
-                    self.times_heard_when_frozen.set(None);
-                    self.observe(Event::Restarted);
+        let node = self.clone();
+        self.host.spawn(async move {
+            while !node.is_dismissed.get() {
+                // What the node's last process did says nothing about the next.
+                let incarnation = node.last_up_as.get();
+                let restarted = pin!(node.restarted.until(|| node.last_up_as.get() != incarnation));
+                let probing = pin!(async {
+                    if kind == Probe::Read { node.probe_reads().await } else { node.probe_appends().await }
+                });
+                if let Either::Left((took, _)) = select(probing, restarted).await {
+                    node.probes.hold_until[kind as usize].set(node.host.now() + took.max(PROBE_INTERVAL));
+                    break;
                 }
             }
+            node.probes.are_running[kind as usize].set(false);
+        });
+    }
+
+    /// This is the only place where the verdict of the probes of reads changes.
+    fn conclude(&self, verdict: Verdict) {
+        let before = self.probes.of_reads.replace(verdict);
+        if verdict == before {
+            return;
+        }
+        if verdict == Verdict::Away {
+            tracing::info!(node = self.name(), "going around a node that does not answer in time");
+        } else if before == Verdict::Away {
+            self.note_responsive_again();
+        }
+        if verdict >= Verdict::Behind {
+            self.watch();
+        }
+        if [before, verdict].contains(&Verdict::Behind) {
+            self.yardstick.count_busy_nodes();
+        }
+        if verdict == Verdict::Away {
+            self.yardstick.changed.raise();
         }
     }
 
-    async fn probe_in_rounds(&self) {
-        let outage = weir_host::Outage::default();
+    /// A node is behind no longer, once nothing has been late enough to have it probed again.
+    pub(in crate::cell) fn let_verdict_lapse(&self) {
+        let (probes, kind) = (&self.probes, Probe::Read as usize);
+        if !probes.are_running[kind].get()
+            && self.host.now() >= probes.hold_until[kind].get() + PROBE_INTERVAL
+        {
+            self.conclude(Verdict::Prompt);
+        }
+    }
+
+    /// Probes until the node answers, and returns how long it took over that probe.
+    async fn probe_reads(&self) -> Duration {
+        let outage = Outage::default();
         while !self.is_dismissed.get() {
-            let (limit, heard_before) = (self.rtt.timeout().min(LONGEST_PROBE), self.times_heard());
-            let ((reads, unanswered), appends_passed) =
-                self.watch_for_freeze(join(self.probe_reads(limit), self.probe_appends(limit))).await;
-            self.observe(Event::Probed {
-                reads,
-                appends_passed,
-                in_panic_mode: self.reference.is_panic_mode(),
-            });
-            if self.health().is_healthy() {
+            let (sent_at, was_away) = (self.host.now(), self.is_unresponsive());
+            let mut answer = self.call(&Probe::Read);
+            let mut worst = Verdict::Prompt;
+            let has_passed = loop {
+                let waited = self.host.now() - sent_at;
+                let step = if was_away { LONGEST_PROBE } else { (waited / 8).max(SILENT_AFTER / 3) };
+                match self.host.timeout(step, &mut answer).await {
+                    Ok(answer) => break matches!(answer, Ok((Ok(()), _))),
+                    Err(_) if was_away || (waited >= LONGEST_PROBE && self.is_unresponsive()) => break false,
+                    Err(_) => self.conclude(self.judge_wait(sent_at)),
+                }
+                worst = worst.max(self.probes.verdict_on_reads());
+            };
+            let (took, deadline) = (self.host.now() - sent_at, self.yardstick.deadline());
+            if has_passed {
                 outage.note_success(self.host.now());
-                return;
+                self.yardstick.note_answered(sent_at);
+                if worst == Verdict::Away && !self.is_late() {
+                    self.probes.false_alarm_at.set(Some(self.host.now()));
+                    self.yardstick.note_false_alarm();
+                }
+                let is_busy = took >= deadline && worst != Verdict::Away;
+                self.conclude(if is_busy { Verdict::Behind } else { Verdict::Prompt });
+                return took.min(LONGEST_PROBE);
             }
+            self.conclude(Verdict::Away);
             // Status says enough of a node that the controller misses too.
             if self.is_up() {
                 let problem =
                     format!("{} at {} fails its probes", self.name(), self.address().unwrap_or_default());
-                outage.note_failure(
-                    self.host.now(),
-                    problem,
-                    format_args!("reads: {reads:?}, appends pass: {appends_passed:?}"),
-                );
+                outage.note_failure(self.host.now(), problem, "it does not answer, or cannot read");
             }
-            if let Some(answer) = unanswered {
-                // Another probe would only queue behind this one.
-                let _ = self.host.timeout(WHILE_SLOW.longest, answer).await;
-            }
-            let was_late = matches!(reads, ReadProbe::AsLateAsOthers | ReadProbe::LaterThanOthers);
-            self.observe(Event::Timed { is_slow: was_late && self.times_heard() > heard_before });
-            if self.reference.is_panic_mode() {
-                self.observe(Event::PanicMode);
-            }
-            let pause = self.health().pause_before_next_probe();
-            self.host.sleep(if self.is_up() { pause } else { pause.max(PROBE_INTERVAL_WHILE_DOWN) }).await;
+            self.pause_between_probes().await;
         }
+        Duration::ZERO
     }
 
-    /// Sends one read probe, and returns its outcome. It also returns the call if that is still unanswered.
-    async fn probe_reads(&self, limit: Duration) -> (ReadProbe, Option<Pending<Probe>>) {
-        let mut answer = self.call(&Probe::Read);
-        let (answer, if_sound) = match self.host.timeout(limit, &mut answer).await {
-            Ok(answer) => (answer, ReadProbe::Prompt),
-            Err(_) => {
-                self.observe(Event::ReadProbeLate);
-                match select(answer, pin!(self.reference.answered(&self.host))).await {
-                    Either::Left((answer, _)) => (answer, ReadProbe::AsLateAsOthers),
-                    Either::Right(((), answer)) => return (ReadProbe::LaterThanOthers, Some(answer)),
+    fn judge_wait(&self, sent_at: Instant) -> Verdict {
+        let (now, heard_at, yardstick) = (self.host.now(), self.heard_at(), &self.yardstick);
+        // The answer for which the node is probed was owed before that.
+        let owed_since = Instant(sent_at.0.saturating_sub(LATE_AFTER.as_nanos() as u64));
+        let quiet_since = heard_at.max(sent_at);
+        let from = quiet_since + SILENT_AFTER / 2;
+        let is_overtaken = now >= from && yardstick.has_answer_sent_since(from, self.id);
+        Wait {
+            waited: now - sent_at,
+            silent_for: now - heard_at.max(owed_since),
+            is_overtaken: is_overtaken && now - quiet_since >= SILENT_AFTER,
+            is_passed_over: self.probes.newest_served.get() > sent_at,
+            is_overloaded: yardstick.is_overloaded() && self.shows_overload(),
+        }
+        .verdict(yardstick.deadline())
+    }
+
+    /// Probes until the node's journal keeps up. This needs no comparison, because no log leaves a node for being behind
+    /// unless most keep up.
+    async fn probe_appends(&self) -> Duration {
+        let (fail_since, mut passes_owed) = (&self.probes.appends_fail_since, 1);
+        while !self.is_dismissed.get() {
+            let (sent_at, mut answer) = (self.host.now(), self.call(&Probe::Append));
+            let in_time = self.host.timeout(self.yardstick.deadline(), &mut answer).await;
+            if matches!(in_time, Ok(Ok((Ok(()), _)))) {
+                self.appended_at.set(self.host.now());
+                passes_owed -= 1;
+                if passes_owed == 0 {
+                    break;
+                }
+            } else {
+                fail_since.set(fail_since.get().or(Some(sent_at)));
+                passes_owed = PROBES_TO_CATCH_UP;
+                // Another probe would only queue behind this one.
+                if in_time.is_err() {
+                    let _ = self.host.timeout(LONGEST_PROBE, answer).await;
                 }
             }
-        };
-        (if matches!(answer, Ok((Ok(()), _))) { if_sound } else { ReadProbe::Refused }, None)
+            self.pause_between_probes().await;
+        }
+        fail_since.set(None);
+        Duration::ZERO
     }
 
-    /// Sends one append probe, and returns whether it passed. This needs no reference probe, because no log leaves a
-    /// lagging node unless [most keep up](crate::cell::Nodes::most_keep_up).
-    async fn probe_appends(&self, limit: Duration) -> bool {
-        let answer = self.host.timeout(limit, self.call(&Probe::Append)).await;
-        let passed = matches!(answer, Ok(Ok((Ok(()), _))));
-        if passed {
-            self.appended_at.set(self.host.now());
-        }
-        passed
+    async fn pause_between_probes(&self) {
+        self.host.sleep(if self.is_up() { PROBE_INTERVAL } else { PROBE_INTERVAL_WHILE_DOWN }).await;
     }
 }

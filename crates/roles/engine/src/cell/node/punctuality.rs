@@ -10,7 +10,8 @@ use std::time::Duration;
 const LEAST_LAG: Duration = Duration::from_millis(4);
 /// A node that stops for 20 ms three times a second has this mean lag, and makes one request in thirty slow.
 const LEAST_MEAN_LAG_SECONDS: f32 = 0.0005;
-const TIMES_THE_OTHERS: f32 = 4.0;
+/// To go around a node takes four reads for one, so that pays only if it lags far more than those do.
+const TIMES_THE_OTHERS: f32 = 6.0;
 /// The usual lag is an average over about two seconds.
 const GAIN: f32 = 1.0 / 8.0;
 /// A good review takes one mark away.
@@ -32,16 +33,10 @@ pub struct Lags {
 impl Lags {
     #[must_use]
     pub fn with(self, lag: Duration) -> Self {
-        self.plus(Self { answers: 1, total: if lag < LEAST_LAG { Duration::ZERO } else { lag } })
-    }
-
-    #[must_use]
-    pub fn plus(self, other: Self) -> Self {
-        Self { answers: self.answers + other.answers, total: self.total + other.total }
-    }
-
-    fn without(self, part: Self) -> Self {
-        Self { answers: self.answers - part.answers, total: self.total - part.total }
+        Self {
+            answers: self.answers + 1,
+            total: self.total + if lag < LEAST_LAG { Duration::ZERO } else { lag },
+        }
     }
 
     fn mean_seconds(self) -> f32 {
@@ -53,7 +48,6 @@ impl Lags {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Punctuality {
     usual_seconds: f32,
-    others_usual_seconds: f32,
     marks: u32,
     good_reviews: u32,
     times_late: u32,
@@ -69,13 +63,16 @@ impl Punctuality {
         self.is_late || self.marks > 0
     }
 
-    /// Takes in the node's `own` lags and those of `all` nodes. It becomes late only if it `may`.
+    pub fn usual_seconds_with(self, own: Lags) -> f32 {
+        self.usual_seconds + GAIN * (own.mean_seconds() - self.usual_seconds)
+    }
+
+    /// Takes in the node's `own` lags, and the usual lag of the others. It becomes late only if it `may`.
     #[must_use]
-    pub fn after_review(mut self, own: Lags, all: Lags, may: bool) -> Self {
-        self.usual_seconds += GAIN * (own.mean_seconds() - self.usual_seconds);
-        self.others_usual_seconds += GAIN * (all.without(own).mean_seconds() - self.others_usual_seconds);
+    pub fn after_review(mut self, own: Lags, others_seconds: f32, may: bool) -> Self {
+        self.usual_seconds = self.usual_seconds_with(own);
         if own.mean_seconds() >= LEAST_MEAN_LAG_SECONDS
-            && self.usual_seconds >= TIMES_THE_OTHERS * self.others_usual_seconds
+            && self.usual_seconds >= TIMES_THE_OTHERS * others_seconds
         {
             (self.marks, self.good_reviews) = (MARKS_TO_BE_LATE.min(self.marks + MARKS_PER_BAD_REVIEW), 0);
         } else {
@@ -99,8 +96,7 @@ mod tests {
 
     fn after(record: Punctuality, reviews: u32, own_ms: u64, others_ms: u64) -> Punctuality {
         let own = Lags::default().with(Duration::from_millis(own_ms));
-        let all = own.with(Duration::from_millis(others_ms));
-        (0..reviews).fold(record, |record, _| record.after_review(own, all, true))
+        (0..reviews).fold(record, |record, _| record.after_review(own, others_ms as f32 / 1e3, true))
     }
 
     #[test]

@@ -10,10 +10,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use weir_core::NodeId;
 use weir_host::Instant;
+use weir_wire::node::Probe;
 
 use super::Writer;
-use crate::cell::Node;
-use crate::log::lateness::{Cause, FROZEN_WAITED_FOR, Lateness, Straggler, Verdict};
+use crate::cell::{LATE_AFTER, Node};
+use crate::log::lateness::{Action, Lateness, Straggler};
 use crate::log::queue::Queue;
 
 /// Every wait doubles with each extent in a row that takes nothing, up to this many times.
@@ -51,7 +52,7 @@ impl Writer {
         }
         let (host, timeout_factor) =
             (self.ownership.host.clone(), 1 << self.state.failures().min(MAX_DOUBLINGS));
-        let late_at = since + self.nodes().append_late_after() * timeout_factor;
+        let late_at = since + LATE_AFTER * timeout_factor;
         // A timer that was set for an earlier append is left alone: looking again costs less than moving it.
         if self.timer.is_none() {
             self.look_again_by(late_at, now);
@@ -66,18 +67,17 @@ impl Writer {
         let (waited, grace) = (fired_for - since, host.grace_after(fired_for));
         match self.judge(waited, timeout_factor) {
             // If this thread has been held up, the answers may be waiting unread.
-            Verdict::Leave(_) | Verdict::PrepareToLeave(_) if grace.is_some() => {}
-            Verdict::Leave(failed_nodes) => {
+            Action::Leave(_) | Action::PrepareToLeave(_) if grace.is_some() => {}
+            Action::Leave(failed_nodes) => {
                 self.abandon_appends(queue, failed_nodes);
                 return true;
             }
-            Verdict::PrepareToLeave(nodes) if self.openings.is_empty() => {
+            Action::PrepareToLeave(nodes) if self.openings.is_empty() => {
                 self.prepare_to_leave(queue, nodes, now)
             }
-            Verdict::PrepareToLeave(_) | Verdict::Wait => {}
+            Action::PrepareToLeave(_) | Action::Wait => {}
         }
-        let again =
-            grace.unwrap_or(now + if waited < FROZEN_WAITED_FOR { LOOK_AGAIN } else { 2 * LOOK_AGAIN });
+        let again = grace.unwrap_or(now + if waited < 3 * LATE_AFTER { LOOK_AGAIN } else { 2 * LOOK_AGAIN });
         match grace {
             Some(_) => self.timer = Some((again, host.sleep_until(again))),
             None => self.look_again_by(again, now),
@@ -122,7 +122,7 @@ impl Writer {
             Trailing::No => self.trailing = Trailing::SeenOnce,
             Trailing::SeenOnce => {
                 node.watch();
-                node.suspect();
+                node.suspect(Probe::Append);
                 let ahead = self.state.extents().iter().filter(|extent| extent.room() > 0).count();
                 let may_ask = self.openings.may_add() && ahead + self.openings.len() < MAX_EXTENTS_AHEAD;
                 let replacement = self.with_demand(queue, now, |demand| demand.replacement(vec![node.id]));
@@ -147,16 +147,17 @@ impl Writer {
     }
 
     /// Probes the copies that owe the oldest answer, and decides by what their probes have shown so far.
-    fn judge(&self, waited: Duration, timeout_factor: u32) -> Verdict {
+    fn judge(&self, waited: Duration, timeout_factor: u32) -> Action {
         let answers = self.answers.front().filter(|answers| answers.has_left());
-        let (Some((extent, since)), Some(answers)) = (self.state.awaited(), answers) else {
-            return Verdict::Wait;
+        let (Some((extent, _)), Some(answers)) = (self.state.awaited(), answers) else {
+            return Action::Wait;
         };
         let describe = |node: &Rc<Node>| {
-            node.suspect();
+            node.suspect(Probe::Append);
             Straggler {
                 node: node.id,
-                cause: self.cause_at(node, since),
+                verdict: node.verdict(Probe::Append),
+                is_busy: node.is_busy() && !node.is_ejected(),
                 can_be_avoided: extent.could_avoid(node.id),
             }
         };
@@ -164,15 +165,5 @@ impl Writer {
         let is_every_copy_late = stragglers.len() == extent.copy_count();
         Lateness { waited, timeout_factor, is_every_copy_late, is_overloaded: self.nodes().are_overloaded() }
             .judge(&stragglers)
-    }
-
-    fn cause_at(&self, node: &Node, awaited_since: Instant) -> Cause {
-        match () {
-            _ if node.is_unresponsive() => Cause::Unresponsive,
-            _ if node.seems_frozen() => Cause::SeemsFrozen,
-            _ if node.has_late_read_probe() && !node.is_ejected() => Cause::Network,
-            _ if node.is_stalled(awaited_since, self.nodes()) => Cause::StalledJournal,
-            _ => Cause::Backlog,
-        }
     }
 }

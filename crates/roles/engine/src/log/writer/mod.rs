@@ -163,7 +163,7 @@ impl Writer {
                 Err(node) => return self.abandon_appends(queue, vec![node]),
             };
             let answers = self.answers.pop_front().expect("it has just answered");
-            self.state.awaited().inspect(|&(_, since)| self.nodes().note_append(now - since));
+            self.nodes().note_append();
             self.patience.note_append(answers.entries as u32, answers.gap(now));
             if std::mem::replace(&mut self.trailing, Trailing::No) != Trailing::No
                 || self.state.failures() > 0
@@ -255,9 +255,9 @@ impl Writer {
         let is_busy = self.log.rate.borrow().is_busy();
         self.state.close_where(|extent| {
             most_slots.is_some_and(|most| extent.sent() >= most)
-                || extent.is_unhealthy(&cell.nodes, now)
+                || extent.is_unhealthy(now)
                 || (may_move && is_worth_leaving(extent, &self.ownership, now))
-                || (is_busy && extent.is_unused() && extent.has_frozen_copy())
+                || (is_busy && extent.is_unused() && extent.has_silent_copy())
                 || named.contains(&extent.number)
                 || (extent.is_set_aside && !self.log.cut.is_under_way())
                 || (is_room_short && extent.is_idle_reservation(now))
@@ -354,5 +354,5 @@ impl Writer {
 
 /// Whether one of the extent's nodes is behind, and it holds enough to be sealed for that.
 fn is_worth_leaving(extent: &OpenExtent<Replicas>, Ownership { cell, .. }: &Ownership, now: Instant) -> bool {
-    extent.has_lagging_copy(&cell.nodes, now) && extent.is_worth_sealing(cell.space().small_extent_slots, now)
+    extent.has_lagging_copy(&cell.nodes) && extent.is_worth_sealing(cell.space().small_extent_slots, now)
 }

@@ -1,7 +1,9 @@
 //! Nodes, disks and links that are slow, frozen or overloaded.
 
+mod backlogs;
 mod dead_links;
 mod late_nodes;
 mod overload;
+mod reports;
 mod slow_parts;
 mod stalls;
