@@ -1,6 +1,6 @@
 //! Lends the end of a flash device's cache to the copy of the metadata.
 //!
-//! The shard is replaced by one with the same layout and fewer slots. That reads the saved index, so it stays warm.
+//! The shard is replaced by one with the same layout and fewer slots. That is handed a small index, and reads a large one, so it stays warm.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -28,9 +28,6 @@ impl FlashCache {
             .next_multiple_of(BLOCK_BYTES);
         let shard =
             || self.shards.borrow().iter().map(|it| it.0.clone()).find(|it| it.region.identity == device);
-        if let Some(shard) = shard() {
-            let _ = self.host.timeout(LOOK_AGAIN_AFTER, shard.save_index_if_small()).await;
-        }
         self.lent_bytes.borrow_mut().insert(device, ample.min(room.size_bytes()));
 
         if let Some(shard) = shard() {
@@ -43,6 +40,8 @@ impl FlashCache {
                 let _ =
                     self.host.timeout(LOOK_AGAIN_AFTER, shard.filled.until(|| !shard.is_writing.get())).await;
             }
+            let index = shard.index_if_small().filter(|_| is_in_use());
+            self.left_indexes.borrow_mut().extend(index.map(|pages| (device, pages)));
             self.shards.borrow_mut().retain(|(shard, _)| !shard.is_retired.get() || shard.is_writing.get());
         }
         self.lent_more.raise();

@@ -44,6 +44,7 @@ pub struct FlashCache {
     lent_more: Signal,
     /// What each shard that has been retired for that leaves to its successor.
     left_credit: RefCell<BTreeMap<u64, u32>>,
+    left_indexes: RefCell<BTreeMap<u64, Vec<u8>>>,
     journaled: RefCell<JournaledHeat>,
     /// Each pair is a piece of this node's, and another of the same stripe of which it may have slots.
     ties: RefCell<BTreeSet<(PieceId, PieceId)>>,
@@ -64,6 +65,7 @@ impl FlashCache {
             lent_bytes: RefCell::default(),
             lent_more: Signal::default(),
             left_credit: RefCell::default(),
+            left_indexes: RefCell::default(),
             journaled: RefCell::default(),
             ties: RefCell::default(),
             benefit: RefCell::default(),
@@ -102,9 +104,10 @@ impl FlashCache {
         for (region, lent_bytes) in regions {
             if !shards.iter().any(|(shard, _)| shard.is_on(&region)) {
                 let credit = self.left_credit.borrow_mut().remove(&region.identity);
+                let index = self.left_indexes.borrow_mut().remove(&region.identity);
                 let shard = Shard::new(&self.host, region, lent_bytes);
                 credit.into_iter().for_each(|slots| shard.cache.borrow_mut().inherit_credit(slots));
-                shards.push((shard.clone(), self.host.spawn_scoped(shard.run(store.clone()))));
+                shards.push((shard.clone(), self.host.spawn_scoped(shard.run(store.clone(), index))));
             }
         }
     }

@@ -29,11 +29,20 @@ impl Shard {
         }
     }
 
-    /// Saves the index now, if that takes only one write. An empty one may be about to be restored.
-    pub(super) async fn save_index_if_small(&self) {
-        if self.layout.saved_pages <= PAGES_PER_WRITE && self.cache.borrow().cached_slots() > 0 {
-            self.save_index().await;
-        }
+    /// Returns the index for a successor, if that can take it in at once. An empty one may be about to be restored.
+    pub(super) fn index_if_small(&self) -> Option<Vec<u8>> {
+        let cache = self.cache.borrow();
+        (self.layout.saved_pages <= PAGES_PER_READ && cache.cached_slots() > 0).then(|| {
+            let (mut pages, mut next) = (Vec::new(), Some(SavedPosition::default()));
+            while let Some(position) =
+                next.filter(|_| pages.len() < PAGES_PER_READ as usize * SAVED_PAGE_BYTES)
+            {
+                let start = pages.len();
+                pages.resize(start + SAVED_PAGE_BYTES, 0);
+                next = cache.save_page(position, self.layout.salt(), &mut pages[start..]);
+            }
+            pages
+        })
     }
 
     async fn save_index(&self) {
@@ -58,25 +67,33 @@ impl Shard {
         }
     }
 
-    pub(super) async fn restore_index(&self, store: &Store) {
-        let _ended_at_last_page = self.restore_pages(store).await;
+    pub(super) async fn restore_index(&self, store: &Store, inherited: Option<Vec<u8>>) {
+        self.is_unsaved.set(inherited.is_some());
+        match inherited {
+            Some(pages) => _ = self.restore_from(store, SavedPosition::default(), &pages),
+            None => _ = self.restore_pages(store).await,
+        }
         let mut cache = self.cache.borrow_mut();
         cache.end_restoring();
         tracing::info!(slots = cache.cached_slots(), "restored the flash cache's index");
     }
 
     async fn restore_pages(&self, store: &Store) -> Option<()> {
-        let (mut position, length_of) =
-            (SavedPosition::default(), |piece| store.destaged_slots(piece).unwrap_or(0));
+        let mut position = SavedPosition::default();
         for first in (0..self.layout.saved_pages).step_by(PAGES_PER_READ as usize) {
             let bytes = PAGES_PER_READ.min(self.layout.saved_pages - first) as usize * SAVED_PAGE_BYTES;
             let pages =
                 self.region.device.read(Class::Destage, self.layout.page_offset(first), bytes).await.ok()?;
-            for page in pages.chunks(SAVED_PAGE_BYTES) {
-                position =
-                    self.cache.borrow_mut().restore_page(position, self.layout.salt(), page, length_of)?;
-            }
+            position = self.restore_from(store, position, &pages)?;
         }
         Some(())
+    }
+
+    /// Returns where the next page begins, unless the last has been restored.
+    fn restore_from(&self, store: &Store, position: SavedPosition, pages: &[u8]) -> Option<SavedPosition> {
+        let length_of = |piece| store.destaged_slots(piece).unwrap_or(0);
+        pages.chunks(SAVED_PAGE_BYTES).try_fold(position, |position, page| {
+            self.cache.borrow_mut().restore_page(position, self.layout.salt(), page, length_of)
+        })
     }
 }

@@ -51,8 +51,8 @@ impl Shard {
         })
     }
 
-    pub(super) async fn run(self: Rc<Self>, store: Rc<Store>) {
-        self.restore_index(&store).await;
+    pub(super) async fn run(self: Rc<Self>, store: Rc<Store>, inherited_index: Option<Vec<u8>>) {
+        self.restore_index(&store, inherited_index).await;
         join(self.write_for_ever(), self.save_for_ever()).await;
     }
 
