@@ -145,14 +145,14 @@ impl Node {
         while !self.is_dismissed.get() {
             let (sent_at, was_away) = (self.host.now(), self.is_unresponsive());
             let mut answer = self.call(&Probe::Read);
-            let mut worst = Verdict::Prompt;
+            let (mut worst, was_slow) = (Verdict::Prompt, self.shows_overload());
             let has_passed = loop {
                 let waited = self.host.now() - sent_at;
                 let step = if was_away { LONGEST_PROBE } else { (waited / 8).max(SILENT_AFTER / 3) };
                 match self.host.timeout(step, &mut answer).await {
                     Ok(answer) => break matches!(answer, Ok((Ok(()), _))),
                     Err(_) if was_away || (waited >= LONGEST_PROBE && self.is_unresponsive()) => break false,
-                    Err(_) => self.conclude(self.judge_wait(sent_at)),
+                    Err(_) => self.conclude(self.judge_wait(sent_at, was_slow)),
                 }
                 worst = worst.max(self.probes.verdict_on_reads());
             };
@@ -180,7 +180,7 @@ impl Node {
         Duration::ZERO
     }
 
-    fn judge_wait(&self, sent_at: Instant) -> Verdict {
+    fn judge_wait(&self, sent_at: Instant, was_slow: bool) -> Verdict {
         let (now, heard_at, yardstick) = (self.host.now(), self.heard_at(), &self.yardstick);
         // The answer for which the node is probed was owed before that.
         let owed_since = Instant(sent_at.0.saturating_sub(LATE_AFTER.as_nanos() as u64));
@@ -192,7 +192,7 @@ impl Node {
             silent_for: now - heard_at.max(owed_since),
             is_overtaken: is_overtaken && now - quiet_since >= SILENT_AFTER,
             is_passed_over: self.probes.newest_served.get() > sent_at,
-            is_overloaded: yardstick.is_overloaded() && self.shows_overload(),
+            is_overloaded: yardstick.is_overloaded() && (was_slow || heard_at > sent_at),
         }
         .verdict(yardstick.deadline())
     }

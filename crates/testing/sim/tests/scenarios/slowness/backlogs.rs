@@ -167,7 +167,6 @@ fn overload(writes: bool, deep: usize, hopeless: usize) {
         assert!(is_back(0) && is_back(1), "{alone:?} {after:?}");
         during
     });
-    println!("{best:?}\n{worst:?}");
     assert!(worst.connections >= GREEDY_VOLUMES as u32, "{worst:?}");
     assert!(10 * worst.carried_per_second >= 9 * best.carried_per_second, "{best:?} {worst:?}");
 }
