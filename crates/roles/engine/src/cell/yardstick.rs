@@ -79,7 +79,7 @@ impl Yardstick {
         self.nodes.borrow().iter().filter_map(Weak::upgrade).collect()
     }
 
-    fn count(&self, holds: impl Fn(&Node) -> bool) -> usize {
+    pub fn count(&self, holds: impl Fn(&Node) -> bool) -> usize {
         self.nodes.borrow().iter().filter_map(Weak::upgrade).filter(|node| holds(node)).count()
     }
 

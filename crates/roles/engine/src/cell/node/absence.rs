@@ -9,6 +9,7 @@ use super::{Node, Verdict};
 
 /// A node that keeps coming and going is not taken to be back in between.
 const BACK_AFTER: Duration = Duration::from_millis(500);
+const DEADLINES_UNTIL_SURE: u32 = 4;
 
 #[derive(Default)]
 pub struct Absence {
@@ -35,7 +36,7 @@ impl Node {
     pub(in crate::cell) fn announce_away(&self) -> bool {
         self.watch_absence();
         let is_new = |is_announced: &Cell<bool>, holds: bool| !is_announced.replace(holds) && holds;
-        is_new(&self.absence.is_announced_down, self.is_ejected())
+        is_new(&self.absence.is_announced_down, self.is_surely_away())
             | is_new(&self.absence.is_announced_late, self.is_late_with_reads())
             | is_new(&self.absence.is_announced_in_maintenance, self.is_in_maintenance())
     }
@@ -52,6 +53,19 @@ impl Node {
 
     pub(super) fn note_responsive_again(&self) {
         self.absence.is_announced_down.set(false);
+    }
+
+    /// To bring a node's hot blocks elsewhere is much work, which could silence other nodes in turn. So mere silence must
+    /// last, and be this node's alone, unless the controller misses it too.
+    fn is_surely_away(&self) -> bool {
+        let has_lasted = |since| {
+            self.host.now() - since >= self.yardstick.deadline() * DEADLINES_UNTIL_SURE
+                && self.yardstick.count(|node| node.is_up() && node.is_unresponsive()) == 1
+        };
+        self.is_ejected()
+            && (!self.is_up()
+                || self.absence.is_announced_down.get()
+                || self.probes.owed_since.get().is_none_or(has_lasted))
     }
 
     fn watch_absence(&self) {

@@ -34,6 +34,8 @@ pub struct Probes {
     pub(super) newest_served: Cell<Instant>,
     /// When it last answered a probe that had been given up on.
     pub(super) false_alarm_at: Cell<Option<Instant>>,
+    /// When the probe of reads was sent, while it has neither been answered nor failed.
+    pub(super) owed_since: Cell<Option<Instant>>,
     pub(super) appends_fail_since: Cell<Option<Instant>>,
 }
 
@@ -81,6 +83,7 @@ impl Node {
     }
 
     pub fn lost_contact(self: &Rc<Self>) {
+        self.probes.owed_since.set(None);
         self.conclude(Verdict::Away);
         self.start_probing(Probe::Read);
     }
@@ -110,6 +113,9 @@ impl Node {
     /// This is the only place where the verdict of the probes of reads changes.
     fn conclude(&self, verdict: Verdict) {
         let before = self.probes.of_reads.replace(verdict);
+        if verdict == Verdict::Away {
+            self.yardstick.changed.raise();
+        }
         if verdict == before {
             return;
         }
@@ -123,9 +129,6 @@ impl Node {
         }
         if [before, verdict].contains(&Verdict::Behind) {
             self.yardstick.count_busy_nodes();
-        }
-        if verdict == Verdict::Away {
-            self.yardstick.changed.raise();
         }
     }
 
@@ -152,10 +155,14 @@ impl Node {
                 match self.host.timeout(step, &mut answer).await {
                     Ok(answer) => break matches!(answer, Ok((Ok(()), _))),
                     Err(_) if was_away || (waited >= LONGEST_PROBE && self.is_unresponsive()) => break false,
-                    Err(_) => self.conclude(self.judge_wait(sent_at, was_slow)),
+                    Err(_) => {
+                        self.probes.owed_since.set(Some(sent_at));
+                        self.conclude(self.judge_wait(sent_at, was_slow));
+                    }
                 }
                 worst = worst.max(self.probes.verdict_on_reads());
             };
+            self.probes.owed_since.set(None);
             let (took, deadline) = (self.host.now() - sent_at, self.yardstick.deadline());
             if has_passed {
                 outage.note_success(self.host.now());
@@ -183,13 +190,13 @@ impl Node {
     fn judge_wait(&self, sent_at: Instant, was_slow: bool) -> Verdict {
         let (now, heard_at, yardstick) = (self.host.now(), self.heard_at(), &self.yardstick);
         // The answer for which the node is probed was owed before that.
-        let owed_since = Instant(sent_at.0.saturating_sub(LATE_AFTER.as_nanos() as u64));
+        let late_since = Instant(sent_at.0.saturating_sub(LATE_AFTER.as_nanos() as u64));
         let quiet_since = heard_at.max(sent_at);
         let from = quiet_since + SILENT_AFTER / 2;
         let is_overtaken = now >= from && yardstick.has_answer_sent_since(from, self.id);
         Wait {
             waited: now - sent_at,
-            silent_for: now - heard_at.max(owed_since),
+            silent_for: now - heard_at.max(late_since),
             is_overtaken: is_overtaken && now - quiet_since >= SILENT_AFTER,
             is_passed_over: self.probes.newest_served.get() > sent_at,
             is_overloaded: yardstick.is_overloaded() && (was_slow || heard_at > sent_at),
