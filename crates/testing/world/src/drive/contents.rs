@@ -15,6 +15,8 @@ use crate::kernel::Kernel;
 pub const PAGE_BYTES: usize = 4096;
 pub const SECTOR_BYTES: usize = 512;
 const ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+/// Beyond 64 MiB the oldest changes are written back, as a kernel would. A node never syncs its flash cache.
+const MAX_UNSYNCED_PAGES: usize = 1 << 14;
 
 pub type Page = Rc<[u8; PAGE_BYTES]>;
 pub type Pages = BTreeMap<u64, Page>;
@@ -209,6 +211,9 @@ impl Contents {
         put(&mut self.visible, number, page.clone());
         self.unsynced.insert(Change { number, serial: self.changes_made }, page);
         self.changes_made += 1;
+        if self.unsynced.len() > MAX_UNSYNCED_PAGES {
+            self.sync(self.changes_made - MAX_UNSYNCED_PAGES as u64 / 2, || true);
+        }
     }
 }
 
