@@ -67,5 +67,6 @@ pub use run::{
 pub use snapshots::{Snapshot, SnapshotTally};
 pub use trials::{
     AgedFill, AgedSecond, AgedTrial, BootFigures, BootTrial, LateFigures, LateTrial, Lateness,
-    NightlyFigures, NightlyTrial, RebuildFigures, RebuildTrial, RetentionFigures, RetentionTrial, Waits,
+    NightlyFigures, NightlyTrial, PeakSecond, PeakTrial, RebuildFigures, RebuildTrial, RetentionFigures,
+    RetentionTrial, Waits,
 };

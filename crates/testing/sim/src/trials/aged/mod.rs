@@ -3,7 +3,7 @@
 //! Time is exact here, and the disks are the stand-ins, so whatever is slow is Weir's own doing.
 
 mod backup;
-mod disk;
+pub(super) mod disk;
 mod load;
 
 use std::cell::{Cell, RefCell};
