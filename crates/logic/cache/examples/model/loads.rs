@@ -34,6 +34,7 @@ pub fn named(name: &str) -> Option<Load> {
     match name {
         "main-job" => return Some(main_job(skew, SMALL, &mut rng)),
         "mixed" => return Some(main_job(skew, MIXED, &mut rng)),
+        "wide" => return Some(wide(skew, &mut rng)),
         _ => {}
     }
     // The rest use ten volumes of 128 MiB, a working set of 346 MiB in scattered granules, and 266 MiB of flash.
@@ -112,5 +113,32 @@ fn main_job(skew: f64, Mix { sizes, group_blocks, shift_every }: Mix, rng: &mut 
         gap,
         first_counted: 48 * per_second as usize,
         requests: (0..80 * per_second).map(request).collect(),
+    }
+}
+
+/// A quarter of the main job with requests of 33 KiB and popularity by 128 KiB. Most groups are read once or twice in all.
+fn wide(skew: f64, rng: &mut SmallRng) -> Load {
+    const VOLUMES: u32 = 14;
+    const GROUPS: u64 = 4096;
+    const SIZES: [u64; 20] = [1, 1, 1, 1, 1, 1, 2, 2, 4, 4, 4, 8, 8, 8, 16, 16, 16, 16, 32, 32];
+    let mut groups = Vec::from_iter(0..GROUPS);
+    groups.shuffle(rng);
+    let volumes = WeightedIndex::new((1..=VOLUMES).map(|rank| f64::from(rank).powf(-1.3).min(0.25)));
+    let volumes = volumes.expect("the weights are positive");
+    let reads = Zipf::new(0.456 * GROUPS as f64, skew).expect("the skew is valid");
+    let request = |_| {
+        let (volume, is_write) = (rng.sample(&volumes) as u32, rng.random_bool(0.1));
+        let (group, size) =
+            (groups[rng.sample(reads) as usize], *SIZES.choose(rng).expect("there are sizes"));
+        let block = (group + u64::from(volume) * 97) % GROUPS * 32 + rng.random_range(0..32 / size) * size;
+        Request { volume, is_write, blocks: block..block + size }
+    };
+    Load {
+        volumes: VOLUMES,
+        volume_blocks: GROUPS * 32,
+        flash_blocks: 2000 * BLOCKS_PER_MIB,
+        gap: Duration::from_micros(30),
+        first_counted: 2_000_000,
+        requests: (0..3_000_000).map(request).collect(),
     }
 }

@@ -22,7 +22,7 @@ const CACHE_SHARE: f64 = 0.83;
 
 #[derive(Parser)]
 struct Args {
-    /// `main-job` or `mixed`, each also with `@SKEW`, `flat`, `flat-wide`, `loop`, `sweeps`, `drift`, `backup`, or the path of a trace. A trace has
+    /// `main-job`, `mixed` or `wide`, each also with `@SKEW`, `flat`, `flat-wide`, `loop`, `sweeps`, `drift`, `backup`, or the path of a trace. A trace has
     /// lines of `R` or `W`, a sector and a count, and may be compressed with xz. `PATH+N` shifts it by N sectors.
     loads: Vec<String>,
     /// Also run LRU, ARC, S3-FIFO and W-TinyLFU, as one cache of 32 KiB lines in the same room.

@@ -12,6 +12,7 @@ use weir_core::{Heat, VolumeId};
 use weir_host::Instant;
 
 use super::clustering::Clustering;
+use super::read_counts::{NEIGHBOURS, ONE_READ};
 use super::{GRANULE_BLOCKS, ReadCounts, whole_groups};
 use crate::priority::MAX_READS;
 
@@ -86,11 +87,12 @@ impl Locality {
 
     /// The heat of a block's group, which is at least [`Heat::UNREAD`].
     pub fn heat_of(&self, counts: &ReadCounts, volume: VolumeId, block: u64) -> Heat {
-        let firsts = whole_groups(&(block..block + 1), self.group_blocks()).step_by(GRANULE_BLOCKS as usize);
-        let reads: u64 = firsts.map(|first| u64::from(counts.heat_of(volume, first).reads())).sum();
+        let (granule, granules) = (block / GRANULE_BLOCKS, (self.group_blocks() / GRANULE_BLOCKS) as usize);
+        let first = granule as usize % NEIGHBOURS / granules * granules;
+        let sum: u32 = counts.counts_around(volume, granule)[first..first + granules].iter().sum();
+        let reads = (sum + ONE_READ / 2) / ONE_READ;
         // A node's own counts stop at this, so a larger sum would make any group seem far hotter than its equals.
-        let for_each_granule = reads * GRANULE_BLOCKS / self.group_blocks();
-        Heat::of_reads(reads.min(MAX_READS.into()).max(for_each_granule) as u8)
+        Heat::of_reads(reads.min(MAX_READS.into()).max(reads / granules as u32) as u8)
     }
 
     /// Counts a client's read, and learns from it.
@@ -106,12 +108,12 @@ impl Locality {
         let is_repeat = last_end.div_ceil(GRANULE_BLOCKS) == first + 1 && blocks.end > last_end;
         let granules = first + u64::from(is_repeat)..end;
         if granules.is_empty() {
-            Counted::Repeat
-        } else if counts.count_read(volume, granules.clone()) {
-            let mut all = counts.clustering;
-            let was_read = |granule| counts.heat_of(volume, granule * GRANULE_BLOCKS) > Heat::UNREAD;
-            self.clustering.note_first_read(&granules, &mut all, was_read);
-            counts.clustering = all;
+            return Counted::Repeat;
+        }
+        let mut all = counts.clustering;
+        self.clustering.note_read(&granules, &mut all, |granule| counts.counts_around(volume, granule));
+        counts.clustering = all;
+        if counts.count_read_of_groups(volume, granules.clone(), self.group_blocks() / GRANULE_BLOCKS) {
             self.try_sizes(granules, now);
             Counted::First
         } else {

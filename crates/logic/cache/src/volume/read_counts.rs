@@ -12,11 +12,16 @@ use super::clustering::Evidence;
 
 /// A granule may be in any entry of one set, and a set is one line of the processor's cache.
 const WAYS: usize = 16;
-const COUNT_BITS: u32 = u8::BITS;
-const MAX_COUNT: u32 = Heat::HOTTEST.reads() as u32;
+/// So many neighbouring granules have the same set, and are looked up together. That is the largest group.
+pub(super) const NEIGHBOURS: usize = 4;
+/// Counts are in eighths, since a read is shared among the granules of a group, and one that has aged is still worth something.
+pub(super) const ONE_READ: u32 = 8;
+const COUNT_BITS: u32 = 11;
+const COUNT_MASK: u32 = (1 << COUNT_BITS) - 1;
+const MAX_COUNT: u32 = Heat::HOTTEST.reads() as u32 * ONE_READ;
 
 /// An entry holds a fingerprint in its high bits and a count in its low ones. It is free if the count is
-/// zero.
+/// zero. The fingerprint ends in the granule's place among its neighbours.
 type Entry = u32;
 
 pub struct ReadCounts {
@@ -39,18 +44,47 @@ impl ReadCounts {
 
     /// Returns the heat of a block's granule, which is [`Heat::UNREAD`] if no read of it is remembered.
     pub fn heat_of(&self, volume: VolumeId, block: u64) -> Heat {
-        let (set, fingerprint) = self.place_of(volume, block / GRANULE_BLOCKS);
-        let found = self.sets[set].iter().find(|&&entry| entry >> COUNT_BITS == fingerprint);
-        Heat::of_reads(found.map_or(0, |&entry| entry as u8))
+        let granule = block / GRANULE_BLOCKS;
+        Heat::of_reads(
+            self.counts_around(volume, granule)[granule as usize % NEIGHBOURS].div_ceil(ONE_READ) as u8
+        )
     }
 
-    /// Counts a read, and returns whether any of its granules had none before.
+    /// Returns the counts of the aligned row of [`NEIGHBOURS`] that a granule is in.
+    pub(super) fn counts_around(&self, volume: VolumeId, granule: u64) -> [u32; NEIGHBOURS] {
+        let (set, fingerprint) = self.place_of(volume, granule);
+        let mut counts = [0; NEIGHBOURS];
+        for &entry in &self.sets[set] {
+            if (entry >> COUNT_BITS ^ fingerprint) < NEIGHBOURS as u32 {
+                counts[(entry >> COUNT_BITS) as usize % NEIGHBOURS] += entry & COUNT_MASK;
+            }
+        }
+        counts
+    }
+
+    /// Counts a read for each of the granules, and returns whether any had less than one before.
     pub fn count_read(&mut self, volume: VolumeId, granules: Range<u64>) -> bool {
+        self.count_read_of_groups(volume, granules, 1)
+    }
+
+    /// Does the same, but counts one read for each aligned group of so many granules, however much of it is read.
+    pub(super) fn count_read_of_groups(
+        &mut self,
+        volume: VolumeId,
+        granules: Range<u64>,
+        group: u64,
+    ) -> bool {
         let mut is_new = false;
-        for granule in granules {
+        for granule in granules.clone() {
+            let first = granule - granule % group;
+            let sharers = (first + group).min(granules.end) - first.max(granules.start);
+            if granule == first.max(granules.start) && !is_new {
+                let counts = self.counts_around(volume, granule);
+                let of_group: u32 = counts[first as usize % NEIGHBOURS..][..group as usize].iter().sum();
+                is_new = of_group < ONE_READ || counts[granule as usize % NEIGHBOURS] == 0;
+            }
             let entry = self.entry(volume, granule);
-            is_new |= *entry as u8 == 0;
-            *entry += u32::from(u32::from(*entry as u8) < MAX_COUNT);
+            *entry += ONE_READ.div_ceil(sharers as u32).min(MAX_COUNT - (*entry & COUNT_MASK));
         }
         is_new
     }
@@ -58,7 +92,7 @@ impl ReadCounts {
     /// Raises the count of a block's granule to the heat that a node has reported, if that is higher.
     pub fn raise(&mut self, volume: VolumeId, block: u64, heat: Heat) {
         let entry = self.entry(volume, block / GRANULE_BLOCKS);
-        *entry += u32::from(heat.reads().saturating_sub(*entry as u8));
+        *entry += (u32::from(heat.reads()) * ONE_READ).min(MAX_COUNT).saturating_sub(*entry & COUNT_MASK);
     }
 
     /// Returns a granule's entry. If it has none, it takes that of the least read granule in its set.
@@ -69,7 +103,7 @@ impl ReadCounts {
             return &mut set[way];
         }
         // The newest entry comes first, so among equal counts the oldest is replaced.
-        let way = (0..WAYS).rev().min_by_key(|&way| set[way] as u8).expect("a set has entries");
+        let way = (0..WAYS).rev().min_by_key(|&way| set[way] & COUNT_MASK).expect("a set has entries");
         set[..=way].rotate_right(1);
         set[0] = fingerprint << COUNT_BITS;
         &mut set[0]
@@ -80,8 +114,8 @@ impl ReadCounts {
         let (count, from) = (self.sets.len(), self.hand as usize);
         self.hand += half_lives.clamp(0.0, 1.0) * count as f64;
         for set in from..self.hand as usize {
-            for entry in self.sets[set % count].iter_mut().filter(|entry| **entry as u8 > 0) {
-                *entry -= u32::from((*entry as u8).div_ceil(2));
+            for entry in self.sets[set % count].iter_mut().filter(|entry| **entry & COUNT_MASK > 0) {
+                *entry -= (*entry & COUNT_MASK).div_ceil(2);
             }
         }
         self.hand %= count as f64;
@@ -93,8 +127,10 @@ impl ReadCounts {
             let mixed = odd_numbers.iter().fold(key, |x, &odd| (x ^ x >> 31).wrapping_mul(odd));
             mixed ^ mixed >> 31
         };
-        let hash = mix(granule ^ mix(u64::from(volume.cell.0) << 32 | u64::from(volume.serial)));
-        ((((hash >> 32) * self.sets.len() as u64) >> 32) as usize, hash as u32 >> COUNT_BITS)
+        let (row, nth) = (granule / NEIGHBOURS as u64, granule as u32 % NEIGHBOURS as u32);
+        let hash = mix(row ^ mix(u64::from(volume.cell.0) << 32 | u64::from(volume.serial)));
+        let fingerprint = hash as u32 >> COUNT_BITS & !(NEIGHBOURS as u32 - 1) | nth;
+        ((((hash >> 32) * self.sets.len() as u64) >> 32) as usize, fingerprint)
     }
 }
 
